@@ -1,0 +1,18 @@
+//! The machine of `docs/spec/machine.md`, section 1.
+//!
+//! It does no I/O and knows nothing of taint. Calls go to a [`World`], which a recorder or a
+//! replay provides, and an [`Observer`] is told of everything that moves data.
+
+mod calls;
+mod decode;
+mod interpreter;
+mod memory;
+mod program;
+mod units;
+
+pub use calls::{CLOCK_CHANNEL, InputCall, RANDOM_CHANNEL, Received, World};
+pub use decode::{Instruction, Op, Register, decode};
+pub use interpreter::{Cpu, End, Fault, Machine, Observer};
+pub use memory::{MEMORY_END, MEMORY_START, Memory, PAGE_SIZE, Page};
+pub use program::{LoadError, Program};
+pub use units::{Address, Channel, Event, EventNumber, InstructionCount, Position, Span, Time};

@@ -1,0 +1,178 @@
+//! Guest memory: one flat mapping that the host backs only where it is touched.
+
+use std::{fmt, io, ops::Range};
+
+use memmap2::{MmapMut, MmapOptions};
+
+use crate::Address;
+
+pub const MEMORY_START: u32 = 0x0001_0000;
+/// One past the last address.
+pub const MEMORY_END: u32 = 0x8000_0000;
+pub const PAGE_SIZE: usize = 4096;
+const PAGE_COUNT: usize = MEMORY_END as usize / PAGE_SIZE;
+
+/// Meant to be reused from one replay to the next, because the first touch of fresh memory can
+/// cost the host seconds for each GiB.
+pub struct Memory {
+    bytes: MmapMut,
+    states: Box<[PageState]>,
+    /// Every page that is not known to be zero, in the order of first use.
+    used: Vec<Page>,
+    changed: Vec<Page>,
+}
+
+/// The number of a 4 KiB page that lies within memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Page(u32);
+
+/// A store to a `Changed` page needs no bookkeeping, so one comparison serves both the protection
+/// of code and the tracking of changes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+enum PageState {
+    Zero,
+    Unchanged,
+    Changed,
+    ReadOnly,
+}
+
+impl Page {
+    pub fn new(number: u32) -> Option<Page> {
+        (MEMORY_START as usize / PAGE_SIZE..PAGE_COUNT)
+            .contains(&(number as usize))
+            .then_some(Page(number))
+    }
+
+    pub fn number(self) -> u32 {
+        self.0
+    }
+
+    pub fn address(self) -> Address {
+        Address(self.0 * PAGE_SIZE as u32)
+    }
+
+    fn bytes(self) -> Range<usize> {
+        self.0 as usize * PAGE_SIZE..(self.0 as usize + 1) * PAGE_SIZE
+    }
+}
+
+impl Memory {
+    pub fn new() -> io::Result<Memory> {
+        Ok(Memory {
+            bytes: MmapOptions::new().len(MEMORY_END as usize).no_reserve_swap().map_anon()?,
+            states: vec![PageState::Zero; PAGE_COUNT].into(),
+            used: Vec::new(),
+            changed: Vec::new(),
+        })
+    }
+
+    /// `None` unless all of the bytes are within memory. An empty buffer may be anywhere.
+    pub fn read(&self, address: Address, len: u32) -> Option<&[u8]> {
+        Some(&self.bytes[buffer(address, len)?])
+    }
+
+    /// `None` unless all of the bytes may be written. Their pages count as changed.
+    pub fn write(&mut self, address: Address, len: u32) -> Option<&mut [u8]> {
+        if !self.is_writable(address, len) {
+            return None;
+        }
+        let range = buffer(address, len)?;
+        for page in pages(&range) {
+            self.note_change(page);
+        }
+        Some(&mut self.bytes[range])
+    }
+
+    pub fn is_writable(&self, address: Address, len: u32) -> bool {
+        buffer(address, len)
+            .is_some_and(|range| !self.states[pages(&range)].contains(&PageState::ReadOnly))
+    }
+
+    pub fn page(&self, page: Page) -> &[u8] {
+        &self.bytes[page.bytes()]
+    }
+
+    /// Every page that may hold something other than zeros, in no particular order.
+    pub fn used_pages(&self) -> &[Page] {
+        &self.used
+    }
+
+    /// The pages written since the last call, or since the program was loaded, in ascending order.
+    pub fn take_changed_pages(&mut self) -> Vec<Page> {
+        let mut changed = std::mem::take(&mut self.changed);
+        changed.sort_unstable();
+        for page in &changed {
+            self.states[page.0 as usize] = PageState::Unchanged;
+        }
+        changed
+    }
+
+    #[inline(always)]
+    pub(crate) fn load<const N: usize>(&self, address: u32) -> Option<[u8; N]> {
+        if address < MEMORY_START {
+            return None;
+        }
+        let start = address as usize;
+        self.bytes.get(start..start + N)?.try_into().ok()
+    }
+
+    #[inline(always)]
+    pub(crate) fn store<const N: usize>(&mut self, address: u32, value: [u8; N]) -> Option<()> {
+        let start = address as usize;
+        let within_page = start % PAGE_SIZE <= PAGE_SIZE - N;
+        if within_page && self.states.get(start / PAGE_SIZE) == Some(&PageState::Changed) {
+            self.bytes[start..start + N].copy_from_slice(&value);
+            return Some(());
+        }
+        self.store_slowly(Address(address), &value)
+    }
+
+    #[cold]
+    fn store_slowly(&mut self, address: Address, value: &[u8]) -> Option<()> {
+        self.write(address, value.len() as u32)?.copy_from_slice(value);
+        Some(())
+    }
+
+    /// Makes every page zero and writable.
+    pub(crate) fn clear(&mut self) {
+        for page in self.used.drain(..) {
+            self.bytes[page.bytes()].fill(0);
+        }
+        self.states.fill(PageState::Zero);
+        self.changed.clear();
+    }
+
+    pub(crate) fn protect(&mut self, address: Address, len: u32) {
+        let range = buffer(address, len).expect("the loader checks that segments lie in memory");
+        self.states[pages(&range)].fill(PageState::ReadOnly);
+    }
+
+    fn note_change(&mut self, page: usize) {
+        let before = std::mem::replace(&mut self.states[page], PageState::Changed);
+        if before == PageState::Zero {
+            self.used.push(Page(page as u32));
+        }
+        if before != PageState::Changed {
+            self.changed.push(Page(page as u32));
+        }
+    }
+}
+
+impl fmt::Debug for Memory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Memory({} pages used)", self.used.len())
+    }
+}
+
+fn buffer(address: Address, len: u32) -> Option<Range<usize>> {
+    if len == 0 {
+        return Some(0..0);
+    }
+    let end = address.0.checked_add(len)?;
+    (address.0 >= MEMORY_START && end <= MEMORY_END).then_some(address.0 as usize..end as usize)
+}
+
+fn pages(bytes: &Range<usize>) -> Range<usize> {
+    bytes.start / PAGE_SIZE..bytes.end.div_ceil(PAGE_SIZE)
+}

@@ -1,0 +1,159 @@
+//! Loading a guest's ELF file, which is not trusted.
+
+use object::{
+    LittleEndian, elf,
+    read::elf::{FileHeader, ProgramHeader},
+};
+
+use crate::{Address, Instruction, MEMORY_END, MEMORY_START, Memory, Op, decode};
+
+/// A checked and decoded program. Code pages are read-only, so decoding once is enough.
+#[derive(Debug)]
+pub struct Program {
+    entry: Address,
+    /// In ascending order of address.
+    segments: Vec<Segment>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("not a 32-bit little-endian ELF file: {0}")]
+    Malformed(String),
+    #[error("the ELF file is for machine {0}, not RISC-V; build it with -march=rv32im -mabi=ilp32")]
+    WrongMachine(u16),
+    #[error("the ELF file is not a static executable")]
+    NotStatic,
+    #[error("the ELF file uses compressed instructions; build it with -march=rv32im")]
+    Compressed,
+    #[error("the ELF segment at {address:#010x} {problem}")]
+    Segment { address: u32, problem: &'static str },
+}
+
+#[derive(Debug)]
+struct Segment {
+    address: u32,
+    size: u32,
+    contents: Vec<u8>,
+    executable: bool,
+    /// From the first aligned address on. It stops where the file's bytes do, so that a vast
+    /// empty segment costs nothing: the zeros that follow are all illegal.
+    code: Vec<Instruction>,
+}
+
+/// Decoded instructions at consecutive addresses.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Code<'a> {
+    start: u32,
+    instructions: &'a [Instruction],
+}
+
+impl Program {
+    pub fn load(file: &[u8]) -> Result<Program, LoadError> {
+        let malformed = |error: object::Error| LoadError::Malformed(error.to_string());
+        let header = elf::FileHeader32::<LittleEndian>::parse(file).map_err(malformed)?;
+        let endian = header.endian().map_err(malformed)?;
+        if header.e_machine(endian) != elf::EM_RISCV {
+            return Err(LoadError::WrongMachine(header.e_machine(endian)));
+        }
+        if header.e_flags(endian) & elf::EF_RISCV_RVC != 0 {
+            return Err(LoadError::Compressed);
+        }
+        let headers = header.program_headers(endian, file).map_err(malformed)?;
+        let interpreted = headers.iter().any(|header| header.p_type(endian) == elf::PT_INTERP);
+        if header.e_type(endian) != elf::ET_EXEC || interpreted {
+            return Err(LoadError::NotStatic);
+        }
+
+        let mut loaded: Vec<_> = headers
+            .iter()
+            .filter(|header| header.p_type(endian) == elf::PT_LOAD && header.p_memsz(endian) > 0)
+            .collect();
+        loaded.sort_by_key(|header| header.p_vaddr(endian));
+        let mut segments: Vec<Segment> = Vec::new();
+        for header in loaded {
+            let free = segments.last().map_or(0, |last| last.address + last.size);
+            segments.push(Segment::new(header, file, free)?);
+        }
+        Ok(Program { entry: Address(header.e_entry(endian)), segments })
+    }
+
+    pub fn entry(&self) -> Address {
+        self.entry
+    }
+
+    /// Leaves `memory` as it is before the first instruction, with no page counted as changed.
+    pub(crate) fn install(&self, memory: &mut Memory) {
+        memory.clear();
+        for segment in &self.segments {
+            memory
+                .write(Address(segment.address), segment.contents.len() as u32)
+                .expect("segments lie in memory, and nothing is protected yet")
+                .copy_from_slice(&segment.contents);
+        }
+        memory.take_changed_pages();
+        for segment in self.segments.iter().filter(|segment| segment.executable) {
+            memory.protect(Address(segment.address), segment.size);
+        }
+    }
+
+    /// Code that holds the instruction at `pc`, or `None` if fetching from there faults.
+    pub(crate) fn code_at(&self, pc: u32) -> Option<Code<'_>> {
+        const ZEROS: &[Instruction] = &[Instruction {
+            op: Op::Illegal,
+            rd: crate::Register::ZERO,
+            rs1: crate::Register::ZERO,
+            rs2: crate::Register::ZERO,
+            immediate: 0,
+        }];
+        let after = self.segments.partition_point(|segment| segment.address <= pc);
+        let segment = self.segments[..after].last().filter(|segment| segment.executable)?;
+        if !pc.is_multiple_of(4) || u64::from(pc - segment.address) + 4 > u64::from(segment.size) {
+            return None;
+        }
+        let code = Code { start: segment.address.next_multiple_of(4), instructions: &segment.code };
+        Some(if code.get(pc).is_some() { code } else { Code { start: pc, instructions: ZEROS } })
+    }
+}
+
+impl Segment {
+    /// `free` is the lowest address that earlier segments leave free.
+    fn new(
+        header: &elf::ProgramHeader32<LittleEndian>,
+        file: &[u8],
+        free: u32,
+    ) -> Result<Segment, LoadError> {
+        let (address, size) = (header.p_vaddr(LittleEndian), header.p_memsz(LittleEndian));
+        let refuse = |problem| LoadError::Segment { address, problem };
+        if address < MEMORY_START || u64::from(address) + u64::from(size) > u64::from(MEMORY_END) {
+            return Err(refuse("lies outside memory, which is 0x00010000 to 0x7fffffff"));
+        }
+        if address < free {
+            return Err(refuse("overlaps another"));
+        }
+        let contents = match header.p_filesz(LittleEndian) {
+            0 => &[][..],
+            len if len > size => return Err(refuse("is larger in the file than in memory")),
+            _ => header
+                .data(LittleEndian, file)
+                .map_err(|()| refuse("reaches past the end of the file"))?,
+        };
+
+        let executable = header.p_flags(LittleEndian) & elf::PF_X != 0;
+        let padding = address.next_multiple_of(4) - address;
+        let words = if executable { size.saturating_sub(padding) / 4 } else { 0 };
+        let code = (contents.get(padding as usize..).unwrap_or_default().chunks(4))
+            .take(words as usize)
+            .map(|bytes| decode(bytes.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte))))
+            .collect();
+        Ok(Segment { address, size, contents: contents.to_vec(), executable, code })
+    }
+}
+
+impl<'a> Code<'a> {
+    /// Rotating sends the low bits of a misaligned address to the top, so that the one bounds
+    /// check refuses it too.
+    #[inline(always)]
+    pub(crate) fn get(self, pc: u32) -> Option<&'a Instruction> {
+        self.instructions.get(pc.wrapping_sub(self.start).rotate_right(2) as usize)
+    }
+}
