@@ -1,0 +1,198 @@
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Secret};
+
+/// The etcd key that says, as a decimal number, on how many machines the store puts an object
+/// before it acknowledges it. The launcher works that out from Ceph's own maps every few seconds
+/// and holds the key under a lease, so it is absent when nobody has checked lately.
+pub const ATTESTED_COPIES_KEY: &str = "/contrail/store/copies";
+
+/// Everything that one node needs to run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSettings {
+    /// Unique in the cluster, and the same from one start to the next.
+    pub name: String,
+    /// Holds caches only: the node may find it old or empty.
+    pub data: PathBuf,
+    pub cores: u32,
+    pub memory: ByteSize,
+    /// Disk for epoch summaries.
+    pub summary_cache: ByteSize,
+    /// Disk for chunks of recordings.
+    pub chunk_cache: ByteSize,
+    /// [`Secret::hash`] of the first administrator's token.
+    pub administrator_token_hash: String,
+    /// HTTPS, for clients.
+    pub api: Endpoint,
+    /// gRPC over mutual TLS, for other nodes.
+    pub peer: Endpoint,
+    /// Serves the API, and is the node's identity towards its peers, as server and as client.
+    pub tls: TlsFiles,
+    pub etcd: EtcdSettings,
+    pub store: StoreSettings,
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoint {
+    pub listen: SocketAddr,
+    /// `host:port` as others reach it. The node's certificate must name the host.
+    pub advertise: String,
+}
+
+/// PEM files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub ca: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdSettings {
+    /// Such as `https://alpha:7379`. A member that is rejoining refuses requests for a moment, so
+    /// a caller must be ready to try the next.
+    pub endpoints: Vec<String>,
+    /// For an etcd with an authority of its own. Otherwise the node's own files serve.
+    pub tls: Option<TlsFiles>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreSettings {
+    /// S3 gateways to the same bucket, addressed by path, the nearest first.
+    pub endpoints: Vec<String>,
+    /// It must exist already.
+    pub bucket: String,
+    pub region: String,
+    pub access_key: String,
+    pub secret_key: Secret,
+    /// The authority that signed the gateways' certificates, if the system does not know it.
+    pub ca: Option<PathBuf>,
+    pub durability: Durability,
+}
+
+/// How a node knows that an object which the store has acknowledged is on three machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// [`ATTESTED_COPIES_KEY`] must say so.
+    Checked,
+    /// The operator says so, for a store that we cannot look into.
+    Vouched,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub cores_per_query: u32,
+    /// A query whose answer passes this size fails.
+    pub answer_size: ByteSize,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits { cores_per_query: 800, answer_size: ByteSize::gb(10) }
+    }
+}
+
+impl NodeSettings {
+    /// Reads and checks the file. Relative paths in it start from its folder.
+    pub fn load(path: &Path) -> Result<NodeSettings, Error> {
+        let mut settings: NodeSettings = crate::read(path)?;
+        settings.check().map_err(|problem| Error::new(path, problem))?;
+        let folder = crate::folder_of(path);
+        settings.data = folder.join(&settings.data);
+        settings.store.ca = settings.store.ca.map(|ca| folder.join(ca));
+        for files in [&mut settings.tls].into_iter().chain(&mut settings.etcd.tls) {
+            for file in [&mut files.ca, &mut files.certificate, &mut files.key] {
+                *file = folder.join(&file);
+            }
+        }
+        Ok(settings)
+    }
+
+    /// The files with which to reach etcd.
+    pub fn etcd_tls(&self) -> &TlsFiles {
+        self.etcd.tls.as_ref().unwrap_or(&self.tls)
+    }
+
+    fn check(&self) -> Result<(), &'static str> {
+        let rules = [
+            (!self.name.is_empty(), "`name` is empty"),
+            (self.cores > 0, "`cores` must be at least 1"),
+            (self.limits.cores_per_query > 0, "`limits.cores_per_query` must be at least 1"),
+            (!self.etcd.endpoints.is_empty(), "`etcd.endpoints` lists no address"),
+            (!self.store.endpoints.is_empty(), "`store.endpoints` lists no address"),
+            (
+                blake3::Hash::from_hex(&self.administrator_token_hash).is_ok(),
+                "`administrator_token_hash` must be 64 hex digits",
+            ),
+        ];
+        rules.into_iter().try_for_each(|(holds, problem)| holds.then_some(()).ok_or(problem))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = r#"
+        name = "alpha"
+        data = "cache"
+        cores = 8
+        memory = "24 GiB"
+        summary_cache = "8 GiB"
+        chunk_cache = "4 GiB"
+        administrator_token_hash = "af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262"
+        api = { listen = "0.0.0.0:7400", advertise = "alpha:7400" }
+        peer = { listen = "0.0.0.0:7401", advertise = "alpha:7401" }
+        tls = { ca = "/secrets/ca.pem", certificate = "alpha.pem", key = "alpha.key" }
+        etcd.endpoints = ["https://beta:2379"]
+        [store]
+        endpoints = ["https://gamma"]
+        bucket = "contrail"
+        region = "default"
+        access_key = "contrail"
+        secret_key = "hunter2"
+        durability = "vouched"
+    "#;
+
+    fn load(text: &str) -> (PathBuf, Result<NodeSettings, Error>) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("node.toml");
+        crate::write_private(&path, text.as_bytes()).unwrap();
+        (folder.path().to_owned(), NodeSettings::load(&path))
+    }
+
+    #[test]
+    fn relative_paths_start_from_the_file_and_secrets_do_not_print() {
+        let (folder, settings) = load(EXAMPLE);
+        let settings = settings.unwrap();
+        assert_eq!(settings.etcd_tls().key, folder.join("alpha.key"));
+        assert_eq!(settings.tls.ca, Path::new("/secrets/ca.pem"));
+        assert!(!format!("{settings:?}").contains("hunter2"));
+        assert_eq!(load(&toml::to_string(&settings).unwrap()).1.unwrap(), settings);
+    }
+
+    #[test]
+    fn a_mistake_is_named_with_its_file() {
+        for (right, wrong, named) in [
+            ("cores = 8", "cores = 0", "`cores` must be at least 1"),
+            ("cores = 8", "corse = 8", "unknown field `corse`"),
+            ("durability = \"vouched\"", "", "missing field `durability`"),
+        ] {
+            let message = load(&EXAMPLE.replace(right, wrong)).1.unwrap_err().to_string();
+            assert!(message.contains(named) && message.contains("node.toml"), "{message}");
+        }
+    }
+}
