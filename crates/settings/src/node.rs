@@ -20,10 +20,13 @@ pub struct NodeSettings {
     /// Holds caches only: the node may find it old or empty.
     pub data: PathBuf,
     pub cores: u32,
+    #[serde(serialize_with = "exact_size")]
     pub memory: ByteSize,
     /// Disk for epoch summaries.
+    #[serde(serialize_with = "exact_size")]
     pub summary_cache: ByteSize,
     /// Disk for chunks of recordings.
+    #[serde(serialize_with = "exact_size")]
     pub chunk_cache: ByteSize,
     /// [`Secret::hash`] of the first administrator's token.
     pub administrator_token_hash: String,
@@ -96,6 +99,7 @@ pub enum Durability {
 pub struct Limits {
     pub cores_per_query: u32,
     /// A query whose answer passes this size fails.
+    #[serde(serialize_with = "exact_size")]
     pub answer_size: ByteSize,
 }
 
@@ -140,6 +144,11 @@ impl NodeSettings {
         ];
         rules.into_iter().try_for_each(|(holds, problem)| holds.then_some(()).ok_or(problem))
     }
+}
+
+/// Writes a size as a number of bytes, because the library's own form rounds it.
+fn exact_size<S: serde::Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_u64(size.as_u64())
 }
 
 #[cfg(test)]
