@@ -1,15 +1,20 @@
 //! Queries and answers: `docs/spec/machine.md`, sections 3 and 4.
 
 mod answer;
+pub mod json;
 mod selector;
+
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use answer::Row;
+pub use answer::{Row, RowError, canonical_text};
+pub use json::QueryError;
 pub use selector::{Range, Selector, Term};
 
-/// The derived `serde` form is for messages between nodes, not for the JSON that users write.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The derived `serde` form is for messages between nodes, not for the JSON that users write,
+/// which [`json`] reads. The default asks for everything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     pub sources: Selector,
     pub sinks: Selector,
@@ -35,4 +40,23 @@ pub enum Grain {
     #[default]
     Byte,
     Event,
+}
+
+impl Policy {
+    pub const ALL: [Policy; 3] = [Policy::Copy, Policy::Data, Policy::Index];
+
+    /// As a query spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Policy::Copy => "copy",
+            Policy::Data => "data",
+            Policy::Index => "index",
+        }
+    }
+}
+
+impl fmt::Display for Policy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.name())
+    }
 }

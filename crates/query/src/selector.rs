@@ -45,6 +45,12 @@ impl Selector {
     }
 }
 
+impl Default for Selector {
+    fn default() -> Selector {
+        Selector::everything()
+    }
+}
+
 impl Term {
     pub const EVERYTHING: Term =
         Term { events: Range::ALL, channels: Range::ALL, time: Range::ALL, bytes: Range::ALL };

@@ -1,0 +1,17 @@
+# Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
+
+.PHONY: build test lint
+
+# Leaves the program at target/release/contrail.
+build:
+	@scripts/set-up build
+	cargo build --release --locked --bin contrail
+
+test:
+	@scripts/set-up build test
+	cargo test --workspace --locked
+
+lint:
+	@scripts/set-up build
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings

@@ -1,0 +1,75 @@
+//! How an error becomes a message and an exit status.
+
+use std::{
+    error::Error,
+    fmt,
+    io::{self, Write},
+    process::ExitCode,
+};
+
+/// The statuses of `docs/spec/cli.md`. An error that was given none is a `Failure`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Status {
+    Failure = 1,
+    BadInput = 2,
+    #[allow(dead_code, reason = "no command can be busy yet")]
+    Busy = 75,
+}
+
+/// The reader of standard output has gone, as `head` does. That deserves no message.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output was closed")]
+pub(crate) struct ClosedPipe;
+
+/// Carries a status through `anyhow`, and adds nothing to the message.
+#[derive(Debug)]
+struct WithStatus {
+    status: Status,
+    error: anyhow::Error,
+}
+
+impl Status {
+    /// Makes `error` end the program with this status, whatever context is added to it later.
+    pub(crate) fn because(self, error: impl Into<anyhow::Error>) -> anyhow::Error {
+        WithStatus { status: self, error: error.into() }.into()
+    }
+}
+
+/// For `map_err`: the mistake is in the user's arguments or files.
+#[allow(dead_code, reason = "no command reads input yet")]
+pub(crate) fn bad_input(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    Status::BadInput.because(error)
+}
+
+pub(crate) fn report(outcome: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    if !error.is::<ClosedPipe>() {
+        // If standard error cannot be written either, the status is all that is left to say.
+        let _ = writeln!(io::stderr(), "error: {}", message(&error));
+    }
+    let given = error.chain().find_map(|cause| cause.downcast_ref::<WithStatus>());
+    ExitCode::from(given.map_or(Status::Failure, |given| given.status) as u8)
+}
+
+/// The causes on one line, leaving out any that an outer error has already quoted.
+fn message(error: &anyhow::Error) -> String {
+    let mut line = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !line.contains(&cause) {
+            line = format!("{line}: {cause}");
+        }
+    }
+    line
+}
+
+impl fmt::Display for WithStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.error)
+    }
+}
+
+impl Error for WithStatus {
+    fn source(&self) -> Option<&(dyn Error + 'static)> {
+        self.error.source()
+    }
+}

@@ -1,0 +1,33 @@
+//! The `contrail` program. `docs/spec/cli.md` lists the forms that scripts may rely on.
+//!
+//! Results go to standard output through [`output`]; progress and messages go to standard error.
+//! A command never exits by itself: it returns an error, and [`exit`] picks the status.
+
+mod commands;
+mod exit;
+mod output;
+
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::Parser;
+
+/// Which inputs influenced this output, and what did this input touch?
+#[derive(Debug, Parser)]
+#[command(name = "contrail", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    exit::report(run(CommandLine::parse().command))
+}
+
+fn run(command: commands::Command) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new().context("cannot start threads")?;
+    let outcome = runtime.block_on(command.run());
+    // A failed command may leave blocking work behind, and the user should not wait for that.
+    runtime.shutdown_background();
+    outcome
+}
