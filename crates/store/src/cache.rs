@@ -1,0 +1,264 @@
+//! A worker's copies of the chunks that it has read.
+//!
+//! A chunk is named by its hash, and is checked against it whenever it comes from the disk or the
+//! store. So nothing on the disk needs to be synced, locked or up to date: a file that is wrong in
+//! any way is a miss, and a file that cannot be written is one more fetch later.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use blake3::Hash;
+use bytes::Bytes;
+use moka::notification::RemovalCause;
+use moka::policy::EvictionPolicy;
+use tokio::sync::Semaphore;
+
+/// A chunk that finds this many others waiting for the disk is not written.
+const DISK_WRITES_MAX: usize = 16;
+/// What even the smallest file takes up.
+const DISK_BLOCK_BYTES: u64 = 4096;
+
+/// Chunks by hash: a few in memory, and more on the local disk. Clones share one cache.
+#[derive(Clone, Debug)]
+pub struct ChunkCache {
+    /// Also what makes simultaneous readers of one chunk share one fetch.
+    memory: moka::future::Cache<Hash, Bytes>,
+    disk: Arc<Disk>,
+    counters: Arc<Counters>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CacheError<E> {
+    #[error(transparent)]
+    Fetch(E),
+    #[error("the store's copy of chunk {0} does not match its hash")]
+    Damaged(Hash),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CacheStatistics {
+    pub reads: u64,
+    pub fetches: u64,
+    pub fetched_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+struct Counters {
+    reads: AtomicU64,
+    fetches: AtomicU64,
+    fetched_bytes: AtomicU64,
+}
+
+#[derive(Debug)]
+struct Disk {
+    folder: PathBuf,
+    budget_bytes: u64,
+    /// The size of each file. Eviction from here removes the file.
+    files: moka::sync::Cache<Hash, u64>,
+    writes: Arc<Semaphore>,
+}
+
+impl ChunkCache {
+    /// Takes over `folder` and whatever an earlier start left in it. Blocks while it looks.
+    pub fn open(folder: PathBuf, disk_bytes: u64, memory_bytes: u64) -> ChunkCache {
+        let memory = moka::future::Cache::builder()
+            .eviction_policy(EvictionPolicy::lru())
+            .max_capacity(memory_bytes)
+            .weigher(|_, chunk: &Bytes| weight(chunk.len() as u64))
+            .build();
+        let disk = Arc::new(Disk::open(folder, disk_bytes));
+        ChunkCache { memory, disk, counters: Arc::default() }
+    }
+
+    /// The chunk with this hash. `fetch` is awaited only if there is no good copy here and nobody
+    /// else is fetching it.
+    pub async fn get<E: Send + Sync + 'static>(
+        &self,
+        hash: Hash,
+        fetch: impl Future<Output = Result<Bytes, E>>,
+    ) -> Result<Bytes, Arc<CacheError<E>>> {
+        self.counters.reads.fetch_add(1, Ordering::Relaxed);
+        let chunk = self.memory.try_get_with(hash, self.load(hash, fetch)).await;
+        // Left to itself the library evicts every few dozen insertions, which is many megabytes.
+        self.memory.run_pending_tasks().await;
+        chunk
+    }
+
+    pub fn statistics(&self) -> CacheStatistics {
+        CacheStatistics {
+            reads: self.counters.reads.load(Ordering::Relaxed),
+            fetches: self.counters.fetches.load(Ordering::Relaxed),
+            fetched_bytes: self.counters.fetched_bytes.load(Ordering::Relaxed),
+            disk_bytes: self.disk.files.weighted_size(),
+        }
+    }
+
+    async fn load<E>(
+        &self,
+        hash: Hash,
+        fetch: impl Future<Output = Result<Bytes, E>>,
+    ) -> Result<Bytes, CacheError<E>> {
+        if self.disk.files.get(&hash).is_some() {
+            let disk = Arc::clone(&self.disk);
+            if let Ok(Some(chunk)) = tokio::task::spawn_blocking(move || disk.read(hash)).await {
+                return Ok(chunk);
+            }
+        }
+        let chunk = fetch.await.map_err(CacheError::Fetch)?;
+        self.counters.fetches.fetch_add(1, Ordering::Relaxed);
+        self.counters.fetched_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        if blake3::hash(&chunk) != hash {
+            return Err(CacheError::Damaged(hash));
+        }
+        if let Ok(permit) = Arc::clone(&self.disk.writes).try_acquire_owned() {
+            let (disk, chunk) = (Arc::clone(&self.disk), chunk.clone());
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = disk.write(hash, &chunk) {
+                    tracing::debug!(%error, "cannot keep a chunk on the disk");
+                }
+                drop(permit);
+            });
+        }
+        Ok(chunk)
+    }
+}
+
+impl Disk {
+    fn open(folder: PathBuf, budget_bytes: u64) -> Disk {
+        let owned = folder.clone();
+        let files = moka::sync::Cache::builder()
+            .eviction_policy(EvictionPolicy::lru())
+            .max_capacity(budget_bytes)
+            .weigher(|_, size: &u64| weight(*size))
+            .eviction_listener(move |hash: Arc<Hash>, _, cause| {
+                if cause != RemovalCause::Replaced {
+                    discard(&owned.join(hash.to_hex().as_str()));
+                }
+            })
+            .build();
+        for entry in std::fs::read_dir(&folder).into_iter().flatten().flatten() {
+            let hash = Hash::from_hex(entry.file_name().as_encoded_bytes());
+            match (hash, entry.metadata()) {
+                (Ok(hash), Ok(metadata)) => files.insert(hash, metadata.len()),
+                _ => discard(&entry.path()),
+            }
+        }
+        files.run_pending_tasks();
+        Disk { folder, budget_bytes, files, writes: Arc::new(Semaphore::new(DISK_WRITES_MAX)) }
+    }
+
+    fn read(&self, hash: Hash) -> Option<Bytes> {
+        let chunk = std::fs::read(self.folder.join(hash.to_hex().as_str())).ok();
+        let chunk = chunk.filter(|chunk| blake3::hash(chunk) == hash);
+        if chunk.is_none() {
+            self.files.invalidate(&hash);
+        }
+        chunk.map(Bytes::from)
+    }
+
+    fn write(&self, hash: Hash, chunk: &[u8]) -> io::Result<()> {
+        if u64::from(weight(chunk.len() as u64)) > self.budget_bytes {
+            return Ok(());
+        }
+        std::fs::create_dir_all(&self.folder)?;
+        // Chunks hold customer data, and this file is for its owner's eyes only.
+        let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
+        draft.write_all(chunk)?;
+        draft.persist(self.folder.join(hash.to_hex().as_str()))?;
+        self.files.insert(hash, chunk.len() as u64);
+        self.files.run_pending_tasks();
+        Ok(())
+    }
+}
+
+fn weight(size: u64) -> u32 {
+    size.max(1).next_multiple_of(DISK_BLOCK_BYTES).try_into().unwrap_or(u32::MAX)
+}
+
+fn discard(path: &Path) {
+    if let Err(error) = std::fs::remove_file(path) {
+        tracing::debug!(%error, path = %path.display(), "cannot remove a cached chunk");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    const CHUNK_BYTES: u64 = 8192;
+
+    fn chunk(number: u8) -> Bytes {
+        vec![number; CHUNK_BYTES as usize].into()
+    }
+
+    /// Reads the chunks all at once, and returns how many of them had to be fetched.
+    async fn fetches(cache: &ChunkCache, numbers: impl IntoIterator<Item = u8>) -> u64 {
+        let before = cache.statistics().fetches;
+        let read = |number| async move {
+            let fetch = async {
+                tokio::task::yield_now().await;
+                io::Result::Ok(chunk(number))
+            };
+            assert_eq!(
+                cache.get(blake3::hash(&chunk(number)), fetch).await.unwrap(),
+                chunk(number)
+            );
+        };
+        join_all(numbers.into_iter().map(read)).await;
+        drop(cache.disk.writes.acquire_many(DISK_WRITES_MAX as u32).await);
+        cache.statistics().fetches - before
+    }
+
+    fn on_disk(folder: &Path, chunks: u64) -> ChunkCache {
+        ChunkCache::open(folder.to_owned(), chunks * CHUNK_BYTES, 0)
+    }
+
+    #[tokio::test]
+    async fn simultaneous_readers_share_one_fetch_even_with_no_room() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(fetches(&on_disk(folder.path(), 0), [7; 50]).await, 1);
+    }
+
+    #[tokio::test]
+    async fn the_disk_outlasts_a_restart_and_stays_within_its_budget() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = || std::fs::read_dir(folder.path()).unwrap().count();
+        assert_eq!(fetches(&on_disk(folder.path(), 4), 0..4).await, 4);
+        std::fs::write(folder.path().join("half-written"), "left by a crash").unwrap();
+        let cache = on_disk(folder.path(), 4);
+        assert_eq!(fetches(&cache, 0..4).await, 0);
+        assert_eq!(fetches(&cache, 4..12).await, 8);
+        assert_eq!(files(), 4);
+        on_disk(folder.path(), 1);
+        assert_eq!(files(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_damaged_emptied_or_unusable_disk_only_costs_fetches() {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = parent.path().join("chunks");
+        let cache = on_disk(&folder, 4);
+        fetches(&cache, 0..2).await;
+        std::fs::write(folder.join(blake3::hash(&chunk(0)).to_hex().as_str()), chunk(1)).unwrap();
+        assert_eq!([fetches(&cache, 0..2).await, fetches(&cache, 0..2).await], [1, 0]);
+        std::fs::remove_dir_all(&folder).unwrap();
+        assert_eq!([fetches(&cache, 0..2).await, fetches(&cache, 0..2).await], [2, 0]);
+        std::fs::remove_dir_all(&folder).unwrap();
+        std::fs::write(&folder, "no folder can be made here").unwrap();
+        assert_eq!([fetches(&cache, 0..2).await, fetches(&cache, 0..2).await], [2, 2]);
+    }
+
+    #[tokio::test]
+    async fn wrong_bytes_from_the_store_are_refused_and_not_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let cache = ChunkCache::open(folder.path().to_owned(), 1 << 20, 1 << 20);
+        let wrong = cache.get(blake3::hash(&chunk(0)), async { io::Result::Ok(chunk(1)) }).await;
+        assert!(matches!(*wrong.unwrap_err(), CacheError::Damaged(_)));
+        assert_eq!(fetches(&cache, [0]).await, 1);
+    }
+}

@@ -1,0 +1,338 @@
+//! Runs one request against whichever gateway will answer it.
+//!
+//! A dead gateway refuses at once, but a paused or cut-off one says nothing, and neither does a
+//! healthy one that waits for a storage daemon. We cannot tell these apart, so we never give up on
+//! an attempt: when all have been silent for a while we start one more elsewhere, and the first
+//! answer counts. A gateway that fails or is overtaken goes to the back of the line, so that only
+//! the requests under way at the time pay for its silence.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use object_store::{Error, ObjectStore, Result};
+use tokio::time::{Instant, sleep_until};
+
+/// A request fails after this long without an answer. Ceph took up to 14 s to get over a frozen
+/// storage daemon or a lost monitor, and a request should outlast that.
+pub const STORE_DEADLINE: Duration = Duration::from_secs(25);
+/// How long a suspect is passed over before one request tries it again.
+const SUSPICION: Duration = Duration::from_secs(5);
+/// The pause before a gateway that has failed a request is given the same request again.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Silence counts once it is this many times the usual wait, so that a store which is merely busy
+/// does not get every request twice.
+const PATIENCE_FACTOR: u32 = 4;
+const PATIENCE_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(crate) struct Failover {
+    /// The nearest first.
+    gateways: Vec<Gateway>,
+    pub(crate) reads: Patience,
+    pub(crate) writes: Patience,
+    failovers: AtomicU64,
+}
+
+#[derive(Debug)]
+struct Gateway {
+    name: String,
+    store: Arc<dyn ObjectStore>,
+    suspect_until: Mutex<Option<Instant>>,
+}
+
+/// How long one kind of request may be silent before another gateway is asked too.
+#[derive(Debug)]
+pub(crate) struct Patience {
+    least: Duration,
+    /// A moving average of the wait for a first sign of life.
+    usual: Mutex<Duration>,
+}
+
+/// An attempt reports here whenever part of its answer arrives.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Pulse(Arc<Mutex<Option<Beats>>>);
+
+#[derive(Clone, Copy, Debug)]
+struct Beats {
+    first: Instant,
+    latest: Instant,
+}
+
+/// Where one request stands with one gateway.
+enum Attempt {
+    DueAt(Instant),
+    Running { since: Instant, pulse: Pulse },
+}
+
+impl Failover {
+    pub(crate) fn new(gateways: Vec<(String, Arc<dyn ObjectStore>)>) -> Failover {
+        let gateway = |(name, store)| Gateway { name, store, suspect_until: Mutex::new(None) };
+        Failover {
+            gateways: gateways.into_iter().map(gateway).collect(),
+            reads: Patience::at_least(Duration::from_millis(300)),
+            // A write shows no progress, and waits for several disks.
+            writes: Patience::at_least(Duration::from_millis(750)),
+            failovers: AtomicU64::new(0),
+        }
+    }
+
+    pub(crate) fn failovers(&self) -> u64 {
+        self.failovers.load(Ordering::Relaxed)
+    }
+
+    /// `request` may run several times at once, and must be harmless to repeat.
+    pub(crate) async fn run<T, F: Future<Output = Result<T>>>(
+        &self,
+        patience: &Patience,
+        request: impl Fn(Arc<dyn ObjectStore>, Pulse) -> F,
+    ) -> Result<T> {
+        let start = Instant::now();
+        let line = self.line(start);
+        let mut attempts: Vec<Attempt> = line.iter().map(|_| Attempt::DueAt(start)).collect();
+        let mut running = FuturesUnordered::new();
+        let mut problem = None;
+        loop {
+            let now = Instant::now();
+            let deadline = attempts.iter().filter_map(Attempt::heard).max().unwrap_or(start);
+            let deadline = deadline + STORE_DEADLINE;
+            if now >= deadline {
+                return Err(unavailable(problem));
+            }
+            // Each further attempt is waited for twice as long as the one before.
+            let doubling = 1 << running.len().saturating_sub(1).min(8);
+            let quiet_since = attempts.iter().filter_map(Attempt::quiet_since).max();
+            let wanted = quiet_since.map_or(now, |since| since + patience.current() * doubling);
+            let next = attempts.iter().enumerate().filter_map(|(place, attempt)| match attempt {
+                Attempt::DueAt(due) => Some((*due, place)),
+                Attempt::Running { .. } => None,
+            });
+            let next = next.min().map(|(due, place)| (due.max(wanted), place));
+            if let Some((_, place)) = next.filter(|(due, _)| *due <= now) {
+                let pulse = Pulse::default();
+                let answer = request(Arc::clone(&line[place].store), pulse.clone());
+                running.push(async move { (place, answer.await) });
+                attempts[place] = Attempt::Running { since: now, pulse };
+                continue;
+            }
+            let (place, answer) = tokio::select! {
+                biased;
+                Some(finished) = running.next() => finished,
+                () = sleep_until(next.map_or(deadline, |(due, _)| due.min(deadline))) => continue,
+            };
+            match answer {
+                Err(error) if !is_answer(&error) => {
+                    self.suspect(line[place], &error.to_string());
+                    problem = Some(error);
+                    attempts[place] = Attempt::DueAt(Instant::now() + RETRY_PAUSE);
+                }
+                answer => {
+                    self.learn(patience, &line, &attempts, place);
+                    return answer;
+                }
+            }
+        }
+    }
+
+    /// The order in which to ask: the nearest first, and suspects last.
+    fn line(&self, now: Instant) -> Vec<&Gateway> {
+        let mut line = Vec::with_capacity(self.gateways.len());
+        let mut suspects = Vec::new();
+        for gateway in &self.gateways {
+            match &mut *lock(&gateway.suspect_until) {
+                Some(until) if now < *until || !line.is_empty() => suspects.push(gateway),
+                Some(until) => {
+                    // This request finds out whether it is back, and the others stay away.
+                    *until = now + SUSPICION;
+                    line.push(gateway);
+                }
+                None => line.push(gateway),
+            }
+        }
+        line.append(&mut suspects);
+        line
+    }
+
+    fn learn(&self, patience: &Patience, line: &[&Gateway], attempts: &[Attempt], winner: usize) {
+        let Attempt::Running { since: won_from, pulse } = &attempts[winner] else { return };
+        let first_sign = pulse.beats().map_or_else(Instant::now, |beats| beats.first);
+        patience.observe(first_sign - *won_from);
+        if lock(&line[winner].suspect_until).take().is_some() {
+            tracing::info!(gateway = line[winner].name, "a gateway answers again");
+        }
+        for (gateway, attempt) in line.iter().zip(attempts) {
+            if matches!(attempt, Attempt::Running { since, .. } if since < won_from) {
+                self.suspect(gateway, "another gateway answered first");
+            }
+        }
+    }
+
+    fn suspect(&self, gateway: &Gateway, reason: &str) {
+        self.failovers.fetch_add(1, Ordering::Relaxed);
+        if lock(&gateway.suspect_until).replace(Instant::now() + SUSPICION).is_none() {
+            tracing::warn!(gateway = gateway.name, reason, "passing over a gateway");
+        }
+    }
+}
+
+impl Attempt {
+    fn heard(&self) -> Option<Instant> {
+        match self {
+            Attempt::DueAt(_) => None,
+            Attempt::Running { pulse, .. } => pulse.beats().map(|beats| beats.latest),
+        }
+    }
+
+    fn quiet_since(&self) -> Option<Instant> {
+        match self {
+            Attempt::DueAt(_) => None,
+            Attempt::Running { since, .. } => self.heard().or(Some(*since)),
+        }
+    }
+}
+
+impl Patience {
+    fn at_least(least: Duration) -> Patience {
+        Patience { least, usual: Mutex::new(Duration::ZERO) }
+    }
+
+    fn current(&self) -> Duration {
+        (*lock(&self.usual) * PATIENCE_FACTOR).clamp(self.least, PATIENCE_MAX)
+    }
+
+    fn observe(&self, wait: Duration) {
+        // One long stall says little about the usual wait.
+        let wait = wait.min(self.current());
+        let mut usual = lock(&self.usual);
+        *usual = (*usual * 7 + wait) / 8;
+    }
+}
+
+impl Pulse {
+    pub(crate) fn beat(&self) {
+        let now = Instant::now();
+        lock(&self.0).get_or_insert(Beats { first: now, latest: now }).latest = now;
+    }
+
+    fn beats(&self) -> Option<Beats> {
+        *lock(&self.0)
+    }
+}
+
+/// Whether every other gateway would say the same.
+fn is_answer(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::NotFound { .. }
+            | Error::NotModified { .. }
+            | Error::Precondition { .. }
+            | Error::InvalidPath { .. }
+    )
+}
+
+fn unavailable(problem: Option<Error>) -> Error {
+    let mut message = format!(
+        "no gateway completed the request in {} s: too few storage machines are up, or none of \
+         the gateways can be reached",
+        STORE_DEADLINE.as_secs()
+    );
+    if let Some(problem) = problem {
+        message += &format!(" (the last failure: {problem})");
+    }
+    Error::Generic { store: "store", source: message.into() }
+}
+
+/// Every value locked here is valid at all times, so a panic elsewhere cannot spoil it.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[derive(Clone, Copy)]
+    enum Health {
+        AnswersIn(u64),
+        /// Sends a part every 100 ms, this many times.
+        Trickles(u64),
+        Dead,
+        Paused,
+    }
+    use Health::*;
+
+    fn gateways(count: usize) -> Failover {
+        let gateway = |index: usize| (index.to_string(), Arc::new(InMemory::new()) as _);
+        Failover::new((0..count).map(gateway).collect())
+    }
+
+    /// One read, on the test's own clock: who answered, the milliseconds taken, who was asked.
+    async fn read(failover: &Failover, health: &[Health]) -> (Option<usize>, u128, Vec<usize>) {
+        let (start, asked) = (Instant::now(), Mutex::new(Vec::new()));
+        let request = |store, pulse: Pulse| {
+            let is_asked = |gateway: &Gateway| Arc::ptr_eq(&gateway.store, &store);
+            let index = failover.gateways.iter().position(is_asked).unwrap();
+            lock(&asked).push(index);
+            async move {
+                match health[index] {
+                    AnswersIn(milliseconds) => sleep(Duration::from_millis(milliseconds)).await,
+                    Trickles(parts) => {
+                        for _ in 0..parts {
+                            sleep(Duration::from_millis(100)).await;
+                            pulse.beat();
+                        }
+                    }
+                    Dead => return Err(unavailable(None)),
+                    Paused => std::future::pending().await,
+                }
+                Ok(index)
+            }
+        };
+        let answer = failover.run(&failover.reads, request).await;
+        (answer.ok(), start.elapsed().as_millis(), asked.into_inner().unwrap())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lost_gateway_costs_one_request_a_moment_and_is_used_again_when_it_returns() {
+        for (lost, cost) in [(Dead, 0), (Paused, 300)] {
+            let failover = gateways(2);
+            let (broken, mended) = ([lost, AnswersIn(10)], [AnswersIn(10); 2]);
+            assert_eq!(read(&failover, &broken).await, (Some(1), cost + 10, vec![0, 1]));
+            assert_eq!(read(&failover, &broken).await, (Some(1), 10, vec![1]));
+            sleep(SUSPICION).await;
+            let (trial, other) = tokio::join!(read(&failover, &mended), read(&failover, &mended));
+            assert_eq!((trial.2, other.2), (vec![0], vec![1]));
+            assert_eq!(read(&failover, &mended).await, (Some(0), 10, vec![0]));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_answer_that_keeps_arriving_is_neither_repeated_nor_cut_off() {
+        let outcome = read(&gateways(2), &[Trickles(600), AnswersIn(10)]).await;
+        assert_eq!(outcome, (Some(0), 60_000, vec![0]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_slow_everywhere_soon_gets_each_request_only_once() {
+        let (failover, slow) = (gateways(2), [AnswersIn(1000); 2]);
+        assert_eq!(read(&failover, &slow).await, (Some(0), 1000, vec![0, 1]));
+        for _ in 0..10 {
+            read(&failover, &slow).await;
+        }
+        assert_eq!(read(&failover, &slow).await, (Some(0), 1000, vec![0]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_nobody_answers_ends_at_the_deadline() {
+        for health in [[Paused, Paused], [Dead, Paused], [Dead, Dead]] {
+            let (answer, taken, asked) = read(&gateways(2), &health).await;
+            assert_eq!((answer, taken), (None, STORE_DEADLINE.as_millis()));
+            assert!(asked.len() <= 102, "{} attempts", asked.len());
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! One bucket, reached through several gateways.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::BytesMut;
+use contrail_settings::StoreSettings;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
+use object_store::path::Path;
+use object_store::{
+    Certificate, ClientOptions, CopyOptions, Error, GetOptions, GetResult, GetResultPayload,
+    ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, RetryConfig,
+};
+
+use crate::failover::{Failover, Pulse};
+
+const DELETES_AT_ONCE: usize = 16;
+/// A damaged header must not make us reserve more than this ahead of the bytes.
+const RESERVATION_BYTES_MAX: u64 = 64 << 20;
+
+/// An [`ObjectStore`] that survives the loss of a gateway, and answers or fails within
+/// [`STORE_DEADLINE`](crate::STORE_DEADLINE).
+///
+/// A write may be carried out twice, and the second time may come late. So give one key only one
+/// content, and expect a deleted object to return now and then. For the same reason conditional
+/// and multipart writes are refused. A read or a listing is held whole in memory.
+#[derive(Clone, Debug)]
+pub struct Gateways(Arc<Failover>);
+
+impl Gateways {
+    /// Sends nothing yet, so it fails only on bad settings.
+    pub fn connect(settings: &StoreSettings) -> Result<Gateways> {
+        // This fails only if the process has its provider already.
+        #[allow(deprecated, reason = "the whole program uses ring")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        // Deadlines and retries belong to the failover, which sees all the gateways.
+        let mut options = ClientOptions::new().with_timeout_disabled().with_allow_http(true);
+        if let Some(path) = &settings.ca {
+            let pem = std::fs::read(path).map_err(|error| Error::Generic {
+                store: "store",
+                source: format!("cannot read {}: {error}", path.display()).into(),
+            })?;
+            options = Certificate::from_pem_bundle(&pem)?.into_iter().fold(
+                options.with_no_system_certificates(true),
+                ClientOptions::with_root_certificate,
+            );
+        }
+        let connect = |endpoint: &String| {
+            let store = AmazonS3Builder::new()
+                .with_endpoint(endpoint)
+                .with_bucket_name(&settings.bucket)
+                .with_region(&settings.region)
+                .with_access_key_id(&settings.access_key)
+                .with_secret_access_key(settings.secret_key.reveal())
+                // TLS protects the bytes already, and SHA-256 would be paid for on both sides.
+                .with_unsigned_payload(endpoint.starts_with("https:"))
+                .with_disable_bulk_delete(true)
+                .with_client_options(options.clone())
+                .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+                .build()?;
+            Ok((endpoint.clone(), Arc::new(store) as Arc<dyn ObjectStore>))
+        };
+        let gateways = settings.endpoints.iter().map(connect).collect::<Result<_>>()?;
+        Ok(Gateways(Arc::new(Failover::new(gateways))))
+    }
+
+    /// How often a gateway has failed a request, or been overtaken by another.
+    pub fn failovers(&self) -> u64 {
+        self.0.failovers()
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Gateways {
+    async fn put_opts(
+        &self,
+        location: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        if options.mode != PutMode::Overwrite {
+            return Err(unrepeatable("a conditional write"));
+        }
+        let put = |store: Arc<dyn ObjectStore>, _| {
+            let (payload, options) = (payload.clone(), options.clone());
+            async move { store.put_opts(location, payload, options).await }
+        };
+        self.0.run(&self.0.writes, put).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        Err(unrepeatable("a multipart write"))
+    }
+
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        let get = |store, pulse| get_whole(store, location, options.clone(), pulse);
+        self.0.run(&self.0.reads, get).await
+    }
+
+    fn delete_stream(
+        &self,
+        locations: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let failover = Arc::clone(&self.0);
+        let delete = move |location: Path| {
+            let failover = Arc::clone(&failover);
+            async move {
+                let path = &location;
+                let delete =
+                    |store: Arc<dyn ObjectStore>, _| async move { store.delete(path).await };
+                match failover.run(&failover.writes, delete).await {
+                    Ok(()) | Err(Error::NotFound { .. }) => Ok(location),
+                    Err(error) => Err(error),
+                }
+            }
+        };
+        locations.map_ok(delete).try_buffered(DELETES_AT_ONCE).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (failover, prefix) = (Arc::clone(&self.0), prefix.cloned());
+        let objects = async move {
+            let list = |store: Arc<dyn ObjectStore>, pulse: Pulse| {
+                store
+                    .list(prefix.as_ref())
+                    .inspect_ok(move |_| pulse.beat())
+                    .try_collect::<Vec<_>>()
+            };
+            failover.run(&failover.reads, list).await
+        };
+        objects.map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten_stream().boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let list =
+            |store: Arc<dyn ObjectStore>, _| async move { store.list_with_delimiter(prefix).await };
+        self.0.run(&self.0.reads, list).await
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        Err(unrepeatable("a copy"))
+    }
+}
+
+impl fmt::Display for Gateways {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the store's gateways")
+    }
+}
+
+/// Takes in the whole body before it returns, because a gateway may also stop in the middle.
+async fn get_whole(
+    store: Arc<dyn ObjectStore>,
+    location: &Path,
+    options: GetOptions,
+    pulse: Pulse,
+) -> Result<GetResult> {
+    let wants_body = !options.head;
+    let mut result = store.get_opts(location, options).await?;
+    pulse.beat();
+    if wants_body && let GetResultPayload::Stream(parts) = &mut result.payload {
+        let expected = result.range.end.saturating_sub(result.range.start);
+        let mut body = BytesMut::with_capacity(expected.min(RESERVATION_BYTES_MAX) as usize);
+        while let Some(part) = parts.try_next().await? {
+            body.extend_from_slice(&part);
+            pulse.beat();
+        }
+        *parts = stream::iter([Ok(body.freeze())]).boxed();
+    }
+    Ok(result)
+}
+
+fn unrepeatable(operation: &str) -> Error {
+    Error::NotSupported { source: format!("{operation} cannot be repeated safely").into() }
+}
