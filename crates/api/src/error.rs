@@ -1,0 +1,104 @@
+//! The body of every response that is not a success.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// What went wrong: a code for programs, and a sentence for people.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+    /// When to try again. It is also sent as the `Retry-After` header.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_seconds: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The request's path, parameters or body could not be understood.
+    MalformedRequest,
+    /// The query breaks the rules of the specification.
+    InvalidQuery,
+    RequestTooLarge,
+    /// The token is missing, unknown or revoked.
+    Unauthenticated,
+    Forbidden,
+    UnknownRoute,
+    UnknownQuery,
+    UnknownRecording,
+    UnknownToken,
+    /// The idempotency key already belongs to a different request.
+    IdempotencyConflict,
+    /// The cluster, or the user's share of it, is full. Nothing was saved.
+    Busy,
+    /// This node cannot serve the request now. Another may, or this one later.
+    Unavailable,
+    /// The recording is damaged, or its replay diverges.
+    BadRecording,
+    AnswerTooLarge,
+    /// The query needs more memory than a worker may use.
+    OverBudget,
+    /// The query kept crashing the nodes that worked on it.
+    Crashed,
+    Cancelled,
+    Internal,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl ToString) -> ApiError {
+        ApiError { code, message: message.to_string(), retry_after_seconds: None }
+    }
+
+    pub fn busy(message: impl ToString, retry_after_seconds: u32) -> ApiError {
+        let retry_after_seconds = Some(retry_after_seconds);
+        ApiError { retry_after_seconds, ..ApiError::new(ErrorCode::Busy, message) }
+    }
+}
+
+impl ErrorCode {
+    pub fn status(self) -> StatusCode {
+        use ErrorCode::*;
+        match self {
+            MalformedRequest | InvalidQuery => StatusCode::BAD_REQUEST,
+            RequestTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Unauthenticated => StatusCode::UNAUTHORIZED,
+            Forbidden => StatusCode::FORBIDDEN,
+            UnknownRoute | UnknownQuery | UnknownRecording | UnknownToken => StatusCode::NOT_FOUND,
+            IdempotencyConflict | Cancelled => StatusCode::CONFLICT,
+            Busy => StatusCode::TOO_MANY_REQUESTS,
+            Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            BadRecording | AnswerTooLarge | OverBudget => StatusCode::UNPROCESSABLE_ENTITY,
+            Crashed | Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        }
+    }
+
+    /// Whether the fault lies in what the user sent.
+    pub fn is_bad_input(self) -> bool {
+        use ErrorCode::*;
+        self == BadRecording
+            || self.status().is_client_error()
+                && !matches!(
+                    self,
+                    Busy | Unauthenticated | Forbidden | Cancelled | AnswerTooLarge | OverBudget
+                )
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.code.status(), Json(&self)).into_response();
+        let headers = response.headers_mut();
+        if let Some(seconds) = self.retry_after_seconds {
+            headers.insert(header::RETRY_AFTER, seconds.into());
+        }
+        if self.code == ErrorCode::Unauthenticated {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}

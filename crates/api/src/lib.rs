@@ -1,0 +1,9 @@
+//! The public API's JSON types and errors, shared by nodes and clients. See `docs/api.md`.
+
+mod error;
+mod number;
+mod tokens;
+
+pub use error::{ApiError, ErrorCode};
+pub use number::Big;
+pub use tokens::{IssuedToken, NewToken, Token, TokenList};

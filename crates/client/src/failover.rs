@@ -1,0 +1,219 @@
+//! Choosing a node, and choosing another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use contrail_api::{ApiError, ErrorCode};
+use contrail_settings::ClientSettings;
+use futures::FutureExt;
+use futures::future::select_ok;
+use rand::seq::SliceRandom;
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Method, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Error;
+
+/// How long a request is retried, unless [`Client::with_patience`] says otherwise.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a node that answers pings may take over an ordinary request.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+const BULK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(300);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const PING_INTERVAL: Duration = Duration::from_millis(400);
+const PING_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A ping waits behind the uploads on its connection, so it needs longer there.
+const BULK_PING_TIMEOUT: Duration = Duration::from_secs(8);
+/// Each node's head start over the next in the race of health checks.
+const RACE_STAGGER: Duration = Duration::from_millis(50);
+const RACE_ENTRANTS_MAX: usize = 16;
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
+
+/// Cheap to clone. Clones share connections and the choice of node.
+#[derive(Clone, Debug)]
+pub struct Client {
+    nodes: Arc<[Node]>,
+    chosen: Arc<Mutex<Choice>>,
+    patience: Duration,
+}
+
+/// One node, for building a request to it.
+#[derive(Clone, Debug)]
+pub struct Node {
+    url: String,
+    prompt: reqwest::Client,
+    bulk: reqwest::Client,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Choice {
+    Working(usize),
+    /// The next race begins with this node.
+    Open(usize),
+}
+
+impl Client {
+    /// Connections are made when first used.
+    pub fn new(settings: &ClientSettings) -> Result<Client, Error> {
+        if settings.nodes.is_empty() {
+            return Err(Error::Settings("no node is listed".into()));
+        }
+        let prompt = connections(settings, PING_TIMEOUT)?;
+        let bulk = connections(settings, BULK_PING_TIMEOUT)?;
+        let node = |url: &String| Node {
+            url: url.trim_end_matches('/').into(),
+            prompt: prompt.clone(),
+            bulk: bulk.clone(),
+        };
+        let mut nodes: Vec<Node> = settings.nodes.iter().map(node).collect();
+        nodes.shuffle(&mut rand::rng());
+        let chosen = Arc::new(Mutex::new(Choice::Open(0)));
+        Ok(Client { nodes: nodes.into(), chosen, patience: PATIENCE })
+    }
+
+    pub fn with_patience(self, patience: Duration) -> Client {
+        Client { patience, ..self }
+    }
+
+    /// A client that starts at another node, so that parallel transfers do not all use one.
+    pub fn spread(&self, lane: usize) -> Client {
+        let chosen = Arc::new(Mutex::new(Choice::Open(lane % self.nodes.len())));
+        Client { chosen, ..self.clone() }
+    }
+
+    /// Sends the request that `build` makes until a node answers, and parses the answer.
+    pub async fn json<T: DeserializeOwned>(
+        &self,
+        build: impl Fn(&Node) -> RequestBuilder,
+    ) -> Result<T, Error> {
+        self.exchange(build, Response::json).await
+    }
+
+    /// Like [`Client::json`], with `read` for the body. A failure of `read` is retried too.
+    pub async fn exchange<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        build: impl Fn(&Node) -> RequestBuilder,
+        read: impl Fn(Response) -> F,
+    ) -> Result<T, Error> {
+        let deadline = Instant::now() + self.patience;
+        let mut pause = RETRY_PAUSE_MIN;
+        loop {
+            let problem = match self.choose().await {
+                Ok(index) => match attempt(build(&self.nodes[index]), &read).await {
+                    Err(Error::Unreachable(problem)) => {
+                        self.abandon(index).await;
+                        problem
+                    }
+                    outcome => return outcome,
+                },
+                Err(problem) => problem,
+            };
+            if Instant::now() + pause >= deadline {
+                return Err(Error::Unreachable(problem));
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(RETRY_PAUSE_MAX);
+        }
+    }
+
+    async fn abandon(&self, index: usize) {
+        let mut chosen = self.chosen.lock().await;
+        if matches!(*chosen, Choice::Working(current) if current == index) {
+            *chosen = Choice::Open(index + 1);
+        }
+    }
+
+    async fn choose(&self) -> Result<usize, String> {
+        let mut chosen = self.chosen.lock().await;
+        let first = match *chosen {
+            Choice::Working(index) => return Ok(index),
+            Choice::Open(first) => first,
+        };
+        let entrants = self.nodes.len().min(RACE_ENTRANTS_MAX);
+        let check = |place: usize| {
+            let index = (first + place) % self.nodes.len();
+            async move {
+                if place > 0 {
+                    sleep(RACE_STAGGER * place as u32).await;
+                }
+                let request = self.nodes[index].stream("/healthz").timeout(CONNECT_TIMEOUT);
+                request.send().await?.error_for_status().map(|_| index)
+            }
+            .boxed()
+        };
+        *chosen = Choice::Open(first + entrants);
+        let (index, _) = select_ok((0..entrants).map(check)).await.map_err(describe)?;
+        *chosen = Choice::Working(index);
+        Ok(index)
+    }
+}
+
+impl Node {
+    /// A request with a small body and a small answer.
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.prompt.request(method, format!("{}{path}", self.url)).timeout(ATTEMPT_TIMEOUT)
+    }
+
+    /// A request that moves megabytes, on a connection of its own.
+    pub fn bulk(&self, method: Method, path: &str) -> RequestBuilder {
+        self.bulk.request(method, format!("{}{path}", self.url)).timeout(BULK_ATTEMPT_TIMEOUT)
+    }
+
+    /// A `GET` whose body may take any time.
+    pub fn stream(&self, path: &str) -> RequestBuilder {
+        self.prompt.get(format!("{}{path}", self.url))
+    }
+}
+
+async fn attempt<T, F: Future<Output = reqwest::Result<T>>>(
+    request: RequestBuilder,
+    read: impl Fn(Response) -> F,
+) -> Result<T, Error> {
+    let unreachable = |error| Error::Unreachable(describe(error));
+    let response = request.send().await.map_err(unreachable)?;
+    let status = response.status();
+    if status.is_success() {
+        return read(response).await.map_err(unreachable);
+    }
+    match timeout(ATTEMPT_TIMEOUT, response.json::<ApiError>()).await {
+        Ok(Ok(error)) if error.code == ErrorCode::Unavailable => {
+            Err(Error::Unreachable(error.message))
+        }
+        Ok(Ok(error)) => Err(Error::Api(error)),
+        _ => Err(Error::Unreachable(format!("a node answered {status} without a reason"))),
+    }
+}
+
+fn connections(
+    settings: &ClientSettings,
+    ping_timeout: Duration,
+) -> Result<reqwest::Client, Error> {
+    let mut bearer = HeaderValue::try_from(format!("Bearer {}", settings.token.reveal()))
+        .map_err(|_| Error::Settings("the token holds a character that no token has".into()))?;
+    bearer.set_sensitive(true);
+    let unusable = |error| Error::Settings(describe(error));
+    reqwest::Client::builder()
+        .tls_certs_only(
+            Certificate::from_pem_bundle(settings.ca_certificate.as_bytes()).map_err(unusable)?,
+        )
+        .https_only(true)
+        .no_proxy()
+        .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
+        .connect_timeout(CONNECT_TIMEOUT)
+        .http2_prior_knowledge()
+        .http2_initial_stream_window_size(4 << 20)
+        .http2_initial_connection_window_size(1 << 30)
+        .http2_keep_alive_interval(PING_INTERVAL)
+        .http2_keep_alive_timeout(ping_timeout)
+        .build()
+        .map_err(unusable)
+}
+
+/// The error with its causes, which is where "connection refused" and the like are.
+pub(crate) fn describe(error: reqwest::Error) -> String {
+    let chain = std::iter::successors(Some(&error as &dyn std::error::Error), |link| link.source());
+    chain.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}

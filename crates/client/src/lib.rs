@@ -1,0 +1,32 @@
+//! An HTTP client for a cluster, which fails over between nodes.
+//!
+//! Every request of the API is safe to repeat, so one that fails is simply sent to another node.
+//! A paused node gives no error. It is passed over at the start by racing health checks, and
+//! noticed later by HTTP/2 pings, so that a request may take long without being given up.
+
+mod failover;
+mod tokens;
+
+use contrail_api::{ApiError, ErrorCode};
+pub use failover::{Client, Node};
+pub use reqwest::Method;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A node answered, and another would say the same.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    #[error("no node could serve the request: {0}")]
+    Unreachable(String),
+    #[error("the client's settings are not usable: {0}")]
+    Settings(String),
+}
+
+impl Error {
+    pub fn code(&self) -> Option<ErrorCode> {
+        match self {
+            Error::Api(error) => Some(error.code),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Sends one request to as many members as it takes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use etcd_client::Client;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+use tonic::Code;
+
+use crate::Error;
+
+/// Above the p99 of a write to a saturated etcd (185 ms), so that load alone causes few repeats.
+pub const HEDGE_AFTER: Duration = Duration::from_millis(250);
+/// Long enough for an election and a second try at it.
+const CALL_DEADLINE: Duration = Duration::from_secs(5);
+/// The rest between rounds once every member has answered with an error.
+const ROUND_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub(crate) struct Members {
+    clients: Arc<[Client]>,
+    preferred: watch::Sender<usize>,
+}
+
+impl Members {
+    pub(crate) fn new(clients: Vec<Client>) -> Members {
+        // A random start spreads the nodes over the members.
+        let preferred = watch::Sender::new(rand::random_range(0..clients.len()));
+        Members { clients: clients.into(), preferred }
+    }
+
+    pub(crate) fn preferred(&self) -> watch::Receiver<usize> {
+        self.preferred.subscribe()
+    }
+
+    /// Members are asked again even while their first copy is pending, because a follower loses
+    /// what it forwarded to a leader that then died.
+    pub(crate) async fn call<T, F>(&self, request: impl Fn(Client) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, etcd_client::Error>>,
+    {
+        let deadline = Instant::now() + CALL_DEADLINE;
+        let first = *self.preferred.borrow();
+        let attempt = |number: usize| {
+            let member = (first + number) % self.clients.len();
+            let response = request(self.clients[member].clone());
+            async move { (member, response.await) }
+        };
+        let mut pending = FuturesUnordered::from_iter([attempt(0)]);
+        let mut sent = 1;
+        let mut next_at = Instant::now() + HEDGE_AFTER;
+        let mut last_problem = "no member answered".to_string();
+        loop {
+            tokio::select! {
+                biased;
+                Some((member, response)) = pending.next() => match response.map_err(classify) {
+                    Ok(value) => {
+                        if member != first {
+                            self.preferred.send_replace(member);
+                        }
+                        return Ok(value);
+                    }
+                    Err(Error::Unavailable(problem)) => {
+                        last_problem = problem;
+                        let round_is_over = sent % self.clients.len() == 0;
+                        let pause = if round_is_over { ROUND_PAUSE } else { Duration::ZERO };
+                        next_at = next_at.min(Instant::now() + pause);
+                    }
+                    Err(error) => return Err(error),
+                },
+                () = sleep_until(next_at.min(deadline)) => {
+                    if Instant::now() >= deadline {
+                        return Err(Error::Unavailable(last_problem));
+                    }
+                    pending.push(attempt(sent));
+                    sent += 1;
+                    next_at = Instant::now() + HEDGE_AFTER;
+                }
+            }
+        }
+    }
+}
+
+fn classify(error: etcd_client::Error) -> Error {
+    match error {
+        etcd_client::Error::LeaseKeepAliveError(text) if text.contains("not found") => {
+            Error::LeaseExpired
+        }
+        etcd_client::Error::GRpcStatus(status) => match status.code() {
+            Code::NotFound if status.message().contains("lease") => Error::LeaseExpired,
+            Code::InvalidArgument | Code::OutOfRange | Code::PermissionDenied => {
+                Error::Refused(status.message().into())
+            }
+            _ => Error::Unavailable(status.message().into()),
+        },
+        other => Error::Unavailable(other.to_string()),
+    }
+}
+
+impl std::fmt::Debug for Members {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} etcd members", self.clients.len())
+    }
+}

@@ -1,0 +1,171 @@
+//! An etcd handle with deadlines and failover between members.
+//!
+//! A paused or cut-off member accepts a request and says nothing, so waiting for an error is not
+//! enough. Each call goes to the member that answered last, and whenever that stays silent for
+//! [`HEDGE_AFTER`], to the next member as well. The first answer wins.
+//!
+//! The price is that **a write may be applied more than once, or late, even after an error**.
+//! Every write must therefore be harmless to repeat, or be a transaction that compares revisions
+//! and reads the key in its `else` branch, to learn whether an earlier copy of it succeeded.
+//! All reads are linearizable.
+
+mod failover;
+
+use std::time::Duration;
+
+use etcd_client::{Certificate, Client, ConnectOptions, GetResponse, Identity, TlsOptions};
+pub use etcd_client::{
+    Compare, CompareOp, DeleteOptions, EventType, GetOptions, KeyValue, PutOptions, SortOrder,
+    SortTarget, Txn, TxnOp, TxnOpResponse, TxnResponse, WatchOptions, WatchStream,
+};
+pub use failover::HEDGE_AFTER;
+use failover::Members;
+
+/// etcd hangs up on a client that pings more often than every five seconds.
+const PING_INTERVAL: Duration = Duration::from_secs(6);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const RESPONSE_BYTES_MAX: usize = 64 << 20;
+
+/// Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Etcd {
+    members: Members,
+}
+
+/// PEM text for mutual TLS.
+#[derive(Clone)]
+pub struct Credentials {
+    pub authority: Vec<u8>,
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LeaseId(pub i64);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A write may or may not have been applied.
+    #[error("etcd did not answer in time: {0}")]
+    Unavailable(String),
+    #[error("the etcd lease has expired")]
+    LeaseExpired,
+    #[error("etcd refused the request: {0}")]
+    Refused(String),
+}
+
+impl Etcd {
+    /// Connections are made when first used, so this succeeds while etcd is down.
+    pub async fn connect(
+        endpoints: &[String],
+        credentials: Option<&Credentials>,
+    ) -> Result<Etcd, Error> {
+        let mut options = ConnectOptions::new()
+            .with_keep_alive(PING_INTERVAL, PING_TIMEOUT)
+            .with_keep_alive_while_idle(false)
+            .with_connect_timeout(CONNECT_TIMEOUT)
+            .with_require_leader(true);
+        if let Some(Credentials { authority, certificate, key }) = credentials {
+            options = options.with_tls(
+                TlsOptions::new()
+                    .ca_certificate(Certificate::from_pem(authority))
+                    .identity(Identity::from_pem(certificate, key)),
+            );
+        }
+        let mut clients = Vec::new();
+        for endpoint in endpoints {
+            let client = Client::connect([endpoint], Some(options.clone())).await;
+            clients.push(client.map_err(|error| Error::Refused(format!("{endpoint}: {error}")))?);
+        }
+        if clients.is_empty() {
+            return Err(Error::Refused("no endpoint is configured".into()));
+        }
+        Ok(Etcd { members: Members::new(clients) })
+    }
+
+    pub async fn get(&self, key: &str) -> Result<Option<KeyValue>, Error> {
+        Ok(self.range(key, GetOptions::new()).await?.take_kvs().pop())
+    }
+
+    /// Every key that starts with `prefix`, in order.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<KeyValue>, Error> {
+        Ok(self.range(prefix, GetOptions::new().with_prefix()).await?.take_kvs())
+    }
+
+    pub async fn range(&self, key: &str, options: GetOptions) -> Result<GetResponse, Error> {
+        let options = &options;
+        self.members
+            .call(|client| async move {
+                let mut keys = client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX);
+                keys.get(key, Some(options.clone())).await
+            })
+            .await
+    }
+
+    /// The only way to write. See the crate's note on repeats.
+    pub async fn txn(&self, txn: Txn) -> Result<TxnResponse, Error> {
+        let txn = &txn;
+        self.members
+            .call(|client| async move {
+                let mut keys = client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX);
+                keys.txn(txn.clone()).await
+            })
+            .await
+    }
+
+    /// A repeat of this call grants a second lease, which holds no key and expires unnoticed.
+    pub async fn grant(&self, time_to_live: Duration) -> Result<LeaseId, Error> {
+        let seconds = time_to_live.as_secs() as i64;
+        let grant = |mut client: Client| async move { client.lease_grant(seconds, None).await };
+        Ok(LeaseId(self.members.call(grant).await?.id()))
+    }
+
+    pub async fn renew(&self, lease: LeaseId) -> Result<(), Error> {
+        // Opening a keep-alive stream renews once, and waits for the answer.
+        let renew = |mut client: Client| async move { client.lease_keep_alive(lease.0).await };
+        self.members.call(renew).await.map(drop)
+    }
+
+    pub async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
+        let revoke = |mut client: Client| async move { client.lease_revoke(lease.0).await };
+        match self.members.call(revoke).await {
+            Ok(_) | Err(Error::LeaseExpired) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// A watch is only a hint: etcd 3.4 can lose or repeat events, and the member may fall silent.
+    pub async fn watch(&self, key: &str, options: WatchOptions) -> Result<WatchStream, Error> {
+        let options = &options;
+        let watch =
+            |mut client: Client| async move { client.watch(key, Some(options.clone())).await };
+        self.members.call(watch).await
+    }
+
+    /// Discards the history before `revision`, without which etcd would fill up.
+    pub async fn compact(&self, revision: i64) -> Result<(), Error> {
+        let compact = |mut client: Client| async move { client.compact(revision, None).await };
+        self.members.call(compact).await.map(drop)
+    }
+
+    /// Changes whenever another member becomes the preferred one: the cue to renew a watch.
+    pub fn failovers(&self) -> tokio::sync::watch::Receiver<usize> {
+        self.members.preferred()
+    }
+}
+
+/// The entries that each `get` of a transaction found, in the order of the `get`s.
+pub fn reads(response: &TxnResponse) -> Vec<Vec<KeyValue>> {
+    let read = |operation| match operation {
+        TxnOpResponse::Get(mut found) => Some(found.take_kvs()),
+        _ => None,
+    };
+    response.op_responses().into_iter().filter_map(read).collect()
+}
+
+impl std::fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Credentials").finish_non_exhaustive()
+    }
+}
