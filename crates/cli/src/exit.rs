@@ -7,12 +7,13 @@ use std::{
     process::ExitCode,
 };
 
+use contrail_api::ErrorCode;
+
 /// The statuses of `docs/spec/cli.md`. An error that was given none is a `Failure`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Status {
     Failure = 1,
     BadInput = 2,
-    #[allow(dead_code, reason = "no command can be busy yet")]
     Busy = 75,
 }
 
@@ -36,7 +37,6 @@ impl Status {
 }
 
 /// For `map_err`: the mistake is in the user's arguments or files.
-#[allow(dead_code, reason = "no command reads input yet")]
 pub(crate) fn bad_input(error: impl Into<anyhow::Error>) -> anyhow::Error {
     Status::BadInput.because(error)
 }
@@ -47,8 +47,18 @@ pub(crate) fn report(outcome: anyhow::Result<()>) -> ExitCode {
         // If standard error cannot be written either, the status is all that is left to say.
         let _ = writeln!(io::stderr(), "error: {}", message(&error));
     }
-    let given = error.chain().find_map(|cause| cause.downcast_ref::<WithStatus>());
-    ExitCode::from(given.map_or(Status::Failure, |given| given.status) as u8)
+    ExitCode::from(error.chain().find_map(status).unwrap_or(Status::Failure) as u8)
+}
+
+/// The status that `cause` was given, or that a cluster's error code stands for.
+fn status(cause: &(dyn Error + 'static)) -> Option<Status> {
+    if let Some(given) = cause.downcast_ref::<WithStatus>() {
+        return Some(given.status);
+    }
+    match cause.downcast_ref::<contrail_client::Error>()?.code()? {
+        ErrorCode::Busy => Some(Status::Busy),
+        code => code.is_bad_input().then_some(Status::BadInput),
+    }
 }
 
 /// The causes on one line, leaving out any that an outer error has already quoted.

@@ -3,6 +3,7 @@
 //! Results go to standard output through [`output`]; progress and messages go to standard error.
 //! A command never exits by itself: it returns an error, and [`exit`] picks the status.
 
+mod cluster;
 mod commands;
 mod exit;
 mod output;

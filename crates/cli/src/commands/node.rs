@@ -1,0 +1,46 @@
+//! `contrail node`
+
+use std::{io::IsTerminal, path::PathBuf};
+
+use contrail_settings::NodeSettings;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+use crate::exit::bad_input;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    /// The node's settings, as docs/operating.md describes them
+    #[arg(long, value_name = "FILE")]
+    settings: PathBuf,
+    /// Which messages to log, such as "debug" or "info,contrail_engine=debug"
+    #[arg(long, env = "CONTRAIL_LOG", default_value = "info,object_store=warn")]
+    log: String,
+}
+
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let settings = NodeSettings::load(&arguments.settings).map_err(bad_input)?;
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_new(&arguments.log).map_err(bad_input)?)
+        // A full disk must not stop the node, and complaining about it would panic.
+        .log_internal_errors(false)
+        .with_writer(std::io::stderr);
+    if std::io::stderr().is_terminal() {
+        logs.init();
+    } else {
+        logs.json().flatten_event(true).with_span_list(false).init();
+    }
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let leave = CancellationToken::new();
+    let on_signal = leave.clone().drop_guard();
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        drop(on_signal);
+    });
+    contrail_node::run(settings, leave).await
+}
