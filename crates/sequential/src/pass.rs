@@ -1,0 +1,189 @@
+//! Sources, sinks and the memory budget: all of the pass apart from the rule table.
+
+use std::{fmt, ops::ControlFlow};
+
+use contrail_machine::{Address, Event, Instruction, Observer, Op, Register};
+use contrail_query::{Grain, Query, Range, Row, Selector};
+
+use crate::{
+    rules::Taint,
+    sets::{Set, Sets},
+    shadow::Shadow,
+};
+
+/// The least garbage that is worth a collection.
+const GARBAGE_BYTES_MIN: u64 = 16 << 20;
+/// The budget is spent once a collection leaves less than this share of it free, since going on
+/// would mean doing little but collect.
+const FREE_SHARE_MIN: u64 = 8;
+
+/// Watches a run, from a moment at which nothing is tainted, and reports each row as it is sent.
+///
+/// Once it has [stopped](Pass::has_stopped) it ignores the run and reports nothing more.
+pub struct Pass<'a> {
+    query: &'a Query,
+    taint: Taint,
+    report: &'a mut dyn FnMut(Row) -> ControlFlow<()>,
+    budget_bytes: u64,
+    collect_at_bytes: u64,
+    stop: Option<Stop>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the sequential pass needs more than {} MiB for its sets", budget_bytes >> 20)]
+pub struct OverBudget {
+    pub budget_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stop {
+    Asked,
+    OverBudget,
+}
+
+impl<'a> Pass<'a> {
+    /// `report` gets the rows in ascending order, and stops the pass by breaking.
+    pub fn new(
+        query: &'a Query,
+        budget_bytes: u64,
+        report: &'a mut dyn FnMut(Row) -> ControlFlow<()>,
+    ) -> Pass<'a> {
+        let taint = Taint {
+            policy: query.policy,
+            sets: Sets::new(),
+            registers: [[Set::EMPTY; 4]; 32],
+            memory: Shadow::new(),
+        };
+        let budget_bytes = budget_bytes.min(Sets::USED_BYTES_MAX);
+        let collect_at_bytes = GARBAGE_BYTES_MIN.min(budget_bytes);
+        Pass { query, taint, report, budget_bytes, collect_at_bytes, stop: None }
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.stop.is_some()
+    }
+
+    /// Fails if rows are missing for want of memory.
+    pub fn finish(self) -> Result<(), OverBudget> {
+        match self.stop {
+            Some(Stop::OverBudget) => Err(OverBudget { budget_bytes: self.budget_bytes }),
+            Some(Stop::Asked) | None => Ok(()),
+        }
+    }
+
+    /// Collects if it is time to, so it must be called only while every set that matters is in a
+    /// register or in memory.
+    #[inline(always)]
+    fn may_go_on(&mut self) -> bool {
+        if self.stop.is_none() && self.used_bytes() > self.collect_at_bytes {
+            self.collect();
+        }
+        self.stop.is_none()
+    }
+
+    #[inline(always)]
+    fn used_bytes(&self) -> u64 {
+        self.taint.sets.used_bytes() + self.taint.memory.size_bytes()
+    }
+
+    /// Lets the size double before the next time, which keeps the total cost linear.
+    #[cold]
+    fn collect(&mut self) {
+        let Taint { sets, registers, memory, .. } = &mut self.taint;
+        sets.collect(registers.as_flattened().iter().copied().chain(memory.sets()));
+        let live = self.used_bytes();
+        self.collect_at_bytes = (live + live.max(GARBAGE_BYTES_MIN)).min(self.budget_bytes);
+        if live > self.budget_bytes - self.budget_bytes / FREE_SHARE_MIN {
+            self.stop = Some(Stop::OverBudget);
+        }
+    }
+
+    fn report(&mut self, sink: u64, set: Set) {
+        if set != Set::EMPTY {
+            let sources = self.taint.sets.members(set);
+            if (self.report)(Row { sink, sources }).is_break() {
+                self.stop = Some(Stop::Asked);
+            }
+        }
+    }
+}
+
+impl Observer for Pass<'_> {
+    #[inline(always)]
+    fn instruction(&mut self, op: Op, instruction: &Instruction, address: Address) {
+        if self.may_go_on() {
+            self.taint.apply(op, instruction, address);
+        }
+    }
+
+    fn input(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
+        let is_source = selected_offsets(&self.query.sources, event);
+        let mut latest = Set::EMPTY;
+        for offset in 0..event.len {
+            if !self.may_go_on() {
+                return;
+            }
+            let mut set = Set::EMPTY;
+            if is_source(offset) {
+                // Naming each source by its event from the start gives the same answer as
+                // renaming at the sink, because renaming distributes over union.
+                latest = match self.query.grain {
+                    Grain::Byte => self.taint.sets.only(event.position.0 + u64::from(offset)),
+                    Grain::Event if latest == Set::EMPTY => self.taint.sets.only(event.number.0),
+                    Grain::Event => latest,
+                };
+                set = latest;
+            }
+            self.taint.memory.put(buffer.0 + offset, set);
+        }
+    }
+
+    fn output(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
+        if !self.may_go_on() {
+            return;
+        }
+        let is_sink = selected_offsets(&self.query.sinks, event);
+        let sinks = (0..event.len).filter(|&offset| is_sink(offset));
+        match self.query.grain {
+            Grain::Byte => {
+                for offset in sinks {
+                    if self.may_go_on() {
+                        let set = self.taint.memory.get(buffer.0 + offset);
+                        self.report(event.position.0 + u64::from(offset), set);
+                    }
+                }
+            }
+            Grain::Event => {
+                let Taint { sets, memory, .. } = &mut self.taint;
+                let bytes = sinks.map(|offset| memory.get(buffer.0 + offset));
+                let whole = bytes.fold(Set::EMPTY, |whole, set| sets.union(whole, set));
+                self.report(event.number.0, whole);
+            }
+        }
+    }
+
+    fn call_result(&mut self, register: Register) {
+        self.taint.clear(register);
+    }
+
+    fn wants_pause(&self) -> bool {
+        self.has_stopped()
+    }
+}
+
+impl fmt::Debug for Pass<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Pass({} bytes used)", self.used_bytes())
+    }
+}
+
+/// Tells whether the byte at an offset of `event` fits any term.
+fn selected_offsets(selector: &Selector, event: &Event) -> impl Fn(u32) -> bool + use<> {
+    let fitting = selector.terms.iter().filter(|term| {
+        term.events.contains(event.number.0)
+            && term.channels.contains(event.channel.0.into())
+            && term.time.contains(event.time.0)
+    });
+    let ranges: Vec<Range> = fitting.map(|term| term.bytes).collect();
+    move |offset| ranges.iter().any(|range| range.contains(offset.into()))
+}
