@@ -1,7 +1,8 @@
 //! The five calls, and the world on their other side.
 
 use crate::{
-    Address, Channel, End, Event, EventNumber, Fault, Machine, Observer, Position, Register, Time,
+    Address, Channel, Cpu, End, Event, EventNumber, Fault, Machine, Observer, Position, Register,
+    Time,
 };
 
 pub const CLOCK_CHANNEL: Channel = Channel(u32::MAX);
@@ -10,15 +11,21 @@ pub const RANDOM_CHANNEL: Channel = Channel(u32::MAX - 1);
 /// Everything outside the guest: live traffic while recording, the log while replaying.
 ///
 /// It is asked only once the call is known not to fault, and never about an empty buffer.
+/// `cpu` is as it was before the call.
 pub trait World {
     type Error;
 
     /// The next input, of at most `capacity` bytes. `clock` and `random` must get exactly that
     /// many; a `recv` gets none once the traffic has ended.
-    fn input(&mut self, call: InputCall, capacity: u32) -> Result<Received<'_>, Self::Error>;
+    fn input(
+        &mut self,
+        cpu: &Cpu,
+        call: InputCall,
+        capacity: u32,
+    ) -> Result<Received<'_>, Self::Error>;
 
     /// Takes an output, and says what time it is.
-    fn output(&mut self, channel: Channel, bytes: &[u8]) -> Result<Time, Self::Error>;
+    fn output(&mut self, cpu: &Cpu, channel: Channel, bytes: &[u8]) -> Result<Time, Self::Error>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +95,7 @@ impl Machine {
         if capacity == 0 {
             return Ok(Some([0, 0]));
         }
-        let Received { bytes, channel, time } = world.input(call, capacity)?;
+        let Received { bytes, channel, time } = world.input(&self.cpu, call, capacity)?;
         assert!(bytes.len() <= capacity as usize, "the world overfilled a buffer");
         let len = bytes.len() as u32;
         assert!(call == InputCall::Recv || len == capacity, "the world underfilled a buffer");
@@ -117,7 +124,7 @@ impl Machine {
     ) -> Result<Option<[u32; 2]>, W::Error> {
         let Some(bytes) = self.memory.read(buffer, len) else { return Ok(None) };
         if len > 0 {
-            let time = world.output(channel, bytes)?;
+            let time = world.output(&self.cpu, channel, bytes)?;
             let cpu = &mut self.cpu;
             let (number, position) = (cpu.next_output, cpu.output_position);
             cpu.next_output = EventNumber(number.0 + 1);

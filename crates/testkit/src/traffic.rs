@@ -2,7 +2,9 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use contrail_machine::{CLOCK_CHANNEL, Channel, InputCall, RANDOM_CHANNEL, Received, Time, World};
+use contrail_machine::{
+    CLOCK_CHANNEL, Channel, Cpu, InputCall, RANDOM_CHANNEL, Received, Time, World,
+};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 const MAGIC: &[u8] = b"TRAFFIC1";
@@ -83,7 +85,12 @@ impl TrafficWorld {
 impl World for TrafficWorld {
     type Error = Infallible;
 
-    fn input(&mut self, call: InputCall, capacity: u32) -> Result<Received<'_>, Infallible> {
+    fn input(
+        &mut self,
+        _cpu: &Cpu,
+        call: InputCall,
+        capacity: u32,
+    ) -> Result<Received<'_>, Infallible> {
         let channel;
         (self.made, channel) = match call {
             InputCall::Recv => return Ok(self.receive(capacity as usize)),
@@ -96,7 +103,7 @@ impl World for TrafficWorld {
         Ok(Received { bytes: &self.made[..capacity as usize], channel, time: self.now })
     }
 
-    fn output(&mut self, _channel: Channel, _bytes: &[u8]) -> Result<Time, Infallible> {
+    fn output(&mut self, _cpu: &Cpu, _channel: Channel, _bytes: &[u8]) -> Result<Time, Infallible> {
         Ok(self.now)
     }
 }

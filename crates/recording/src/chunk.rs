@@ -1,0 +1,144 @@
+//! Chunks: the immutable, compressed objects that hold everything but the manifest.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Error, manifest::FORMAT_VERSION};
+
+/// The most that a chunk holds once unpacked. Smaller chunks would lengthen the manifest, and
+/// larger ones would make a worker fetch more that lies outside its epoch.
+pub(crate) const MAX_CONTENT_BYTES: usize = 8 << 20;
+/// The most that a chunk takes in the store, with room for contents that do not compress.
+pub const MAX_CHUNK_BYTES: u64 = MAX_CONTENT_BYTES as u64 + (128 << 10);
+
+const HEADER: [u8; 4] = [b'C', b'T', b'C', FORMAT_VERSION as u8];
+const COMPRESSION_LEVEL: i32 = 1;
+
+macro_rules! hash_name {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; 32]);
+
+        impl $name {
+            pub fn of(stored: &[u8]) -> $name {
+                $name(blake3::hash(stored).into())
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<$name, String> {
+                let bytes = hex::FromHex::from_hex(text);
+                bytes.map($name).map_err(|_| format!("{text:?} is not 64 hexadecimal digits"))
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    self.0.serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<$name, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    Deserialize::deserialize(deserializer).map($name)
+                }
+            }
+        }
+    };
+}
+
+hash_name! {
+    /// The BLAKE3 hash of a manifest, and so of everything in the recording.
+    RecordingId
+}
+hash_name! {
+    /// The BLAKE3 hash of a chunk as it is stored.
+    ChunkHash
+}
+
+/// A chunk as the store sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Chunk {
+    pub hash: ChunkHash,
+    pub size: u64,
+}
+
+impl ChunkHash {
+    /// The object's name, below the root of the recording.
+    pub fn name(self) -> String {
+        format!("chunks/{self}")
+    }
+
+    pub fn verify(self, stored: &[u8]) -> Result<(), Error> {
+        if ChunkHash::of(stored) != self {
+            return Err(Error::damaged(self.name(), "does not match its hash"));
+        }
+        Ok(())
+    }
+}
+
+impl Chunk {
+    pub fn name(&self) -> String {
+        self.hash.name()
+    }
+
+    pub(crate) fn pack(content: &[u8]) -> Result<(Chunk, Vec<u8>), Error> {
+        assert!(content.len() <= MAX_CONTENT_BYTES, "writers cut their chunks at the limit");
+        let mut stored =
+            Vec::with_capacity(HEADER.len() + zstd::zstd_safe::compress_bound(content.len()));
+        stored.extend(HEADER);
+        let mut frame = std::io::Cursor::new(&mut stored);
+        frame.set_position(HEADER.len() as u64);
+        zstd::bulk::Compressor::new(COMPRESSION_LEVEL)
+            .and_then(|mut compressor| compressor.compress_to_buffer(content, &mut frame))
+            .map_err(Error::host)?;
+        // A store in memory keeps the whole allocation.
+        stored.shrink_to_fit();
+        Ok((Chunk { hash: ChunkHash::of(&stored), size: stored.len() as u64 }, stored))
+    }
+
+    /// Replaces `content` with the chunk's, which must be `len` bytes long.
+    pub(crate) fn unpack(
+        &self,
+        stored: &[u8],
+        len: u32,
+        content: &mut Vec<u8>,
+    ) -> Result<(), Error> {
+        self.hash.verify(stored)?;
+        let frame = stored
+            .strip_prefix(&HEADER)
+            .ok_or_else(|| Error::damaged(self.name(), "is not a chunk of this format version"))?;
+        content.clear();
+        content.reserve_exact(len as usize);
+        match zstd::bulk::Decompressor::new()
+            .map_err(Error::host)?
+            .decompress_to_buffer(frame, content)
+        {
+            Ok(found) if found == len as usize => Ok(()),
+            _ => Err(Error::damaged(self.name(), format!("does not unpack to {len} bytes"))),
+        }
+    }
+}

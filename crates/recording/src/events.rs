@@ -1,0 +1,151 @@
+//! Looking up events and their bytes, without replaying.
+
+use std::sync::Arc;
+
+use contrail_machine::{Event, EventNumber, Position};
+use contrail_query::{Range, Selector, Term};
+
+use crate::{
+    Error, Recording, Side,
+    index::{Block, BlockDecoder},
+    storage::Prefetcher,
+    stream::StreamReader,
+};
+
+/// The events with a byte that a selector selects, in order. It ends at the first error.
+#[derive(Debug)]
+pub struct Events {
+    cursor: Cursor,
+    selector: Selector,
+    offsets: Vec<std::ops::Range<u32>>,
+    failed: bool,
+}
+
+/// Reads the bytes of one side's events. It keeps the last chunk, so ascending reads are cheap.
+#[derive(Debug)]
+pub struct EventBytes {
+    side: Side,
+    len: u64,
+    reader: StreamReader,
+}
+
+/// Goes through the events of some blocks of an index, fetching one block ahead.
+#[derive(Debug)]
+pub(crate) struct Cursor {
+    index: Arc<[Block]>,
+    /// The places in `index` of the blocks still to be opened, last first.
+    places: Vec<usize>,
+    prefetcher: Prefetcher,
+    decoder: Option<BlockDecoder>,
+}
+
+impl Recording {
+    pub fn events(&self, side: Side, selector: &Selector) -> Events {
+        let wanted = |block: &Block| selector.terms.iter().any(|term| block.summary.may_fit(term));
+        let cursor = Cursor::new(self, side, wanted);
+        Events { cursor, selector: selector.clone(), offsets: Vec::new(), failed: false }
+    }
+
+    /// Decodes up to a whole block; [`events`](Self::events) is the way to look up many.
+    pub fn event(&self, side: Side, number: EventNumber) -> Result<Option<Event>, Error> {
+        let term = Term { events: Range::only(number.0), ..Term::EVERYTHING };
+        self.events(side, &Selector { terms: vec![term] }).next().transpose()
+    }
+
+    /// The event that holds the byte at `position`.
+    pub fn event_at(&self, side: Side, position: Position) -> Result<Option<Event>, Error> {
+        Cursor::new(self, side, |block| block.summary.positions.contains(position.0))
+            .find(|event| position.0 < event.position.0 + u64::from(event.len))
+    }
+
+    pub fn event_bytes(&self, side: Side) -> EventBytes {
+        EventBytes {
+            side,
+            len: self.contents().log(side).bytes.len(),
+            reader: self.log_reader(side),
+        }
+    }
+}
+
+impl Iterator for Events {
+    type Item = Result<Event, Error>;
+
+    fn next(&mut self) -> Option<Result<Event, Error>> {
+        if self.failed {
+            return None;
+        }
+        let found = self.cursor.find(|event| {
+            self.selector.select(event, &mut self.offsets);
+            !self.offsets.is_empty()
+        });
+        self.failed = found.is_err();
+        found.transpose()
+    }
+}
+
+impl EventBytes {
+    pub fn of(&mut self, event: &Event) -> Result<&[u8], Error> {
+        self.read(event.position, event.len)
+    }
+
+    /// Any `len` bytes, which may span events.
+    pub fn read(&mut self, position: Position, len: u32) -> Result<&[u8], Error> {
+        let end = position.0.saturating_add(len.into());
+        if end > self.len {
+            return Err(Error::PastEnd(format!("{} position {}", self.side, end - 1)));
+        }
+        self.reader.seek(position.0..self.len);
+        self.reader.read(len as usize)
+    }
+}
+
+impl Cursor {
+    pub(crate) fn new(
+        recording: &Recording,
+        side: Side,
+        wanted: impl Fn(&Block) -> bool,
+    ) -> Cursor {
+        let index = recording.contents().log(side).index.clone();
+        let places = (0..index.len()).rev().filter(|&place| wanted(&index[place])).collect();
+        let prefetcher = Prefetcher::new(recording.storage());
+        let mut cursor = Cursor { index, places, prefetcher, decoder: None };
+        cursor.prefetch();
+        cursor
+    }
+
+    /// Passes over events up to and including the first that is `wanted`.
+    #[inline]
+    pub(crate) fn find(
+        &mut self,
+        mut wanted: impl FnMut(&Event) -> bool,
+    ) -> Result<Option<Event>, Error> {
+        loop {
+            if let Some(decoder) = &mut self.decoder {
+                while let Some(event) = decoder.next()? {
+                    if wanted(&event) {
+                        return Ok(Some(event));
+                    }
+                }
+            }
+            if !self.open_next_block()? {
+                return Ok(None);
+            }
+        }
+    }
+
+    #[cold]
+    fn open_next_block(&mut self) -> Result<bool, Error> {
+        self.prefetch();
+        let Some(place) = self.places.pop() else { return Ok(false) };
+        let block = self.index[place];
+        let mut content = self.decoder.take().map(BlockDecoder::into_buffer).unwrap_or_default();
+        self.prefetcher.take(block.piece.len, &mut content)?;
+        self.decoder = Some(BlockDecoder::new(block, content));
+        Ok(true)
+    }
+
+    fn prefetch(&mut self) {
+        let coming = self.places.iter().rev().take(2);
+        self.prefetcher.want(coming.map(|&place| self.index[place].piece.chunk));
+    }
+}

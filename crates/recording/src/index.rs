@@ -1,0 +1,275 @@
+//! The event index: for each side, every event but its bytes, in blocks that the manifest sums up.
+//!
+//! The same blocks drive a replay and answer look-ups, so the two cannot disagree. Every event is
+//! checked against its block's summary as it is decoded, because look-ups trust the summaries.
+
+use std::fmt;
+
+use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, Time};
+use contrail_query::{Range, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error,
+    stream::Piece,
+    uploader::{Ticket, Uploaded, Uploader},
+};
+
+/// An event takes at most 30 bytes, so a block always fits a chunk. At this size 600 million events
+/// add about 200 KB to the manifest.
+pub(crate) const MAX_BLOCK_EVENTS: u64 = 1 << 18;
+/// Instruction, length, channel and time. They are stored apart because they compress better so.
+const COLUMNS: usize = 4;
+const HEADER_SIZE: usize = COLUMNS * size_of::<u32>();
+/// Channels from here up are summed up apart, so that a clock reading does not widen a block's
+/// range of channels to everything.
+const HIGH_CHANNELS: u32 = contrail_machine::RANDOM_CHANNEL.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Side {
+    Inputs,
+    Outputs,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Block {
+    pub(crate) piece: Piece,
+    pub(crate) summary: Summary,
+}
+
+/// The tightest ranges that hold all of a block's events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub(crate) numbers: Range,
+    pub(crate) positions: Range,
+    pub(crate) instructions: Range,
+    pub(crate) times: Range,
+    /// Of the channels below `HIGH_CHANNELS`, and of the others.
+    pub(crate) channels: [Option<Range>; 2],
+    pub(crate) longest: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct IndexWriter {
+    columns: [Vec<u8>; COLUMNS],
+    summary: Option<Summary>,
+    blocks: Vec<(Ticket, Summary)>,
+}
+
+/// Decodes the events of one block.
+#[derive(Debug)]
+pub(crate) struct BlockDecoder {
+    block: Block,
+    content: Vec<u8>,
+    /// What is left of each column.
+    columns: [std::ops::Range<usize>; COLUMNS],
+    seen: Option<Summary>,
+}
+
+impl fmt::Display for Side {
+    /// What one event of this side is called.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Side::Inputs => "input",
+            Side::Outputs => "output",
+        })
+    }
+}
+
+impl Summary {
+    pub(crate) fn events(&self) -> u64 {
+        self.numbers.last - self.numbers.first + 1
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.positions.last - self.positions.first + 1
+    }
+
+    /// False only if `term` selects no byte of the block.
+    pub(crate) fn may_fit(&self, term: &Term) -> bool {
+        overlap(term.events, self.numbers)
+            && overlap(term.time, self.times)
+            && self.channels.iter().flatten().any(|&channels| overlap(term.channels, channels))
+            && term.bytes.first < self.longest.into()
+    }
+
+    /// True only if `term` selects every byte of the block.
+    pub(crate) fn wholly_fits(&self, term: &Term) -> bool {
+        covers(term.events, self.numbers)
+            && covers(term.time, self.times)
+            && self.channels.iter().flatten().all(|&channels| covers(term.channels, channels))
+            && covers(term.bytes, Range { first: 0, last: u64::from(self.longest) - 1 })
+    }
+
+    /// Adds the next event to the summary of those before it, if there are any.
+    #[inline]
+    fn extend(summary: &mut Option<Summary>, event: &Event) {
+        let summary = summary.get_or_insert_with(|| Summary {
+            numbers: Range::only(event.number.0),
+            positions: Range::only(event.position.0),
+            instructions: Range::only(event.instruction.0),
+            times: Range::only(event.time.0),
+            channels: [None; 2],
+            longest: 0,
+        });
+        summary.numbers.last = event.number.0;
+        summary.positions.last = event.position.0 + u64::from(event.len) - 1;
+        summary.instructions.last = event.instruction.0;
+        summary.times.last = event.time.0;
+        summary.longest = summary.longest.max(event.len);
+        let channel = u64::from(event.channel.0);
+        let channels = summary.channels[channel_class(event)].get_or_insert(Range::only(channel));
+        *channels = Range { first: channels.first.min(channel), last: channels.last.max(channel) };
+    }
+
+    #[inline]
+    fn holds(&self, event: &Event) -> bool {
+        let channels = self.channels[channel_class(event)];
+        self.numbers.contains(event.number.0)
+            && (1..=self.longest).contains(&event.len)
+            && self.positions.contains(event.position.0 + u64::from(event.len) - 1)
+            && self.instructions.contains(event.instruction.0)
+            && self.times.contains(event.time.0)
+            && channels.is_some_and(|channels| channels.contains(event.channel.0.into()))
+    }
+}
+
+impl IndexWriter {
+    pub(crate) fn write(&mut self, event: &Event, uploader: &mut Uploader) -> Result<(), Error> {
+        let (instruction, time) =
+            self.summary.map_or((event.instruction.0, event.time.0), |summary| {
+                (summary.instructions.last, summary.times.last)
+            });
+        let values = [
+            event.instruction.0 - instruction,
+            event.len.into(),
+            event.channel.0.into(),
+            event.time.0 - time,
+        ];
+        for (column, value) in self.columns.iter_mut().zip(values) {
+            write_varint(column, value);
+        }
+        Summary::extend(&mut self.summary, event);
+        if self.summary.is_some_and(|summary| summary.events() == MAX_BLOCK_EVENTS) {
+            self.cut(uploader)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the block being filled.
+    pub(crate) fn cut(&mut self, uploader: &mut Uploader) -> Result<(), Error> {
+        let Some(summary) = self.summary.take() else { return Ok(()) };
+        let mut content: Vec<u8> =
+            self.columns.iter().flat_map(|column| (column.len() as u32).to_le_bytes()).collect();
+        for column in &mut self.columns {
+            content.append(column);
+        }
+        self.blocks.push((uploader.upload(content.into())?, summary));
+        Ok(())
+    }
+
+    pub(crate) fn into_blocks(self, uploaded: &Uploaded) -> Vec<Block> {
+        let block = |(ticket, summary)| Block { piece: uploaded.piece(ticket), summary };
+        self.blocks.into_iter().map(block).collect()
+    }
+}
+
+impl BlockDecoder {
+    pub(crate) fn new(block: Block, content: Vec<u8>) -> BlockDecoder {
+        // Lengths that are missing or too great need no check here: decoding fails on them.
+        let mut lengths = content.as_chunks().0.iter().map(|&bytes| u32::from_le_bytes(bytes));
+        let mut end = HEADER_SIZE;
+        let columns = std::array::from_fn(|_| {
+            let start = end;
+            end += lengths.next().unwrap_or(0) as usize;
+            start..end
+        });
+        BlockDecoder { block, content, columns, seen: None }
+    }
+
+    pub(crate) fn into_buffer(self) -> Vec<u8> {
+        self.content
+    }
+
+    #[inline]
+    pub(crate) fn next(&mut self) -> Result<Option<Event>, Error> {
+        let expected = &self.block.summary;
+        if self.seen.is_some_and(|seen| seen.numbers == expected.numbers) {
+            return Ok(None);
+        }
+        self.decode().map(Some).ok_or_else(|| {
+            Error::damaged(
+                self.block.piece.chunk.name(),
+                "holds events that do not fit the manifest",
+            )
+        })
+    }
+
+    #[inline]
+    fn decode(&mut self) -> Option<Event> {
+        let [instruction_step, len, channel, time_step] =
+            self.columns.each_mut().map(|column| read_varint(&self.content, column));
+        let expected = &self.block.summary;
+        let (number, position, instruction, time) = match &self.seen {
+            Some(seen) if instruction_step? > 0 => (
+                seen.numbers.last + 1,
+                seen.positions.last + 1,
+                seen.instructions.last,
+                seen.times.last,
+            ),
+            None if instruction_step? == 0 && time_step? == 0 => (
+                expected.numbers.first,
+                expected.positions.first,
+                expected.instructions.first,
+                expected.times.first,
+            ),
+            _ => return None,
+        };
+        let event = Event {
+            number: EventNumber(number),
+            position: Position(position),
+            len: len?.try_into().ok()?,
+            channel: Channel(channel?.try_into().ok()?),
+            time: Time(time.checked_add(time_step?)?),
+            instruction: InstructionCount(instruction.checked_add(instruction_step?)?),
+        };
+        if !expected.holds(&event) {
+            return None;
+        }
+        Summary::extend(&mut self.seen, &event);
+        (number < expected.numbers.last || self.seen == Some(*expected)).then_some(event)
+    }
+}
+
+fn channel_class(event: &Event) -> usize {
+    usize::from(event.channel.0 >= HIGH_CHANNELS)
+}
+
+fn overlap(left: Range, right: Range) -> bool {
+    left.first <= right.last && right.first <= left.last
+}
+
+fn covers(outer: Range, inner: Range) -> bool {
+    outer.first <= inner.first && inner.last <= outer.last
+}
+
+fn write_varint(column: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        column.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    column.push(value as u8);
+}
+
+#[inline]
+fn read_varint(content: &[u8], column: &mut std::ops::Range<usize>) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = content.get(column.next()?)?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte & 0x80 == 0 {
+            return Some(value);
+        }
+    }
+    None
+}

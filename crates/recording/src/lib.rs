@@ -1,0 +1,38 @@
+//! Recording a run, storing it, and replaying any part of it: `docs/recording-format.md`.
+//!
+//! [`record`] runs a guest against some [`Traffic`] and writes to an object store. [`Recording`]
+//! opens the result, and from it come a [`Replay`], the [`Events`] and their bytes.
+//!
+//! Stored bytes are not trusted. Each chunk is checked against its hash when it is read, and a
+//! replay checks every event against the index and every checkpoint against its state hash.
+//!
+//! Functions that are not `async` may wait for the store, so they belong on plain threads.
+
+mod checkpoint;
+mod chunk;
+mod error;
+mod events;
+mod extent;
+mod index;
+mod manifest;
+mod recorder;
+mod recording;
+mod replay;
+mod state_hash;
+mod storage;
+mod stream;
+mod traffic;
+mod uploader;
+mod verify;
+
+pub use chunk::{Chunk, ChunkHash, MAX_CHUNK_BYTES, RecordingId};
+pub use error::Error;
+pub use events::{EventBytes, Events};
+pub use extent::Extent;
+pub use index::Side;
+pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest};
+pub use recorder::{Cadence, Options, Progress, record, record_in_memory};
+pub use recording::Recording;
+pub use replay::Replay;
+pub use storage::create_folder;
+pub use traffic::{Message, Messages, Traffic, TrafficError, TrafficReader, TrafficWriter};

@@ -1,0 +1,209 @@
+//! The manifest: the one object that names all the others, written last.
+
+use std::sync::Arc;
+
+use contrail_machine::{End, InstructionCount, MEMORY_END, PAGE_SIZE};
+use contrail_query::Range;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Chunk, Error, RecordingId, Side,
+    checkpoint::Checkpoint,
+    index::{Block, MAX_BLOCK_EVENTS},
+    state_hash::StateHash,
+    stream::{Piece, Stream},
+};
+
+pub const MANIFEST_NAME: &str = "manifest";
+/// Enough to name several terabytes of chunks.
+pub const MAX_MANIFEST_BYTES: u64 = 32 << 20;
+pub(crate) const MAX_PROGRAM_BYTES: u64 = 256 << 20;
+pub(crate) const FORMAT_VERSION: u32 = 1;
+const MAGIC: &[u8; 8] = b"CONTRAIL";
+/// Centuries of running, and low enough that sums of counts cannot overflow.
+const MAX_INSTRUCTIONS: u64 = 1 << 62;
+
+/// A manifest whose parts are known to agree with each other.
+#[derive(Debug)]
+pub struct Manifest {
+    id: RecordingId,
+    facts: Facts,
+    pub(crate) contents: Contents,
+}
+
+/// `docs/spec/machine.md`, section 5.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    pub instructions: InstructionCount,
+    pub inputs: u64,
+    pub input_bytes: u64,
+    pub outputs: u64,
+    pub output_bytes: u64,
+    /// In lower-case hexadecimal.
+    pub output_sha256: String,
+    pub end: Ending,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Ending {
+    Exit,
+    Fault,
+}
+
+/// The stored form. A change to it, or to any type within it, needs a new `FORMAT_VERSION`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    pub(crate) instructions: InstructionCount,
+    pub(crate) end: End,
+    pub(crate) final_state: StateHash,
+    pub(crate) output_sha256: [u8; 32],
+    /// How many pages of memory the run ever used.
+    pub(crate) pages: u32,
+    pub(crate) program: Stream,
+    pub(crate) states: Stream,
+    pub(crate) checkpoints: Vec<Checkpoint>,
+    pub(crate) inputs: Log,
+    pub(crate) outputs: Log,
+}
+
+/// The events of one side.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Log {
+    pub(crate) index: Arc<[Block]>,
+    pub(crate) bytes: Stream,
+}
+
+impl Manifest {
+    pub fn parse(stored: &[u8]) -> Result<Manifest, Error> {
+        let damaged = |problem: &str| Error::damaged("the manifest", problem);
+        if stored.len() as u64 > MAX_MANIFEST_BYTES {
+            return Err(Error::TooLarge { what: "manifest", limit: MAX_MANIFEST_BYTES });
+        }
+        let (version, rest) = (stored.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
+            .ok_or_else(|| damaged("does not begin as a manifest should"))?;
+        if u32::from_le_bytes(*version) != FORMAT_VERSION {
+            return Err(Error::Version(u32::from_le_bytes(*version)));
+        }
+        let (body, _) = (rest.split_last_chunk::<32>())
+            .filter(|(body, checksum)| blake3::hash(body) == **checksum)
+            .ok_or_else(|| damaged("does not match its checksum: it was changed or cut short"))?;
+        let Ok((contents, [])) = postcard::take_from_bytes::<Contents>(body) else {
+            return Err(damaged("cannot be decoded"));
+        };
+        contents.check().map_err(damaged)?;
+        Ok(Manifest { id: RecordingId::of(stored), facts: contents.facts(), contents })
+    }
+
+    pub fn id(&self) -> RecordingId {
+        self.id
+    }
+
+    pub fn facts(&self) -> &Facts {
+        &self.facts
+    }
+
+    /// Every chunk of the recording, once each, in ascending order of hash.
+    pub fn chunks(&self) -> Vec<Chunk> {
+        let mut chunks: Vec<_> = self.contents.pieces().map(|piece| piece.chunk).collect();
+        chunks.sort_unstable();
+        chunks.dedup();
+        chunks
+    }
+
+    /// The size of all chunks together.
+    pub fn stored_bytes(&self) -> u64 {
+        self.chunks().iter().map(|chunk| chunk.size).sum()
+    }
+}
+
+impl Contents {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("numbers always encode");
+        [MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &body, blake3::hash(&body).as_bytes()].concat()
+    }
+
+    pub(crate) fn log(&self, side: Side) -> &Log {
+        match side {
+            Side::Inputs => &self.inputs,
+            Side::Outputs => &self.outputs,
+        }
+    }
+
+    fn pieces(&self) -> impl Iterator<Item = &Piece> {
+        let streams = [&self.program, &self.states, &self.inputs.bytes, &self.outputs.bytes];
+        let blocks = self.inputs.index.iter().chain(self.outputs.index.iter());
+        streams.into_iter().flat_map(Stream::pieces).chain(blocks.map(|block| &block.piece))
+    }
+
+    fn facts(&self) -> Facts {
+        Facts {
+            instructions: self.instructions,
+            inputs: self.inputs.events(),
+            input_bytes: self.inputs.bytes.len(),
+            outputs: self.outputs.events(),
+            output_bytes: self.outputs.bytes.len(),
+            output_sha256: hex::encode(self.output_sha256),
+            end: match self.end {
+                End::Exit { .. } => Ending::Exit,
+                End::Fault(_) => Ending::Fault,
+            },
+        }
+    }
+
+    /// Checks all that readers rely on without checking it again.
+    fn check(&self) -> Result<(), &'static str> {
+        require(self.pieces().all(Piece::is_within_limits), "names a chunk of an impossible size")?;
+        require(self.program.len() <= MAX_PROGRAM_BYTES, "names too large a program")?;
+        require(self.pages <= MEMORY_END / PAGE_SIZE as u32, "claims more pages than memory has")?;
+        let fewest = u64::from(matches!(self.end, End::Exit { .. }));
+        let possible = (fewest..=MAX_INSTRUCTIONS).contains(&self.instructions.0);
+        require(possible, "claims an impossible number of instructions")?;
+
+        let (mut instructions, mut end) = (InstructionCount(0), 0);
+        for checkpoint in &self.checkpoints {
+            let in_order = instructions < checkpoint.instructions && end < checkpoint.end;
+            require(in_order, "lists checkpoints out of order")?;
+            let within = checkpoint.instructions < self.instructions
+                && checkpoint.end <= self.states.len()
+                && checkpoint.input_position.0 <= self.inputs.bytes.len();
+            require(within, "lists a checkpoint past the end of the run")?;
+            (instructions, end) = (checkpoint.instructions, checkpoint.end);
+        }
+        self.inputs.check(self.instructions)?;
+        self.outputs.check(self.instructions)
+    }
+}
+
+impl Log {
+    pub(crate) fn events(&self) -> u64 {
+        self.index.last().map_or(0, |block| block.summary.numbers.last + 1)
+    }
+
+    fn check(&self, instructions: InstructionCount) -> Result<(), &'static str> {
+        let (mut number, mut position, mut instruction, mut time) = (0, 0, 0, 0);
+        for Block { summary, .. } in self.index.iter() {
+            let ranges = [summary.numbers, summary.positions, summary.instructions, summary.times];
+            let ascends = |range: &Range| range.first <= range.last;
+            let in_order = ranges.iter().chain(summary.channels.iter().flatten()).all(ascends)
+                && summary.numbers.first == number
+                && summary.positions.first == position
+                && summary.instructions.first >= instruction
+                && summary.times.first >= time;
+            require(in_order, "lists events out of order")?;
+            let possible = summary.numbers.last - number < MAX_BLOCK_EVENTS
+                && summary.positions.last < self.bytes.len()
+                && summary.instructions.last < instructions.0
+                && summary.channels != [None; 2]
+                && (1..=summary.bytes().min(MEMORY_END.into())).contains(&summary.longest.into());
+            require(possible, "lists events that cannot have happened")?;
+            (number, position) = (summary.numbers.last + 1, summary.positions.last + 1);
+            (instruction, time) = (summary.instructions.last + 1, summary.times.last);
+        }
+        require(position == self.bytes.len(), "lists bytes that belong to no event")
+    }
+}
+
+fn require(condition: bool, problem: &'static str) -> Result<(), &'static str> {
+    if condition { Ok(()) } else { Err(problem) }
+}

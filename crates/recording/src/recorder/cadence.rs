@@ -1,0 +1,115 @@
+//! When to take checkpoints. It depends on the run alone, so the same run gives the same bytes.
+
+use std::{num::NonZeroU64, time::Duration};
+
+use contrail_machine::{Address, Event, InstructionCount, Observer, RANDOM_CHANNEL, Time};
+
+/// Up to this many checkpoints are taken exactly as asked.
+const MAX_EXACT_CHECKPOINTS: usize = 100_000;
+/// Beyond that, the least gap between two doubles after each this many, so that no cadence can
+/// make the manifest too large.
+const CHECKPOINTS_PER_DOUBLING: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cadence {
+    /// At each multiple of this many instructions.
+    Instructions(NonZeroU64),
+    /// Whenever the run's own clock has passed another `span` since the first message. The two
+    /// bounds on the gap keep an idle guest from filling the store, and let a guest that computes
+    /// for long between messages be replayed in parallel.
+    Time { span: Duration, min_instructions: u64, max_instructions: u64 },
+}
+
+/// Watches the run's clock, and pauses the machine when a span has passed.
+#[derive(Debug)]
+pub(super) struct Schedule {
+    min_gap: u64,
+    max_gap: u64,
+    span_nanoseconds: Option<u64>,
+    /// The next checkpoint comes no earlier than this,
+    earliest: u64,
+    /// and no later than this.
+    latest: u64,
+    now: Time,
+    /// When the current span ends, or `None` before the first message.
+    deadline: Option<Time>,
+    rang: bool,
+}
+
+impl Cadence {
+    /// With at least a million instructions between checkpoints, and at most eight billion.
+    pub fn time(span: Duration) -> Cadence {
+        Cadence::Time { span, min_instructions: 1_000_000, max_instructions: 8_000_000_000 }
+    }
+}
+
+impl Default for Cadence {
+    fn default() -> Cadence {
+        Cadence::time(Duration::from_secs(30))
+    }
+}
+
+impl Schedule {
+    pub(super) fn new(cadence: Cadence) -> Schedule {
+        let (min_gap, max_gap, span_nanoseconds) = match cadence {
+            Cadence::Instructions(count) => (count.get(), count.get(), None),
+            Cadence::Time { span, min_instructions, max_instructions } => {
+                let nanoseconds = span.as_nanos().clamp(1, u64::MAX.into()) as u64;
+                let min_gap = min_instructions.max(1);
+                (min_gap, max_instructions.max(min_gap), Some(nanoseconds))
+            }
+        };
+        Schedule {
+            min_gap,
+            max_gap,
+            span_nanoseconds,
+            earliest: min_gap,
+            latest: max_gap,
+            now: Time(0),
+            deadline: None,
+            rang: false,
+        }
+    }
+
+    pub(super) fn latest(&self) -> InstructionCount {
+        InstructionCount(self.latest)
+    }
+
+    pub(super) fn is_due(&self, at: InstructionCount) -> bool {
+        self.rang || at >= self.latest()
+    }
+
+    /// The checkpoint at `at` has been taken, and makes `count` in all.
+    pub(super) fn taken(&mut self, at: InstructionCount, count: usize) {
+        if count >= MAX_EXACT_CHECKPOINTS
+            && (count - MAX_EXACT_CHECKPOINTS).is_multiple_of(CHECKPOINTS_PER_DOUBLING)
+        {
+            self.min_gap = self.min_gap.saturating_mul(2);
+            self.max_gap = self.max_gap.max(self.min_gap);
+        }
+        self.earliest = at.0.saturating_add(self.min_gap);
+        self.latest = at.0.saturating_add(self.max_gap);
+        self.rang = false;
+        if let (Some(span), Some(deadline)) = (self.span_nanoseconds, &mut self.deadline)
+            && let Some(late) = self.now.0.checked_sub(deadline.0)
+        {
+            deadline.0 = (self.now.0 - late % span).saturating_add(span);
+        }
+    }
+}
+
+impl Observer for Schedule {
+    fn input(&mut self, event: &Event, _buffer: Address, _bytes: &[u8]) {
+        if let Some(span) = self.span_nanoseconds
+            && event.channel < RANDOM_CHANNEL
+        {
+            self.now = event.time;
+            let deadline = *self.deadline.get_or_insert(Time(self.now.0.saturating_add(span)));
+            self.rang = self.now >= deadline && event.instruction.0 + 1 >= self.earliest;
+        }
+    }
+
+    fn wants_pause(&self) -> bool {
+        self.rang
+    }
+}

@@ -1,0 +1,158 @@
+//! An open recording.
+
+use std::{path::Path, sync::Arc};
+
+use contrail_machine::{End, InstructionCount, PAGE_SIZE, Program, Time};
+use object_store::{ObjectStore, local::LocalFileSystem};
+
+use crate::{
+    Error, Facts, Manifest, RecordingId, Side,
+    manifest::{Contents, Log},
+    storage::{Storage, block_on},
+    stream::{Piece, StreamReader},
+};
+
+/// Enough requests at once to hide the store's latency behind unpacking.
+const CHECKPOINT_CHUNKS_AHEAD: usize = 7;
+/// The guest takes far longer to use up a chunk of input than the store takes to send one.
+const LOG_CHUNKS_AHEAD: usize = 1;
+/// For each page: its hash in a table that may be half empty or growing, and lists of pages.
+const BOOKKEEPING_BYTES_PER_PAGE: u64 = 128;
+/// The table of page states and a decompressor.
+const FIXED_REPLAY_BYTES: u64 = 1 << 20;
+
+/// Cheap to clone. It holds the manifest and the program, and fetches all else when asked.
+#[derive(Clone, Debug)]
+pub struct Recording(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    storage: Storage,
+    manifest: Manifest,
+    elf: Vec<u8>,
+    program: Arc<Program>,
+}
+
+impl Recording {
+    /// `store` is rooted at the recording. Later requests run on the caller's tokio runtime if it
+    /// has several threads, and otherwise on one that this crate keeps.
+    pub async fn open(store: Arc<dyn ObjectStore>) -> Result<Recording, Error> {
+        let storage = Storage::new(store);
+        let stored = storage.fetch_manifest().join().await?.ok_or(Error::Missing)?;
+        let reader = storage.clone();
+        storage.compute(move || Recording::load(reader, &stored)).join().await
+    }
+
+    pub fn open_folder(path: &Path) -> Result<Recording, Error> {
+        if !path.is_dir() {
+            return Err(Error::Missing);
+        }
+        let store = LocalFileSystem::new_with_prefix(path)
+            .map_err(|error| Error::store(format!("open {}", path.display()), error))?;
+        block_on(Recording::open(Arc::new(store)))
+    }
+
+    fn load(storage: Storage, stored_manifest: &[u8]) -> Result<Recording, Error> {
+        let manifest = Manifest::parse(stored_manifest)?;
+        let stream = &manifest.contents.program;
+        let mut reader =
+            StreamReader::new(&storage, stream, "the program", CHECKPOINT_CHUNKS_AHEAD);
+        reader.seek(0..stream.len());
+        let elf = reader.read(stream.len() as usize)?.to_vec();
+        let program = Program::load(&elf)
+            .map_err(|error| Error::damaged("the program", format!("cannot be loaded: {error}")))?;
+        Ok(Recording::new(storage, manifest, elf, Arc::new(program)))
+    }
+
+    pub(crate) fn new(
+        storage: Storage,
+        manifest: Manifest,
+        elf: Vec<u8>,
+        program: Arc<Program>,
+    ) -> Recording {
+        Recording(Arc::new(Shared { storage, manifest, elf, program }))
+    }
+
+    pub fn id(&self) -> RecordingId {
+        self.0.manifest.id()
+    }
+
+    pub fn facts(&self) -> &Facts {
+        self.0.manifest.facts()
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.0.manifest
+    }
+
+    /// The exit code, or the fault.
+    pub fn end(&self) -> End {
+        self.contents().end
+    }
+
+    /// The guest's ELF file, as it was given to the recorder.
+    pub fn elf(&self) -> &[u8] {
+        &self.0.elf
+    }
+
+    pub fn program(&self) -> &Arc<Program> {
+        &self.0.program
+    }
+
+    /// The times of the first event and of the last, if there are any.
+    pub fn times(&self) -> Option<(Time, Time)> {
+        let blocks =
+            || self.contents().inputs.index.iter().chain(self.contents().outputs.index.iter());
+        let first = blocks().map(|block| block.summary.times.first).min()?;
+        Some((Time(first), Time(blocks().map(|block| block.summary.times.last).max()?)))
+    }
+
+    /// Ascending from 0, and each below the run's length: so a run of no instructions has none.
+    pub fn checkpoints(&self) -> Vec<InstructionCount> {
+        let Contents { instructions, checkpoints, .. } = self.contents();
+        let start = (instructions.0 > 0).then_some(InstructionCount(0));
+        start
+            .into_iter()
+            .chain(checkpoints.iter().map(|checkpoint| checkpoint.instructions))
+            .collect()
+    }
+
+    /// The most bytes that one [`Replay`](crate::Replay) may hold: guest pages and buffers.
+    pub fn memory_needed(&self) -> u64 {
+        let Contents { pages, states, inputs, outputs, .. } = self.contents();
+        let index = |log: &Log| log.index.iter().map(|block| block.piece).collect::<Vec<_>>();
+        let longest_input = inputs.index.iter().map(|block| block.summary.longest).max();
+        FIXED_REPLAY_BYTES
+            + u64::from(*pages) * (PAGE_SIZE as u64 + BOOKKEEPING_BYTES_PER_PAGE)
+            + u64::from(longest_input.unwrap_or(0))
+            + buffer_bytes(states.pieces(), CHECKPOINT_CHUNKS_AHEAD)
+            + buffer_bytes(inputs.bytes.pieces(), LOG_CHUNKS_AHEAD)
+            + buffer_bytes(&index(inputs), LOG_CHUNKS_AHEAD)
+            + buffer_bytes(&index(outputs), LOG_CHUNKS_AHEAD)
+    }
+
+    pub(crate) fn contents(&self) -> &Contents {
+        &self.0.manifest.contents
+    }
+
+    pub(crate) fn storage(&self) -> &Storage {
+        &self.0.storage
+    }
+
+    pub(crate) fn checkpoint_reader(&self) -> StreamReader {
+        let stream = &self.contents().states;
+        StreamReader::new(self.storage(), stream, "a checkpoint", CHECKPOINT_CHUNKS_AHEAD)
+    }
+
+    pub(crate) fn log_reader(&self, side: Side) -> StreamReader {
+        let stream = &self.contents().log(side).bytes;
+        StreamReader::new(self.storage(), stream, "the log of events", LOG_CHUNKS_AHEAD)
+    }
+}
+
+/// The most that a reader of these pieces holds: one unpacked, and those on their way.
+fn buffer_bytes(pieces: &[Piece], chunks_ahead: usize) -> u64 {
+    let unpacked = pieces.iter().map(|piece| u64::from(piece.len)).max().unwrap_or(0);
+    let stored = pieces.iter().map(|piece| piece.chunk.size).max().unwrap_or(0);
+    unpacked + stored * pieces.len().min(1 + chunks_ahead) as u64
+}

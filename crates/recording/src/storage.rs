@@ -1,0 +1,170 @@
+//! The edge between plain threads and the asynchronous object store.
+
+use std::{
+    collections::VecDeque,
+    path::Path,
+    sync::{Arc, LazyLock},
+};
+
+use bytes::Bytes;
+use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem};
+use tokio::{
+    runtime::{Builder, Handle, Runtime, RuntimeFlavor},
+    task::JoinHandle,
+};
+
+use crate::{Chunk, Error, MANIFEST_NAME, MAX_MANIFEST_BYTES};
+
+/// Serves callers that have no runtime, or one that stops while they wait.
+static SPARE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(2).thread_name("recording-store").enable_all();
+    builder.build().expect("the host can start two threads")
+});
+
+/// A store rooted at one recording, and the runtime that drives its requests.
+#[derive(Clone, Debug)]
+pub(crate) struct Storage {
+    store: Arc<dyn ObjectStore>,
+    runtime: Handle,
+}
+
+/// Work on the runtime, which is abandoned when this is dropped.
+#[derive(Debug)]
+pub(crate) struct Task<T>(JoinHandle<Result<T, Error>>);
+
+/// Fetches chunks ahead of a reader that takes them in order.
+#[derive(Debug)]
+pub(crate) struct Prefetcher {
+    storage: Storage,
+    under_way: VecDeque<(Chunk, Task<Bytes>)>,
+}
+
+/// A store for [`record`](crate::record) in a folder, which is made if need be. Each object is on
+/// the disk before the next step begins, so a power cut cannot leave a manifest without its chunks.
+pub fn create_folder(path: &Path) -> Result<Arc<dyn ObjectStore>, Error> {
+    let action = format!("create {}", path.display());
+    std::fs::create_dir_all(path).map_err(|error| Error::store(&action, error))?;
+    let store =
+        LocalFileSystem::new_with_prefix(path).map_err(|error| Error::store(action, error))?;
+    Ok(Arc::new(store.with_fsync(true)))
+}
+
+impl Storage {
+    pub(crate) fn new(store: Arc<dyn ObjectStore>) -> Storage {
+        let current = Handle::try_current()
+            .ok()
+            .filter(|runtime| runtime.runtime_flavor() == RuntimeFlavor::MultiThread);
+        Storage { store, runtime: current.unwrap_or_else(|| SPARE_RUNTIME.handle().clone()) }
+    }
+
+    pub(crate) fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Task<T> {
+        Task(self.runtime.spawn(work))
+    }
+
+    /// Runs work that would hold up the runtime's own threads for too long.
+    pub(crate) fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Task<T> {
+        Task(self.runtime.spawn_blocking(work))
+    }
+
+    pub(crate) fn put(&self, name: String, bytes: Vec<u8>) -> Task<()> {
+        let store = self.store.clone();
+        self.spawn(async move {
+            let outcome = store.put(&name.as_str().into(), bytes.into()).await;
+            outcome.map(drop).map_err(|error| Error::store(format!("write {name}"), error))
+        })
+    }
+
+    pub(crate) fn fetch_manifest(&self) -> Task<Option<Bytes>> {
+        let store = self.store.clone();
+        self.spawn(async move { get(&*store, MANIFEST_NAME, MAX_MANIFEST_BYTES).await })
+    }
+
+    /// The hash is left for [`Chunk::unpack`] to check, on the thread that wants the bytes.
+    pub(crate) fn fetch(&self, chunk: Chunk) -> Task<Bytes> {
+        let store = self.store.clone();
+        self.spawn(async move {
+            let Some(stored) = get(&*store, &chunk.name(), chunk.size).await? else {
+                return Err(Error::damaged(chunk.name(), "is missing"));
+            };
+            if stored.len() as u64 != chunk.size {
+                let problem = format!("is cut short, at {} of {} bytes", stored.len(), chunk.size);
+                return Err(Error::damaged(chunk.name(), problem));
+            }
+            Ok(stored)
+        })
+    }
+}
+
+/// `None` if there is no such object.
+async fn get(store: &dyn ObjectStore, name: &str, limit: u64) -> Result<Option<Bytes>, Error> {
+    let failed = |error| Error::store(format!("read {name}"), error);
+    let object = match store.get(&name.into()).await {
+        Err(object_store::Error::NotFound { .. }) => return Ok(None),
+        other => other.map_err(failed)?,
+    };
+    if object.meta.size > limit {
+        let problem = format!("has {} bytes, where at most {limit} belong", object.meta.size);
+        return Err(Error::damaged(name, problem));
+    }
+    object.bytes().await.map(Some).map_err(failed)
+}
+
+impl<T> Task<T> {
+    pub(crate) async fn join(mut self) -> Result<T, Error> {
+        match (&mut self.0).await {
+            Ok(outcome) => outcome,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_) => Err(Error::store("reach the store", "the program is stopping")),
+        }
+    }
+
+    pub(crate) fn wait(self) -> Result<T, Error> {
+        block_on(self.join())
+    }
+
+    pub(crate) fn is_finished(&self) -> bool {
+        self.0.is_finished()
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// Waits for a future that only joins tasks. It is exempt from tokio's budget, which would never
+/// be renewed if the caller were itself a task.
+pub(crate) fn block_on<T>(future: impl Future<Output = T>) -> T {
+    futures::executor::block_on(tokio::task::unconstrained(future))
+}
+
+impl Prefetcher {
+    pub(crate) fn new(storage: &Storage) -> Prefetcher {
+        Prefetcher { storage: storage.clone(), under_way: VecDeque::new() }
+    }
+
+    /// Makes `wanted` the chunks under way, in that order, keeping requests that still apply.
+    pub(crate) fn want(&mut self, wanted: impl Iterator<Item = Chunk>) {
+        let mut earlier = std::mem::take(&mut self.under_way);
+        for chunk in wanted {
+            let started = earlier.iter().position(|(other, _)| *other == chunk);
+            let request = started.and_then(|place| earlier.remove(place));
+            self.under_way.push_back(request.unwrap_or_else(|| (chunk, self.storage.fetch(chunk))));
+        }
+    }
+
+    /// Waits for the first chunk wanted, and unpacks its `len` bytes into `content`.
+    pub(crate) fn take(&mut self, len: u32, content: &mut Vec<u8>) -> Result<(), Error> {
+        let (chunk, request) =
+            self.under_way.pop_front().expect("a chunk is wanted before it is taken");
+        chunk.unpack(&request.wait()?, len, content)
+    }
+}

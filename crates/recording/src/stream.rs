@@ -1,0 +1,241 @@
+//! Streams: long runs of bytes, cut into chunks and read from any offset.
+
+use std::{
+    ops::Range,
+    sync::{Arc, mpsc::SyncSender},
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Chunk, Error, MAX_CHUNK_BYTES,
+    chunk::MAX_CONTENT_BYTES,
+    storage::{Prefetcher, Storage},
+    uploader::{Ticket, Uploaded, Uploader},
+};
+
+/// A chunk, and the length of its contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub(crate) chunk: Chunk,
+    pub(crate) len: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<Piece>", into = "Vec<Piece>")]
+pub(crate) struct Stream {
+    pieces: Arc<[Piece]>,
+    /// The offset just past each piece.
+    ends: Arc<[u64]>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct StreamWriter {
+    pending: Vec<u8>,
+    len: u64,
+    tickets: Vec<Ticket>,
+    listener: Option<SyncSender<Bytes>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct StreamReader {
+    stream: Stream,
+    /// What errors call the stream.
+    name: &'static str,
+    /// What is left to read. Nothing past its end is fetched.
+    range: Range<u64>,
+    chunks_ahead: usize,
+    prefetcher: Prefetcher,
+    content: Vec<u8>,
+    content_offset: u64,
+    /// Holds a read that spans chunks.
+    joined: Vec<u8>,
+}
+
+impl Piece {
+    pub(crate) fn is_within_limits(&self) -> bool {
+        (1..=MAX_CONTENT_BYTES).contains(&(self.len as usize))
+            && (1..=MAX_CHUNK_BYTES).contains(&self.chunk.size)
+    }
+}
+
+impl Stream {
+    pub(crate) fn len(&self) -> u64 {
+        self.ends.last().copied().unwrap_or(0)
+    }
+
+    pub(crate) fn pieces(&self) -> &[Piece] {
+        &self.pieces
+    }
+
+    /// The places of the pieces that overlap `range`.
+    fn places(&self, range: &Range<u64>) -> Range<usize> {
+        if range.is_empty() {
+            return 0..0;
+        }
+        let place_of = |offset| self.ends.partition_point(|&end| end <= offset);
+        place_of(range.start)..self.pieces.len().min(place_of(range.end - 1) + 1)
+    }
+}
+
+impl From<Vec<Piece>> for Stream {
+    fn from(pieces: Vec<Piece>) -> Stream {
+        let ends = pieces.iter().scan(0, |end, piece| {
+            *end += u64::from(piece.len);
+            Some(*end)
+        });
+        Stream { ends: ends.collect(), pieces: pieces.into() }
+    }
+}
+
+impl From<Stream> for Vec<Piece> {
+    fn from(stream: Stream) -> Vec<Piece> {
+        stream.pieces.to_vec()
+    }
+}
+
+impl StreamWriter {
+    /// A writer that also sends the contents of each chunk to `listener`, in order.
+    pub(crate) fn with_listener(listener: SyncSender<Bytes>) -> StreamWriter {
+        StreamWriter { listener: Some(listener), ..StreamWriter::default() }
+    }
+
+    pub(crate) fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// How many bytes are in the chunk being filled.
+    pub(crate) fn pending(&self) -> usize {
+        self.pending.len()
+    }
+
+    #[inline]
+    pub(crate) fn write(&mut self, mut bytes: &[u8], uploader: &mut Uploader) -> Result<(), Error> {
+        self.len += bytes.len() as u64;
+        while let Some((fitting, rest)) =
+            bytes.split_at_checked(MAX_CONTENT_BYTES - self.pending.len())
+        {
+            self.pending.extend_from_slice(fitting);
+            self.cut(uploader)?;
+            bytes = rest;
+        }
+        self.pending.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Ends the chunk being filled.
+    pub(crate) fn cut(&mut self, uploader: &mut Uploader) -> Result<(), Error> {
+        if !self.pending.is_empty() {
+            let content = uploader.take(&mut self.pending);
+            if let Some(listener) = &self.listener {
+                listener.send(content.clone()).expect("the listener outlives the writer");
+            }
+            self.tickets.push(uploader.upload(content)?);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn into_stream(self, uploaded: &Uploaded) -> Stream {
+        assert!(self.pending.is_empty(), "a stream is cut before its uploader finishes");
+        self.tickets.iter().map(|&ticket| uploaded.piece(ticket)).collect::<Vec<_>>().into()
+    }
+}
+
+impl StreamReader {
+    /// A reader with nothing to read until [`seek`](Self::seek) is called.
+    pub(crate) fn new(
+        storage: &Storage,
+        stream: &Stream,
+        name: &'static str,
+        chunks_ahead: usize,
+    ) -> StreamReader {
+        StreamReader {
+            stream: stream.clone(),
+            name,
+            range: 0..0,
+            chunks_ahead,
+            prefetcher: Prefetcher::new(storage),
+            content: Vec::new(),
+            content_offset: 0,
+            joined: Vec::new(),
+        }
+    }
+
+    /// Makes `range` what is left to read, and starts to fetch it.
+    pub(crate) fn seek(&mut self, range: Range<u64>) {
+        self.range = range.start..range.end.min(self.stream.len());
+        if self.buffered().is_empty() {
+            self.prefetch();
+        }
+    }
+
+    pub(crate) fn offset(&self) -> u64 {
+        self.range.start
+    }
+
+    /// Exactly the next `len` bytes.
+    #[inline]
+    pub(crate) fn read(&mut self, len: usize) -> Result<&[u8], Error> {
+        if self.buffered().len() >= len {
+            return self.read_some(len);
+        }
+        self.require(len as u64)?;
+        let mut joined = std::mem::take(&mut self.joined);
+        joined.clear();
+        joined.reserve_exact(len);
+        while joined.len() < len {
+            joined.extend_from_slice(self.read_some(len - joined.len())?);
+        }
+        self.joined = joined;
+        Ok(&self.joined)
+    }
+
+    /// Some of the next `limit` bytes: at least one, unless `limit` is 0.
+    #[inline]
+    pub(crate) fn read_some(&mut self, limit: usize) -> Result<&[u8], Error> {
+        if limit == 0 {
+            return Ok(&[]);
+        }
+        if self.buffered().is_empty() {
+            self.load()?;
+        }
+        let len = self.buffered().len().min(limit);
+        let start = (self.range.start - self.content_offset) as usize;
+        self.range.start += len as u64;
+        Ok(&self.content[start..start + len])
+    }
+
+    #[inline]
+    fn buffered(&self) -> &[u8] {
+        let start = self.range.start.wrapping_sub(self.content_offset) as usize;
+        let rest = self.content.get(start..).unwrap_or_default();
+        &rest[..rest.len().min(self.range.end.saturating_sub(self.range.start) as usize)]
+    }
+
+    fn require(&self, len: u64) -> Result<(), Error> {
+        if self.range.end.saturating_sub(self.range.start) < len {
+            let problem = format!("ends at byte {}, in the middle of a record", self.range.end);
+            return Err(Error::damaged(self.name, problem));
+        }
+        Ok(())
+    }
+
+    fn prefetch(&mut self) {
+        let pieces = &self.stream.pieces[self.stream.places(&self.range)];
+        self.prefetcher.want(pieces.iter().take(1 + self.chunks_ahead).map(|piece| piece.chunk));
+    }
+
+    #[cold]
+    fn load(&mut self) -> Result<(), Error> {
+        self.require(1)?;
+        self.prefetch();
+        let place = self.stream.places(&self.range).start;
+        let len = self.stream.pieces[place].len;
+        // The buffer is put back only if it is good, so that a failure leaves nothing to be read.
+        let mut content = std::mem::take(&mut self.content);
+        self.prefetcher.take(len, &mut content)?;
+        (self.content, self.content_offset) = (content, self.stream.ends[place] - u64::from(len));
+        Ok(())
+    }
+}
