@@ -32,6 +32,15 @@ pub enum ErrorCode {
     UnknownQuery,
     UnknownRecording,
     UnknownToken,
+    /// The upload never began, or it was abandoned or deleted. Begin again.
+    UnknownUpload,
+    UnknownChunk,
+    /// A chunk's bytes do not match the hash that they were sent under.
+    WrongHash,
+    /// The manifest names chunks that have not been sent.
+    IncompleteUpload,
+    /// A running query keeps the recording from being deleted.
+    RecordingInUse,
     /// The idempotency key already belongs to a different request.
     IdempotencyConflict,
     /// The cluster, or the user's share of it, is full. Nothing was saved.
@@ -64,12 +73,15 @@ impl ErrorCode {
     pub fn status(self) -> StatusCode {
         use ErrorCode::*;
         match self {
-            MalformedRequest | InvalidQuery => StatusCode::BAD_REQUEST,
+            MalformedRequest | InvalidQuery | WrongHash => StatusCode::BAD_REQUEST,
             RequestTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Unauthenticated => StatusCode::UNAUTHORIZED,
             Forbidden => StatusCode::FORBIDDEN,
-            UnknownRoute | UnknownQuery | UnknownRecording | UnknownToken => StatusCode::NOT_FOUND,
-            IdempotencyConflict | Cancelled => StatusCode::CONFLICT,
+            UnknownRoute | UnknownQuery | UnknownRecording | UnknownToken | UnknownUpload
+            | UnknownChunk => StatusCode::NOT_FOUND,
+            IdempotencyConflict | Cancelled | IncompleteUpload | RecordingInUse => {
+                StatusCode::CONFLICT
+            }
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             BadRecording | AnswerTooLarge | OverBudget => StatusCode::UNPROCESSABLE_ENTITY,
@@ -84,7 +96,12 @@ impl ErrorCode {
             || self.status().is_client_error()
                 && !matches!(
                     self,
-                    Busy | Unauthenticated | Forbidden | Cancelled | AnswerTooLarge | OverBudget
+                    Busy | RecordingInUse
+                        | Unauthenticated
+                        | Forbidden
+                        | Cancelled
+                        | AnswerTooLarge
+                        | OverBudget
                 )
     }
 }

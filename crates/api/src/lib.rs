@@ -2,8 +2,10 @@
 
 mod error;
 mod number;
+mod recordings;
 mod tokens;
 
 pub use error::{ApiError, ErrorCode};
 pub use number::Big;
+pub use recordings::{NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload};
 pub use tokens::{IssuedToken, NewToken, Token, TokenList};

@@ -5,10 +5,12 @@
 //! noticed later by HTTP/2 pings, so that a request may take long without being given up.
 
 mod failover;
+mod recordings;
 mod tokens;
 
 use contrail_api::{ApiError, ErrorCode};
 pub use failover::{Client, Node};
+pub use recordings::TransferProgress;
 pub use reqwest::Method;
 
 #[derive(Debug, thiserror::Error)]
@@ -20,12 +22,19 @@ pub enum Error {
     Unreachable(String),
     #[error("the client's settings are not usable: {0}")]
     Settings(String),
+    /// What is being uploaded or downloaded is not a sound recording.
+    #[error(transparent)]
+    Recording(#[from] contrail_recording::Error),
+    /// The local side of an upload or a download failed.
+    #[error("{0}")]
+    Files(String),
 }
 
 impl Error {
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Error::Api(error) => Some(error.code),
+            Error::Recording(_) => Some(ErrorCode::BadRecording),
             _ => None,
         }
     }

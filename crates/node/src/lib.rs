@@ -2,6 +2,7 @@
 //! works on them. This crate is the engine's edge, where etcd, the store and the network are.
 
 mod http;
+mod storage;
 mod stored;
 mod tls;
 mod tokens;
@@ -14,10 +15,12 @@ use contrail_settings::NodeSettings;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::storage::Storage;
 use crate::tokens::Tokens;
 
 /// What the routes and the background tasks share.
 struct Node {
+    storage: Storage,
     tokens: Tokens,
 }
 
@@ -30,7 +33,8 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
         .await
         .with_context(|| format!("cannot listen on {}", settings.api.listen))?;
     let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
-    let node = Arc::new(Node { tokens });
+    let storage = Storage::start(&settings, etcd.clone(), leave.clone())?;
+    let node = Arc::new(Node { storage, tokens });
     http::serve(listener, tls::api_acceptor(&credentials)?, http::router(node), leave).await;
     Ok(())
 }

@@ -101,11 +101,17 @@ pub struct Limits {
     /// A query whose answer passes this size fails.
     #[serde(serialize_with = "exact_size")]
     pub answer_size: ByteSize,
+    /// An upload that receives nothing for this long is removed.
+    pub abandoned_upload_seconds: u64,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { cores_per_query: 800, answer_size: ByteSize::gb(10) }
+        Limits {
+            cores_per_query: 800,
+            answer_size: ByteSize::gb(10),
+            abandoned_upload_seconds: 86_400,
+        }
     }
 }
 

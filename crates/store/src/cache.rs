@@ -33,8 +33,9 @@ pub struct ChunkCache {
 pub enum CacheError<E> {
     #[error(transparent)]
     Fetch(E),
-    #[error("the store's copy of chunk {0} does not match its hash")]
-    Damaged(Hash),
+    /// What was fetched, which is not kept.
+    #[error("the store's copy of a chunk does not match its hash")]
+    Damaged(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +112,7 @@ impl ChunkCache {
         self.counters.fetches.fetch_add(1, Ordering::Relaxed);
         self.counters.fetched_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
         if blake3::hash(&chunk) != hash {
-            return Err(CacheError::Damaged(hash));
+            return Err(CacheError::Damaged(chunk));
         }
         if let Ok(permit) = Arc::clone(&self.disk.writes).try_acquire_owned() {
             let (disk, chunk) = (Arc::clone(&self.disk), chunk.clone());

@@ -6,7 +6,9 @@
 mod cache;
 mod failover;
 mod gateways;
+mod whole;
 
 pub use crate::cache::{CacheError, CacheStatistics, ChunkCache};
 pub use crate::failover::STORE_DEADLINE;
 pub use crate::gateways::Gateways;
+pub use crate::whole::WholeObjects;

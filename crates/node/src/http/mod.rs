@@ -1,6 +1,7 @@
 //! The HTTP API: see `docs/api.md`.
 
 mod extract;
+pub(crate) mod recordings;
 mod server;
 mod tokens;
 
@@ -34,6 +35,7 @@ struct Document;
 pub(crate) fn router(node: Arc<Node>) -> Router {
     // The token is checked around all of these, so that no route can forget to ask for it.
     let guarded = Routes::new()
+        .merge(recordings::routes())
         .merge(tokens::routes())
         .route_layer(middleware::from_fn_with_state(node.clone(), extract::authenticate));
     let (router, mut document) = Routes::with_openapi(Document::openapi())

@@ -1,0 +1,189 @@
+//! Removing what nobody wants, and bringing the catalog in line with the store.
+//!
+//! Rounds are paced by an etcd lease, and an upload's idleness is counted in rounds, so no node's
+//! clock matters. Every step is safe beside any other, so two cleaners only waste effort.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use contrail_etcd::{PutOptions, TxnOp};
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutPayload};
+
+use crate::state::{CLEANER_KEY, Folder, Seen, Stage, absent, entry_key};
+use crate::uploading::Contents;
+use crate::{Catalog, Entry, Error, UploadId, layout};
+
+/// A round lists the store, which is too dear to do much more often.
+const ROUND_MAX: Duration = Duration::from_secs(600);
+/// etcd grants no shorter lease.
+const ROUND_MIN: Duration = Duration::from_secs(2);
+const ROUNDS_UNTIL_ABANDONED_MIN: u32 = 4;
+
+/// What comparing the catalog with the store led to.
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// Whole recordings that the catalog lacked.
+    pub restored: Vec<Entry>,
+    /// One sentence for each folder that could not be dealt with. Such a folder is left as it is.
+    pub problems: Vec<String>,
+}
+
+impl Catalog {
+    /// Takes turns with the other nodes at [`Catalog::clean`]. Never returns.
+    pub async fn keep_clean(self, abandoned_after: Duration) {
+        let round = (abandoned_after / ROUNDS_UNTIL_ABANDONED_MIN).clamp(ROUND_MIN, ROUND_MAX);
+        let idle_rounds_max = abandoned_after.div_duration_f64(round).ceil() as u32;
+        loop {
+            tokio::time::sleep(round.mul_f64(rand::random_range(0.25..0.75))).await;
+            match self.take_turn(round, idle_rounds_max).await {
+                Ok(findings) => findings.log(),
+                Err(error) => tracing::warn!(%error, "cannot clean the catalog now"),
+            }
+        }
+    }
+
+    /// One round: a [`Catalog::rebuild`], then the end of each upload that has received nothing
+    /// for `idle_rounds_max` whole rounds, then the removal of every doomed folder.
+    pub async fn clean(&self, idle_rounds_max: u32) -> Result<Findings, Error> {
+        let mut findings = self.rebuild().await?;
+        for (name, folder) in self.folders().await? {
+            let outcome = match folder.value.stage {
+                Stage::Open { idle_rounds } if idle_rounds < idle_rounds_max => {
+                    let older = folder.at(Stage::Open { idle_rounds: idle_rounds + 1 });
+                    self.change([folder.unchanged()], [older]).await.map(drop)
+                }
+                Stage::Open { .. } => self.abandon(name, &folder).await,
+                Stage::Saved => Ok(()),
+                Stage::Doomed => self.sweep(name).await,
+            };
+            findings.note(name, outcome);
+        }
+        Ok(findings)
+    }
+
+    /// Enters every whole recording that the store holds and that was not deleted, and drops every
+    /// one that was. This mends a catalog that was lost, or restored from an old backup.
+    pub async fn rebuild(&self) -> Result<Findings, Error> {
+        let stored = self.store.list_with_delimiter(Some(&layout::FOLDERS.into())).await?;
+        let tombstones = self.store.list(Some(&layout::TOMBSTONES.into()));
+        let tombstones: Vec<Path> = tombstones.map_ok(|found| found.location).try_collect().await?;
+        let deleted = names(&tombstones);
+        let mut findings = Findings::default();
+        let mut strays = names(&stored.common_prefixes);
+        for (name, _) in self.folders().await? {
+            strays.remove(&name);
+        }
+        for name in strays {
+            findings.note(name, self.register_stray(name).await);
+        }
+        for (name, folder) in self.folders().await? {
+            match folder.value.stage {
+                Stage::Doomed => {}
+                _ if deleted.contains(&name) => findings.note(name, self.condemn(&folder).await),
+                Stage::Saved => {}
+                Stage::Open { .. } => {
+                    let restored = self.restore(name).await;
+                    let restored = restored.map(|entry| findings.restored.extend(entry));
+                    findings.note(name, restored);
+                }
+            }
+        }
+        Ok(findings)
+    }
+
+    /// Gives a doomed folder its tombstone, and empties it in the background.
+    pub(crate) async fn bury(&self, name: UploadId) -> Result<(), Error> {
+        self.store.put(&name.tombstone(), PutPayload::new()).await?;
+        let catalog = self.clone();
+        tokio::spawn(async move {
+            if let Err(error) = catalog.empty(name).await {
+                tracing::warn!(%error, upload = %name, "leaving a folder to the cleaner");
+            }
+        });
+        Ok(())
+    }
+
+    async fn take_turn(&self, round: Duration, idle_rounds_max: u32) -> Result<Findings, Error> {
+        if self.etcd.get(CLEANER_KEY).await?.is_none() {
+            let lease = PutOptions::new().with_lease(self.etcd.grant(round).await?.0);
+            if self
+                .change([absent(CLEANER_KEY)], [TxnOp::put(CLEANER_KEY, "", Some(lease))])
+                .await?
+            {
+                return self.clean(idle_rounds_max).await;
+            }
+        }
+        Ok(Findings::default())
+    }
+
+    /// Makes a folder that etcd does not know into an open upload, to be finished or abandoned.
+    async fn register_stray(&self, name: UploadId) -> Result<(), Error> {
+        let label = self.read(&name.label()).await?;
+        // A recording is worth more than its label.
+        let label = label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
+        self.register(name, &Folder { stage: Stage::ACTIVE, recording: None, label }).await
+    }
+
+    async fn restore(&self, name: UploadId) -> Result<Option<Entry>, Error> {
+        let Some(manifest) = self.read(&name.manifest()).await? else { return Ok(None) };
+        let entry = self.save(name, &Contents::parse(manifest)?).await?;
+        Ok((entry.folder == name).then_some(entry))
+    }
+
+    /// Catches up with a deletion that only the store remembers.
+    async fn condemn(&self, folder: &Seen<Folder>) -> Result<(), Error> {
+        let mut changes = vec![folder.at(Stage::Doomed)];
+        if let (Stage::Saved, Some(id)) = (folder.value.stage, folder.value.recording) {
+            changes.push(TxnOp::delete(entry_key(id), None));
+        }
+        self.change([folder.unchanged()], changes).await.map(drop)
+    }
+
+    async fn abandon(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {
+        // With a manifest it may be what is left of a recording that a lost catalog acknowledged.
+        if self.size(&name.manifest()).await?.is_none()
+            && self.change([folder.unchanged()], [folder.at(Stage::Doomed)]).await?
+        {
+            tracing::info!(upload = %name, "removing an abandoned upload");
+            self.sweep(name).await?;
+        }
+        Ok(())
+    }
+
+    async fn sweep(&self, name: UploadId) -> Result<(), Error> {
+        self.store.put(&name.tombstone(), PutPayload::new()).await?;
+        self.empty(name).await
+    }
+
+    /// Only for a folder that has its tombstone. A write that lands later makes a stray of it.
+    async fn empty(&self, name: UploadId) -> Result<(), Error> {
+        let folder = self.folder(name).await?;
+        let Some(folder) = folder.filter(|folder| folder.value.stage == Stage::Doomed) else {
+            return Ok(());
+        };
+        let objects = self.store.list(Some(&name.folder())).map_ok(|object| object.location);
+        self.store.delete_stream(objects.boxed()).try_for_each(async |_| Ok(())).await?;
+        self.change([folder.unchanged()], [folder.remove()]).await.map(drop)
+    }
+}
+
+impl Findings {
+    fn note(&mut self, name: UploadId, outcome: Result<(), Error>) {
+        self.problems.extend(outcome.err().map(|error| format!("{}: {error}", name.folder())));
+    }
+
+    fn log(&self) {
+        for entry in &self.restored {
+            tracing::info!(recording = %entry.id, "entered a recording that the catalog lacked");
+        }
+        for problem in &self.problems {
+            tracing::warn!(problem, "cannot clean a folder of the store");
+        }
+    }
+}
+
+fn names(paths: &[Path]) -> BTreeSet<UploadId> {
+    paths.iter().filter_map(|path| path.filename()?.parse().ok()).collect()
+}

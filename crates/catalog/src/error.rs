@@ -1,0 +1,49 @@
+use contrail_recording::{ChunkHash, RecordingId};
+
+use crate::UploadId;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("there is no recording {0} on this cluster")]
+    UnknownRecording(RecordingId),
+    #[error("there is no upload {0}: it never began, or it was abandoned or deleted")]
+    UnknownUpload(UploadId),
+    #[error("the store has no chunk {object} of recording {recording}")]
+    UnknownChunk { recording: RecordingId, object: ChunkHash },
+    #[error("the chunk sent as {claimed} does not match that hash: its bytes hash to {actual}")]
+    WrongHash { claimed: ChunkHash, actual: ChunkHash },
+    #[error("the manifest cannot be used: {0}")]
+    BadManifest(String),
+    #[error("upload {upload} is of recording {expected}, but this is the manifest of {actual}")]
+    OtherRecording { upload: UploadId, expected: RecordingId, actual: RecordingId },
+    #[error(
+        "the upload lacks {missing} of the {total} chunks that its manifest names, such as {first}"
+    )]
+    Incomplete { missing: usize, total: usize, first: ChunkHash },
+    #[error("the store's copy of chunk {object} of recording {recording} does not match its hash")]
+    Damaged { recording: RecordingId, object: ChunkHash },
+    #[error("this belongs to {0}; only that user or an administrator may change it")]
+    NotOwner(String),
+    #[error("recording {recording} is in use by query {query}; wait for it to end, or cancel it")]
+    InUse { recording: RecordingId, query: String },
+    #[error("this user has {0} unfinished uploads already; finish some, or wait until they expire")]
+    TooManyUploads(usize),
+    #[error("nothing can be saved, because {0}")]
+    NotDurable(String),
+    #[error("the catalog kept changing under this request; try again")]
+    Contended,
+    #[error("{key} is unreadable: {problem}")]
+    Unreadable { key: String, problem: serde_json::Error },
+    #[error(transparent)]
+    Etcd(#[from] contrail_etcd::Error),
+    #[error("the store failed: {}", reason(.0))]
+    Store(#[from] object_store::Error),
+}
+
+/// Leaves out the library's opening words, which tell a user nothing.
+fn reason(error: &object_store::Error) -> String {
+    match error {
+        object_store::Error::Generic { source, .. } => source.to_string(),
+        other => other.to_string(),
+    }
+}

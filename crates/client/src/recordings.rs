@@ -1,0 +1,237 @@
+//! Uploading, reading back and managing recordings.
+
+use std::collections::HashSet;
+use std::fmt;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use contrail_api::{ErrorCode, NewUpload, Rebuild, RecordingList, SavedRecording, Upload};
+use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, Manifest, RecordingId};
+use contrail_store::WholeObjects;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use reqwest::Response;
+
+use crate::{Client, Error, Method};
+
+/// How many chunks travel at once, each to or from a node of its own if there are enough.
+const LANES: usize = 8;
+/// An upload starts over if its folder is deleted under it.
+const UPLOAD_ATTEMPTS_MAX: usize = 3;
+
+/// Told the bytes dealt with so far, and the bytes in all.
+pub type TransferProgress<'a> = &'a (dyn Fn(u64, u64) + Sync);
+
+/// A recording on the cluster, saved or on its way there, as the objects of a store.
+#[derive(Debug)]
+struct Remote {
+    lanes: Vec<Client>,
+    turn: AtomicUsize,
+    upload: Option<String>,
+    recording: OnceLock<String>,
+}
+
+impl Client {
+    /// Returns once the recording in `source` is saved. Sends only what the cluster lacks.
+    pub async fn upload(
+        &self,
+        source: &dyn ObjectStore,
+        name: &str,
+        progress: TransferProgress<'_>,
+    ) -> Result<RecordingId, Error> {
+        let (manifest, bytes) = read_manifest(source).await?;
+        let request = NewUpload { name: name.into(), recording: Some(manifest.id().to_string()) };
+        let mut attempts = 0;
+        loop {
+            let attempt = async {
+                let Upload { id, received } = self.begin_upload(&request).await?;
+                let received = received.iter().filter_map(|hash| hash.parse().ok()).collect();
+                let target = Remote::new(self, Some(id), OnceLock::new()).into_store();
+                copy((&manifest, bytes.clone()), source, &*target, &received, progress).await
+            };
+            attempts += 1;
+            let outcome = attempt.await;
+            let code = outcome.as_ref().err().and_then(Error::code);
+            let starts_over =
+                matches!(code, Some(ErrorCode::UnknownUpload | ErrorCode::IncompleteUpload));
+            if !starts_over || attempts == UPLOAD_ATTEMPTS_MAX {
+                return outcome.map(|()| manifest.id());
+            }
+        }
+    }
+
+    /// A store to record into. The recording is saved once its manifest has been written there.
+    pub async fn streamed_upload(&self, name: &str) -> Result<Arc<dyn ObjectStore>, Error> {
+        let upload = self.begin_upload(&NewUpload { name: name.into(), recording: None }).await?;
+        Ok(Remote::new(self, Some(upload.id), OnceLock::new()).into_store())
+    }
+
+    /// A store to open a saved recording from. It fetches only the chunks that are read.
+    pub fn recording_store(&self, id: RecordingId) -> Arc<dyn ObjectStore> {
+        Remote::new(self, None, id.to_string().into()).into_store()
+    }
+
+    /// Copies a whole recording into `target`, checking every chunk, and the manifest last.
+    pub async fn download(
+        &self,
+        id: RecordingId,
+        target: &dyn ObjectStore,
+        progress: TransferProgress<'_>,
+    ) -> Result<(), Error> {
+        let source = self.recording_store(id);
+        let (manifest, bytes) = read_manifest(&*source).await?;
+        if manifest.id() != id {
+            return Err(damaged("the manifest", "is that of another recording"));
+        }
+        copy((&manifest, bytes), &*source, target, &HashSet::new(), progress).await
+    }
+
+    pub async fn recordings(&self) -> Result<Vec<SavedRecording>, Error> {
+        let list: RecordingList =
+            self.json(|node| node.request(Method::GET, "/v1/recordings")).await?;
+        Ok(list.recordings)
+    }
+
+    pub async fn recording(&self, id: RecordingId) -> Result<SavedRecording, Error> {
+        self.json(|node| node.request(Method::GET, &format!("/v1/recordings/{id}"))).await
+    }
+
+    pub async fn delete_recording(&self, id: RecordingId) -> Result<(), Error> {
+        self.recording(id).await?;
+        let path = format!("/v1/recordings/{id}");
+        match self.exchange(|node| node.bulk(Method::DELETE, &path), Response::bytes).await {
+            // It was there a moment ago, so this is the repeat of a request that worked.
+            Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    pub async fn rebuild_catalog(&self) -> Result<Rebuild, Error> {
+        self.json(|node| node.bulk(Method::POST, "/v1/catalog/rebuild")).await
+    }
+
+    pub async fn begin_upload(&self, request: &NewUpload) -> Result<Upload, Error> {
+        self.json(|node| node.bulk(Method::POST, "/v1/uploads").json(request)).await
+    }
+}
+
+impl Remote {
+    fn new(client: &Client, upload: Option<String>, recording: OnceLock<String>) -> Remote {
+        let lanes = (0..LANES).map(|lane| client.spread(lane)).collect();
+        Remote { lanes, turn: AtomicUsize::new(0), upload, recording }
+    }
+
+    fn lane(&self) -> &Client {
+        &self.lanes[self.turn.fetch_add(1, Ordering::Relaxed) % LANES]
+    }
+}
+
+/// The routes name a recording's objects by the same paths as its folder does.
+#[async_trait]
+impl WholeObjects for Remote {
+    async fn read(&self, path: &Path) -> object_store::Result<Bytes> {
+        let not_found = |source| object_store::Error::NotFound { path: path.to_string(), source };
+        let id = self.recording.get().ok_or_else(|| not_found("it is not saved yet".into()))?;
+        let route = format!("/v1/recordings/{id}/{path}");
+        let bytes = self.lane().exchange(|node| node.bulk(Method::GET, &route), Response::bytes);
+        bytes.await.map_err(|error| match error.code() {
+            Some(
+                ErrorCode::UnknownRecording | ErrorCode::UnknownChunk | ErrorCode::BadRecording,
+            ) => not_found(error.into()),
+            _ => through_store(error),
+        })
+    }
+
+    async fn write(&self, path: &Path, bytes: Bytes) -> object_store::Result<()> {
+        let Some(upload) = &self.upload else {
+            let source = "a saved recording cannot be changed".into();
+            return Err(object_store::Error::NotSupported { source });
+        };
+        let route = format!("/v1/uploads/{upload}/{path}");
+        let put = |node: &crate::Node| node.bulk(Method::PUT, &route).body(bytes.clone());
+        if path.as_ref() == MANIFEST_NAME {
+            let saved: SavedRecording = self.lane().json(put).await.map_err(through_store)?;
+            self.recording.get_or_init(|| saved.id);
+        } else {
+            self.lane().exchange(put, Response::bytes).await.map_err(through_store)?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Remote {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the cluster")
+    }
+}
+
+async fn read_manifest(source: &dyn ObjectStore) -> Result<(Manifest, Bytes), Error> {
+    let bytes = read(source, &MANIFEST_NAME.into()).await?;
+    let manifest = Manifest::parse(&bytes)?;
+    Ok((manifest, bytes))
+}
+
+async fn read(source: &dyn ObjectStore, path: &Path) -> Result<Bytes, Error> {
+    Ok(source.get(path).await?.bytes().await?)
+}
+
+/// Copies every chunk that is not `present`, and then the manifest, which makes it a recording.
+async fn copy(
+    (manifest, manifest_bytes): (&Manifest, Bytes),
+    source: &dyn ObjectStore,
+    target: &dyn ObjectStore,
+    present: &HashSet<ChunkHash>,
+    progress: TransferProgress<'_>,
+) -> Result<(), Error> {
+    let total = manifest.stored_bytes();
+    let copy_one = |chunk: Chunk| async move {
+        if !present.contains(&chunk.hash) {
+            let path = chunk.name().into();
+            let bytes = read(source, &path).await?;
+            chunk.hash.verify(&bytes)?;
+            target.put(&path, bytes.into()).await?;
+        }
+        Ok::<_, Error>(chunk.size)
+    };
+    let mut copies = stream::iter(manifest.chunks()).map(copy_one).buffer_unordered(LANES);
+    let mut done = 0;
+    while let Some(size) = copies.try_next().await? {
+        done += size;
+        progress(done, total);
+    }
+    target.put(&MANIFEST_NAME.into(), manifest_bytes.into()).await?;
+    Ok(())
+}
+
+fn absent(path: &str) -> Error {
+    match path.rsplit_once("chunks/") {
+        Some((_, hash)) => damaged(&format!("chunks/{hash}"), "is missing"),
+        None => contrail_recording::Error::Missing.into(),
+    }
+}
+
+fn damaged(place: &str, problem: &str) -> Error {
+    contrail_recording::Error::Damaged { place: place.into(), problem: problem.into() }.into()
+}
+
+fn through_store(error: Error) -> object_store::Error {
+    object_store::Error::Generic { store: "cluster", source: error.into() }
+}
+
+/// Gets back an error of ours that has passed through a store.
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Error {
+        match error {
+            object_store::Error::Generic { source, .. } => {
+                source.downcast().map_or_else(|other| Error::Files(other.to_string()), |ours| *ours)
+            }
+            object_store::Error::NotFound { path, source } => {
+                source.downcast().map_or_else(|_| absent(&path), |ours| *ours)
+            }
+            other => Error::Files(other.to_string()),
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Routes that upload, read and delete recordings.
+
+use std::fmt::Display;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::Response;
+use contrail_api::{
+    ApiError, Big, ErrorCode, NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload,
+};
+use contrail_catalog::{Entry, Error, User};
+use contrail_recording::{Ending, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
+use tokio::sync::Semaphore;
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::extract::{Administrator, Caller, JsonBody, Path, RawBody, malformed};
+use crate::Node;
+
+const NAME_BYTES_MAX: usize = 200;
+/// Each holds a chunk in memory. One more is turned away, and its client tries another node.
+const TRANSFERS_MAX: usize = 64;
+
+type Shared = State<Arc<Node>>;
+
+pub(super) fn routes() -> Routes {
+    let slots = Arc::new(Semaphore::new(TRANSFERS_MAX));
+    let limited = |bytes: u64, routes: Routes| routes.layer(DefaultBodyLimit::max(bytes as usize));
+    let transfers = Routes::new()
+        .merge(limited(MAX_CHUNK_BYTES, Routes::new().routes(routes!(put_chunk))))
+        .merge(limited(MAX_MANIFEST_BYTES, Routes::new().routes(routes!(put_manifest))))
+        .routes(routes!(get_chunk))
+        .routes(routes!(get_manifest))
+        .route_layer(axum::middleware::from_fn_with_state(slots, take_slot));
+    Routes::new()
+        .routes(routes!(begin_upload))
+        .routes(routes!(list_recordings))
+        .routes(routes!(describe_recording, delete_recording))
+        .routes(routes!(rebuild_catalog))
+        .merge(transfers)
+}
+
+/// Begins or resumes an upload. Send its chunks in any order to any nodes, then its manifest.
+#[utoipa::path(post, path = "/v1/uploads", tag = "recordings", request_body = NewUpload,
+    responses((status = OK, body = Upload), (status = "default", body = ApiError)))]
+async fn begin_upload(
+    State(node): Shared,
+    caller: Caller,
+    JsonBody(NewUpload { name, recording }): JsonBody<NewUpload>,
+) -> Result<Json<Upload>, ApiError> {
+    if name.len() > NAME_BYTES_MAX || name.contains(char::is_control) {
+        let rule = format!("a name has at most {NAME_BYTES_MAX} bytes, and no control characters");
+        return Err(malformed(rule));
+    }
+    let recording = recording.map(|id| parse("recording ID", &id)).transpose()?;
+    let user = user(caller);
+    let upload = node.storage.catalog.begin(&user, name, recording).await.map_err(refusal)?;
+    let received = node.storage.catalog.received(upload, &user).await.map_err(refusal)?;
+    let received = received.iter().map(ToString::to_string).collect();
+    Ok(Json(Upload { id: upload.to_string(), received }))
+}
+
+/// Stores one chunk, whose BLAKE3 hash must be the one in the path.
+#[utoipa::path(put, path = "/v1/uploads/{id}/chunks/{hash}", tag = "recordings",
+    params(("id" = String, Path), ("hash" = String, Path)),
+    request_body(content = Vec<u8>, content_type = "application/octet-stream"),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn put_chunk(
+    State(node): Shared,
+    caller: Caller,
+    Path((id, hash)): Path<(String, String)>,
+    RawBody(chunk): RawBody,
+) -> Result<StatusCode, ApiError> {
+    let (upload, hash) = (parse("upload ID", &id)?, parse("chunk's hash", &hash)?);
+    node.storage.catalog.put_chunk(upload, &user(caller), hash, chunk).await.map_err(refusal)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Ends an upload. Success means that the recording is on three machines, and in the catalog.
+#[utoipa::path(put, path = "/v1/uploads/{id}/manifest", tag = "recordings",
+    params(("id" = String, Path)),
+    request_body(content = Vec<u8>, content_type = "application/octet-stream"),
+    responses((status = OK, body = SavedRecording), (status = "default", body = ApiError)))]
+async fn put_manifest(
+    State(node): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+    RawBody(manifest): RawBody,
+) -> Result<Json<SavedRecording>, ApiError> {
+    let (upload, user) = (parse("upload ID", &id)?, user(caller));
+    let entry = node.storage.catalog.finish(upload, &user, manifest).await.map_err(refusal)?;
+    tracing::info!(recording = %entry.id, %upload, user = user.name, "saved a recording");
+    Ok(Json(saved(entry)))
+}
+
+/// Lists the recordings, the oldest first.
+#[utoipa::path(get, path = "/v1/recordings", tag = "recordings",
+    responses((status = OK, body = RecordingList), (status = "default", body = ApiError)))]
+async fn list_recordings(State(node): Shared) -> Result<Json<RecordingList>, ApiError> {
+    let entries = node.storage.catalog.list().await.map_err(refusal)?;
+    Ok(Json(RecordingList { recordings: entries.into_iter().map(saved).collect() }))
+}
+
+/// Describes a recording.
+#[utoipa::path(get, path = "/v1/recordings/{id}", tag = "recordings", params(("id" = String, Path)),
+    responses((status = OK, body = SavedRecording), (status = "default", body = ApiError)))]
+async fn describe_recording(
+    State(node): Shared,
+    Path(id): Path<String>,
+) -> Result<Json<SavedRecording>, ApiError> {
+    let entry = node.storage.catalog.describe(parse("recording ID", &id)?).await;
+    Ok(Json(saved(entry.map_err(refusal)?)))
+}
+
+/// Deletes a recording that no running query uses. For its owner, and for administrators.
+#[utoipa::path(delete, path = "/v1/recordings/{id}", tag = "recordings",
+    params(("id" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn delete_recording(
+    State(node): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    let user = user(caller);
+    node.storage.catalog.delete(parse("recording ID", &id)?, &user).await.map_err(refusal)?;
+    tracing::info!(recording = id, user = user.name, "deleted a recording");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Reads the manifest from the store itself, never from a cache.
+#[utoipa::path(get, path = "/v1/recordings/{id}/manifest", tag = "recordings",
+    params(("id" = String, Path)),
+    responses((status = OK, body = Vec<u8>, content_type = "application/octet-stream"),
+              (status = "default", body = ApiError)))]
+async fn get_manifest(State(node): Shared, Path(id): Path<String>) -> Result<Bytes, ApiError> {
+    node.storage.catalog.read_manifest(parse("recording ID", &id)?).await.map_err(refusal)
+}
+
+/// Reads one chunk from the store itself, never from a cache.
+#[utoipa::path(get, path = "/v1/recordings/{id}/chunks/{hash}", tag = "recordings",
+    params(("id" = String, Path), ("hash" = String, Path)),
+    responses((status = OK, body = Vec<u8>, content_type = "application/octet-stream"),
+              (status = "default", body = ApiError)))]
+async fn get_chunk(
+    State(node): Shared,
+    Path((id, hash)): Path<(String, String)>,
+) -> Result<Bytes, ApiError> {
+    let (id, hash) = (parse("recording ID", &id)?, parse("chunk's hash", &hash)?);
+    node.storage.catalog.read_chunk(id, hash).await.map_err(refusal)
+}
+
+/// Brings the catalog in line with the store, after etcd's data was lost. For administrators.
+#[utoipa::path(post, path = "/v1/catalog/rebuild", tag = "recordings",
+    responses((status = OK, body = Rebuild), (status = "default", body = ApiError)))]
+async fn rebuild_catalog(State(node): Shared, _: Administrator) -> Result<Json<Rebuild>, ApiError> {
+    let findings = node.storage.catalog.rebuild().await.map_err(refusal)?;
+    let restored = findings.restored.into_iter().map(saved).collect();
+    Ok(Json(Rebuild { restored, problems: findings.problems }))
+}
+
+async fn take_slot(
+    State(slots): State<Arc<Semaphore>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let full =
+        |_| ApiError::new(ErrorCode::Unavailable, "this node has too many transfers at once");
+    let _slot = slots.try_acquire().map_err(full)?;
+    Ok(next.run(request).await)
+}
+
+pub(crate) fn refusal(error: Error) -> ApiError {
+    let code = match error {
+        Error::UnknownRecording(_) => ErrorCode::UnknownRecording,
+        Error::UnknownUpload(_) => ErrorCode::UnknownUpload,
+        Error::UnknownChunk { .. } => ErrorCode::UnknownChunk,
+        Error::WrongHash { .. } => ErrorCode::WrongHash,
+        Error::BadManifest(_) | Error::OtherRecording { .. } | Error::Damaged { .. } => {
+            ErrorCode::BadRecording
+        }
+        Error::Incomplete { .. } => ErrorCode::IncompleteUpload,
+        Error::NotOwner(_) => ErrorCode::Forbidden,
+        Error::InUse { .. } => ErrorCode::RecordingInUse,
+        Error::TooManyUploads(_) => ErrorCode::Busy,
+        Error::NotDurable(_) | Error::Contended | Error::Etcd(_) | Error::Store(_) => {
+            ErrorCode::Unavailable
+        }
+        Error::Unreadable { .. } => ErrorCode::Internal,
+    };
+    ApiError::new(code, error)
+}
+
+fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Result<T, ApiError> {
+    text.parse().map_err(|error| malformed(format!("the {what}: {error}")))
+}
+
+fn user(Caller(token): Caller) -> User {
+    User { name: token.user, administrator: token.administrator }
+}
+
+fn saved(Entry { id, label, facts, chunks, stored_bytes, .. }: Entry) -> SavedRecording {
+    SavedRecording {
+        id: id.to_string(),
+        name: label.name,
+        owner: label.owner,
+        uploaded_unix_seconds: label.uploaded_unix_seconds,
+        chunks,
+        stored_bytes: Big(stored_bytes),
+        facts: RunFacts {
+            instructions: Big(facts.instructions.0),
+            inputs: Big(facts.inputs),
+            input_bytes: Big(facts.input_bytes),
+            outputs: Big(facts.outputs),
+            output_bytes: Big(facts.output_bytes),
+            output_sha256: facts.output_sha256,
+            end: match facts.end {
+                Ending::Exit => "exit".into(),
+                Ending::Fault => "fault".into(),
+            },
+        },
+    }
+}
