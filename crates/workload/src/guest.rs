@@ -1,0 +1,82 @@
+//! The programs of `guests/`, as the build script compiled them.
+
+use std::{fmt, str::FromStr};
+
+use contrail_machine::InstructionCount;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guest {
+    Routing,
+    Skew,
+    Blowup,
+    Chains,
+    Duktape,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("there is no guest `{0}`; the guests are {names}", names = Guest::ALL.map(Guest::name).join(", "))]
+pub struct UnknownGuest(String);
+
+impl Guest {
+    pub const ALL: [Guest; 5] =
+        [Guest::Routing, Guest::Skew, Guest::Blowup, Guest::Chains, Guest::Duktape];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Guest::Routing => "routing",
+            Guest::Skew => "skew",
+            Guest::Blowup => "blowup",
+            Guest::Chains => "chains",
+            Guest::Duktape => "duktape",
+        }
+    }
+
+    pub fn description(self) -> &'static str {
+        match self {
+            Guest::Routing => "a freight routing server, with planted incidents",
+            Guest::Skew => "an archive with one phase that is far dearer to analyse",
+            Guest::Blowup => "a congestion model whose dependency graph stays live and huge",
+            Guest::Chains => "a ledger whose dependencies cross every epoch boundary",
+            Guest::Duktape => "the Duktape JavaScript engine, pricing parcels",
+        }
+    }
+
+    /// The program, with its symbols and debug information.
+    pub fn elf(self) -> &'static [u8] {
+        macro_rules! built {
+            ($file:literal) => {
+                include_bytes!(concat!(env!("OUT_DIR"), "/", $file))
+            };
+        }
+        match self {
+            Guest::Routing => built!("routing.elf"),
+            Guest::Skew => built!("skew.elf"),
+            Guest::Blowup => built!("blowup.elf"),
+            Guest::Chains => built!("chains.elf"),
+            Guest::Duktape => built!("duktape.elf"),
+        }
+    }
+
+    /// Below this, starting up and single requests are too large a part of the run.
+    pub fn fewest_instructions(self) -> InstructionCount {
+        match self {
+            Guest::Duktape => InstructionCount(10_000_000),
+            _ => InstructionCount(1_000_000),
+        }
+    }
+}
+
+impl fmt::Display for Guest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+impl FromStr for Guest {
+    type Err = UnknownGuest;
+
+    fn from_str(name: &str) -> Result<Guest, UnknownGuest> {
+        let guest = Guest::ALL.into_iter().find(|guest| guest.name() == name);
+        guest.ok_or_else(|| UnknownGuest(name.to_owned()))
+    }
+}
