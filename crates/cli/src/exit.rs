@@ -55,6 +55,9 @@ fn status(cause: &(dyn Error + 'static)) -> Option<Status> {
     if let Some(given) = cause.downcast_ref::<WithStatus>() {
         return Some(given.status);
     }
+    if let Some(error) = cause.downcast_ref::<contrail_recording::Error>() {
+        return error.is_bad_input().then_some(Status::BadInput);
+    }
     match cause.downcast_ref::<contrail_client::Error>()?.code()? {
         ErrorCode::Busy => Some(Status::Busy),
         code => code.is_bad_input().then_some(Status::BadInput),

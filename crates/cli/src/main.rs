@@ -6,7 +6,14 @@
 mod cluster;
 mod commands;
 mod exit;
+mod influence;
+mod listing;
+mod local;
 mod output;
+mod progress;
+mod target;
+mod values;
+mod words;
 
 use std::process::ExitCode;
 

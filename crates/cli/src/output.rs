@@ -2,15 +2,16 @@
 
 use std::{
     fmt::Display,
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
 };
 
-use crate::exit::ClosedPipe;
+use crate::{exit::ClosedPipe, progress};
 
 /// Writes at once, so a command with much to say should gather it into blocks.
 pub(crate) fn bytes(bytes: &[u8]) -> anyhow::Result<()> {
-    let mut stdout = io::stdout().lock();
-    stdout.write_all(bytes).and_then(|()| stdout.flush()).map_err(|error| match error.kind() {
+    let write = || io::stdout().write_all(bytes).and_then(|()| io::stdout().flush());
+    let written = if io::stdout().is_terminal() { progress::aside(write) } else { write() };
+    written.map_err(|error| match error.kind() {
         io::ErrorKind::BrokenPipe => ClosedPipe.into(),
         _ => anyhow::Error::new(error).context("cannot write to standard output"),
     })
@@ -18,4 +19,8 @@ pub(crate) fn bytes(bytes: &[u8]) -> anyhow::Result<()> {
 
 pub(crate) fn line(text: impl Display) -> anyhow::Result<()> {
     bytes(format!("{text}\n").as_bytes())
+}
+
+pub(crate) fn json(value: &impl serde::Serialize) -> anyhow::Result<()> {
+    line(serde_json::to_string_pretty(value)?)
 }

@@ -58,6 +58,27 @@ impl Recording {
             .find(|event| position.0 < event.position.0 + u64::from(event.len))
     }
 
+    /// The events that hold any of `positions`, which ascend. It ends at the first error.
+    pub fn events_holding<'a>(
+        &self,
+        side: Side,
+        positions: &'a [Range],
+    ) -> impl Iterator<Item = Result<Event, Error>> + use<'a> {
+        let any_between = move |first: u64, last: u64| {
+            let next = positions.get(positions.partition_point(|run| run.last < first));
+            next.is_some_and(|run| run.first <= last)
+        };
+        let mut cursor = Some(Cursor::new(self, side, |block| {
+            any_between(block.summary.positions.first, block.summary.positions.last)
+        }));
+        std::iter::from_fn(move || {
+            let found = cursor.as_mut()?.find(|event| {
+                any_between(event.position.0, event.position.0 + u64::from(event.len) - 1)
+            });
+            found.inspect_err(|_| cursor = None).transpose()
+        })
+    }
+
     pub fn event_bytes(&self, side: Side) -> EventBytes {
         EventBytes {
             side,

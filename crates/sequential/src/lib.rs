@@ -5,6 +5,7 @@
 //! only hold what the rules compute.
 
 mod pass;
+mod replay;
 mod rules;
 mod sets;
 mod shadow;
@@ -12,6 +13,7 @@ mod shadow;
 use contrail_query::{Query, Row};
 
 pub use pass::{OverBudget, Pass};
+pub use replay::{Error, Plan};
 
 /// The whole answer for a run that `run` shows to the pass. For runs of a test's size.
 pub fn rows(query: &Query, run: impl FnOnce(&mut Pass<'_>)) -> Vec<Row> {

@@ -1,11 +1,32 @@
 //! One module for each command, with its `Arguments` and its `run`.
 
 mod completions;
+mod events;
+mod info;
 mod node;
+mod query;
+mod record;
+mod replay;
+mod sinks;
+mod sources;
 mod token;
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
+    /// Run a guest on a traffic file, and record the run
+    Record(record::Arguments),
+    /// Describe a recording
+    Info(info::Arguments),
+    /// List a recording's inputs and outputs, by time, channel or content
+    Events(events::Arguments),
+    /// Which inputs influenced this output?
+    Sources(sources::Arguments),
+    /// Which outputs did this input touch?
+    Sinks(sinks::Arguments),
+    /// Answer a query that is written as JSON
+    Query(query::Arguments),
+    /// Run a whole recording again, and check that nothing in it is damaged
+    Replay(replay::Arguments),
     /// Issue, list and revoke users' tokens
     Token(token::Arguments),
     /// Run one node of a cluster, until it is told to stop
@@ -17,6 +38,13 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) async fn run(self) -> anyhow::Result<()> {
         match self {
+            Command::Record(arguments) => record::run(arguments),
+            Command::Info(arguments) => info::run(arguments).await,
+            Command::Events(arguments) => events::run(arguments).await,
+            Command::Sources(arguments) => sources::run(arguments).await,
+            Command::Sinks(arguments) => sinks::run(arguments).await,
+            Command::Query(arguments) => query::run(arguments).await,
+            Command::Replay(arguments) => replay::run(arguments).await,
             Command::Token(arguments) => token::run(arguments).await,
             Command::Node(arguments) => node::run(arguments).await,
             Command::Completions(arguments) => completions::run(arguments),

@@ -1,0 +1,87 @@
+//! `contrail info`
+
+use bytesize::ByteSize;
+use contrail_api::Big;
+use contrail_machine::End;
+use contrail_recording::{Facts, Recording};
+use indicatif::HumanCount;
+use serde::Serialize;
+
+use crate::{output, target::Target, words};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    target: Target,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Description<'a> {
+    id: String,
+    #[serde(flatten)]
+    facts: &'a Facts,
+    exit_code: Option<u32>,
+    fault: Option<String>,
+    first_time: Option<Big>,
+    last_time: Option<Big>,
+    checkpoints: usize,
+    stored_bytes: u64,
+}
+
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let recording = arguments.target.open().await?;
+    match arguments.json {
+        true => output::json(&Description::of(&recording)),
+        false => output::line(text(&recording)),
+    }
+}
+
+impl Description<'_> {
+    pub(super) fn of(recording: &Recording) -> Description<'_> {
+        let (exit_code, fault) = match recording.end() {
+            End::Exit { code } => (Some(code), None),
+            End::Fault(fault) => (None, Some(fault.to_string())),
+        };
+        let (first_time, last_time) =
+            recording.times().map(|(first, last)| (Big(first.0), Big(last.0))).unzip();
+        Description {
+            id: recording.id().to_string(),
+            facts: recording.facts(),
+            exit_code,
+            fault,
+            first_time,
+            last_time,
+            checkpoints: recording.checkpoints().len(),
+            stored_bytes: recording.manifest().stored_bytes(),
+        }
+    }
+}
+
+pub(super) fn text(recording: &Recording) -> String {
+    let facts = recording.facts();
+    let events = |count, bytes| format!("{} ({})", HumanCount(count), ByteSize(bytes));
+    let times = recording.times().map_or("no events".into(), |(first, last)| {
+        format!("{} to {} UTC", words::time(first), words::time(last))
+    });
+    let end = match recording.end() {
+        End::Exit { code } => format!("exit with code {code}"),
+        End::Fault(fault) => format!("fault: {fault}"),
+    };
+    let checkpoints = words::counted(recording.checkpoints().len() as u64, "checkpoint");
+    let lines = [
+        ("recording", recording.id().to_string()),
+        ("instructions", HumanCount(facts.instructions.0).to_string()),
+        ("inputs", events(facts.inputs, facts.input_bytes)),
+        ("outputs", events(facts.outputs, facts.output_bytes)),
+        ("time", times),
+        ("end", end),
+        (
+            "stored",
+            format!("{}, with {checkpoints}", ByteSize(recording.manifest().stored_bytes())),
+        ),
+    ];
+    lines.map(|(name, value)| format!("{name:14}{value}")).join("\n")
+}

@@ -1,0 +1,194 @@
+//! What `sources` and `sinks` share: a query at the grain of bytes, told in events.
+
+use std::collections::HashSet;
+
+use anyhow::anyhow;
+use contrail_api::Big;
+use contrail_machine::{Event, Time};
+use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term};
+use contrail_recording::{Recording, Side};
+use serde::Serialize;
+
+use crate::{
+    exit::bad_input,
+    listing::{Entry, Filter, Style, noun},
+    local::Local,
+    output,
+    target::Target,
+    values,
+    words::{self, counted},
+};
+
+/// Runs are merged when their number has doubled, but never for fewer than this.
+const UNMERGED_RUNS_MIN: usize = 1 << 16;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Options {
+    /// Ask only about the bytes at these offsets within it: 4, or 4-11
+    #[arg(long, value_name = "RANGE", value_parser = values::range)]
+    bytes: Option<Range>,
+    /// What carries influence: copy (only moves), data (arithmetic too), or index (addresses too)
+    #[arg(long, value_parser = values::policy, default_value_t)]
+    policy: Policy,
+    #[command(flatten)]
+    filter: Filter,
+    #[command(flatten)]
+    style: Style,
+    #[command(flatten)]
+    local: Local,
+}
+
+/// The events of one side that take part in an answer: all of them counted, the first ones listed.
+#[derive(Debug, Default, Serialize)]
+struct Involved {
+    events: u64,
+    bytes: u64,
+    channels: usize,
+    first_time: Option<Big>,
+    last_time: Option<Big>,
+    listed: Vec<Entry>,
+}
+
+/// A growing set of positions.
+#[derive(Default)]
+struct Positions {
+    runs: Vec<Range>,
+    merged: usize,
+}
+
+/// Asks about the events of `side` with these `numbers`, and prints those of the other side.
+pub(crate) async fn run(
+    target: Target,
+    side: Side,
+    numbers: Range,
+    options: Options,
+) -> anyhow::Result<()> {
+    let Options { bytes, policy, filter, style, local } = options;
+    let recording = target.open().await?;
+    let asked = Term { events: numbers, bytes: bytes.unwrap_or(Range::ALL), ..Term::EVERYTHING };
+    let first_asked = first_selected(&recording, side, asked)?;
+    let [sources, sinks] = match side {
+        Side::Inputs => [asked, filter.term()?],
+        Side::Outputs => [filter.term()?, asked],
+    }
+    .map(|term| Selector { terms: vec![term] });
+    let query = Query { sources, sinks, policy, grain: Grain::Byte };
+
+    let (mut sources, mut sinks) = (Positions::default(), Positions::default());
+    let mut gather = |rows: &[Row]| {
+        for row in rows {
+            sources.add(&row.sources);
+            sinks.add(&[Range::only(row.sink)]);
+        }
+        Ok(())
+    };
+    target.answer(&query, &local, &mut gather).await?;
+    let inputs = Involved::find(&recording, Side::Inputs, sources, style.limit())?;
+    let outputs = Involved::find(&recording, Side::Outputs, sinks, style.limit())?;
+
+    if style.json {
+        let json = serde_json::json!({ "policy": policy, "inputs": inputs, "outputs": outputs });
+        return output::json(&json);
+    }
+    let (asked, summary, found) = match side {
+        Side::Inputs => (&inputs, outputs.summary("Touched", Side::Outputs, policy), &outputs),
+        Side::Outputs => (&outputs, inputs.summary("Influenced by", Side::Inputs, policy), &inputs),
+    };
+    let heading = if asked.events == 0 { style.text(&first_asked) } else { asked.text(&style) };
+    output::line(format!("{heading}\n{summary}\n\n{}", found.text(&style)).trim_end())
+}
+
+/// A script's query may reach past the end, but a person who names no real byte has mistyped.
+fn first_selected(recording: &Recording, side: Side, term: Term) -> anyhow::Result<Entry> {
+    let Some(event) = recording.events(side, &Selector { terms: vec![term] }).next() else {
+        let (facts, noun, number) = (recording.facts(), noun(side), term.events.first);
+        let count = if side == Side::Inputs { facts.inputs } else { facts.outputs };
+        return Err(bad_input(match number < count {
+            true => anyhow!("{noun} {number} has no byte at offset {}", term.bytes.first),
+            false => anyhow!("there is no {noun} {number}: the run has {}", counted(count, noun)),
+        }));
+    };
+    let event = event?;
+    let bytes = recording.event_bytes(side).of(&event)?.to_vec();
+    Ok(Entry { side, event, bytes, marked: Vec::new() })
+}
+
+impl Involved {
+    fn find(
+        recording: &Recording,
+        side: Side,
+        mut positions: Positions,
+        limit: usize,
+    ) -> anyhow::Result<Involved> {
+        positions.merge();
+        let bytes = positions.runs.iter().map(|run| run.last - run.first + 1).sum();
+        let mut involved = Involved { bytes, ..Involved::default() };
+        let (mut channels, mut reader) = (HashSet::new(), recording.event_bytes(side));
+        for event in recording.events_holding(side, &positions.runs) {
+            let event = event?;
+            channels.insert(event.channel);
+            involved.events += 1;
+            involved.first_time.get_or_insert(Big(event.time.0));
+            involved.last_time = Some(Big(event.time.0));
+            if involved.listed.len() < limit {
+                let (bytes, marked) = (reader.of(&event)?.to_vec(), positions.offsets_in(&event));
+                involved.listed.push(Entry { side, event, bytes, marked });
+            }
+        }
+        Ok(Involved { channels: channels.len(), ..involved })
+    }
+
+    fn summary(&self, verb: &str, side: Side, policy: Policy) -> String {
+        let Some((Big(first), Big(last))) = self.first_time.zip(self.last_time) else {
+            return format!("{verb} no {} under policy {policy}.", noun(side));
+        };
+        let (bytes, events) = (counted(self.bytes, "byte"), counted(self.events, noun(side)));
+        let channels = counted(self.channels as u64, "channel");
+        let when = match [first, last].map(|time| words::time(Time(time))) {
+            [first, last] if first == last => format!("at {first}"),
+            [first, last] => format!("from {first} to {last}"),
+        };
+        format!("{verb} {bytes} of {events} under policy {policy},\non {channels}, {when}:")
+    }
+
+    fn text(&self, style: &Style) -> String {
+        let listed: String = self.listed.iter().map(|entry| style.text(entry)).collect();
+        match self.events - self.listed.len() as u64 {
+            0 => listed,
+            rest => format!("{listed}... and {rest} more; --limit or --all lists them\n"),
+        }
+    }
+}
+
+impl Positions {
+    fn add(&mut self, runs: &[Range]) {
+        self.runs.extend_from_slice(runs);
+        if self.runs.len() > UNMERGED_RUNS_MIN.max(2 * self.merged) {
+            self.merge();
+        }
+    }
+
+    /// Leaves maximal runs in ascending order.
+    fn merge(&mut self) {
+        self.runs.sort();
+        self.runs.dedup_by(|next, kept| {
+            let apart = kept.last + 1 < next.first;
+            kept.last = if apart { kept.last } else { kept.last.max(next.last) };
+            !apart
+        });
+        self.merged = self.runs.len();
+    }
+
+    /// The runs must have been merged.
+    fn offsets_in(&self, event: &Event) -> Vec<Range> {
+        let (first, last) = (event.position.0, event.position.0 + u64::from(event.len) - 1);
+        self.runs[self.runs.partition_point(|run| run.last < first)..]
+            .iter()
+            .take_while(|run| run.first <= last)
+            .map(|run| Range {
+                first: run.first.max(first) - first,
+                last: run.last.min(last) - first,
+            })
+            .collect()
+    }
+}

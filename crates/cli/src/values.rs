@@ -1,0 +1,89 @@
+//! Reading the values of options.
+
+use std::num::NonZeroU64;
+
+use contrail_machine::Time;
+use contrail_query::{Policy, Range};
+use contrail_recording::Cadence;
+
+/// A whole number, written plainly, with underscores, or like `1e10` or `2.5e9`.
+pub(crate) fn count(text: &str) -> Result<u64, String> {
+    let digits = text.replace('_', "");
+    let exact = || {
+        let (mantissa, exponent) = digits.split_once(['e', 'E']).unwrap_or((&digits, "0"));
+        let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let zeros = exponent.parse::<u32>().ok()?.checked_sub(fraction.len() as u32)?;
+        format!("{whole}{fraction}").parse::<u64>().ok()?.checked_mul(10u64.checked_pow(zeros)?)
+    };
+    exact().ok_or_else(|| "expected a whole number below 2^64, such as 5000 or 1e10".into())
+}
+
+/// `N`, `FIRST-LAST`, or `FIRST-` for all from there on.
+pub(crate) fn range(text: &str) -> Result<Range, String> {
+    let range = match text.split_once('-') {
+        None => Range::only(count(text)?),
+        Some((first, "")) => Range { first: count(first)?, last: u64::MAX },
+        Some((first, last)) => Range { first: count(first)?, last: count(last)? },
+    };
+    if range.first > range.last {
+        return Err("the range ends before it begins".into());
+    }
+    Ok(range)
+}
+
+/// Nanoseconds since 1970, or a date and time, which is in UTC unless it gives an offset.
+pub(crate) fn time(text: &str) -> Result<Time, String> {
+    let from_calendar = || {
+        let moment: jiff::Timestamp = text.parse().or_else(|_| format!("{text}Z").parse()).ok()?;
+        moment.as_nanosecond().try_into().ok()
+    };
+    let nanoseconds = count(text).ok().or_else(from_calendar);
+    nanoseconds.map(Time).ok_or_else(|| {
+        "expected a time such as 2026-03-02T06:15:00, or nanoseconds since 1970".into()
+    })
+}
+
+/// A number of instructions, or a span of the run's own time such as `30s`.
+pub(crate) fn cadence(text: &str) -> Result<Cadence, String> {
+    let instructions = count(text).ok().and_then(NonZeroU64::new).map(Cadence::Instructions);
+    let span = text.parse::<jiff::SignedDuration>().ok().filter(|span| span.is_positive());
+    (instructions.or(span.map(|span| Cadence::time(span.unsigned_abs()))))
+        .ok_or_else(|| "expected a positive number of instructions, or a span such as 30s".into())
+}
+
+pub(crate) fn policy(text: &str) -> Result<Policy, String> {
+    let named = Policy::ALL.into_iter().find(|policy| policy.name() == text);
+    named.ok_or_else(|| "expected copy, data or index".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_are_exact() {
+        assert_eq!(count("18446744073709551615"), Ok(u64::MAX));
+        assert_eq!(count("2.5e9"), Ok(2_500_000_000));
+        assert_eq!(count("1_000"), Ok(1000));
+        for wrong in ["", "1.5", "1e20", "1e-3", "-1", "ten", "1.25e1"] {
+            assert!(count(wrong).is_err(), "{wrong:?}");
+        }
+    }
+
+    #[test]
+    fn ranges_may_be_open_but_not_backward() {
+        assert_eq!(range("7"), Ok(Range::only(7)));
+        assert_eq!(range("7-9"), Ok(Range { first: 7, last: 9 }));
+        assert_eq!(range("7-"), Ok(Range { first: 7, last: u64::MAX }));
+        assert!(range("9-7").is_err());
+    }
+
+    #[test]
+    fn times_keep_their_nanoseconds() {
+        let expected = Ok(Time(1_700_000_000_000_000_001));
+        assert_eq!(time("1700000000000000001"), expected);
+        assert_eq!(time("2023-11-14 22:13:20.000000001"), expected);
+        assert_eq!(time("2023-11-14T23:13:20.000000001+01:00"), expected);
+        assert!(time("1969-12-31T00:00:00").is_err());
+    }
+}
