@@ -7,6 +7,9 @@ use object::{
 
 use crate::{Address, Instruction, MEMORY_END, MEMORY_START, Memory, Op, decode};
 
+/// Segments may share bytes of the file, so without a limit a small file could demand gigabytes.
+const MAX_LOADED_BYTES: u64 = 256 << 20;
+
 /// A checked and decoded program. Code pages are read-only, so decoding once is enough.
 #[derive(Debug)]
 pub struct Program {
@@ -25,6 +28,8 @@ pub enum LoadError {
     NotStatic,
     #[error("the ELF file uses compressed instructions; build it with -march=rv32im")]
     Compressed,
+    #[error("the ELF segments load more than {MAX_LOADED_BYTES} bytes from the file")]
+    TooLarge,
     #[error("the ELF segment at {address:#010x} {problem}")]
     Segment { address: u32, problem: &'static str },
 }
@@ -68,6 +73,11 @@ impl Program {
             .iter()
             .filter(|header| header.p_type(endian) == elf::PT_LOAD && header.p_memsz(endian) > 0)
             .collect();
+        let sizes =
+            loaded.iter().map(|header| u64::from(header.p_filesz(endian)).min(file.len() as u64));
+        if sizes.sum::<u64>() > MAX_LOADED_BYTES {
+            return Err(LoadError::TooLarge);
+        }
         loaded.sort_by_key(|header| header.p_vaddr(endian));
         let mut segments: Vec<Segment> = Vec::new();
         for header in loaded {

@@ -13,6 +13,8 @@ mod chunk;
 mod error;
 mod events;
 mod extent;
+#[cfg(test)]
+mod forgery;
 mod index;
 mod manifest;
 mod recorder;
@@ -30,7 +32,7 @@ pub use error::Error;
 pub use events::{EventBytes, Events};
 pub use extent::Extent;
 pub use index::Side;
-pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest};
+pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest, Sizes};
 pub use recorder::{Cadence, Options, Progress, record, record_in_memory};
 pub use recording::Recording;
 pub use replay::Replay;

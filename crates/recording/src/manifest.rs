@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Chunk, Error, RecordingId, Side,
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, chain_allowance},
     index::{Block, MAX_BLOCK_EVENTS},
     state_hash::StateHash,
     stream::{Piece, Stream},
@@ -49,6 +49,17 @@ pub struct Facts {
 pub enum Ending {
     Exit,
     Fault,
+}
+
+/// What each part of a recording takes in the store, in bytes.
+/// A chunk that occurs twice is counted twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Sizes {
+    pub program: u64,
+    pub checkpoints: u64,
+    pub inputs: u64,
+    pub outputs: u64,
+    pub index: u64,
 }
 
 /// The stored form. A change to it, or to any type within it, needs a new `FORMAT_VERSION`.
@@ -115,12 +126,21 @@ impl Manifest {
     pub fn stored_bytes(&self) -> u64 {
         self.chunks().iter().map(|chunk| chunk.size).sum()
     }
+
+    pub fn sizes(&self) -> Sizes {
+        let Contents { program, states, inputs, outputs, .. } = &self.contents;
+        let [program, checkpoints, input_bytes, output_bytes] =
+            [program, states, &inputs.bytes, &outputs.bytes]
+                .map(|stream| stream.pieces().iter().map(|piece| piece.chunk.size).sum());
+        let blocks = inputs.index.iter().chain(outputs.index.iter());
+        let index = blocks.map(|block| block.piece.chunk.size).sum();
+        Sizes { program, checkpoints, inputs: input_bytes, outputs: output_bytes, index }
+    }
 }
 
 impl Contents {
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_stdvec(self).expect("numbers always encode");
-        [MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &body, blake3::hash(&body).as_bytes()].concat()
+        seal(&postcard::to_stdvec(self).expect("numbers always encode"))
     }
 
     pub(crate) fn log(&self, side: Side) -> &Log {
@@ -161,6 +181,7 @@ impl Contents {
         require(possible, "claims an impossible number of instructions")?;
 
         let (mut instructions, mut end) = (InstructionCount(0), 0);
+        let mut chain_limit = chain_allowance(0);
         for checkpoint in &self.checkpoints {
             let in_order = instructions < checkpoint.instructions && end < checkpoint.end;
             require(in_order, "lists checkpoints out of order")?;
@@ -168,6 +189,10 @@ impl Contents {
                 && checkpoint.end <= self.states.len()
                 && checkpoint.input_position.0 <= self.inputs.bytes.len();
             require(within, "lists a checkpoint past the end of the run")?;
+            if checkpoint.is_key {
+                chain_limit = checkpoint.end + chain_allowance(checkpoint.end - end);
+            }
+            require(checkpoint.end <= chain_limit, "lists too many deltas after one key")?;
             (instructions, end) = (checkpoint.instructions, checkpoint.end);
         }
         self.inputs.check(self.instructions)?;
@@ -202,6 +227,11 @@ impl Log {
         }
         require(position == self.bytes.len(), "lists bytes that belong to no event")
     }
+}
+
+/// Puts the header before an encoded [`Contents`], and the checksum after it.
+pub(crate) fn seal(body: &[u8]) -> Vec<u8> {
+    [MAGIC, &FORMAT_VERSION.to_le_bytes()[..], body, blake3::hash(body).as_bytes()].concat()
 }
 
 fn require(condition: bool, problem: &'static str) -> Result<(), &'static str> {

@@ -139,7 +139,7 @@ impl Recording {
         &self.0.storage
     }
 
-    pub(crate) fn checkpoint_reader(&self) -> StreamReader {
+    pub(crate) fn state_reader(&self) -> StreamReader {
         let stream = &self.contents().states;
         StreamReader::new(self.storage(), stream, "a checkpoint", CHECKPOINT_CHUNKS_AHEAD)
     }

@@ -6,7 +6,8 @@ use contrail_machine::{
 };
 
 use crate::{
-    Error, Recording, Side, checkpoint,
+    Error, Recording, Side,
+    checkpoint::CheckpointReader,
     events::Cursor,
     state_hash::{StateHash, StateHasher},
     stream::StreamReader,
@@ -44,6 +45,9 @@ struct Expected {
 
 impl Recording {
     /// Restores the checkpoint at or before `at`, and replays plainly up to `at`.
+    ///
+    /// That cannot be interrupted, and checkpoints may be far apart. A caller that must be able to
+    /// give up asks for a checkpoint, and runs on from there in slices.
     pub fn replay_from(&self, at: InstructionCount, memory: Memory) -> Result<Replay, Error> {
         let contents = self.contents();
         if at > contents.instructions {
@@ -55,6 +59,7 @@ impl Recording {
         let start = checkpoints.last().map_or(InstructionCount(0), |last| last.instructions);
 
         // These start their requests now, so that the whole restore waits for one round trip.
+        let mut chain = CheckpointReader::new(self, passed);
         let [inputs, outputs] = [Side::Inputs, Side::Outputs].map(|side| {
             Cursor::new(self, side, |block| block.summary.instructions.last >= start.0)
         });
@@ -62,12 +67,12 @@ impl Recording {
         input_bytes.seek(checkpoints.last().map_or(0, |last| last.input_position.0)..u64::MAX);
 
         let mut machine = Machine::new(self.program().clone(), memory);
-        checkpoint::restore(&mut machine, checkpoints, self.checkpoint_reader(), contents.pages)?;
+        while chain.apply_next(&mut machine)?.is_some() {}
+        drop(chain);
         machine.memory.take_changed_pages();
         let hasher = StateHasher::new(&machine.memory);
-        if checkpoints.last().is_some_and(|last| last.state != hasher.hash(&machine.cpu)) {
-            let place = format!("the checkpoint at instruction {start}");
-            return Err(Error::damaged(place, "does not match its state hash"));
+        if let Some(last) = checkpoints.last() {
+            last.check_restored(hasher.hash(&machine.cpu))?;
         }
 
         let world = RecordedWorld {

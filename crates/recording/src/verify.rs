@@ -8,20 +8,32 @@ use std::{
     },
 };
 
-use contrail_machine::{Address, Event, InstructionCount, Memory, Observer};
+use contrail_machine::{Address, Event, InstructionCount, Machine, Memory, Observer, Span};
 use sha2::{Digest, Sha256};
 
-use crate::{Error, EventBytes, Recording, Side};
+use crate::{
+    Error, EventBytes, Recording, Side, checkpoint::CheckpointReader, state_hash::StateHasher,
+};
 
 /// How often a thread reports progress, and looks for another's failure.
 const SLICE_INSTRUCTIONS: u64 = 1 << 24;
+/// Checkpoints closer than this are crossed in one replay, since a restore would cost more.
+const MIN_STRETCH_INSTRUCTIONS: u64 = 1 << 22;
+
+/// Together, the tasks read every stored byte. Each state hash is checked twice, against the
+/// replay that reaches it and against its stored checkpoint, so the two are known to be equal.
+#[derive(Clone, Copy)]
+enum Task {
+    HashOutputs,
+    Replay(Span),
+    /// Of the chain that ends with the last of this many checkpoints.
+    Restore(usize),
+}
 
 struct Verification<'a> {
     recording: &'a Recording,
-    /// The checkpoints, and then the end. Each interval between two is restored and replayed, so
-    /// that every stored byte is read and every checkpoint is tied to the one before it.
-    boundaries: Vec<InstructionCount>,
-    next_interval: AtomicUsize,
+    tasks: Vec<Task>,
+    next_task: AtomicUsize,
     replayed: AtomicU64,
     failure: Mutex<Option<Error>>,
     progress: &'a (dyn Fn(InstructionCount) + Sync),
@@ -40,53 +52,82 @@ impl Recording {
         jobs: NonZeroUsize,
         progress: &(dyn Fn(InstructionCount) + Sync),
     ) -> Result<(), Error> {
-        let mut boundaries = vec![InstructionCount(0)];
-        boundaries
-            .extend(self.contents().checkpoints.iter().map(|checkpoint| checkpoint.instructions));
-        boundaries.push(self.facts().instructions);
-        let jobs = jobs.get().min(boundaries.len() - 1);
+        let tasks = tasks(self);
+        let jobs = jobs.get().min(tasks.len());
         let verification = Verification {
             recording: self,
-            boundaries,
-            next_interval: AtomicUsize::new(0),
+            tasks,
+            next_task: AtomicUsize::new(0),
             replayed: AtomicU64::new(0),
             failure: Mutex::new(None),
             progress,
         };
         std::thread::scope(|scope| {
             for _ in 0..jobs {
-                let work = || verification.note(verification.replay_intervals());
+                let work = || verification.note(verification.work());
                 let started = std::thread::Builder::new().spawn_scoped(scope, work);
                 verification.note(started.map(drop).map_err(Error::host));
             }
-            verification.note(verification.check_output_hash());
         });
         verification.check()
     }
 }
 
-impl Verification<'_> {
-    fn replay_intervals(&self) -> Result<(), Error> {
-        let mut memory = Memory::new().map_err(Error::host)?;
-        let mut outputs =
-            OutputCheck { stored: self.recording.event_bytes(Side::Outputs), outcome: Ok(()) };
-        loop {
-            let place = self.next_interval.fetch_add(1, Ordering::Relaxed);
-            let Some(&[start, end]) = self.boundaries.get(place..place + 2) else { return Ok(()) };
-            let mut replay = self.recording.replay_from(start, memory)?;
-            let mut now = start.0;
-            while now < end.0 {
-                let slice = SLICE_INSTRUCTIONS.min(end.0 - now);
-                now += slice;
-                replay.run(InstructionCount(now), &mut outputs)?;
-                outputs.outcome.clone()?;
-                self.check()?;
-                (self.progress)(InstructionCount(
-                    self.replayed.fetch_add(slice, Ordering::Relaxed) + slice,
-                ));
-            }
-            memory = replay.into_memory();
+fn tasks(recording: &Recording) -> Vec<Task> {
+    let checkpoints = &recording.contents().checkpoints;
+    let mut tasks = vec![Task::HashOutputs];
+    let mut start = InstructionCount(0);
+    for (place, checkpoint) in checkpoints.iter().enumerate() {
+        let stretch = Span { start, end: checkpoint.instructions };
+        if stretch.len() >= MIN_STRETCH_INSTRUCTIONS {
+            tasks.push(Task::Replay(stretch));
+            start = stretch.end;
         }
+        if checkpoints.get(place + 1).is_none_or(|next| next.is_key) {
+            tasks.push(Task::Restore(place + 1));
+        }
+    }
+    tasks.push(Task::Replay(Span { start, end: recording.facts().instructions }));
+    tasks
+}
+
+impl Verification<'_> {
+    fn work(&self) -> Result<(), Error> {
+        let mut memory = Memory::new().map_err(Error::host)?;
+        while let Some(&task) = self.tasks.get(self.next_task.fetch_add(1, Ordering::Relaxed)) {
+            self.check()?;
+            match task {
+                Task::HashOutputs => self.check_output_hash()?,
+                Task::Replay(span) => memory = self.replay(span, memory)?,
+                Task::Restore(count) => memory = self.restore(count, memory)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn replay(&self, span: Span, memory: Memory) -> Result<Memory, Error> {
+        let stored = self.recording.event_bytes(Side::Outputs);
+        let mut outputs = OutputCheck { stored, outcome: Ok(()) };
+        let mut replay = self.recording.replay_from(span.start, memory)?;
+        for start in (span.start.0..span.end.0).step_by(SLICE_INSTRUCTIONS as usize) {
+            let slice = SLICE_INSTRUCTIONS.min(span.end.0 - start);
+            replay.run(InstructionCount(start + slice), &mut outputs)?;
+            outputs.outcome.clone()?;
+            self.check()?;
+            let before = self.replayed.fetch_add(slice, Ordering::Relaxed);
+            (self.progress)(InstructionCount(before + slice));
+        }
+        Ok(replay.into_memory())
+    }
+
+    fn restore(&self, count: usize, memory: Memory) -> Result<Memory, Error> {
+        let mut chain = CheckpointReader::new(self.recording, count);
+        let mut machine = Machine::new(self.recording.program().clone(), memory);
+        let mut hasher = StateHasher::new(&machine.memory);
+        while let Some(checkpoint) = chain.apply_next(&mut machine)? {
+            checkpoint.check_restored(hasher.catch_up(&mut machine))?;
+        }
+        Ok(machine.memory)
     }
 
     fn check_output_hash(&self) -> Result<(), Error> {

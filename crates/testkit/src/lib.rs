@@ -4,6 +4,7 @@
 
 mod assembler;
 pub mod conformance;
+mod echo;
 mod program;
 mod queries;
 mod traffic;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use contrail_machine::{Address, End, Event, InstructionCount, Machine, Memory, Observer, Program};
 use rand::{SeedableRng, rngs::StdRng};
 
+pub use echo::echo_elf;
 pub use queries::random_query;
 pub use traffic::TrafficWorld;
 

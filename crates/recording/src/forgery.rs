@@ -1,0 +1,257 @@
+//! Recordings whose hashes are all in order but whose contents lie, as a faulty recorder or an
+//! attacker would make them. Each must end in an error, or be harmless.
+
+use std::{ops::ControlFlow, sync::Arc};
+
+use contrail_machine::{Channel, End, Event, Fault, InstructionCount, Memory, Position, Time};
+use contrail_query::Selector;
+use contrail_testkit::{Guest, echo_elf, random_query};
+use futures::executor::block_on;
+use object_store::memory::InMemory;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use sha2::{Digest, Sha256};
+
+use crate::{
+    Chunk, Error, MANIFEST_NAME, Message, Options, Recording, Replay, Side, TrafficReader,
+    TrafficWriter,
+    index::{IndexWriter, Summary},
+    manifest::{Contents, seal},
+    record,
+    storage::Storage,
+    stream::{Piece, Stream},
+    uploader::Uploader,
+};
+
+struct Forger {
+    original: Recording,
+    store: Arc<InMemory>,
+    contents: Contents,
+}
+
+impl Forger {
+    fn new(guest: &Guest) -> Forger {
+        let store = Arc::new(InMemory::new());
+        let mut traffic = TrafficReader::new(&guest.traffic[..]).unwrap();
+        let options = Options::checkpoint_every(200);
+        let original = record(store.clone(), &guest.elf, &mut traffic, &options, &mut |_| {
+            ControlFlow::Continue(())
+        })
+        .unwrap();
+        Forger { contents: original.contents().clone(), original, store }
+    }
+
+    fn storage(&self) -> &Storage {
+        self.original.storage()
+    }
+
+    fn edit_piece(&self, piece: Piece, edit: impl FnOnce(&mut Vec<u8>)) -> Piece {
+        let mut content = Vec::new();
+        let stored = self.storage().fetch(piece.chunk).wait().unwrap();
+        piece.chunk.unpack(&stored, piece.len, &mut content).unwrap();
+        edit(&mut content);
+        let (chunk, stored) = Chunk::pack(&content).unwrap();
+        self.storage().put(chunk.name(), stored).wait().unwrap();
+        Piece { chunk, len: content.len() as u32 }
+    }
+
+    fn edit_stream(
+        &mut self,
+        pick: fn(&mut Contents) -> &mut Stream,
+        edit: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let mut pieces = pick(&mut self.contents).pieces().to_vec();
+        if let Some(first) = pieces.first_mut() {
+            *first = self.edit_piece(*first, edit);
+        }
+        *pick(&mut self.contents) = pieces.into();
+    }
+
+    /// Writes a well-formed index of outputs that did not happen so.
+    fn edit_outputs(&mut self, edit: impl FnOnce(&mut [Event])) {
+        let events = self.original.events(Side::Outputs, &Selector::everything());
+        let mut events: Vec<_> = events.map(Result::unwrap).collect();
+        edit(&mut events);
+        let (mut uploader, mut index) = (Uploader::new(self.storage()), IndexWriter::default());
+        events.iter().for_each(|event| index.write(event, &mut uploader).unwrap());
+        index.cut(&mut uploader).unwrap();
+        self.contents.outputs.index = index.into_blocks(&uploader.finish().unwrap()).into();
+    }
+
+    fn input_summary(&mut self) -> &mut Summary {
+        &mut Arc::make_mut(&mut self.contents.inputs.index)[0].summary
+    }
+
+    fn open(&self, manifest: Vec<u8>) -> Result<Recording, Error> {
+        self.storage().put(MANIFEST_NAME.into(), manifest).wait().unwrap();
+        block_on(Recording::open(self.store.clone()))
+    }
+}
+
+fn verify(recording: &Recording) -> Result<(), Error> {
+    recording.verify(std::num::NonZero::<usize>::MIN, &|_| ())
+}
+
+fn echo() -> Guest {
+    let mut traffic = TrafficWriter::new(Vec::new()).unwrap();
+    for number in 0..100 {
+        let (time, channel) = (Time(number), Channel(number as u32 % 4));
+        traffic.write(&Message { time, channel, bytes: vec![number as u8; 5] }).unwrap();
+    }
+    Guest { elf: echo_elf(8), traffic: traffic.finish().unwrap() }
+}
+
+#[track_caller]
+fn check_found(
+    expected: &str,
+    forge: impl FnOnce(&mut Forger),
+    read: fn(&Recording) -> Result<(), Error>,
+) {
+    let mut forger = Forger::new(&echo());
+    read(&forger.original).unwrap();
+    forge(&mut forger);
+    let outcome = forger.open(forger.contents.encode()).and_then(|recording| read(&recording));
+    let error = outcome.unwrap_err();
+    assert!(error.to_string().contains(expected) && !error.is_transient(), "{error}");
+}
+
+/// An ordinary replay, from the first checkpoint after the start, must find the lie.
+#[track_caller]
+fn check(expected: &str, forge: impl FnOnce(&mut Forger)) {
+    check_found(expected, forge, |recording| {
+        let mut replay = recording.replay_from(InstructionCount(200), Memory::new().unwrap())?;
+        let first = replay.run(InstructionCount(u64::MAX), &mut ());
+        let again = replay.run(InstructionCount(u64::MAX), &mut ());
+        assert_eq!(format!("{first:?}"), format!("{again:?}"), "an outcome is final");
+        first
+    });
+}
+
+#[test]
+fn a_wrong_state_is_found() {
+    check("at instruction 200 does not match its state hash", |forger| {
+        forger.contents.checkpoints[0].state.0[0] ^= 1
+    });
+    check("diverged from the recording at instruction 600: registers or memory", |forger| {
+        forger.contents.checkpoints[2].state.0[0] ^= 1
+    });
+    check("registers or memory", |forger| forger.contents.final_state.0[0] ^= 1);
+    check("registers or memory", |forger| {
+        forger.edit_stream(|contents| &mut contents.inputs.bytes, |bytes| bytes[499] ^= 1)
+    });
+    check("more pages than the manifest allows", |forger| forger.contents.pages = 1);
+}
+
+#[test]
+fn a_wrong_ending_is_found() {
+    check("does not end as was recorded", |forger| forger.contents.end = End::Exit { code: 9 });
+    check("does not end as was recorded", |forger| {
+        forger.contents.instructions.0 -= 2;
+        forger.contents.end = End::Fault(Fault::Illegal);
+    });
+    check("the run ends, but", |forger| forger.contents.instructions.0 += 1);
+}
+
+#[test]
+fn a_wrong_index_is_found() {
+    let edits: [fn(&mut [Event]); 4] = [
+        |events| events[50].instruction.0 -= 1,
+        |events| events[50].instruction.0 += 1,
+        |events| events[50].channel.0 ^= 1,
+        |events| (events[50].len, events[51].len) = (4, 6),
+    ];
+    for edit in edits {
+        check("output 50 is not the recorded output 50", |forger| forger.edit_outputs(edit));
+    }
+}
+
+/// An extent trusts the summaries, so one that hides events would lose a part of an answer.
+#[test]
+fn a_summary_that_hides_events_is_found() {
+    let edits: [fn(&mut Summary); 4] = [
+        |summary| summary.channels[0].as_mut().unwrap().last -= 1,
+        |summary| summary.times.last -= 1,
+        |summary| summary.longest -= 1,
+        |summary| summary.instructions.last -= 1,
+    ];
+    for edit in edits {
+        check("do not fit the manifest", |forger| edit(forger.input_summary()));
+    }
+}
+
+#[test]
+fn verifying_finds_what_no_query_reads() {
+    let flip_output = |forger: &mut Forger| {
+        forger.edit_stream(|contents| &mut contents.outputs.bytes, |bytes| bytes[7] ^= 1);
+        let mut reader = forger.open(forger.contents.encode()).unwrap().event_bytes(Side::Outputs);
+        let outputs = reader.read(Position(0), 500).unwrap();
+        forger.contents.output_sha256 = Sha256::digest(outputs).into();
+    };
+    check_found("output 1 differs from the stored one", flip_output, verify);
+    check_found("wrong SHA-256", |forger| forger.contents.output_sha256[0] ^= 1, verify);
+    let flip_last_checkpoint = |forger: &mut Forger| {
+        forger
+            .edit_stream(|contents| &mut contents.states, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    };
+    check_found("does not match its state hash", flip_last_checkpoint, verify);
+}
+
+#[test]
+fn a_manifest_cannot_ask_for_unbounded_work_or_memory() {
+    let repeat = |stream: &mut Stream, len, count| {
+        *stream = vec![Piece { len, ..stream.pieces()[0] }; count].into();
+    };
+    check("impossible size", |forger| repeat(&mut forger.contents.states, u32::MAX, 1));
+    check("too large a program", |forger| repeat(&mut forger.contents.program, 8 << 20, 1000));
+    check("does not unpack to 5 bytes", |forger| repeat(&mut forger.contents.program, 5, 1));
+    check("too many deltas", |forger| {
+        repeat(&mut forger.contents.states, 8 << 20, 1000);
+        forger.contents.checkpoints.last_mut().unwrap().end = 1 << 32;
+    });
+    check("cannot have happened", |forger| forger.input_summary().longest = u32::MAX);
+    check("impossible number", |forger| forger.contents.instructions.0 = u64::MAX);
+}
+
+/// Overwrites a few bytes, often with ones that make a varint very large.
+fn mutate(bytes: &mut [u8], random: &mut StdRng) {
+    let start = random.random_range(0..bytes.len());
+    let (len, large) = (random.random_range(1..10), random.random_ratio(1, 4));
+    for byte in bytes[start..].iter_mut().take(if large { len } else { 1 }) {
+        *byte = if large { 0xff } else { *byte ^ 1 << random.random_range(0..8) };
+    }
+}
+
+#[test]
+fn no_mutation_of_any_part_makes_a_reader_panic() {
+    let (mut refused, mut memory) = (0, None);
+    for seed in 0..3000 {
+        let (guest, random) = (Guest::random(seed % 40, 1000), &mut StdRng::seed_from_u64(seed));
+        let mut forger = Forger::new(&guest);
+        match seed % 7 {
+            0 => forger.edit_stream(|contents| &mut contents.states, |bytes| mutate(bytes, random)),
+            1 if !forger.contents.inputs.index.is_empty() => {
+                let piece = forger.contents.inputs.index[0].piece;
+                let piece = forger.edit_piece(piece, |bytes| mutate(bytes, random));
+                Arc::make_mut(&mut forger.contents.inputs.index)[0].piece = piece;
+            }
+            _ => (),
+        }
+        let mut body = postcard::to_stdvec(&forger.contents).unwrap();
+        if seed % 7 > 1 {
+            mutate(&mut body, random);
+        }
+        let outcome = forger.open(seal(&body)).and_then(|recording| {
+            let selector = random_query(seed, &guest.history()).sources;
+            let at =
+                InstructionCount(random.random_range(0..1000)).min(recording.facts().instructions);
+            let replay =
+                recording.replay_from(at, memory.take().unwrap_or_else(|| Memory::new().unwrap()));
+            memory = replay.ok().map(Replay::into_memory);
+            let extent = block_on(recording.extent(Side::Inputs, &selector));
+            let events: Result<Vec<_>, _> = recording.events(Side::Inputs, &selector).collect();
+            assert!(recording.memory_needed() < 5 << 30);
+            verify(&recording).and(extent).and(events)
+        });
+        refused += u32::from(outcome.is_err());
+    }
+    assert!(refused > 2700, "only {refused} were refused");
+}

@@ -1,0 +1,19 @@
+//! A guest whose events and memory are wholly decided by its traffic.
+
+use crate::assembler::{self, ECALL, NOT_EQUAL, Segment, branch, constant, function, immediate};
+
+const CODE: u32 = 0x1_0000;
+const BUFFER: u32 = 0x10_0000;
+
+/// An ELF file that receives up to `capacity` bytes at a time into one buffer, sends them back on
+/// their channel, and exits when the traffic ends.
+pub fn echo_elf(capacity: u32) -> Vec<u8> {
+    let [zero, a0, a1, a2, a7] = [0, 10, 11, 12, 17];
+    let copy = |to, from| immediate(function::ADD, to, from, 0);
+    let call = |number| [immediate(function::ADD, a7, zero, number), ECALL];
+    let mut words = [constant(a0, BUFFER), constant(a1, capacity), call(1)].concat();
+    words.push(branch(NOT_EQUAL, a0, zero, 12));
+    words.extend([call(0), [copy(a2, a1), copy(a1, a0)], constant(a0, BUFFER), call(2)].concat());
+    words.push(assembler::jal(zero, -4 * words.len() as i32));
+    assembler::elf(CODE, &[Segment { address: CODE, words: &words, executable: true }])
+}
