@@ -54,6 +54,10 @@ pub enum ErrorCode {
     OverBudget,
     /// The query kept crashing the nodes that worked on it.
     Crashed,
+    /// The store stayed out of reach for so long that the query was given up.
+    StoreFailed,
+    /// The stored answer is lost, and so is the recording from which to compute it again.
+    AnswerLost,
     Cancelled,
     Internal,
 }
@@ -85,7 +89,8 @@ impl ErrorCode {
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             BadRecording | AnswerTooLarge | OverBudget => StatusCode::UNPROCESSABLE_ENTITY,
-            Crashed | Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            AnswerLost => StatusCode::GONE,
+            Crashed | StoreFailed | Internal => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }
 

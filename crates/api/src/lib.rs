@@ -1,11 +1,20 @@
 //! The public API's JSON types and errors, shared by nodes and clients. See `docs/api.md`.
 
+mod cluster;
 mod error;
 mod number;
+mod queries;
 mod recordings;
+mod spec;
 mod tokens;
 
+pub use cluster::{ClusterView, NodeView};
 pub use error::{ApiError, ErrorCode};
 pub use number::Big;
+pub use queries::{
+    AnswerSummary, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery, Note, Progress, QueryFilter,
+    QueryPage, QueryState, QueryStatus, ResultsFormat, ResultsRequest, Warmth,
+};
 pub use recordings::{NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload};
+pub use spec::Spec;
 pub use tokens::{IssuedToken, NewToken, Token, TokenList};

@@ -119,6 +119,18 @@ impl Client {
         }
     }
 
+    pub(crate) fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    /// Makes the next request look for another node.
+    pub(crate) async fn move_on(&self) {
+        let chosen = *self.chosen.lock().await;
+        if let Choice::Working(index) = chosen {
+            self.abandon(index).await;
+        }
+    }
+
     async fn abandon(&self, index: usize) {
         let mut chosen = self.chosen.lock().await;
         if matches!(*chosen, Choice::Working(current) if current == index) {
@@ -139,7 +151,7 @@ impl Client {
                 if place > 0 {
                     sleep(RACE_STAGGER * place as u32).await;
                 }
-                let request = self.nodes[index].stream("/healthz").timeout(CONNECT_TIMEOUT);
+                let request = self.nodes[index].stream("/readyz").timeout(CONNECT_TIMEOUT);
                 request.send().await?.error_for_status().map(|_| index)
             }
             .boxed()

@@ -5,13 +5,16 @@
 //! noticed later by HTTP/2 pings, so that a request may take long without being given up.
 
 mod failover;
+mod queries;
 mod recordings;
+mod results;
 mod tokens;
 
 use contrail_api::{ApiError, ErrorCode};
 pub use failover::{Client, Node};
 pub use recordings::TransferProgress;
 pub use reqwest::Method;
+pub use results::{Piece, Results};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -20,6 +23,9 @@ pub enum Error {
     Api(#[from] ApiError),
     #[error("no node could serve the request: {0}")]
     Unreachable(String),
+    /// The text that arrived is not the text that the end marker describes.
+    #[error("the answer arrived damaged: {0}")]
+    Garbled(String),
     #[error("the client's settings are not usable: {0}")]
     Settings(String),
     /// What is being uploaded or downloaded is not a sound recording.

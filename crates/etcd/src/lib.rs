@@ -10,6 +10,7 @@
 //! All reads are linearizable.
 
 mod failover;
+mod lease;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ pub use etcd_client::{
 };
 pub use failover::HEDGE_AFTER;
 use failover::Members;
+pub use lease::Lease;
 
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_secs(6);
@@ -121,7 +123,7 @@ impl Etcd {
         Ok(LeaseId(self.members.call(grant).await?.id()))
     }
 
-    pub async fn renew(&self, lease: LeaseId) -> Result<(), Error> {
+    async fn renew(&self, lease: LeaseId) -> Result<(), Error> {
         // Opening a keep-alive stream renews once, and waits for the answer.
         let renew = |mut client: Client| async move { client.lease_keep_alive(lease.0).await };
         self.members.call(renew).await.map(drop)
@@ -141,12 +143,6 @@ impl Etcd {
         let watch =
             |mut client: Client| async move { client.watch(key, Some(options.clone())).await };
         self.members.call(watch).await
-    }
-
-    /// Discards the history before `revision`, without which etcd would fill up.
-    pub async fn compact(&self, revision: i64) -> Result<(), Error> {
-        let compact = |mut client: Client| async move { client.compact(revision, None).await };
-        self.members.call(compact).await.map(drop)
     }
 
     /// Changes whenever another member becomes the preferred one: the cue to renew a watch.

@@ -34,7 +34,6 @@ pub struct Gateways(Arc<Failover>);
 impl Gateways {
     /// Sends nothing yet, so it fails only on bad settings.
     pub fn connect(settings: &StoreSettings) -> Result<Gateways> {
-        #[allow(deprecated, reason = "the whole program uses ring")]
         // Deadlines and retries belong to the failover, which sees all the gateways.
         let mut options = ClientOptions::new().with_timeout_disabled().with_allow_http(true);
         if let Some(path) = &settings.ca {

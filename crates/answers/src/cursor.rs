@@ -1,0 +1,48 @@
+//! Cuts a stream of text into whole rows, each passed on exactly once.
+
+use bytes::{Bytes, BytesMut};
+use memchr::{memchr, memrchr};
+
+/// Remembers the last sink that it let through, so that a stream can be started over from any
+/// earlier row with no gap and no repeat. It holds at most one unfinished row.
+#[derive(Debug)]
+pub struct Cursor {
+    last_sink: Option<u64>,
+    unfinished: BytesMut,
+}
+
+impl Cursor {
+    pub fn after(last_sink: Option<u64>) -> Cursor {
+        Cursor { last_sink, unfinished: BytesMut::new() }
+    }
+
+    /// Prepares for a new stream, which must begin with a row and reach back to the returned sink.
+    pub fn restart(&mut self) -> Option<u64> {
+        self.unfinished.clear();
+        self.last_sink
+    }
+
+    /// The new whole rows that `text` completes. There may be none.
+    pub fn feed(&mut self, text: &[u8]) -> Bytes {
+        let Some(last_newline) = memrchr(b'\n', text) else {
+            self.unfinished.extend_from_slice(text);
+            return Bytes::new();
+        };
+        self.unfinished.extend_from_slice(&text[..=last_newline]);
+        let mut rows = std::mem::replace(&mut self.unfinished, text[last_newline + 1..].into());
+        while let Some(newline) = memchr(b'\n', &rows)
+            && sink(&rows) <= self.last_sink
+        {
+            _ = rows.split_to(newline + 1);
+        }
+        if let Some((_, before_newline)) = rows.split_last() {
+            let last_row = memrchr(b'\n', before_newline).map_or(0, |newline| newline + 1);
+            self.last_sink = sink(&rows[last_row..]);
+        }
+        rows.freeze()
+    }
+}
+
+fn sink(row: &[u8]) -> Option<u64> {
+    std::str::from_utf8(&row[..memchr(b'\t', row)?]).ok()?.parse().ok()
+}

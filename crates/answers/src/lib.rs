@@ -1,0 +1,119 @@
+//! An answer's canonical text: read while it grows, kept in checked parts, resumed by cursor.
+//!
+//! The text is a pure function of the recording and the query, and is cut at fixed offsets. So
+//! every attempt at a query writes the same bytes under the same names, and neither a late write
+//! by a replaced coordinator nor a recomputation can do harm.
+//!
+//! A [`Writer`] holds only the newest few parts in memory and never waits for a [`Reader`]: one
+//! that falls behind reads from the store. A small answer never touches the store at all.
+
+mod cursor;
+mod folder;
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+pub use crate::cursor::Cursor;
+pub use crate::folder::Folder;
+pub use crate::reader::Reader;
+pub use crate::writer::Writer;
+
+/// Up to this size, an answer lies inside its index.
+pub const INLINE_BYTES_MAX: usize = 32 << 10;
+const PART_BYTES: usize = 4 << 20;
+
+/// An answer, whole or still growing. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    folder: Folder,
+    text: watch::Receiver<Text>,
+}
+
+/// All that is needed to read a finished answer. It takes about 48 bytes for each part.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Index {
+    /// Of the parts in the store. All but the last are full.
+    hashes: Vec<[u8; 32]>,
+    /// For each part, and for the tail, the row that holds its first byte.
+    landmarks: Vec<Landmark>,
+    /// The length of the parts together.
+    sealed_bytes: u64,
+    /// The text after the parts.
+    tail: Vec<u8>,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the answer is larger than the limit of {0} bytes; select fewer sources or sinks")]
+    TooLarge(u64),
+    /// Only computing it again will help.
+    #[error("the stored answer is {0}")]
+    Lost(&'static str),
+    #[error("the store failed: {0}")]
+    Store(String),
+    #[error("the answer's writer stopped before its end")]
+    Abandoned,
+}
+
+#[derive(Debug, Default)]
+struct Text {
+    index: Index,
+    /// The last parts of the index, which may not have reached the store yet.
+    held: VecDeque<Bytes>,
+    whole: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Landmark {
+    sink: u64,
+    /// Where the row begins.
+    offset: u64,
+}
+
+impl Answer {
+    /// A finished answer, from the index that [`Writer::store`] gave.
+    pub fn open(folder: Folder, index: &[u8]) -> Result<Answer, Error> {
+        let (hash, body) = index.split_first_chunk::<32>().ok_or(Error::Lost("missing"))?;
+        let index = postcard::from_bytes(body).ok().filter(|_| blake3::hash(body) == *hash);
+        let index = index.ok_or(Error::Lost("damaged"))?;
+        let (_, text) = watch::channel(Text { index, held: VecDeque::new(), whole: true });
+        Ok(Answer { folder, text })
+    }
+
+    /// Starts at the beginning of a row, no later than the first whose sink is above `after`.
+    /// A [`Cursor`] drops the rest.
+    pub fn read(&self, after: Option<u64>) -> Reader {
+        let text = self.text.borrow();
+        let landmarks = &text.index.landmarks;
+        let passed = landmarks.partition_point(|landmark| Some(landmark.sink) <= after);
+        Reader::new(self.clone(), landmarks[..passed].last().map_or(0, |mark| mark.offset))
+    }
+
+    /// The length of the text so far.
+    pub fn bytes(&self) -> u64 {
+        self.text.borrow().index.bytes()
+    }
+
+    pub fn bytes_in_memory(&self) -> usize {
+        let text = self.text.borrow();
+        text.held.iter().map(Bytes::len).sum::<usize>() + text.index.tail.capacity()
+    }
+}
+
+impl Index {
+    fn encode(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("an index has only plain fields");
+        [blake3::hash(&body).as_bytes(), body.as_slice()].concat()
+    }
+
+    fn bytes(&self) -> u64 {
+        self.sealed_bytes + self.tail.len() as u64
+    }
+}

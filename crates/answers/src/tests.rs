@@ -1,0 +1,124 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use contrail_query::{Range, Row, canonical_text};
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use object_store::{ObjectStore, ObjectStoreExt};
+use proptest::prelude::*;
+use tokio::time::timeout;
+
+use crate::writer::PARTS_HELD_MAX;
+use crate::{Answer, Cursor, Error, Folder, PART_BYTES, Writer};
+
+/// Sinks 0, 2, 4 and so on, with `runs` runs of about 13 bytes each.
+fn rows(runs: impl IntoIterator<Item = u64>) -> Vec<Row> {
+    let sources = |runs| (0..runs).map(|run| Range::only(100_000_000_000 + 2 * run)).collect();
+    let row = |(place, runs)| Row { sink: 2 * place as u64, sources: sources(runs) };
+    runs.into_iter().enumerate().map(row).collect()
+}
+
+/// About 50 MB, with a row that is longer than two parts.
+fn large_rows() -> Vec<Row> {
+    rows((0..3000).map(|place| if place == 1000 { 800_000 } else { 1000 }))
+}
+
+async fn write(folder: &Folder, rows: &[Row]) -> Writer {
+    let mut writer = Writer::new(folder.clone(), u64::MAX);
+    for batch in rows.chunks(7) {
+        writer.append(batch).await.unwrap();
+    }
+    writer.close();
+    writer
+}
+
+async fn read(answer: &Answer, after: Option<u64>) -> Result<String, Error> {
+    let (mut reader, mut cursor, mut text) = (answer.read(after), Cursor::after(after), Vec::new());
+    while let Some(piece) = reader.next().await? {
+        text.extend_from_slice(&cursor.feed(&piece));
+    }
+    Ok(String::from_utf8(text).unwrap())
+}
+
+fn stalled_folder() -> Folder {
+    let stall = ThrottleConfig { wait_put_per_call: Duration::MAX / 4, ..Default::default() };
+    Folder::new(Arc::new(ThrottledStore::new(InMemory::new(), stall)), "query")
+}
+
+#[tokio::test]
+async fn a_large_answer_resumes_at_any_cursor_in_bounded_memory() {
+    let (folder, rows) = (Folder::new(Arc::new(InMemory::new()), "query"), large_rows());
+    let writer = write(&folder, &rows).await;
+    let growing = writer.answer();
+    assert!(growing.bytes() as usize > (PARTS_HELD_MAX + 2) * PART_BYTES);
+    assert!(growing.bytes_in_memory() <= (PARTS_HELD_MAX + 2) * PART_BYTES);
+    let stored = Answer::open(folder, &writer.store().await.unwrap()).unwrap();
+    for after in [None, Some(0), Some(1998), Some(2000), Some(2001), Some(5998), Some(u64::MAX)] {
+        let expected = canonical_text(&rows[rows.partition_point(|row| Some(row.sink) <= after)..]);
+        assert!(read(&growing, after).await.unwrap() == expected, "growing, after {after:?}");
+        assert!(read(&stored, after).await.unwrap() == expected, "stored, after {after:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_missing_or_damaged_part_is_never_read_as_text() {
+    let store = Arc::new(InMemory::new());
+    let folder = Folder::new(store.clone(), "query");
+    let mut index = write(&folder, &rows([10_000])).await.store().await.unwrap();
+    let answer = Answer::open(folder.clone(), &index).unwrap();
+    store.put(&"answers/query/000000".into(), "0\t1\n".into()).await.unwrap();
+    assert!(matches!(read(&answer, None).await, Err(Error::Lost("damaged"))));
+    folder.delete().await.unwrap();
+    assert_eq!(store.list(None).try_collect::<Vec<_>>().await.unwrap(), []);
+    assert!(matches!(read(&answer, None).await, Err(Error::Lost("missing"))));
+    *index.last_mut().unwrap() ^= 1;
+    assert!(matches!(Answer::open(folder, &index), Err(Error::Lost("damaged"))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_store_holds_back_only_a_large_answer() {
+    let (folder, hour) = (stalled_folder(), Duration::from_secs(3600));
+    let small = rows([1, 2, 3]);
+    let index = timeout(hour, write(&folder, &small).await.store()).await.unwrap().unwrap();
+    let stored = Answer::open(folder.clone(), &index).unwrap();
+    assert_eq!(read(&stored, None).await.unwrap(), canonical_text(&small));
+
+    let medium = rows([1000; 1000]);
+    let writer = timeout(hour, write(&folder, &medium)).await.unwrap();
+    assert!(read(&writer.answer(), None).await.unwrap() == canonical_text(&medium));
+    assert!(timeout(hour, writer.store()).await.is_err(), "it must not count as stored");
+    assert!(timeout(hour, write(&folder, &large_rows())).await.is_err());
+}
+
+#[tokio::test]
+async fn a_cut_answer_does_not_look_whole() {
+    let rows = rows([1, 1, 1]);
+    let limit = canonical_text(&rows[..2]).len() as u64;
+    let mut writer = Writer::new(stalled_folder(), limit);
+    let answer = writer.answer();
+    writer.append(&rows[..2]).await.unwrap();
+    assert!(matches!(writer.append(&rows[2..]).await, Err(Error::TooLarge(_))));
+    drop(writer);
+    assert!(matches!(read(&answer, None).await, Err(Error::Abandoned)));
+}
+
+proptest! {
+    /// Each stream starts from the top, comes in pieces of its own size, and breaks anywhere.
+    #[test]
+    fn a_cursor_passes_each_row_once(
+        runs in prop::collection::vec(1..4u64, 0..20),
+        breaks in prop::collection::vec((1..60usize, 0..900usize), 0..5),
+    ) {
+        let text = canonical_text(&rows(runs)).into_bytes();
+        let (mut cursor, mut passed) = (Cursor::after(None), Vec::new());
+        for (piece, length) in breaks.into_iter().chain([(17, usize::MAX)]) {
+            cursor.restart();
+            for piece in text[..length.min(text.len())].chunks(piece) {
+                passed.extend_from_slice(&cursor.feed(piece));
+                prop_assert!(passed.last().is_none_or(|&last| last == b'\n'));
+            }
+        }
+        prop_assert_eq!(passed, text);
+    }
+}

@@ -1,0 +1,119 @@
+//! Turns rows into text, and text into stored parts.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use contrail_api::AnswerSummary;
+use contrail_query::Row;
+use sha2::{Digest, Sha256};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Answer, Error, Folder, INLINE_BYTES_MAX, Landmark, PART_BYTES, Text};
+
+/// An answer of up to this many parts reaches its readers even while the store is stalled.
+pub(crate) const PARTS_HELD_MAX: usize = 8;
+
+#[derive(Debug)]
+pub struct Writer {
+    folder: Folder,
+    text: watch::Sender<Text>,
+    /// One for each held part, in the same order.
+    puts: VecDeque<AbortOnDropHandle<Result<(), Error>>>,
+    bytes_max: u64,
+    rows: u64,
+    last_sink: Option<u64>,
+    digest: Sha256,
+}
+
+impl Writer {
+    pub fn new(folder: Folder, bytes_max: u64) -> Writer {
+        let (text, puts, digest) = Default::default();
+        Writer { folder, text, puts, bytes_max, rows: 0, last_sink: None, digest }
+    }
+
+    pub fn answer(&self) -> Answer {
+        Answer { folder: self.folder.clone(), text: self.text.subscribe() }
+    }
+
+    /// Waits only while the store is behind. After an error the writer must be dropped.
+    pub async fn append(&mut self, rows: &[Row]) -> Result<(), Error> {
+        let start = self.text.borrow().index.bytes();
+        let mut boundary = start.next_multiple_of(PART_BYTES as u64);
+        let (mut fresh, mut landmarks) = (Vec::new(), Vec::new());
+        for row in rows {
+            assert!(self.last_sink < Some(row.sink), "rows must ascend, or cursors would skip");
+            self.last_sink = Some(row.sink);
+            let offset = start + fresh.len() as u64;
+            row.write_canonical(&mut fresh);
+            let end = start + fresh.len() as u64;
+            if end > self.bytes_max {
+                return Err(Error::TooLarge(self.bytes_max));
+            }
+            while boundary < end {
+                landmarks.push(Landmark { sink: row.sink, offset });
+                boundary += PART_BYTES as u64;
+            }
+        }
+        self.rows += rows.len() as u64;
+        self.digest.update(&fresh);
+        self.text.send_modify(|text| text.index.landmarks.extend(landmarks));
+        let mut rest = fresh.as_slice();
+        while !rest.is_empty() {
+            if self.text.borrow().index.tail.len() == PART_BYTES {
+                self.seal().await?;
+            }
+            self.text.send_modify(|text| {
+                let fitting;
+                (fitting, rest) = rest.split_at(rest.len().min(PART_BYTES - text.index.tail.len()));
+                text.index.tail.extend_from_slice(fitting);
+            });
+        }
+        Ok(())
+    }
+
+    /// Tells the readers that no more is coming.
+    pub fn close(&mut self) -> AnswerSummary {
+        self.text.send_modify(|text| text.whole = true);
+        AnswerSummary {
+            rows: self.rows.into(),
+            bytes: self.text.borrow().index.bytes().into(),
+            sha256: hex::encode(self.digest.clone().finalize()),
+        }
+    }
+
+    /// Waits until the store has every part of a closed answer, and returns its index.
+    pub async fn store(mut self) -> Result<Vec<u8>, Error> {
+        assert!(self.text.borrow().whole, "a short part may only come last");
+        if self.text.borrow().index.bytes() > INLINE_BYTES_MAX as u64 {
+            self.seal().await?;
+        }
+        while !self.puts.is_empty() {
+            self.finish_oldest_put().await?;
+        }
+        Ok(self.text.borrow().index.encode())
+    }
+
+    /// Makes a part of the tail, and starts to store it.
+    async fn seal(&mut self) -> Result<(), Error> {
+        if self.puts.len() == PARTS_HELD_MAX {
+            self.finish_oldest_put().await?;
+            self.text.send_modify(|text| drop(text.held.pop_front()));
+        }
+        let hash = blake3::hash(&self.text.borrow().index.tail);
+        self.text.send_modify(|Text { index, held, .. }| {
+            let part = Bytes::from(std::mem::take(&mut index.tail).into_boxed_slice());
+            let put = self.folder.clone().put(index.hashes.len(), part.clone());
+            self.puts.push_back(AbortOnDropHandle::new(tokio::spawn(put)));
+            index.hashes.push(hash.into());
+            index.sealed_bytes += part.len() as u64;
+            held.push_back(part);
+        });
+        Ok(())
+    }
+
+    async fn finish_oldest_put(&mut self) -> Result<(), Error> {
+        let put = self.puts.pop_front().expect("a put is under way");
+        put.await.map_err(|error| Error::Store(error.to_string()))?
+    }
+}

@@ -1,0 +1,179 @@
+//! Submitting queries, watching them, and reading their answers.
+
+use contrail_query::Row;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{ApiError, Big, Spec};
+
+/// The header that makes a submission safe to repeat.
+pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// In a canonical stream, begins each line that is a [`Note`] and not a row.
+pub const NOTE_MARK: u8 = b'#';
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewQuery {
+    /// The recording's ID.
+    pub recording: String,
+    pub query: Spec,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct QueryStatus {
+    pub id: String,
+    pub state: QueryState,
+    pub user: String,
+    pub recording: String,
+    pub query: Spec,
+    /// The name of the node that coordinates it, or did so last.
+    pub coordinator: String,
+    /// How many times a node has begun to coordinate it.
+    pub attempts: u32,
+    pub submitted_unix_milliseconds: Big,
+    pub ended_unix_milliseconds: Option<Big>,
+    /// Absent from a list while it runs, and while its coordinator cannot be reached.
+    pub progress: Option<Progress>,
+    /// Present once it is done.
+    pub answer: Option<AnswerSummary>,
+    /// Present once it has failed or been cancelled.
+    pub error: Option<ApiError>,
+}
+
+/// Only `running` ever changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum QueryState {
+    Running,
+    Done,
+    Failed,
+    Cancelled,
+}
+
+/// How far the present attempt has come.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// It grows when a slow epoch is split.
+    pub epochs: u32,
+    /// Those whose summary is sealed, including the reused ones.
+    pub epochs_done: u32,
+    /// Those whose summary was there already.
+    pub epochs_reused: u32,
+    /// In the span that the query covers.
+    pub instructions: Big,
+    pub instructions_done: Big,
+    /// The instruction count up to which the forward pass is complete.
+    pub forward_position: Option<Big>,
+    /// The instruction count down to which the backward pass is complete.
+    pub backward_position: Option<Big>,
+    pub answer_bytes: Big,
+    pub warmth: Warmth,
+    /// CPU time on all workers together.
+    pub core_seconds: f64,
+    /// A guess from the rate of replay so far.
+    pub seconds_left: Option<f64>,
+}
+
+/// How many of the summaries were there already: none, some or all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Warmth {
+    #[default]
+    Cold,
+    Mixed,
+    Warm,
+}
+
+/// Describes the whole canonical text, wherever a stream of it began.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AnswerSummary {
+    pub rows: Big,
+    pub bytes: Big,
+    pub sha256: String,
+}
+
+/// A line of a results stream that is not a row. The last line is an `end` or an `error`; a
+/// stream that stops without one was broken.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Note {
+    Progress(Progress),
+    End(AnswerSummary),
+    Error(ApiError),
+}
+
+/// A row in the `ndjson` format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JsonRow {
+    pub sink: Big,
+    /// Maximal runs in ascending order, each `[first, last]`.
+    pub sources: Vec<[Big; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ResultsRequest {
+    /// The last sink that the client has. Only later rows are sent.
+    pub after: Option<Big>,
+    #[serde(default)]
+    #[param(inline, required = false)]
+    pub format: ResultsFormat,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ResultsFormat {
+    /// Each line is a `JsonRow` or a `Note`.
+    #[default]
+    Ndjson,
+    /// The canonical text, and each `Note` on a line of its own after a `#`.
+    Canonical,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct QueryFilter {
+    pub user: Option<String>,
+    pub state: Option<QueryState>,
+    /// The previous page's `next`.
+    pub after: Option<String>,
+}
+
+/// The newest first. A page may be empty and still have a `next`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct QueryPage {
+    pub queries: Vec<QueryStatus>,
+    pub next: Option<String>,
+}
+
+impl QueryState {
+    /// As JSON spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            QueryState::Running => "running",
+            QueryState::Done => "done",
+            QueryState::Failed => "failed",
+            QueryState::Cancelled => "cancelled",
+        }
+    }
+}
+
+impl Warmth {
+    /// As JSON spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Warmth::Cold => "cold",
+            Warmth::Mixed => "mixed",
+            Warmth::Warm => "warm",
+        }
+    }
+}
+
+impl From<Row> for JsonRow {
+    fn from(row: Row) -> JsonRow {
+        let sources = row.sources.iter().map(|run| [Big(run.first), Big(run.last)]).collect();
+        JsonRow { sink: Big(row.sink), sources }
+    }
+}

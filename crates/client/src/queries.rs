@@ -1,0 +1,57 @@
+//! Submitting, watching and cancelling queries.
+
+use contrail_api::{
+    ClusterView, IDEMPOTENCY_KEY, NewQuery, QueryFilter, QueryPage, QueryStatus, Spec,
+};
+use contrail_query::Query;
+
+use crate::{Client, Error, Method};
+
+impl Client {
+    /// Returns once the query is saved. A busy cluster is an error, and is not asked again.
+    pub async fn submit(&self, recording: &str, query: &Query) -> Result<QueryStatus, Error> {
+        self.submit_once(recording, query, &format!("{:032x}", rand::random::<u128>())).await
+    }
+
+    /// However often this is called with one `key`, by any of a user's clients, it makes one query.
+    pub async fn submit_once(
+        &self,
+        recording: &str,
+        query: &Query,
+        key: &str,
+    ) -> Result<QueryStatus, Error> {
+        let body = NewQuery { recording: recording.into(), query: Spec::new(query) };
+        self.json(|node| {
+            node.request(Method::POST, "/v1/queries").header(IDEMPOTENCY_KEY, key).json(&body)
+        })
+        .await
+    }
+
+    pub async fn status(&self, id: &str) -> Result<QueryStatus, Error> {
+        self.json(|node| node.request(Method::GET, &query_path(id, ""))).await
+    }
+
+    /// A query that has already ended stays as it is.
+    pub async fn cancel(&self, id: &str) -> Result<QueryStatus, Error> {
+        self.json(|node| node.request(Method::POST, &query_path(id, "/cancel"))).await
+    }
+
+    pub async fn queries(&self, filter: &QueryFilter) -> Result<QueryPage, Error> {
+        self.json(|node| node.request(Method::GET, "/v1/queries").query(filter)).await
+    }
+
+    pub async fn cluster(&self) -> Result<ClusterView, Error> {
+        self.json(|node| node.request(Method::GET, "/v1/cluster")).await
+    }
+
+    /// One node's metrics, as Prometheus reads them. To choose the node, list no other.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        self.exchange(|node| node.request(Method::GET, "/metrics"), reqwest::Response::text).await
+    }
+}
+
+/// A mistyped ID must not lead to another route, so what no ID holds is replaced.
+pub(crate) fn query_path(id: &str, action: &str) -> String {
+    let id = id.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
+    format!("/v1/queries/{id}{action}")
+}

@@ -1,0 +1,160 @@
+//! Reads an answer to its end, over as many connections as it takes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use contrail_answers::Cursor;
+use contrail_api::{
+    AnswerSummary, Big, ErrorCode, NOTE_MARK, Note, Progress, ResultsFormat, ResultsRequest,
+};
+use memchr::memchr;
+use reqwest::Response;
+use sha2::{Digest, Sha256};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::failover::describe;
+use crate::queries::query_path;
+use crate::{Client, Error};
+
+/// A node sends progress every second, so one that is this quiet is stuck.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// A saved query outlives an outage of the whole cluster, so its reader waits longer than usual.
+const PATIENCE_FACTOR: u32 = 10;
+const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
+const NOTE_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Debug)]
+pub struct Results {
+    client: Client,
+    path: String,
+    response: Option<Response>,
+    /// Received from `response`, and not yet looked at.
+    unread: Bytes,
+    /// The beginning of a note whose end has not arrived.
+    note: Vec<u8>,
+    cursor: Cursor,
+    /// Of all rows, if the stream began with the first.
+    digest: Option<Sha256>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Piece {
+    /// One or more whole lines of the canonical answer.
+    Rows(Bytes),
+    Progress(Progress),
+    /// Every row has been handed out. Nothing follows.
+    End(AnswerSummary),
+}
+
+impl Client {
+    /// The rows whose sink is above `after`. Nothing is sent before the first [`Results::next`].
+    pub fn results(&self, id: &str, after: Option<u64>) -> Results {
+        Results {
+            client: self.clone().with_patience(self.patience().saturating_mul(PATIENCE_FACTOR)),
+            path: query_path(id, "/results"),
+            response: None,
+            unread: Bytes::new(),
+            note: Vec::new(),
+            cursor: Cursor::after(after),
+            digest: after.is_none().then(Sha256::new),
+        }
+    }
+
+    /// The whole canonical text, for an answer that fits in memory.
+    pub async fn answer(&self, id: &str) -> Result<String, Error> {
+        let (mut results, mut text) = (self.results(id, None), String::new());
+        loop {
+            match results.next().await? {
+                Piece::Rows(rows) => text.push_str(&String::from_utf8_lossy(&rows)),
+                Piece::Progress(_) => {}
+                Piece::End(_) => return Ok(text),
+            }
+        }
+    }
+}
+
+impl Results {
+    /// Fails if the query failed or was cancelled, or if no node could serve it for a long time.
+    pub async fn next(&mut self) -> Result<Piece, Error> {
+        let started = Instant::now();
+        loop {
+            match self.next_on_this_connection().await {
+                Err(Error::Unreachable(_)) if started.elapsed() < self.client.patience() => {
+                    self.response = None;
+                    self.client.move_on().await;
+                    sleep(RECONNECT_PAUSE).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn next_on_this_connection(&mut self) -> Result<Piece, Error> {
+        loop {
+            if self.response.is_none() || self.unread.is_empty() {
+                self.unread = self.receive().await?;
+            } else if !self.note.is_empty() || self.unread[0] == NOTE_MARK {
+                if let Some(note) = self.take_note()? {
+                    return self.heed(note);
+                }
+            } else {
+                let before_note = memchr(NOTE_MARK, &self.unread).unwrap_or(self.unread.len());
+                let rows = self.cursor.feed(&self.unread.split_to(before_note));
+                if !rows.is_empty() {
+                    self.digest.iter_mut().for_each(|digest| digest.update(&rows));
+                    return Ok(Piece::Rows(rows));
+                }
+            }
+        }
+    }
+
+    async fn receive(&mut self) -> Result<Bytes, Error> {
+        let response = match &mut self.response {
+            Some(response) => response,
+            None => {
+                self.note.clear();
+                let after = self.cursor.restart().map(Big);
+                let request = ResultsRequest { after, format: ResultsFormat::Canonical };
+                let build = |node: &crate::Node| node.stream(&self.path).query(&request);
+                let opening = self.client.exchange(build, |response| async { Ok(response) });
+                self.response.insert(opening.await?)
+            }
+        };
+        match timeout(SILENCE_MAX, response.chunk()).await {
+            Ok(Ok(Some(chunk))) => Ok(chunk),
+            Ok(Ok(None)) => Err(Error::Unreachable("the stream had no end marker".into())),
+            Ok(Err(error)) => Err(Error::Unreachable(describe(error))),
+            Err(_) => Err(Error::Unreachable("the node fell silent".into())),
+        }
+    }
+
+    fn take_note(&mut self) -> Result<Option<Note>, Error> {
+        let newline = memchr(b'\n', &self.unread);
+        let length = newline.map_or(self.unread.len(), |newline| newline + 1);
+        self.note.extend_from_slice(&self.unread.split_to(length));
+        if newline.is_none() && self.note.len() <= NOTE_BYTES_MAX {
+            return Ok(None);
+        }
+        let note = serde_json::from_slice(&std::mem::take(&mut self.note)[1..]);
+        note.map(Some).map_err(|error| Error::Garbled(format!("a note is unreadable: {error}")))
+    }
+
+    fn heed(&self, note: Note) -> Result<Piece, Error> {
+        match note {
+            Note::Progress(progress) => Ok(Piece::Progress(progress)),
+            Note::Error(error) if error.code == ErrorCode::Unavailable => {
+                Err(Error::Unreachable(error.message))
+            }
+            Note::Error(error) => Err(error.into()),
+            Note::End(summary) => {
+                match self.digest.clone().map(|digest| hex::encode(digest.finalize())) {
+                    Some(sha256) if sha256 != summary.sha256 => Err(Error::Garbled(format!(
+                        "its SHA-256 is {sha256}, and should be {}",
+                        summary.sha256
+                    ))),
+                    _ => Ok(Piece::End(summary)),
+                }
+            }
+        }
+    }
+}
