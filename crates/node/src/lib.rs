@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use contrail_etcd::Etcd;
+use contrail_peers::{Member, Peer, PeerId, Roster};
 use contrail_settings::NodeSettings;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -20,6 +21,7 @@ use crate::tokens::Tokens;
 
 /// What the routes and the background tasks share.
 struct Node {
+    roster: Arc<Roster>,
     storage: Storage,
     tokens: Tokens,
 }
@@ -34,7 +36,24 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
         .with_context(|| format!("cannot listen on {}", settings.api.listen))?;
     let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
     let storage = Storage::start(&settings, etcd.clone(), leave.clone())?;
-    let node = Arc::new(Node { storage, tokens });
-    http::serve(listener, tls::api_acceptor(&credentials)?, http::router(node), leave).await;
-    Ok(())
+    let roster = Roster::new(etcd, introduce(&settings));
+    let node = Arc::new(Node { roster: roster.clone(), storage, tokens });
+    tokio::select! {
+        () = http::serve(listener, tls::api_acceptor(&credentials)?, http::router(node), leave) => {}
+        () = roster.attend(drop) => {}
+    }
+    Ok(roster.leave().await?)
+}
+
+fn introduce(settings: &NodeSettings) -> Member {
+    let view = contrail_api::NodeView {
+        name: settings.name.clone(),
+        url: format!("https://{}", settings.api.advertise),
+        cores: settings.cores,
+        memory_bytes: settings.memory.as_u64().into(),
+    };
+    Member {
+        peer: Peer { id: PeerId(rand::random()), address: settings.peer.advertise.clone() },
+        view,
+    }
 }

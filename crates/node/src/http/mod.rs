@@ -7,7 +7,7 @@ mod tokens;
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, OriginalUri};
+use axum::extract::{DefaultBodyLimit, OriginalUri, State};
 use axum::http::Method;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
@@ -41,6 +41,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
     let (router, mut document) = Routes::with_openapi(Document::openapi())
         .merge(guarded)
         .routes(routes!(health))
+        .routes(routes!(readiness))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
@@ -56,6 +57,14 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
 #[utoipa::path(get, path = "/healthz", tag = "operations", security(()), responses((status = OK)))]
 async fn health() -> &'static str {
     "ok\n"
+}
+
+/// Whether this node is a member of the cluster, and has heard from etcd lately.
+#[utoipa::path(get, path = "/readyz", tag = "operations", security(()),
+    responses((status = OK), (status = SERVICE_UNAVAILABLE, body = ApiError)))]
+async fn readiness(State(node): State<Arc<Node>>) -> Result<&'static str, ApiError> {
+    let unready = || ApiError::new(ErrorCode::Unavailable, "this node is out of touch with etcd");
+    node.roster.is_ready().then_some("ready\n").ok_or_else(unready)
 }
 
 async fn unknown_route(method: Method, OriginalUri(uri): OriginalUri) -> ApiError {

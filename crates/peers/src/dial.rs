@@ -1,0 +1,133 @@
+//! Calling a peer.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use contrail_api::{Note, Progress};
+use contrail_etcd::Credentials;
+use moka::sync::Cache;
+use tokio::time::timeout;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::{Code, Request, Status, Streaming};
+
+use crate::wire::peer_client::PeerClient;
+use crate::{
+    CONNECTION_WINDOW_BYTES, Error, Peer, PeerId, Piece, Roster, STREAM_WINDOW_BYTES, TO, wire,
+};
+
+/// Shorter than TCP's second retry, so a healed partition is not waited out.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+const READING_PING_TIMEOUT: Duration = Duration::from_secs(5);
+const READING_CONNECTIONS_MAX: u64 = 256;
+const READING_IDLE_MAX: Duration = Duration::from_secs(60);
+
+/// Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Dialer {
+    pub(crate) roster: Arc<Roster>,
+    tls: Arc<ClientTlsConfig>,
+    /// For reading answers, apart from the engines' lanes.
+    reading: Cache<PeerId, PeerClient<Channel>>,
+}
+
+/// An answer as its coordinator sends it.
+#[derive(Debug)]
+pub struct Following(Streaming<wire::Piece>);
+
+impl Dialer {
+    pub fn new(roster: Arc<Roster>, credentials: &Credentials) -> Dialer {
+        let tls = ClientTlsConfig::new()
+            .ca_certificate(Certificate::from_pem(&credentials.authority))
+            .identity(Identity::from_pem(&credentials.certificate, &credentials.key));
+        let reading =
+            Cache::builder().max_capacity(READING_CONNECTIONS_MAX).time_to_idle(READING_IDLE_MAX);
+        Dialer { roster, tls: Arc::new(tls), reading: reading.build() }
+    }
+
+    pub async fn follow(
+        &self,
+        peer: &Peer,
+        query: String,
+        after: Option<u64>,
+    ) -> Result<Following, Error> {
+        let request = addressed(peer, wire::FollowRequest { query, after });
+        let response = self.reader(peer).await?.follow(request).await;
+        Ok(Following(response.map_err(|status| self.failed(peer, status))?.into_inner()))
+    }
+
+    pub async fn inspect(&self, peer: &Peer, query: String) -> Result<Progress, Error> {
+        let request = addressed(peer, wire::InspectRequest { query });
+        let response = self.reader(peer).await?.inspect(request).await;
+        match response.map_err(|status| self.failed(peer, status))?.into_inner().try_into()? {
+            Piece::Note(Note::Progress(progress)) => Ok(progress),
+            _ => Err(Error("a peer sent something other than progress".into())),
+        }
+    }
+
+    async fn reader(&self, peer: &Peer) -> Result<PeerClient<Channel>, Error> {
+        if let Some(client) = self.reading.get(&peer.id) {
+            return Ok(client);
+        }
+        let client = self.connect(peer, READING_PING_TIMEOUT).await?;
+        self.reading.insert(peer.id, client.clone());
+        Ok(client)
+    }
+
+    /// A new connection, which breaks if a ping goes unanswered for `ping_timeout`.
+    pub(crate) async fn connect(
+        &self,
+        peer: &Peer,
+        ping_timeout: Duration,
+    ) -> Result<PeerClient<Channel>, Error> {
+        let connect = async {
+            Endpoint::from_shared(format!("https://{}", peer.address))?
+                .tls_config(ClientTlsConfig::clone(&self.tls))?
+                .tcp_nodelay(true)
+                .initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                .http2_keep_alive_interval(PING_INTERVAL)
+                .keep_alive_timeout(ping_timeout)
+                .connect()
+                .await
+        };
+        match timeout(CONNECT_TIMEOUT, connect).await {
+            Ok(Ok(channel)) => Ok(PeerClient::new(channel)),
+            Ok(Err(error)) => Err(self.failed(peer, Status::from_error(error.into()))),
+            Err(_) => Err(Error(format!("{} does not answer", peer.address))),
+        }
+    }
+
+    /// Tells the roster if the failure shows that the peer's process is gone.
+    pub(crate) fn failed(&self, peer: &Peer, status: Status) -> Error {
+        let top: &(dyn std::error::Error + 'static) = &status;
+        let refused = std::iter::successors(Some(top), |error| error.source())
+            .filter_map(|error| error.downcast_ref::<io::Error>())
+            .any(|error| error.kind() == io::ErrorKind::ConnectionRefused);
+        if refused || status.code() == Code::FailedPrecondition {
+            self.roster.note_refusal(peer.id);
+        }
+        if status.code() != Code::NotFound {
+            self.reading.invalidate(&peer.id);
+        }
+        Error(format!("{}: {}", peer.address, status.message()))
+    }
+}
+
+impl Following {
+    /// A stream that ends is an error too: its reader stops at the last note, before that.
+    pub async fn next(&mut self) -> Result<Piece, Error> {
+        match self.0.message().await {
+            Ok(Some(piece)) => piece.try_into(),
+            Ok(None) => Err(Error("the coordinator has let the query go".into())),
+            Err(status) => Err(Error(status.message().into())),
+        }
+    }
+}
+
+pub(crate) fn addressed<T>(peer: &Peer, message: T) -> Request<T> {
+    let mut request = Request::new(message);
+    request.metadata_mut().insert(TO, peer.id.0.into());
+    request
+}

@@ -1,0 +1,94 @@
+//! Which nodes a cluster has, and the gRPC links between them.
+//!
+//! A node knows every member's address, but connects only to those that it has something to say
+//! to, and hangs up when idle. Nothing here knows what the engines' messages mean.
+
+mod dial;
+mod links;
+mod roster;
+mod server;
+
+#[allow(
+    unreachable_pub,
+    missing_debug_implementations,
+    clippy::too_many_lines,
+    reason = "generated code"
+)]
+mod wire {
+    tonic::include_proto!("contrail.v1");
+}
+
+use std::fmt;
+
+use bytes::Bytes;
+use contrail_api::Note;
+use serde::{Deserialize, Serialize};
+
+pub use crate::dial::{Dialer, Following};
+pub use crate::links::{Lane, Links, Traffic};
+pub use crate::roster::{Member, Roster};
+pub use crate::server::{Host, serve};
+
+const TO: &str = "contrail-to";
+const FROM: &str = "contrail-from";
+const ADDRESS: &str = "contrail-address";
+/// HTTP/2 windows. A connection's is so much larger that stalled streams cannot block the rest.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
+
+/// Names one start of one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PeerId(pub u64);
+
+/// A process, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: PeerId,
+    /// `host:port`
+    pub address: String,
+}
+
+/// A step of an answer on its way to a client.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Piece {
+    /// Canonical text, cut anywhere.
+    Text(Bytes),
+    Note(Note),
+}
+
+/// A call that failed. [`Roster::is_dead`] tells whether the peer is known to be gone.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Error(String);
+
+impl fmt::Display for PeerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl From<Piece> for wire::Piece {
+    fn from(piece: Piece) -> wire::Piece {
+        let content = match piece {
+            Piece::Text(text) => wire::piece::Content::Text(text),
+            Piece::Note(note) => wire::piece::Content::Note(
+                serde_json::to_vec(&note).expect("a note is JSON").into(),
+            ),
+        };
+        wire::Piece { content: Some(content) }
+    }
+}
+
+impl TryFrom<wire::Piece> for Piece {
+    type Error = Error;
+
+    fn try_from(piece: wire::Piece) -> Result<Piece, Error> {
+        match piece.content {
+            Some(wire::piece::Content::Text(text)) => Ok(Piece::Text(text)),
+            Some(wire::piece::Content::Note(note)) => serde_json::from_slice(&note)
+                .map(Piece::Note)
+                .map_err(|error| Error(format!("a peer's note is unreadable: {error}"))),
+            None => Err(Error("a peer sent an empty piece".into())),
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Answering peers. Only a holder of a certificate from the cluster's authority gets this far.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use contrail_api::{Note, Progress};
+use contrail_etcd::Credentials;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tokio::net::TcpListener;
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Certificate, Identity, Server, ServerTlsConfig};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::wire::peer_server::PeerServer;
+use crate::{
+    ADDRESS, CONNECTION_WINDOW_BYTES, FROM, Peer, PeerId, Piece, Roster, STREAM_WINDOW_BYTES, TO,
+    wire,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Frees what a vanished peer held.
+const PING_INTERVAL: Duration = Duration::from_secs(20);
+
+/// What a node does for its peers.
+#[async_trait::async_trait]
+pub trait Host: Send + Sync + 'static {
+    fn deliver(&self, from: PeerId, message: Bytes);
+    /// `None` if this node does not coordinate the query.
+    fn follow(&self, query: &str, after: Option<u64>) -> Option<BoxStream<'static, Piece>>;
+    async fn inspect(&self, query: &str) -> Option<Progress>;
+}
+
+struct Service {
+    roster: Arc<Roster>,
+    host: Arc<dyn Host>,
+}
+
+/// Returns only if the credentials are unusable.
+pub async fn serve(
+    listener: TcpListener,
+    credentials: &Credentials,
+    roster: Arc<Roster>,
+    host: Arc<dyn Host>,
+) -> Result<(), tonic::transport::Error> {
+    let tls = ServerTlsConfig::new()
+        .identity(Identity::from_pem(&credentials.certificate, &credentials.key))
+        .client_ca_root(Certificate::from_pem(&credentials.authority))
+        .timeout(HANDSHAKE_TIMEOUT);
+    let me = roster.me().peer.id;
+    let meant_for_me = move |request: Request<()>| {
+        if peer_id(&request, TO)? == me {
+            Ok(request)
+        } else {
+            Err(Status::failed_precondition("another process has this address now"))
+        }
+    };
+    Server::builder()
+        .tls_config(tls)?
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .http2_keepalive_interval(Some(PING_INTERVAL))
+        .add_service(PeerServer::with_interceptor(Service { roster, host }, meant_for_me))
+        .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
+        .await
+}
+
+#[async_trait::async_trait]
+impl wire::peer_server::Peer for Service {
+    type FollowStream = BoxStream<'static, Result<wire::Piece, Status>>;
+
+    async fn deliver(
+        &self,
+        request: Request<Streaming<wire::Envelope>>,
+    ) -> Result<Response<wire::Nothing>, Status> {
+        let from = peer_id(&request, FROM)?;
+        self.roster.note_caller(Peer { id: from, address: header(&request, ADDRESS)?.into() });
+        let mut envelopes = request.into_inner();
+        while let Some(envelope) = envelopes.message().await? {
+            self.host.deliver(from, envelope.message);
+        }
+        Ok(Response::new(wire::Nothing {}))
+    }
+
+    async fn follow(
+        &self,
+        request: Request<wire::FollowRequest>,
+    ) -> Result<Response<Self::FollowStream>, Status> {
+        let wire::FollowRequest { query, after } = request.into_inner();
+        let pieces = self.host.follow(&query, after).ok_or_else(not_here)?;
+        Ok(Response::new(pieces.map(|piece| Ok(piece.into())).boxed()))
+    }
+
+    async fn inspect(
+        &self,
+        request: Request<wire::InspectRequest>,
+    ) -> Result<Response<wire::Piece>, Status> {
+        let progress = self.host.inspect(&request.get_ref().query).await.ok_or_else(not_here)?;
+        Ok(Response::new(Piece::Note(Note::Progress(progress)).into()))
+    }
+}
+
+fn header<'a, T>(request: &'a Request<T>, name: &str) -> Result<&'a str, Status> {
+    let value = request.metadata().get(name).and_then(|value| value.to_str().ok());
+    value.ok_or_else(|| Status::invalid_argument(format!("{name} is missing")))
+}
+
+fn peer_id<T>(request: &Request<T>, name: &str) -> Result<PeerId, Status> {
+    let id = header(request, name)?.parse();
+    id.map(PeerId).map_err(|_| Status::invalid_argument(format!("{name} is not a number")))
+}
+
+fn not_here() -> Status {
+    Status::not_found("this node does not coordinate the query")
+}
