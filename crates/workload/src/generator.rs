@@ -1,7 +1,9 @@
 //! Makes a run's messages, one at a time.
 
-use contrail_machine::{Cpu, InstructionCount, Time};
-use contrail_recording::Message;
+use std::io::Write;
+
+use contrail_machine::{Channel, Cpu, InstructionCount, Received, Time};
+use contrail_recording::{Message, Traffic, TrafficError, TrafficWriter};
 
 use crate::{
     Incident, Workload,
@@ -12,29 +14,40 @@ use crate::{
 
 /// The traffic of one run. Its memory is bounded, however long the run.
 #[derive(Debug)]
-pub struct Generator {
+pub struct Generator<W: Write> {
     total: InstructionCount,
     clients: Box<dyn Clients>,
     planter: Planter,
     outbox: Outbox,
     /// The time of the latest message.
     time: Option<Time>,
+    copy: Option<TrafficWriter<W>>,
 }
 
-impl Generator {
-    pub fn new(workload: Workload) -> Generator {
+impl<W: Write> Generator<W> {
+    /// `copy` receives a traffic file that repeats the run.
+    pub fn new(workload: Workload, copy: Option<W>) -> Result<Generator<W>, TrafficError> {
         let clients = clients::of(workload);
-        let planter = Planter::new(clients.plots());
-        let outbox = Outbox::default();
-        Generator { total: workload.instructions, clients, planter, outbox, time: None }
+        Ok(Generator {
+            total: workload.instructions,
+            planter: Planter::new(clients.plots()),
+            clients,
+            outbox: Outbox::default(),
+            time: None,
+            copy: copy.map(TrafficWriter::new).transpose()?,
+        })
     }
 
-    /// The message for a guest that waits in `recv` in the state `cpu`, or `None` at the end.
-    pub fn next_message(&mut self, cpu: &Cpu) -> Option<Message> {
-        let time = match self.time {
-            None => day::at(6, 0),
-            Some(_) => day::time_at(cpu.instructions, self.total),
-        };
+    /// The incidents that have run their course: all of them, once the traffic has ended.
+    pub fn incidents(&self) -> Vec<Incident> {
+        self.planter.incidents()
+    }
+
+    /// Puts the next message in the outbox, unless the traffic has ended.
+    fn compose(&mut self, cpu: &Cpu) -> Option<(Time, Channel)> {
+        // The day starts with the first message, however long the guest took to ask for it.
+        let done = self.time.map_or(InstructionCount(0), |_| cpu.instructions);
+        let time = day::time_at(done, self.total);
         self.outbox.clear();
         let channel = match self.planter.next(time, cpu, &mut self.outbox) {
             Some(channel) => channel,
@@ -45,11 +58,22 @@ impl Generator {
             }
         };
         self.time = Some(time);
-        Some(Message { time, channel, bytes: self.outbox.bytes().to_vec() })
+        Some((time, channel))
+    }
+}
+
+impl<W: Write> Traffic for Generator<W> {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        let Some((time, channel)) = self.compose(cpu) else { return Ok(None) };
+        let bytes = self.outbox.bytes();
+        assert!(bytes.len() <= capacity as usize, "a built-in guest takes its messages whole");
+        if let Some(copy) = &mut self.copy {
+            copy.write(&Message { time, channel, bytes: bytes.to_vec() })?;
+        }
+        Ok(Some(Received { bytes, channel, time }))
     }
 
-    /// The incidents that have run their course: all of them, once the traffic has ended.
-    pub fn incidents(&self) -> Vec<Incident> {
-        self.planter.incidents()
+    fn finish(&mut self) -> Result<(), TrafficError> {
+        self.copy.take().map_or(Ok(()), |copy| copy.finish().map(drop))
     }
 }

@@ -2,11 +2,8 @@
 
 use std::{io::Write, ops::ControlFlow, sync::Arc, time::Duration};
 
-use contrail_machine::{Cpu, InstructionCount, Received};
-use contrail_recording::{
-    Cadence, Error, Message, Options, Progress, Recording, Traffic, TrafficError, TrafficWriter,
-    record,
-};
+use contrail_machine::InstructionCount;
+use contrail_recording::{Cadence, Error, Options, Progress, Recording, record};
 use object_store::{ObjectStore, memory::InMemory};
 
 use crate::{Generator, Guest, Incident};
@@ -74,40 +71,14 @@ impl Workload {
         traffic_copy: Option<&mut dyn Write>,
         progress: &mut dyn FnMut(Progress) -> ControlFlow<()>,
     ) -> Result<Generated, Error> {
-        let copy = traffic_copy.map(TrafficWriter::new).transpose()?;
-        let mut traffic =
-            Tee { generator: Generator::new(self), message: Message::default(), copy };
-        let recording = record(store, self.guest.elf(), &mut traffic, options, progress)?;
-        Ok(Generated { recording, incidents: traffic.generator.incidents() })
+        let mut generator = Generator::new(self, traffic_copy)?;
+        let recording = record(store, self.guest.elf(), &mut generator, options, progress)?;
+        Ok(Generated { recording, incidents: generator.incidents() })
     }
 
     /// Blocking. For runs of a test's size.
     pub fn record_in_memory(self) -> Result<Generated, Error> {
         let store = Arc::new(InMemory::new());
         self.record(store, &self.options(), None, &mut |_| ControlFlow::Continue(()))
-    }
-}
-
-/// Gives each message to the guest, and to the traffic file if there is one.
-struct Tee<W: Write> {
-    generator: Generator,
-    message: Message,
-    copy: Option<TrafficWriter<W>>,
-}
-
-impl<W: Write> Traffic for Tee<W> {
-    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
-        let Some(message) = self.generator.next_message(cpu) else { return Ok(None) };
-        assert!(message.bytes.len() <= capacity as usize, "a guest takes its messages whole");
-        if let Some(copy) = &mut self.copy {
-            copy.write(&message)?;
-        }
-        self.message = message;
-        let Message { time, channel, ref bytes } = self.message;
-        Ok(Some(Received { bytes, channel, time }))
-    }
-
-    fn finish(&mut self) -> Result<(), TrafficError> {
-        self.copy.take().map_or(Ok(()), |copy| copy.finish().map(drop))
     }
 }

@@ -2,6 +2,7 @@
 
 mod completions;
 mod events;
+mod generate;
 mod info;
 mod node;
 mod query;
@@ -15,6 +16,8 @@ mod token;
 pub(crate) enum Command {
     /// Run a guest on a traffic file, and record the run
     Record(record::Arguments),
+    /// Record a built-in guest, for any number of instructions
+    Generate(generate::Arguments),
     /// Describe a recording
     Info(info::Arguments),
     /// List a recording's inputs and outputs, by time, channel or content
@@ -39,6 +42,7 @@ impl Command {
     pub(crate) async fn run(self) -> anyhow::Result<()> {
         match self {
             Command::Record(arguments) => record::run(arguments),
+            Command::Generate(arguments) => generate::run(arguments),
             Command::Info(arguments) => info::run(arguments).await,
             Command::Events(arguments) => events::run(arguments).await,
             Command::Sources(arguments) => sources::run(arguments).await,

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// This many parcels take about 200 MB of the server's heap.
-const SLOT_LIMIT: usize = 1_100_000;
+const SLOT_LIMIT: usize = 900_000;
 /// How many lines of the map's grid a parcel may cross.
 const LANE_REACH: u32 = 8;
 

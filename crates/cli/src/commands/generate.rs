@@ -1,0 +1,111 @@
+//! `contrail generate`
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
+use contrail_machine::{Cpu, InstructionCount, Received};
+use contrail_query::canonical_text;
+use contrail_recording::{Cadence, Options, Traffic, TrafficError};
+use contrail_workload::{Generator, Guest, Incident, Workload};
+use indicatif::ProgressBar;
+
+use super::record::Destination;
+use crate::{exit::bad_input, progress, values};
+
+/// Moving the bar reads the clock, which is too slow to do for every message.
+const INSTRUCTIONS_PER_TICK: u64 = 1 << 20;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    /// The built-in guest to run
+    #[arg(value_name = "NAME", value_parser = guest_parser())]
+    guest: Guest,
+    /// How long the run is. It spans six hours of its own time whatever the length
+    #[arg(long, value_name = "N", value_parser = values::count, default_value = "1e9")]
+    instructions: u64,
+    /// The same seed gives the same recording
+    #[arg(long, value_name = "N", value_parser = values::count, default_value = "7")]
+    seed: u64,
+    /// A number of instructions, or a span of time [default: 30s, or less often below 1e11]
+    #[arg(long, value_name = "N", value_parser = values::cadence)]
+    checkpoint_every: Option<Cadence>,
+    /// Save each planted incident here, as NAME.query.json, NAME.answer and NAME.txt
+    #[arg(long, value_name = "FOLDER")]
+    incidents: Option<PathBuf>,
+    /// Also save the run's traffic file
+    #[arg(long, value_name = "FILE")]
+    traffic_out: Option<PathBuf>,
+    #[command(flatten)]
+    destination: Destination,
+}
+
+/// Traffic that shows on a bar how far the guest has come.
+struct Metered<'a> {
+    generator: Generator<File>,
+    bar: &'a ProgressBar,
+    shown: u64,
+}
+
+pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { guest, instructions, seed, incidents, traffic_out, .. } = arguments;
+    let workload = Workload::new(guest, InstructionCount(instructions), seed).map_err(bad_input)?;
+    let options =
+        arguments.checkpoint_every.map_or(workload.options(), |cadence| Options { cadence });
+    // A path that cannot be written should fail now, and not after an hour of recording.
+    if let Some(folder) = &incidents {
+        fs::create_dir_all(folder).with_context(|| writing(folder)).map_err(bad_input)?;
+    }
+    let create = |path| File::create(path).with_context(|| writing(path)).map_err(bad_input);
+    let copy = traffic_out.as_deref().map(create).transpose()?;
+
+    let bar = progress::bar("generating", Some(instructions));
+    let mut traffic = Metered { generator: Generator::new(workload, copy)?, bar: &bar, shown: 0 };
+    if let Err(error) = arguments.destination.record(guest.elf(), &mut traffic, &options, &bar) {
+        // A traffic file has no end marker, so part of one would pass for the whole.
+        let is_plain_file = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_file());
+        let _ = traffic_out.filter(is_plain_file).map(fs::remove_file);
+        return Err(error);
+    }
+    incidents.map_or(Ok(()), |folder| save(&traffic.generator.incidents(), &folder))
+}
+
+fn guest_parser() -> impl TypedValueParser<Value = Guest> {
+    let names = Guest::ALL.map(|guest| PossibleValue::new(guest.name()).help(guest.description()));
+    PossibleValuesParser::new(names).try_map(|name| name.parse::<Guest>())
+}
+
+fn writing(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+fn save(incidents: &[Incident], folder: &Path) -> anyhow::Result<()> {
+    for Incident { name, story, query, answer } in incidents {
+        for (ending, text) in [
+            ("query.json", query.to_json() + "\n"),
+            ("answer", canonical_text(answer)),
+            ("txt", format!("{story}\n")),
+        ] {
+            let path = folder.join(format!("{name}.{ending}"));
+            fs::write(&path, text).with_context(|| writing(&path))?;
+        }
+    }
+    Ok(())
+}
+
+impl Traffic for Metered<'_> {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        if cpu.instructions.0 >= self.shown + INSTRUCTIONS_PER_TICK {
+            self.shown = cpu.instructions.0;
+            self.bar.set_position(self.shown);
+        }
+        self.generator.receive(cpu, capacity)
+    }
+
+    fn finish(&mut self) -> Result<(), TrafficError> {
+        self.generator.finish()
+    }
+}
