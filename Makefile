@@ -8,7 +8,7 @@ build:
 	cargo build --release --locked --bin contrail
 
 test:
-	@scripts/set-up build test
+	@scripts/set-up build cluster test
 	cargo test --workspace --locked
 
 lint:

@@ -1,5 +1,6 @@
 //! One module for each command, with its `Arguments` and its `run`.
 
+mod cluster;
 mod completions;
 mod events;
 mod generate;
@@ -32,6 +33,8 @@ pub(crate) enum Command {
     Replay(replay::Arguments),
     /// Issue, list and revoke users' tokens
     Token(token::Arguments),
+    /// Start, inspect and stop a cluster, on one machine or on many
+    Cluster(cluster::Arguments),
     /// Run one node of a cluster, until it is told to stop
     Node(node::Arguments),
     /// Print a script that teaches a shell to complete these commands
@@ -50,6 +53,7 @@ impl Command {
             Command::Query(arguments) => query::run(arguments).await,
             Command::Replay(arguments) => replay::run(arguments).await,
             Command::Token(arguments) => token::run(arguments).await,
+            Command::Cluster(arguments) => cluster::run(arguments).await,
             Command::Node(arguments) => node::run(arguments).await,
             Command::Completions(arguments) => completions::run(arguments),
         }

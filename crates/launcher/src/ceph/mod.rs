@@ -1,0 +1,150 @@
+//! Ceph as Contrail's store: monitors, storage daemons and S3 gateways.
+
+mod gateway;
+mod monitor;
+mod pools;
+mod rados;
+mod storage;
+
+use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use contrail_settings::{Secret, write_private};
+use serde_json::{Value, json};
+
+pub(crate) use self::gateway::keep as keep_gateway;
+pub(crate) use self::monitor::keep as keep_monitor;
+use self::rados::Session;
+pub(crate) use self::storage::keep as keep_storage;
+use crate::cluster_file::{Port, Role};
+use crate::keeper;
+use crate::process::Process;
+use crate::share::create_private_folder;
+use crate::site::{Misuse, Site};
+
+pub(crate) const BUCKET: &str = "contrail";
+pub(crate) const REGION: &str = "default";
+pub(crate) const STORE_USER: &str = "contrail";
+const ADMINISTRATOR: &str = "client.admin";
+const GATEWAY: &str = "client.gateway";
+/// In the run folder, where daemons start. A socket's whole path might be too long.
+const DAEMON_SOCKET: &str = "daemon.socket";
+const DAEMON_ANSWER_LIMIT: Duration = Duration::from_secs(2);
+
+/// The configuration and keys with which one process's programs reach the cluster.
+#[derive(Debug)]
+struct Setup {
+    process: Process,
+    file: PathBuf,
+}
+
+impl Setup {
+    fn write(process: &Process) -> Result<Setup> {
+        let (share, folder) = (&process.share, process.run_folder());
+        create_private_folder(&folder)?;
+        let monitors = share.cluster.hosts_with(Role::Monitor);
+        let monitors = monitors.map(|host| Ok(format!("[v2:{}]", host.resolve(Port::Monitor)?)));
+        let mut options = vec![
+            ("fsid", share.identity.cluster_id.clone()),
+            ("mon_host", monitors.collect::<Result<Vec<_>>>()?.join(",")),
+            ("keyring", folder.join("keyring").display().to_string()),
+            ("run_dir", folder.display().to_string()),
+            ("crash_dir", folder.join("crashes").display().to_string()),
+            ("admin_socket", String::new()),
+        ];
+        if let Some(bundle) = keeper::bundle() {
+            let inside = |path| bundle.join(path).display().to_string();
+            options.push(("plugin_dir", inside("lib/ceph")));
+            options.push(("erasure_code_dir", inside("lib/ceph/erasure-code")));
+            options.push(("osd_class_dir", inside("lib/rados-classes")));
+        }
+        options.extend(share.cluster.ceph.iter().map(|(name, value)| (&name[..], value.clone())));
+        let options = options.iter().map(|(name, value)| format!("{name} = \"{value}\"\n"));
+        let text =
+            format!("[global]\n{}\n{}", include_str!("ceph.conf"), String::from_iter(options));
+
+        let identity = &share.identity;
+        let keys = [
+            ("mon.", &identity.monitor_key),
+            (ADMINISTRATOR, &identity.ceph_administrator_key),
+            (GATEWAY, &identity.gateway_key),
+        ];
+        let keyring = keys.iter().filter_map(|(name, key)| Some(keyring(name, key.as_ref()?, &[])));
+        write_private(&folder.join("keyring"), String::from_iter(keyring).as_bytes())?;
+        let file = folder.join("ceph.conf");
+        write_private(&file, text.as_bytes())?;
+        Ok(Setup { process: process.clone(), file })
+    }
+
+    fn connect(&self, user: &str) -> Result<Session> {
+        Session::open(&self.file, user)
+    }
+
+    /// One of Ceph's programs. Our file holds all options, so it need not ask the monitors.
+    fn program(&self, name: &str) -> Command {
+        let mut command = keeper::program(name);
+        command.arg("--conf").arg(&self.file).arg("--no-mon-config");
+        command
+    }
+
+    fn daemon(&self, name: &str) -> Command {
+        let mut command = self.program(name);
+        command.args(["--foreground", "--admin-socket", DAEMON_SOCKET]);
+        command
+    }
+
+    /// Asks the process's own daemon, which answers even without monitors.
+    fn ask_daemon(&self, question: &str) -> Result<Value> {
+        let folder = std::fs::File::open(self.process.run_folder())?;
+        let path = format!("/proc/self/fd/{}/{DAEMON_SOCKET}", folder.as_raw_fd());
+        let mut socket =
+            UnixStream::connect(path).ok().context("the daemon is not listening yet")?;
+        socket.set_read_timeout(Some(DAEMON_ANSWER_LIMIT))?;
+        socket.write_all(format!("{}\0", json!({ "prefix": question })).as_bytes())?;
+        let mut length = [0; 4];
+        socket.read_exact(&mut length)?;
+        let answer = std::io::BufReader::new(socket.take(u32::from_be_bytes(length).into()));
+        serde_json::from_reader(answer).ok().context("the daemon is still opening its store")
+    }
+}
+
+/// A cephx key: its type (AES), a creation time that nothing reads, its length, and 16 bytes.
+pub(crate) fn generate_key() -> Secret {
+    let header = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 16, 0];
+    Secret::new(BASE64_STANDARD.encode([&header[..], &rand::random::<[u8; 16]>()].concat()))
+}
+
+fn keyring(name: &str, key: &Secret, permissions: &[(&str, &str)]) -> String {
+    let permissions = permissions.iter().map(|(to, what)| format!("caps {to} = \"{what}\"\n"));
+    format!("[{name}]\nkey = {}\n{}", key.reveal(), String::from_iter(permissions))
+}
+
+fn needed(key: &Option<Secret>) -> Result<&Secret> {
+    key.as_ref().context("this share lacks a key for its roles: run `contrail cluster init` again")
+}
+
+/// Sends one command to the monitors as Ceph's administrator.
+pub(crate) fn operator_command(site: &Site, command: &str, arguments: &[String]) -> Result<String> {
+    let has_key = |process: &&Process| matches!(process.role, Role::Monitor | Role::Storage);
+    let process = site.processes.iter().find(has_key).with_context(|| {
+        Misuse("only the share of a monitor or storage host can command Ceph".to_owned())
+    })?;
+    let mut request = json!({ "prefix": command });
+    for argument in arguments {
+        let (name, value) = argument
+            .split_once('=')
+            .with_context(|| Misuse(format!("`{argument}` is not NAME=VALUE")))?;
+        request[name] = match name {
+            "ids" => json!(value.split(',').collect::<Vec<_>>()),
+            "val" => json!(value),
+            _ => serde_json::from_str(value).unwrap_or(json!(value)),
+        };
+    }
+    Setup::write(process)?.connect(ADMINISTRATOR)?.command(&request, "")
+}

@@ -1,0 +1,130 @@
+//! One Ceph monitor, under the rejoin guard.
+//!
+//! A monitor keeps its name and address for life, so clients always find it. On an empty store it
+//! copies a peer's before it calls an election, and Ceph commits only what the whole quorum has
+//! accepted. So founding, seconding and rejoining all start alike, and differ only in when the
+//! guard allows them.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::mpsc;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+use super::{ADMINISTRATOR, Setup, keyring, needed, pools, rados};
+use crate::cluster_file::{Port, Role};
+use crate::guard::{self, Position, Reports, Voter};
+use crate::keeper::{self, Ended, Guarding, Keeper};
+
+/// The monitor's own data, inside a store.
+const DATA_FOLDER: &str = "monitor";
+
+struct Monitor<'a> {
+    keeper: &'a Keeper,
+    setup: &'a Setup,
+}
+
+pub(crate) fn keep(keeper: &Keeper, guarding: Guarding) -> Ended {
+    rados::check_installed()?;
+    let setup = &keeper.wait_for("the monitors' addresses", || Setup::write(&keeper.process))?;
+    std::thread::scope(|scope| {
+        let (_running, ended) = mpsc::channel();
+        scope.spawn(move || pools::tend(keeper, setup, &ended));
+        guard::keep(keeper, &Monitor { keeper, setup }, guarding)
+    })
+}
+
+impl Monitor<'_> {
+    fn with_store(&self, mut command: Command, store: &Path) -> Command {
+        command.args(["--id", &self.keeper.process.name]);
+        command.arg("--mon-data").arg(store.join(DATA_FOLDER));
+        command
+    }
+
+    fn start_empty(&self, store: &Path) -> Result<Command> {
+        let share = &self.keeper.process.share;
+        let (map, keys) = (store.join("first-map"), store.join("first-keys"));
+        let mut write_map = keeper::program("monmaptool");
+        write_map.args(["--create", "--fsid", &share.identity.cluster_id]).arg(&map);
+        for host in share.cluster.hosts_with(Role::Monitor) {
+            let address = format!("[v2:{}]", host.resolve(Port::Monitor)?);
+            write_map.args(["--addv", &host.process_name(Role::Monitor), &address]);
+        }
+        self.keeper.run_tool(write_map)?;
+        let everything = [("mon", "allow *"), ("osd", "allow *"), ("mgr", "allow *")];
+        let text = keyring("mon.", needed(&share.identity.monitor_key)?, &everything[..1])
+            + &keyring(ADMINISTRATOR, needed(&share.identity.ceph_administrator_key)?, &everything);
+        contrail_settings::write_private(&keys, text.as_bytes())?;
+        let mut format = self.with_store(self.setup.program("ceph-mon"), store);
+        format.arg("--mkfs").arg("--monmap").arg(map).arg("--keyring").arg(keys);
+        self.keeper.run_tool(format)?;
+        self.resume(store)
+    }
+
+    /// One of the numbers in which Paxos keeps its state.
+    fn read_number(&self, store: &Path, key: &str) -> Result<u64> {
+        let output = self.keeper.process.run_folder().join("number");
+        let mut read = keeper::program("ceph-kvstore-tool");
+        read.env("CEPH_CONF", &self.setup.file).arg("rocksdb");
+        read.arg(store.join(DATA_FOLDER).join("store.db"));
+        read.args(["get", "paxos", key, "out"]).arg(&output);
+        self.keeper.run_tool(read)?;
+        let bytes = std::fs::read(output)?.try_into().ok();
+        Ok(u64::from_le_bytes(bytes.with_context(|| format!("`{key}` is not a number"))?))
+    }
+}
+
+impl Voter for Monitor<'_> {
+    fn position(&self, store: &Path) -> Result<Position> {
+        let committed = self.read_number(store, "last_committed")?;
+        ensure!(committed > 0, "the store is empty");
+        // A value that was accepted here may have been committed on a disk that is now lost. A
+        // monitor that has only copied its store has accepted none, and lacks these keys.
+        let accepted = match self.read_number(store, "pending_v") {
+            Ok(version) if version > committed => self.read_number(store, "pending_pn")?,
+            _ => 0,
+        };
+        Ok(Position(committed, accepted))
+    }
+
+    fn others_have_quorum(&self, _: &Reports) -> bool {
+        // A monitor that was frozen may claim a quorum that is long gone. A write cannot lie.
+        let request = json!({
+            "prefix": "config-key set",
+            "key": format!("contrail/rejoin/{}", self.keeper.process.name),
+            "val": uuid::Uuid::new_v4().to_string(),
+        });
+        self.setup.connect(ADMINISTRATOR).and_then(|session| session.command(&request, "")).is_ok()
+    }
+
+    fn found(&self, store: &Path) -> Result<Command> {
+        self.start_empty(store)
+    }
+
+    fn resume(&self, store: &Path) -> Result<Command> {
+        Ok(self.with_store(self.setup.daemon("ceph-mon"), store))
+    }
+
+    fn second(&self, store: &Path, _: &str) -> Result<Command> {
+        self.start_empty(store)
+    }
+
+    fn rejoin(&self, store: &Path, _: &Reports) -> Result<Command> {
+        self.start_empty(store)
+    }
+
+    fn electorate(&self, _: &Path) -> Result<Vec<String>> {
+        self.has_quorum()?;
+        let monitors = self.keeper.process.share.cluster.hosts_with(Role::Monitor);
+        Ok(monitors.map(|host| host.process_name(Role::Monitor)).collect())
+    }
+
+    fn has_quorum(&self) -> Result<bool> {
+        let status = self.setup.ask_daemon("mon_status")?;
+        let is_elected = status["state"] == "leader" || status["state"] == "peon";
+        // An election comes before the winner has shared what it knows. The first map is part of
+        // that, and an empty store has only its stand-in, of epoch 0.
+        Ok(is_elected && status["monmap"]["epoch"] != 0)
+    }
+}

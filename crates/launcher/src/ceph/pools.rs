@@ -1,0 +1,151 @@
+//! What the monitors' keepers do beside guarding: they prepare the pools and the S3 user once,
+//! and keep telling the nodes how many copies an acknowledgement stands for.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use contrail_settings::ATTESTED_COPIES_KEY;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::{ADMINISTRATOR, GATEWAY, STORE_USER, Session, Setup, keyring, needed};
+use crate::cluster_file::{COPIES_KEPT, Role};
+use crate::etcd;
+use crate::keeper::{Keeper, POLL};
+use crate::process::State;
+
+const DATA_POOL: &str = "default.rgw.buckets.data";
+/// The other pools that a gateway uses. They hold little.
+const SMALL_POOLS: [&str; 6] = [
+    ".rgw.root",
+    "default.rgw.control",
+    "default.rgw.meta",
+    "default.rgw.log",
+    "default.rgw.buckets.index",
+    "default.rgw.buckets.non-ec",
+];
+/// How many of the data pool's placement groups each storage daemon should hold, at least.
+const GROUPS_PER_DAEMON: usize = 24;
+const ATTESTATION_PERIOD: Duration = Duration::from_secs(5);
+/// Long enough to outlast an election, or the loss of any one monitor.
+const ATTESTATION_LIFETIME: Duration = Duration::from_secs(120);
+
+#[derive(Debug, Deserialize)]
+struct Map {
+    pools: Vec<Pool>,
+    osds: Vec<StorageDaemon>,
+}
+
+#[derive(Debug, Deserialize)]
+struct StorageDaemon {
+    up: u8,
+}
+
+#[derive(Debug, Deserialize)]
+struct Pool {
+    min_size: u32,
+    crush_rule: u32,
+    erasure_code_profile: String,
+}
+
+#[derive(Debug, Deserialize)]
+struct Rule {
+    rule_id: u32,
+    steps: Vec<RuleStep>,
+}
+
+#[derive(Debug, Deserialize)]
+struct RuleStep {
+    op: String,
+    #[serde(rename = "type")]
+    across: Option<String>,
+}
+
+/// Runs until the other end of `ended` is dropped.
+pub(super) fn tend(keeper: &Keeper, setup: &Setup, ended: &Receiver<()>) {
+    // One monitor prepares, because two that both made the gateways' zone would make two.
+    let first = keeper.process.share.cluster.hosts_with(Role::Monitor).next();
+    let mut must_prepare = first.is_some_and(|host| host.name == keeper.process.host().name);
+    let (mut pause, mut last_outcome) = (POLL, String::new());
+    while ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+        if keeper.process.progress().state != State::Ready {
+            continue;
+        }
+        let attested = setup.connect(ADMINISTRATOR).and_then(|session| {
+            if must_prepare {
+                create_pools(keeper, &session)?;
+            }
+            let attested = attest(keeper, &session);
+            if must_prepare {
+                admit_gateways(keeper, setup, &session)?;
+                must_prepare = false;
+            }
+            attested
+        });
+        pause = if attested.is_ok() { ATTESTATION_PERIOD } else { POLL * 3 };
+        let outcome = match attested {
+            Ok(copies) => format!("the store acknowledges at {copies} copies"),
+            Err(error) => format!("cannot vouch for the store yet: {error:#}"),
+        };
+        if outcome != last_outcome {
+            keeper.note(&outcome);
+            last_outcome = outcome;
+        }
+    }
+}
+
+fn create_pools(keeper: &Keeper, session: &Session) -> Result<()> {
+    // Groups that are made on few daemons would have to move as soon as the rest appear.
+    let map: Map = session.query("osd dump")?;
+    let up = map.osds.iter().filter(|daemon| daemon.up == 1).count();
+    ensure!(up >= COPIES_KEPT, "fewer than {COPIES_KEPT} storage daemons are up");
+    let daemons = keeper.process.share.cluster.hosts_with(Role::Storage).count();
+    let groups = (daemons * GROUPS_PER_DAEMON / COPIES_KEPT).next_power_of_two();
+    for (pool, groups) in SMALL_POOLS.map(|pool| (pool, 1)).into_iter().chain([(DATA_POOL, groups)])
+    {
+        let request = json!({ "prefix": "osd pool create", "pool": pool, "pg_num": groups });
+        session.command(&request, "")?;
+    }
+    Ok(())
+}
+
+/// Makes the S3 user, and with it the zone. The gateways' key comes last: they wait for it.
+fn admit_gateways(keeper: &Keeper, setup: &Setup, session: &Session) -> Result<()> {
+    if session.command(&json!({ "prefix": "auth get", "entity": GATEWAY }), "").is_ok() {
+        return Ok(());
+    }
+    let identity = &keeper.process.share.identity;
+    let mut create = setup.program("radosgw-admin");
+    create.args(["user", "create", "--uid", STORE_USER, "--display-name", STORE_USER]);
+    create.args(["--access-key", STORE_USER, "--secret-key", identity.store_key.reveal()]);
+    keeper.run_tool(create)?;
+    let permissions = [("mon", "allow r"), ("osd", "allow rwx")];
+    let entry = keyring(GATEWAY, needed(&identity.gateway_key)?, &permissions);
+    session.command(&json!({ "prefix": "auth import" }), &entry).map(drop)
+}
+
+fn attest(keeper: &Keeper, session: &Session) -> Result<u32> {
+    let map: Map = session.query("osd dump")?;
+    ensure!(!map.pools.is_empty(), "there are no pools");
+    let copies = guaranteed_copies(&map.pools, &session.query::<Vec<_>>("osd crush rule dump")?);
+    etcd::Client::for_cluster(&keeper.process.share)?.on_any(|member| {
+        member.put(ATTESTED_COPIES_KEY, &copies.to_string(), Some(ATTESTATION_LIFETIME))
+    })?;
+    Ok(copies)
+}
+
+/// On how many hosts the weakest pool has an object when it acknowledges it.
+fn guaranteed_copies(pools: &[Pool], rules: &[Rule]) -> u32 {
+    let separates_hosts = |rule: &Rule| {
+        let mut choices = rule.steps.iter().filter(|step| step.op.starts_with("choose"));
+        let across_hosts = |step: &RuleStep| step.across.as_deref().is_some_and(|at| at != "osd");
+        choices.next().is_some_and(across_hosts) && choices.next().is_none()
+    };
+    let copies = |pool: &Pool| {
+        let rule = rules.iter().find(|rule| rule.rule_id == pool.crush_rule);
+        let is_plain = pool.erasure_code_profile.is_empty() && rule.is_some_and(separates_hosts);
+        if is_plain { pool.min_size } else { 1 }
+    };
+    pools.iter().map(copies).min().unwrap_or(0)
+}

@@ -1,0 +1,154 @@
+//! Commands to Ceph's monitors, through six calls of librados.
+//!
+//! Ceph's own `ceph` tool needs Python, which the bundle would then have to carry. The library is
+//! loaded when first used, so that `contrail` builds and runs on machines without Ceph.
+#![expect(unsafe_code, reason = "librados is a C library")]
+
+use std::ffi::{CString, c_char, c_int, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::ptr::null_mut;
+use std::sync::LazyLock;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use libloading::Library;
+use serde_json::{Value, json};
+
+/// Without these, a call waits for ever while the monitors have no quorum.
+const OPTIONS: [(&std::ffi::CStr, &std::ffi::CStr); 4] = [
+    (c"client_mount_timeout", c"3"),
+    (c"rados_mon_op_timeout", c"5"),
+    (c"log_to_stderr", c"false"),
+    (c"err_to_stderr", c"false"),
+];
+
+type Handle = *mut c_void;
+type Text = *const c_char;
+
+/// The signatures are those of `rados/librados.h`.
+struct Calls {
+    create: unsafe extern "C" fn(*mut Handle, Text, Text, u64) -> c_int,
+    read_file: unsafe extern "C" fn(Handle, Text) -> c_int,
+    set: unsafe extern "C" fn(Handle, Text, Text) -> c_int,
+    connect: unsafe extern "C" fn(Handle) -> c_int,
+    shutdown: unsafe extern "C" fn(Handle),
+    free: unsafe extern "C" fn(*mut c_char),
+    command: unsafe extern "C" fn(
+        Handle,
+        *const Text,
+        usize,
+        Text,
+        usize,
+        *mut *mut c_char,
+        *mut usize,
+        *mut *mut c_char,
+        *mut usize,
+    ) -> c_int,
+    _library: Library,
+}
+
+static CALLS: LazyLock<Result<Calls, libloading::Error>> = LazyLock::new(|| {
+    // SAFETY: each symbol is given the type that the library's header declares, and the library
+    // stays loaded for as long as the pointers exist.
+    unsafe {
+        let library = Library::new("librados.so.2")?;
+        Ok(Calls {
+            create: *library.get(b"rados_create2")?,
+            read_file: *library.get(b"rados_conf_read_file")?,
+            set: *library.get(b"rados_conf_set")?,
+            connect: *library.get(b"rados_connect")?,
+            shutdown: *library.get(b"rados_shutdown")?,
+            free: *library.get(b"rados_buffer_free")?,
+            command: *library.get(b"rados_mon_command")?,
+            _library: library,
+        })
+    }
+});
+
+pub(super) struct Session {
+    calls: &'static Calls,
+    handle: Handle,
+}
+
+/// Fails if the library is missing, which no waiting will mend.
+pub(super) fn check_installed() -> Result<()> {
+    calls().map(drop)
+}
+
+fn calls() -> Result<&'static Calls> {
+    CALLS
+        .as_ref()
+        .map_err(|error| anyhow!("{error}: use the bundle, or run `scripts/set-up cluster`"))
+}
+
+impl Session {
+    pub(super) fn open(configuration: &Path, user: &str) -> Result<Session> {
+        let calls = calls()?;
+        let path = CString::new(configuration.as_os_str().as_bytes())?;
+        let user = CString::new(user)?;
+        let mut handle = null_mut();
+        // SAFETY: the strings end in NUL and outlive the calls, which copy them. The handle is
+        // used only once it has been created, and only `drop` releases it.
+        unsafe {
+            check((calls.create)(&mut handle, c"ceph".as_ptr(), user.as_ptr(), 0))?;
+            let session = Session { calls, handle };
+            check((calls.read_file)(handle, path.as_ptr())).context("bad Ceph options")?;
+            for (name, value) in OPTIONS {
+                check((calls.set)(handle, name.as_ptr(), value.as_ptr()))?;
+            }
+            check((calls.connect)(handle)).context("no monitor lets us in")?;
+            Ok(session)
+        }
+    }
+
+    /// Returns the command's output, or its remark if it has none.
+    pub(super) fn command(&self, request: &Value, input: &str) -> Result<String> {
+        let text = CString::new(request.to_string())?;
+        let (mut output, mut remark) = ((null_mut(), 0), (null_mut(), 0));
+        // SAFETY: the handle is connected, and the inputs outlive the call. The library leaves in
+        // each output either null or a buffer of the stated length, which is ours to free.
+        let (code, [output, remark]) = unsafe {
+            let code = (self.calls.command)(
+                self.handle,
+                &text.as_ptr(),
+                1,
+                input.as_ptr().cast(),
+                input.len(),
+                &mut output.0,
+                &mut output.1,
+                &mut remark.0,
+                &mut remark.1,
+            );
+            let take = |(start, length): (*mut c_char, usize)| {
+                if start.is_null() {
+                    return String::new();
+                }
+                let bytes = std::slice::from_raw_parts(start.cast(), length);
+                let copy = String::from_utf8_lossy(bytes).into_owned();
+                (self.calls.free)(start);
+                copy
+            };
+            (code, [output, remark].map(take))
+        };
+        check(code).with_context(|| format!("{} failed: {remark}", request["prefix"]))?;
+        Ok(if output.is_empty() { remark } else { output })
+    }
+
+    /// Runs a command that takes no arguments and answers in JSON.
+    pub(super) fn query<T: serde::de::DeserializeOwned>(&self, command: &str) -> Result<T> {
+        let answer = self.command(&json!({ "prefix": command, "format": "json" }), "")?;
+        serde_json::from_str(&answer).with_context(|| format!("cannot read the `{command}`"))
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // SAFETY: the handle came from `create`, and is not used again.
+        unsafe { (self.calls.shutdown)(self.handle) }
+    }
+}
+
+fn check(code: c_int) -> Result<()> {
+    ensure!(code >= 0, std::io::Error::from_raw_os_error(-code));
+    Ok(())
+}

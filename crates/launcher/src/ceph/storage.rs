@@ -1,0 +1,160 @@
+//! One storage daemon, on a plain file.
+//!
+//! Ceph itself brings an old disk up to date before it serves from it. An empty or damaged disk
+//! becomes a *new* daemon in the old one's place, which Ceph then fills. The old daemon is never
+//! declared lost and its files are never deleted: if they held the last copy of something, Ceph
+//! waits for them rather than go on without it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use contrail_settings::ByteSize;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, rados};
+use crate::cluster_file::{PORTS_PER_HOST, Port};
+use crate::keeper::{Crashed, Ended, Keeper};
+use crate::process::State;
+use crate::share::create_private_folder;
+
+const DEFAULT_SIZE: ByteSize = ByteSize::gib(100);
+/// A store on which the daemon crashes this often before it is ready counts as damaged.
+const CRASHES_MAX: u32 = 3;
+const STORE_FOLDER: &str = "store";
+/// Written last, so that a store which lacks it was never finished.
+const IDENTITY_FILE: &str = "identity.toml";
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Identity {
+    #[serde(rename = "osd")]
+    id: i64,
+    uuid: String,
+}
+
+#[derive(Debug, Deserialize)]
+struct Map {
+    osds: Vec<Identity>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Tree {
+    nodes: Vec<TreeNode>,
+}
+
+#[derive(Debug, Deserialize)]
+struct TreeNode {
+    name: String,
+    #[serde(default)]
+    children: Vec<i64>,
+}
+
+pub(crate) fn keep(keeper: &Keeper) -> Ended {
+    rados::check_installed()?;
+    let setup = keeper.wait_for("the monitors' addresses", || Setup::write(&keeper.process))?;
+    let store = keeper.process.data().join(STORE_FOLDER);
+    let (mut crashes, mut is_new) = (0, false);
+    loop {
+        let found = contrail_settings::read::<Identity>(&store.join(IDENTITY_FILE)).ok();
+        let identity = match found.filter(|_| crashes < CRASHES_MAX) {
+            Some(identity) => identity,
+            None => {
+                (crashes, is_new) = (0, true);
+                create(keeper, &setup, &store)?
+            }
+        };
+        let is_known = keeper.wait_for("the monitors", || {
+            take_place(keeper, &setup.connect(ADMINISTRATOR)?, &identity)
+        })?;
+        // Monitors that have forgotten a daemon may have lost everything, and then its disk is
+        // all that is left.
+        ensure!(
+            is_known,
+            "the monitors do not know this disk. If its data is not needed, empty {} and start \
+             again",
+            keeper.process.data().display()
+        );
+        let mut daemon = keeper.spawn(daemon_command(&setup, &store, &identity)?)?;
+        let started = daemon.wait_until(|| {
+            ensure!(setup.ask_daemon("status")?["state"] == "active", "joining the cluster");
+            Ok(())
+        });
+        match started {
+            Ok(()) => return daemon.serve(),
+            // A crash on a new store is no fault of the disk's.
+            Err(error) if error.is::<Crashed>() && !is_new => crashes += 1,
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+fn create(keeper: &Keeper, setup: &Setup, store: &Path) -> Result<Identity> {
+    let (uuid, key) = (uuid::Uuid::new_v4().to_string(), generate_key());
+    let id = keeper.wait_for("the monitors", || {
+        let secrets = json!({ "cephx_secret": key.reveal() }).to_string();
+        let request = json!({ "prefix": "osd new", "uuid": uuid });
+        Ok(setup.connect(ADMINISTRATOR)?.command(&request, &secrets)?.trim().parse()?)
+    })?;
+    keeper.report(State::Starting, "making a new store");
+    let identity = Identity { id, uuid };
+    // Only a store that could be made displaces the one that is there.
+    let draft = store.with_extension("draft");
+    if draft.exists() {
+        fs::remove_dir_all(&draft)?;
+    }
+    create_private_folder(&draft)?;
+    let entry = keyring(&format!("osd.{id}"), &key, &[]);
+    contrail_settings::write_private(&draft.join("keyring"), entry.as_bytes())?;
+    let size = keeper.process.host().resources.storage_size.unwrap_or(DEFAULT_SIZE);
+    let mut format = with_store(setup.program("ceph-osd"), &draft, &identity);
+    format.args(["--mkfs", "--osd-uuid", &identity.uuid]);
+    format.arg(format!("--bluestore-block-size={}", size.as_u64()));
+    keeper.run_tool(format)?;
+    contrail_settings::write(&draft.join(IDENTITY_FILE), &identity)?;
+    if store.exists() {
+        let aside = store.with_file_name(format!("damaged-before-{id}"));
+        fs::rename(store, &aside)?;
+        keeper.note(&format!("the damaged store is kept in {}", aside.display()));
+    }
+    fs::rename(draft, store)?;
+    fs::File::open(keeper.process.data())?.sync_all()?;
+    Ok(identity)
+}
+
+/// Takes the host's earlier daemons out of the placement. Returns false, having done nothing, if
+/// the monitors do not know this one.
+fn take_place(keeper: &Keeper, session: &Session, identity: &Identity) -> Result<bool> {
+    if !session.query::<Map>("osd dump")?.osds.contains(identity) {
+        return Ok(false);
+    }
+    let tree: Tree = session.query("osd tree")?;
+    let here = tree.nodes.iter().filter(|node| node.name == keeper.process.name);
+    for id in here.flat_map(|host| &host.children).filter(|&&id| id != identity.id) {
+        let name = format!("osd.{id}");
+        session.command(&json!({ "prefix": "osd down", "ids": [name] }), "")?;
+        session.command(&json!({ "prefix": "osd crush remove", "name": name }), "")?;
+    }
+    Ok(true)
+}
+
+fn daemon_command(setup: &Setup, store: &Path, identity: &Identity) -> Result<Command> {
+    let (process, host) = (&setup.process, setup.process.host());
+    let first = host.resolve(Port::Storage).context("cannot tell where to listen")?;
+    let mut command = with_store(setup.daemon("ceph-osd"), store, identity);
+    command.args([
+        format!("--public-addr={}", first.ip()),
+        format!("--cluster-addr={}", first.ip()),
+        format!("--ms-bind-port-min={}", first.port()),
+        format!("--ms-bind-port-max={}", host.first_port() + PORTS_PER_HOST - 1),
+        format!("--crush-location=root=default host={}", process.name),
+    ]);
+    Ok(command)
+}
+
+fn with_store(mut command: Command, store: &Path, identity: &Identity) -> Command {
+    command.args(["--id", &identity.id.to_string()]).arg("--osd-data").arg(store);
+    command.arg("--keyring").arg(store.join("keyring"));
+    command
+}

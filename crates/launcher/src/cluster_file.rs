@@ -1,0 +1,238 @@
+//! The cluster file: which hosts there are, and what each one runs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use contrail_settings::{ByteSize, Durability, EtcdSettings, Limits, StoreSettings};
+use serde::{Deserialize, Serialize};
+
+/// The name under which a copy lies in a cluster's folder and in each share.
+pub(crate) const FILE_NAME: &str = "cluster.toml";
+/// Every pool keeps this many copies, each on its own host.
+pub(crate) const COPIES_KEPT: usize = 4;
+pub(crate) const DEFAULT_FIRST_PORT: u16 = 7400;
+/// Each host uses this many ports, from its first port on.
+pub(crate) const PORTS_PER_HOST: u16 = 32;
+/// How many peer ports an etcd member takes turns with.
+pub(crate) const ETCD_PEER_PORTS: u16 = 4;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ClusterFile {
+    /// What holds for every host that does not say otherwise.
+    #[serde(default)]
+    pub defaults: Resources,
+    #[serde(default)]
+    pub limits: Limits,
+    /// The user's own etcd, in place of hosts with that role.
+    pub etcd: Option<EtcdSettings>,
+    /// The user's own S3 store, in place of monitors, storage daemons and gateways.
+    pub store: Option<StoreSettings>,
+    /// Ceph options that override ours.
+    #[serde(default)]
+    pub ceph: BTreeMap<String, String>,
+    #[serde(rename = "host")]
+    pub hosts: Vec<Host>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Host {
+    pub name: String,
+    /// A DNS name or an IPv4 address, if `name` is not one.
+    pub address: Option<String>,
+    pub roles: BTreeSet<Role>,
+    /// The network namespace in which the host's processes run.
+    pub namespace: Option<String>,
+    #[serde(default)]
+    pub resources: Resources,
+}
+
+/// What a host may use. Relative folders start from the host's share.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Resources {
+    pub first_port: Option<u16>,
+    pub data: Option<PathBuf>,
+    /// A folder for the storage daemon alone, in place of `data`.
+    pub storage_data: Option<PathBuf>,
+    pub logs: Option<PathBuf>,
+    pub storage_size: Option<ByteSize>,
+    pub cores: Option<u32>,
+    pub memory: Option<ByteSize>,
+    pub summary_cache: Option<ByteSize>,
+    pub chunk_cache: Option<ByteSize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Etcd,
+    Monitor,
+    Storage,
+    Gateway,
+    Node,
+}
+
+/// What listens where, counted from a host's first port.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Port {
+    Api = 0,
+    Peer = 1,
+    Gateway = 2,
+    EtcdClient = 3,
+    EtcdGuard = 4,
+    /// The first of [`ETCD_PEER_PORTS`].
+    EtcdPeer = 5,
+    Monitor = 9,
+    MonitorGuard = 10,
+    /// The storage daemon picks what it needs from here to the host's last port.
+    Storage = 11,
+}
+
+impl ClusterFile {
+    /// Reads and checks the file, and hands the defaults down to each host.
+    pub(crate) fn load(path: &Path) -> Result<ClusterFile> {
+        let mut file: ClusterFile = contrail_settings::read(path)?;
+        for host in &mut file.hosts {
+            host.resources = std::mem::take(&mut host.resources).or(file.defaults.clone());
+        }
+        file.check().map_err(|problem| contrail_settings::Error::new(path, problem))?;
+        Ok(file)
+    }
+
+    pub(crate) fn hosts_with(&self, role: Role) -> impl Iterator<Item = &Host> {
+        self.hosts.iter().filter(move |host| host.roles.contains(&role))
+    }
+
+    fn check(&self) -> Result<()> {
+        let mut names = BTreeSet::new();
+        let mut processes = BTreeSet::new();
+        for host in &self.hosts {
+            host.check().with_context(|| format!("host `{}`", host.name)).map_err(flatten)?;
+            ensure!(names.insert(&host.name), "two hosts are named `{}`", host.name);
+            for name in host.roles.iter().map(|&role| host.process_name(role)) {
+                ensure!(processes.insert(name.clone()), "two processes would be named `{name}`");
+            }
+        }
+        let (own_etcd, own_store) = (self.etcd.is_some(), self.store.is_some());
+        for (role, least, replaced, section) in [
+            (Role::Etcd, 3, own_etcd, "etcd"),
+            (Role::Monitor, 3, own_store, "store"),
+            (Role::Storage, COPIES_KEPT, own_store, "store"),
+            (Role::Gateway, 2, own_store, "store"),
+        ] {
+            let count = self.hosts_with(role).count();
+            ensure!(!replaced || count == 0, "with [{section}], no host may have the role {role}");
+            ensure!(
+                replaced || count >= least,
+                "the role {role} needs at least {least} hosts, and has {count}"
+            );
+        }
+        ensure!(
+            self.store.iter().all(|store| store.durability == Durability::Vouched),
+            "we cannot look into your own store: if it acknowledges an object only once three \
+             machines hold it, say `durability = \"vouched\"`"
+        );
+        Ok(())
+    }
+}
+
+fn flatten(error: anyhow::Error) -> anyhow::Error {
+    anyhow::anyhow!("{error:#}")
+}
+
+impl Host {
+    /// `etcd-alpha` for the etcd member on `alpha`, but `etcd-0` for the one on `etcd-0`.
+    pub(crate) fn process_name(&self, role: Role) -> String {
+        let prefix = format!("{role}-");
+        if self.name.starts_with(&prefix) { self.name.clone() } else { prefix + &self.name }
+    }
+
+    pub(crate) fn address(&self) -> &str {
+        self.address.as_deref().unwrap_or(&self.name)
+    }
+
+    pub(crate) fn first_port(&self) -> u16 {
+        self.resources.first_port.unwrap_or(DEFAULT_FIRST_PORT)
+    }
+
+    pub(crate) fn port(&self, port: Port) -> u16 {
+        self.first_port() + port as u16
+    }
+
+    /// `host:port`, as others reach it.
+    pub(crate) fn endpoint(&self, port: Port) -> String {
+        format!("{}:{}", self.address(), self.port(port))
+    }
+
+    pub(crate) fn url(&self, port: Port) -> String {
+        format!("https://{}", self.endpoint(port))
+    }
+
+    /// A host given by number listens there alone. One given by name listens everywhere, since
+    /// the name may stand for another address here than elsewhere.
+    pub(crate) fn listen(&self, port: Port) -> SocketAddr {
+        let address = self.address().parse().unwrap_or(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
+        SocketAddr::new(address, self.port(port))
+    }
+
+    pub(crate) fn resolve(&self, port: Port) -> Result<SocketAddr> {
+        let found = self.endpoint(port).to_socket_addrs();
+        found
+            .ok()
+            .and_then(|mut addresses| addresses.find(SocketAddr::is_ipv4))
+            .with_context(|| format!("`{}` does not resolve to an IPv4 address", self.address()))
+    }
+
+    fn check(&self) -> Result<()> {
+        let is_plain = |text: &str| {
+            text.starts_with(|first: char| first.is_ascii_alphanumeric())
+                && text.chars().all(|each| each.is_ascii_alphanumeric() || "-.".contains(each))
+        };
+        ensure!(is_plain(&self.name), "a name has only letters, digits, dots and hyphens");
+        ensure!(is_plain(self.address()), "`address` must be a DNS name or an IPv4 address");
+        ensure!(!self.roles.is_empty(), "`roles` is empty");
+        ensure!(self.resources.cores != Some(0), "`cores` must be at least 1");
+        ensure!(
+            (1..=u16::MAX - PORTS_PER_HOST).contains(&self.first_port()),
+            "`first_port` must leave room for {PORTS_PER_HOST} ports"
+        );
+        ensure!(
+            self.resources.storage_size.is_none_or(|size| size >= ByteSize::gib(1)),
+            "`storage_size` must be at least 1 GiB"
+        );
+        Ok(())
+    }
+}
+
+impl Resources {
+    fn or(self, defaults: Resources) -> Resources {
+        Resources {
+            first_port: self.first_port.or(defaults.first_port),
+            data: self.data.or(defaults.data),
+            storage_data: self.storage_data.or(defaults.storage_data),
+            logs: self.logs.or(defaults.logs),
+            storage_size: self.storage_size.or(defaults.storage_size),
+            cores: self.cores.or(defaults.cores),
+            memory: self.memory.or(defaults.memory),
+            summary_cache: self.summary_cache.or(defaults.summary_cache),
+            chunk_cache: self.chunk_cache.or(defaults.chunk_cache),
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Role::Etcd => "etcd",
+            Role::Monitor => "monitor",
+            Role::Storage => "storage",
+            Role::Gateway => "gateway",
+            Role::Node => "node",
+        })
+    }
+}

@@ -1,0 +1,201 @@
+//! `contrail cluster ...`
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::slice;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+
+use crate::ceph;
+use crate::cluster_file::{ClusterFile, FILE_NAME, Role};
+use crate::keeper::{Guarding, Keeper};
+use crate::local::{self, Shape};
+use crate::process::{Order, Process, State};
+use crate::share::{self, CLIENT_FILE, HOSTS_FOLDER, IDENTITY_FILE};
+use crate::site::{self, Misuse, Site};
+
+/// Far more than a start takes, even on two busy cores.
+const READY_LIMIT: Duration = Duration::from_secs(300);
+/// How long `start` lets a process wait for others before it leaves it to wait alone.
+const WAITING_LIMIT: Duration = Duration::from_secs(10);
+/// A fault checker proves itself on a program that was built with this variable set. Nothing at
+/// run time can turn the guard off.
+const GUARDING: Guarding = match option_env!("CONTRAIL_BUILD_WITHOUT_REJOIN_GUARD") {
+    Some(_) => Guarding::Off,
+    None => Guarding::On,
+};
+
+/// Start, inspect and stop a cluster.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The cluster's folder, or on one of many machines that host's share of it.
+    #[arg(long, global = true, default_value = "cluster")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Action {
+    /// Start a whole cluster on this machine, and return when it is ready.
+    ///
+    /// A folder that holds a cluster already is started as it is, with its data.
+    Up(Shape),
+    /// Show each process.
+    Status {
+        #[arg(long)]
+        json: bool,
+        /// First wait until every process is ready, and fail if one is not in five minutes.
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Bring one stopped process back.
+    Start { name: String },
+    /// Stop every process. The data stays.
+    Down,
+    /// For many machines: make the secrets, and a share for each host of a cluster file.
+    ///
+    /// Run it again after adding hosts to the file. The secrets are kept.
+    Init { file: PathBuf },
+    /// Run one host's share in the foreground, and restart whatever ends.
+    Run,
+    /// Let etcd or the monitors go on without the members whose disks are gone for good.
+    ///
+    /// Acknowledged writes that only those members held are lost.
+    AcceptLoss {
+        /// A member that is waiting for them.
+        name: String,
+    },
+    /// Send a command to Ceph's monitors, such as: "osd out" ids=3
+    Ceph {
+        command: String,
+        /// NAME=VALUE, as in Ceph's reference of monitor commands.
+        arguments: Vec<String>,
+    },
+    /// Be the keeper of one process.
+    #[command(hide = true)]
+    Keep { name: String },
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let folder = &arguments.dir;
+    match arguments.action {
+        Action::Up(shape) => up(folder, &shape),
+        Action::Status { json, wait } => status(&Site::open(folder)?, json, wait),
+        Action::Start { name } => start(Site::open(folder)?.find(&name)?),
+        Action::Down => down(folder),
+        Action::Init { file } => init(&file, folder),
+        Action::Run => {
+            let problem = format!("--dir must be one host's share, from {HOSTS_FOLDER}/");
+            ensure!(folder.join(IDENTITY_FILE).exists(), Misuse(problem));
+            Site::open(folder)?.supervise()
+        }
+        Action::AcceptLoss { name } => accept_loss(Site::open(folder)?.find(&name)?),
+        Action::Ceph { command, arguments } => {
+            let answer = ceph::operator_command(&Site::open(folder)?, &command, &arguments)?;
+            Ok(writeln!(std::io::stdout(), "{}", answer.trim_end())?)
+        }
+        Action::Keep { name } => {
+            let keeper = Keeper::new(Site::open(folder)?.find(&name)?.clone())?;
+            keeper.run(&site::this_program()?, GUARDING);
+            Ok(())
+        }
+    }
+}
+
+/// Whether [`run`] failed over what it was given, rather than in doing it.
+pub fn is_bad_input(error: &anyhow::Error) -> bool {
+    error.is::<Misuse>() || error.is::<contrail_settings::Error>()
+}
+
+fn up(folder: &Path, shape: &Shape) -> Result<()> {
+    let started = Instant::now();
+    if folder.join(FILE_NAME).exists() {
+        eprintln!("{} holds a cluster already: starting it as it is", folder.display());
+    } else {
+        local::create(folder, shape)?;
+    }
+    let site = Site::open(folder)?;
+    let was_down = !site.processes.iter().any(Process::has_keeper);
+    // Nodes go last, so that their logs do not open with failures to reach the rest.
+    let (nodes, rest): (Vec<_>, Vec<_>) =
+        site.processes.iter().cloned().partition(|process| process.role == Role::Node);
+    let outcome = local::create_network(folder).and_then(|()| {
+        [rest, nodes].iter().try_for_each(|processes| {
+            site::start_detached(processes)?;
+            site::wait_until_ready(processes, READY_LIMIT)
+        })
+    });
+    if outcome.is_err() && was_down && !site.processes.iter().any(is_held_by_guard) {
+        down(folder)?;
+    }
+    outcome?;
+    eprintln!("{} processes are ready after {:.1?}", site.processes.len(), started.elapsed());
+    eprintln!("export CONTRAIL_CLUSTER={}", folder.canonicalize()?.join(CLIENT_FILE).display());
+    Ok(())
+}
+
+fn down(folder: &Path) -> Result<()> {
+    Site::open(folder)?.stop()?;
+    local::remove_network(folder)
+}
+
+fn start(process: &Process) -> Result<()> {
+    site::start_detached(slice::from_ref(process))?;
+    // Whoever stopped several starts them one by one, so we cannot wait here for the others.
+    let is_settled = || process.status().state == State::Ready || !process.has_keeper();
+    if site::holds_within(WAITING_LIMIT, is_settled) {
+        return site::wait_until_ready(slice::from_ref(process), Duration::ZERO);
+    }
+    let detail = process.status().detail;
+    eprintln!("{} has started, and is not ready yet: {detail}", process.name);
+    Ok(())
+}
+
+fn status(site: &Site, json: bool, wait: bool) -> Result<()> {
+    let is_ready = |process: &Process| process.status().state == State::Ready;
+    let in_time = !wait || site::holds_within(READY_LIMIT, || site.processes.iter().all(is_ready));
+    let statuses: Vec<_> = site.processes.iter().map(Process::status).collect();
+    let mut output = std::io::stdout().lock();
+    if json {
+        writeln!(output, "{:#}", json!({ "processes": statuses }))?;
+    } else {
+        let width = statuses.iter().map(|status| status.name.len()).max().unwrap_or(0);
+        for status in statuses {
+            let pid = status.pid.map_or("-".to_owned(), |pid| pid.to_string());
+            let state = format!("{:?}", status.state).to_lowercase();
+            let (name, address, detail) = (status.name, status.address, status.detail);
+            let line = format!("{name:width$}  {address:15}  {pid:>7}  {state:8}  {detail}");
+            writeln!(output, "{}", line.trim_end())?;
+        }
+    }
+    ensure!(in_time, "not every process is ready after {READY_LIMIT:?}");
+    Ok(())
+}
+
+fn init(file: &Path, folder: &Path) -> Result<()> {
+    let cluster = ClusterFile::load(file)?;
+    share::generate(&cluster, folder)?;
+    let shares = folder.join(HOSTS_FOLDER);
+    eprintln!(
+        "Copy each of the {} shares in {} to its host.",
+        cluster.hosts.len(),
+        shares.display()
+    );
+    eprintln!("There, run: contrail cluster run --dir SHARE");
+    eprintln!("The first administrator uses {}.", folder.join(CLIENT_FILE).display());
+    Ok(())
+}
+
+fn accept_loss(process: &Process) -> Result<()> {
+    let problem = format!("{} is not an etcd member or a monitor that is waiting", process.name);
+    ensure!(is_held_by_guard(process), Misuse(problem));
+    process.give(Order::AcceptLoss)?;
+    start(process)
+}
+
+fn is_held_by_guard(process: &Process) -> bool {
+    matches!(process.role, Role::Etcd | Role::Monitor) && process.status().state == State::Waiting
+}

@@ -1,0 +1,138 @@
+//! The few calls to etcd that keepers make, through its JSON interface.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::share::Share;
+use crate::{node, tls};
+
+const CALL_LIMIT: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(crate) struct Client {
+    http: reqwest::blocking::Client,
+    endpoints: Vec<String>,
+}
+
+/// Calls to one member.
+#[derive(Debug)]
+pub(crate) struct Connection<'a> {
+    http: &'a reqwest::blocking::Client,
+    url: String,
+}
+
+/// A member, as the others list it.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Listed {
+    #[serde(rename = "ID")]
+    pub id: String,
+    #[serde(rename = "peerURLs")]
+    pub urls: Vec<String>,
+    #[serde(rename = "isLearner")]
+    pub is_learner: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct MemberStatus {
+    pub id: String,
+    pub is_learner: bool,
+    pub has_leader: bool,
+}
+
+impl Client {
+    /// For the etcd that the cluster's nodes use, be it ours or the user's own.
+    pub(crate) fn for_cluster(share: &Share) -> Result<Client> {
+        let settings = node::etcd_settings(share);
+        let http = tls::https_client(&settings.tls.unwrap_or(share.tls_files()), CALL_LIMIT)?;
+        Ok(Client { http, endpoints: settings.endpoints })
+    }
+
+    pub(super) fn connect(&self, url: String) -> Connection<'_> {
+        Connection { http: &self.http, url }
+    }
+
+    /// Tries each member in turn.
+    pub(crate) fn on_any<T>(&self, call: impl Fn(&Connection<'_>) -> Result<T>) -> Result<T> {
+        let mut outcome = Err(anyhow!("etcd has no endpoints"));
+        for url in &self.endpoints {
+            outcome = outcome.or_else(|_| call(&self.connect(url.clone())));
+        }
+        outcome
+    }
+
+    /// Asks on the peer port, which answers even before there is a quorum. It gives no IDs.
+    pub(super) fn members_from_peer(&self, url: &str) -> Result<Vec<Listed>> {
+        Ok(self.http.get(format!("{url}/members")).send()?.json()?)
+    }
+
+    /// A cluster's first leader decides its version, and nobody can join it before that.
+    pub(super) fn peer_has_had_leader(&self, url: &str) -> Result<bool> {
+        let versions: Value = self.http.get(format!("{url}/version")).send()?.json()?;
+        Ok(versions["etcdcluster"] != "not_decided")
+    }
+}
+
+impl Connection<'_> {
+    /// Reads linearizably.
+    pub(crate) fn get(&self, key: &str) -> Result<Option<String>> {
+        let answer = self.call("kv/range", json!({ "key": BASE64_STANDARD.encode(key) }))?;
+        let decode = |value| Ok(String::from_utf8(BASE64_STANDARD.decode(value)?)?);
+        answer["kvs"][0]["value"].as_str().map(decode).transpose()
+    }
+
+    pub(crate) fn put(&self, key: &str, value: &str, lifetime: Option<Duration>) -> Result<()> {
+        let lease = match lifetime {
+            Some(time) => self.call("lease/grant", json!({ "TTL": time.as_secs() }))?["ID"].take(),
+            None => json!(0),
+        };
+        let [key, value] = [key, value].map(|text| BASE64_STANDARD.encode(text));
+        self.call("kv/put", json!({ "key": key, "value": value, "lease": lease })).map(drop)
+    }
+
+    pub(super) fn has_quorum(&self) -> bool {
+        self.get("/contrail/launcher/probe").is_ok()
+    }
+
+    pub(super) fn status(&self) -> Result<MemberStatus> {
+        let answer = self.call("maintenance/status", json!({}))?;
+        Ok(MemberStatus {
+            id: answer["header"]["member_id"].as_str().context("no member ID")?.to_owned(),
+            is_learner: answer["isLearner"] == true,
+            has_leader: answer["leader"].as_str().is_some_and(|leader| leader != "0"),
+        })
+    }
+
+    pub(super) fn members(&self) -> Result<Vec<Listed>> {
+        self.member_call("list", json!({}))
+    }
+
+    /// Returns all members, the new one among them.
+    pub(super) fn add_learner(&self, url: &str) -> Result<Vec<Listed>> {
+        self.member_call("add", json!({ "peerURLs": [url], "isLearner": true }))
+    }
+
+    pub(super) fn promote(&self, id: &str) -> Result<()> {
+        self.member_call("promote", json!({ "ID": id })).map(drop)
+    }
+
+    pub(super) fn remove(&self, member: &Listed) -> Result<()> {
+        self.member_call("remove", json!({ "ID": member.id })).map(drop)
+    }
+
+    fn member_call(&self, verb: &str, request: Value) -> Result<Vec<Listed>> {
+        let mut answer = self.call(&format!("cluster/member/{verb}"), request)?;
+        Ok(serde_json::from_value(answer["members"].take())?)
+    }
+
+    fn call(&self, path: &str, request: Value) -> Result<Value> {
+        let response = self.http.post(format!("{}/v3/{path}", self.url)).json(&request).send()?;
+        let (status, text) = (response.status(), response.text()?);
+        ensure!(status.is_success(), "{} refused {path}: {}", self.url, text.trim());
+        Ok(serde_json::from_str(&text)?)
+    }
+}

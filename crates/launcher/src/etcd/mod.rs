@@ -1,0 +1,209 @@
+//! One etcd member, under the rejoin guard.
+
+mod client;
+mod log;
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+pub(crate) use self::client::Client;
+use self::client::{Connection, Listed};
+use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
+use crate::guard::{Phase, Position, Reports, Voter};
+use crate::keeper;
+use crate::process::Process;
+
+/// The file in a store that says on which port its incarnation hears from its peers.
+const PEER_PORT_FILE: &str = "peer-port";
+/// Etcd's own data, inside a store.
+const DATA_FOLDER: &str = "etcd";
+
+const FIXED_FLAGS: &[&str] = &[
+    "--logger=zap",
+    "--pre-vote",
+    "--client-cert-auth",
+    "--peer-client-cert-auth",
+    // A peer's connection may leave from another address than the one in its certificate.
+    "--experimental-peer-skip-client-san-verification",
+    // This check refuses to add a learner unless every member has been connected for five
+    // seconds. The guard only ever removes members that are down, so it protects nothing here.
+    "--strict-reconfig-check=false",
+    "--snapshot-count=10000",
+    "--auto-compaction-mode=revision",
+    "--auto-compaction-retention=50000",
+    "--quota-backend-bytes=8589934592",
+    "--grpc-keepalive-min-time=500ms",
+];
+
+#[derive(Debug)]
+pub(crate) struct Member {
+    process: Process,
+    client: Client,
+}
+
+impl Member {
+    pub(crate) fn new(process: &Process) -> Result<Member> {
+        Ok(Member { process: process.clone(), client: Client::for_cluster(&process.share)? })
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = &Host> {
+        self.process.share.cluster.hosts_with(Role::Etcd)
+    }
+
+    fn connect(&self, host: &Host) -> Connection<'_> {
+        self.client.connect(host.url(Port::EtcdClient))
+    }
+
+    /// A serving member that has just answered a linearizable read.
+    fn sponsor(&self, reports: &Reports) -> Option<Connection<'_>> {
+        let is_serving = |host: &&Host| {
+            matches!(reports[&host.process_name(Role::Etcd)], Some(Phase::Serving { .. }))
+        };
+        let mut serving = self.hosts().filter(is_serving).map(|host| self.connect(host));
+        serving.find(Connection::has_quorum)
+    }
+
+    /// The process that a listed member is an incarnation of, and the port that it has. A member
+    /// has no name until it first runs, so its address must tell.
+    fn identify(&self, member: &Listed) -> Result<(String, u16)> {
+        let places = self.hosts().flat_map(|host| peer_ports(host).map(move |port| (host, port)));
+        let mut places = places.filter(|&(host, port)| member.urls.contains(&peer_url(host, port)));
+        let (host, port) = places
+            .next()
+            .with_context(|| format!("{:?} is not in the cluster file", member.urls))?;
+        Ok((host.process_name(Role::Etcd), port))
+    }
+
+    fn start_empty(&self, store: &Path, members: &[Listed], state: &str) -> Result<Command> {
+        let mut cluster = Vec::new();
+        for member in members {
+            let (name, port) = self.identify(member)?;
+            if name == self.process.name {
+                let text = port.to_string();
+                contrail_settings::write_private(&store.join(PEER_PORT_FILE), text.as_bytes())?;
+            }
+            cluster.push(format!("{name}={}", member.urls.join(",")));
+        }
+        let mut command = self.command(store)?;
+        command.args(["--initial-cluster", &cluster.join(","), "--initial-cluster-state", state]);
+        command.args(["--initial-cluster-token", &self.process.share.identity.cluster_id]);
+        Ok(command)
+    }
+
+    fn command(&self, store: &Path) -> Result<Command> {
+        let (host, tls) = (self.process.host(), self.process.share.tls_files());
+        let (listen, port) = (host.listen(Port::EtcdClient), peer_port(store)?);
+        let mut command = keeper::program("etcd");
+        command.args(FIXED_FLAGS).args(["--name", &self.process.name]);
+        command.arg("--data-dir").arg(store.join(DATA_FOLDER));
+        command.args(["--listen-client-urls", &format!("https://{listen}")]);
+        command.args(["--advertise-client-urls", &host.url(Port::EtcdClient)]);
+        command.args(["--listen-peer-urls", &format!("https://{}:{port}", listen.ip())]);
+        command.args(["--initial-advertise-peer-urls", &peer_url(host, port)]);
+        for side in ["", "peer-"] {
+            command.arg(format!("--{side}trusted-ca-file")).arg(&tls.ca);
+            command.arg(format!("--{side}cert-file")).arg(&tls.certificate);
+            command.arg(format!("--{side}key-file")).arg(&tls.key);
+        }
+        // Etcd would send its peers' traffic through a proxy that the environment names.
+        command.env("NO_PROXY", "*");
+        Ok(command)
+    }
+}
+
+impl Voter for Member {
+    fn position(&self, store: &Path) -> Result<Position> {
+        peer_port(store)?;
+        log::position(&store.join(DATA_FOLDER).join("member/wal"))
+    }
+
+    fn others_have_quorum(&self, reports: &Reports) -> bool {
+        self.sponsor(reports).is_some()
+    }
+
+    fn found(&self, store: &Path) -> Result<Command> {
+        let founder = |host| Listed {
+            urls: vec![peer_url(host, host.port(Port::EtcdPeer))],
+            ..Listed::default()
+        };
+        self.start_empty(store, &self.hosts().map(founder).collect::<Vec<_>>(), "new")
+    }
+
+    fn resume(&self, store: &Path) -> Result<Command> {
+        let mut command = self.command(store)?;
+        command.arg("--initial-cluster-state=existing");
+        Ok(command)
+    }
+
+    fn second(&self, store: &Path, leader: &str) -> Result<Command> {
+        let host = self.hosts().find(|host| host.process_name(Role::Etcd) == leader);
+        let host = host.context("the leader is not in the cluster file")?;
+        let (url, members) = peer_ports(host)
+            .map(|port| peer_url(host, port))
+            .find_map(|url| Some((url.clone(), self.client.members_from_peer(&url).ok()?)))
+            .with_context(|| format!("{leader} does not list its members"))?;
+        let state = if self.client.peer_has_had_leader(&url)? { "existing" } else { "new" };
+        self.start_empty(store, &members, state)
+    }
+
+    fn rejoin(&self, store: &Path, reports: &Reports) -> Result<Command> {
+        let sponsor = self.sponsor(reports).context("the others have lost their quorum")?;
+        let ports = peer_ports(self.process.host());
+        let mut port = rand::random_range(ports.clone());
+        for member in sponsor.members()? {
+            let (name, old_port) = self.identify(&member)?;
+            if name == self.process.name {
+                // Etcd 3.4.23 accepts messages that were meant for an earlier incarnation.
+                port = ports.start + (old_port - ports.start + 1) % ETCD_PEER_PORTS;
+                sponsor.remove(&member)?;
+            } else if member.is_learner {
+                // There is room for one learner only, and an abandoned one must not keep it.
+                let is_busy = matches!(reports[&name], Some(Phase::Joining));
+                ensure!(!is_busy, "{name} is catching up first");
+                sponsor.remove(&member)?;
+            }
+        }
+        let members = sponsor.add_learner(&peer_url(self.process.host(), port))?;
+        self.start_empty(store, &members, "existing")
+    }
+
+    fn electorate(&self, store: &Path) -> Result<Vec<String>> {
+        let url = peer_url(self.process.host(), peer_port(store)?);
+        let members = self.client.members_from_peer(&url)?;
+        ensure!(!members.is_empty(), "the log has not been replayed yet");
+        let voters = members.iter().filter(|member| !member.is_learner);
+        voters.map(|member| Ok(self.identify(member)?.0)).collect()
+    }
+
+    fn advance(&self) {
+        // A member answers only once it has applied the entry that announces it. That entry
+        // follows all that was acknowledged before it started, so an answer means caught up.
+        if let Ok(status) = self.connect(self.process.host()).status()
+            && status.is_learner
+        {
+            // The guard calls again until it has worked.
+            let _ = self.client.on_any(|member| member.promote(&status.id));
+        }
+    }
+
+    fn has_quorum(&self) -> Result<bool> {
+        let own = self.connect(self.process.host());
+        let status = own.status()?;
+        Ok(status.has_leader && !status.is_learner && own.has_quorum())
+    }
+}
+
+fn peer_ports(host: &Host) -> std::ops::Range<u16> {
+    host.port(Port::EtcdPeer)..host.port(Port::EtcdPeer) + ETCD_PEER_PORTS
+}
+
+fn peer_url(host: &Host, port: u16) -> String {
+    format!("https://{}:{port}", host.address())
+}
+
+fn peer_port(store: &Path) -> Result<u16> {
+    let text = std::fs::read_to_string(store.join(PEER_PORT_FILE));
+    text.ok().and_then(|text| text.parse().ok()).context("the store does not name its peer port")
+}

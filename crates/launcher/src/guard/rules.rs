@@ -1,0 +1,146 @@
+//! What a guard does next, given where every member stands. There is no I/O here.
+
+use std::cmp::Reverse;
+use std::fmt;
+use std::time::Duration;
+
+use super::report::{Holding, Phase, Reports};
+
+/// Far longer than an election takes.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Step {
+    /// If the others turn out to have a quorum.
+    Rejoin {
+        generation: u32,
+    },
+    Second {
+        leader: String,
+        generation: u32,
+    },
+    Lead {
+        generation: u32,
+    },
+    Wait(Obstacle),
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Obstacle {
+    /// These do not answer, and may hold the only copy of a write.
+    Silent(Vec<String>),
+    /// These have lost their stores, and were enough to acknowledge a write by themselves.
+    Lost(Vec<String>),
+    /// Another member will move first.
+    Others,
+}
+
+/// The step for the member `name`, which is waiting.
+pub(super) fn next_step(name: &str, reports: &Reports) -> Step {
+    let answers = || reports.iter().filter_map(|(name, phase)| Some((name, phase.as_ref()?)));
+    let serving = answers().filter_map(|(_, phase)| match phase {
+        Phase::Serving { generation } => Some(*generation),
+        _ => None,
+    });
+    if let Some(generation) = serving.max() {
+        return Step::Rejoin { generation };
+    }
+    let mut holdings = Vec::new();
+    for (member, phase) in answers() {
+        match phase {
+            Phase::Leading { seconds, generation } if seconds.iter().any(|each| each == name) => {
+                return Step::Second { leader: member.clone(), generation: *generation };
+            }
+            Phase::Waiting { holding, .. } => holdings.push((member, holding)),
+            _ => {}
+        }
+    }
+    if holdings.len() < answers().count() {
+        return Step::Wait(Obstacle::Others);
+    }
+    let obstacle = obstacle(reports);
+    let is_overruled = obstacle.operator_can_overrule();
+    if is_overruled && !loss_is_accepted(reports) {
+        return Step::Wait(obstacle);
+    }
+    let log = |holding: &Holding| match *holding {
+        Holding::Log { generation, position } => Some((generation, position)),
+        _ => None,
+    };
+    match holdings.into_iter().max_by_key(|&(member, holding)| (log(holding), Reverse(member))) {
+        Some((furthest, holding)) if furthest == name => {
+            let generation = log(holding).map_or(0, |(generation, _)| generation);
+            Step::Lead { generation: generation + u32::from(is_overruled) }
+        }
+        _ => Step::Wait(Obstacle::Others),
+    }
+}
+
+/// What keeps the members from comparing their logs and going on with the furthest.
+pub(super) fn obstacle(reports: &Reports) -> Obstacle {
+    let those = |test: fn(&Option<Phase>) -> bool| -> Vec<String> {
+        reports.iter().filter(|(_, phase)| test(phase)).map(|(name, _)| name.clone()).collect()
+    };
+    let silent = those(Option::is_none);
+    let lost =
+        those(|phase| matches!(phase, Some(Phase::Waiting { holding: Holding::Lost { .. }, .. })));
+    let new = those(|phase| matches!(phase, Some(Phase::Waiting { holding: Holding::New, .. })));
+    // An empty machine in a lost one's place calls itself new, so the new count as lost too,
+    // unless the whole cluster is new.
+    let empty = if new.len() == reports.len() { Vec::new() } else { [lost, new].concat() };
+    if !silent.is_empty() {
+        Obstacle::Silent(silent)
+    } else if empty.len() * 2 > reports.len() {
+        Obstacle::Lost(empty)
+    } else {
+        Obstacle::Others
+    }
+}
+
+/// Whether a serving member that has had no quorum for a while should stop and show its log.
+/// Stopping is always safe. It is only wasteful while the quorum can still return by itself.
+pub(super) fn must_stop(reports: &Reports, without_quorum: Duration) -> bool {
+    let waiting = count(reports, |phase| matches!(phase, Phase::Waiting { .. }));
+    let serving = count(reports, |phase| matches!(phase, Phase::Serving { .. }));
+    let can_compare = reports.values().all(Option::is_some) || loss_is_accepted(reports);
+    let is_hopeless = serving * 2 <= reports.len() && waiting + serving == count(reports, |_| true);
+    waiting > 0 && can_compare && (is_hopeless || without_quorum > ELECTION_PATIENCE)
+}
+
+/// Whether a member that is joining has lost all that it could catch up with.
+pub(super) fn all_stopped(reports: &Reports) -> bool {
+    count(reports, |phase| matches!(phase, Phase::Leading { .. } | Phase::Serving { .. })) == 0
+        && count(reports, |phase| matches!(phase, Phase::Waiting { .. })) > 0
+}
+
+fn loss_is_accepted(reports: &Reports) -> bool {
+    count(reports, |phase| matches!(phase, Phase::Waiting { accepts_loss: true, .. })) > 0
+}
+
+fn count(reports: &Reports, test: fn(&Phase) -> bool) -> usize {
+    reports.values().flatten().filter(|phase| test(phase)).count()
+}
+
+impl Obstacle {
+    pub(super) fn operator_can_overrule(&self) -> bool {
+        *self != Obstacle::Others
+    }
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Obstacle::Silent(names) => write!(
+                formatter,
+                "for {}: without a quorum, every member must show its log",
+                names.join(" and ")
+            ),
+            Obstacle::Lost(names) => write!(
+                formatter,
+                "for an operator: the disks of {} are empty or damaged",
+                names.join(" and ")
+            ),
+            Obstacle::Others => formatter.write_str("for the other members to form a quorum"),
+        }
+    }
+}

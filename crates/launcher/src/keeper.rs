@@ -1,0 +1,267 @@
+//! The keeper of one process: it prepares the daemon, starts it, and lives as long as it does.
+
+use std::fs::File;
+use std::io::{Seek, Write};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal};
+
+use crate::cluster_file::Role;
+use crate::process::{Order, Process, Progress, State};
+use crate::share::create_private_folder;
+use crate::{ceph, etcd, guard, node};
+
+/// How often anything that waits looks again.
+pub(crate) const POLL: Duration = Duration::from_millis(100);
+/// How long a daemon has to end by itself before it is killed.
+const STOP_GRACE: Duration = Duration::from_secs(3);
+/// A `status` holds the lock for an instant, so a new keeper may have to try again.
+const LOCK_TRIES: u32 = 10;
+/// A log that passes this size is moved to `NAME.log.old`.
+const LOG_BYTES_MAX: u64 = 64 << 20;
+const TOOL_LIMIT: Duration = Duration::from_secs(300);
+
+#[derive(Debug)]
+pub(crate) struct Keeper {
+    pub process: Process,
+    progress: Mutex<Progress>,
+    log: File,
+    _lock: File,
+}
+
+/// Whether etcd members and monitors start through the rejoin guard. Only a test turns it off.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Guarding {
+    On,
+    Off,
+}
+
+/// Why a keeper must not try again: someone wants the process down.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Stopped(&'static str);
+
+/// A daemon that ended by itself.
+#[derive(Debug, thiserror::Error)]
+#[error("ended by itself ({0})")]
+pub(crate) struct Crashed(ExitStatus);
+
+/// A running daemon. Dropping it kills it.
+#[derive(Debug)]
+pub(crate) struct Daemon<'a> {
+    keeper: &'a Keeper,
+    child: Child,
+}
+
+impl Keeper {
+    pub(crate) fn new(process: Process) -> Result<Keeper> {
+        create_private_folder(&process.run_folder())?;
+        let lock = File::create(process.lock_path())?;
+        if !(0..LOCK_TRIES).any(|_| lock.try_lock().inspect_err(|_| thread::sleep(POLL)).is_ok()) {
+            bail!("{} is running already", process.name);
+        }
+        let progress = Progress { keeper: std::process::id(), ..Progress::default() };
+        let log = process.open_log()?;
+        let keeper = Keeper { process, progress: Mutex::new(progress), log, _lock: lock };
+        keeper.report(State::Starting, "");
+        Ok(keeper)
+    }
+
+    /// Returns when the daemon is gone. `contrail` is the program that serves as a node.
+    pub(crate) fn run(self, contrail: &Path, guarding: Guarding) {
+        let ended =
+            create_private_folder(&self.process.data()).and_then(|()| match self.process.role {
+                Role::Etcd => guard::keep(&self, &etcd::Member::new(&self.process)?, guarding),
+                Role::Monitor => ceph::keep_monitor(&self, guarding),
+                Role::Storage => ceph::keep_storage(&self),
+                Role::Gateway => ceph::keep_gateway(&self),
+                Role::Node => node::keep(&self, contrail),
+            });
+        let Err(reason) = ended;
+        self.report(State::Down, &format!("{reason:#}"));
+    }
+
+    /// Tells `status` and the log how the process is doing.
+    pub(crate) fn report(&self, state: State, detail: &str) {
+        if self.update(|progress| (progress.state, progress.detail) = (state, detail.to_owned())) {
+            self.note(format!("{state:?} {detail}").trim_end());
+        }
+    }
+
+    pub(crate) fn note(&self, message: &str) {
+        let line = format!("{} keeper: {message}\n", time::UtcDateTime::now());
+        // A full disk must not end the keeper.
+        let _ = (&self.log).write_all(line.as_bytes());
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Progress)) -> bool {
+        let mut progress = self.progress.lock().expect("no change to the progress panics");
+        let before = progress.clone();
+        change(&mut progress);
+        let changed = *progress != before;
+        if changed && let Err(error) = self.process.write_progress(&progress) {
+            self.note(&format!("cannot record progress: {error}"));
+        }
+        changed
+    }
+
+    /// Sleeps for one poll, and fails if the keeper has been told to stop.
+    pub(crate) fn pause(&self) -> Result<()> {
+        thread::sleep(POLL);
+        if self.process.has(Order::Stop) {
+            bail!(Stopped("stopped"));
+        }
+        Ok(())
+    }
+
+    /// Repeats a step that needs other processes until it succeeds.
+    pub(crate) fn wait_for<T>(&self, what: &str, mut step: impl FnMut() -> Result<T>) -> Result<T> {
+        loop {
+            match step() {
+                Ok(value) => return Ok(value),
+                Err(error) => self.report(State::Waiting, &format!("for {what}: {error:#}")),
+            }
+            self.pause()?;
+        }
+    }
+
+    pub(crate) fn spawn(&self, command: Command) -> Result<Daemon<'_>> {
+        let child = self.spawn_with_output(command, self.log.try_clone()?)?;
+        self.update(|progress| progress.daemon = Some(child.id()));
+        Ok(Daemon { keeper: self, child })
+    }
+
+    /// Runs a short-lived program to its end, and returns what it printed.
+    pub(crate) fn run_tool(&self, command: Command) -> Result<String> {
+        let name = command.get_program().display().to_string();
+        let mut output = tempfile::tempfile_in(self.process.run_folder())?;
+        let mut child = self.spawn_with_output(command, output.try_clone()?)?;
+        let deadline = Instant::now() + TOOL_LIMIT;
+        while child.try_wait()?.is_none() {
+            if Instant::now() > deadline || self.process.has(Order::Stop) {
+                child.kill()?;
+            }
+            thread::sleep(POLL / 10);
+        }
+        let status = child.wait()?;
+        anyhow::ensure!(status.success(), "{name} failed ({status})");
+        output.rewind()?;
+        Ok(std::io::read_to_string(output)?)
+    }
+
+    fn spawn_with_output(&self, mut command: Command, output: File) -> Result<Child> {
+        command.current_dir(self.process.run_folder());
+        command.stdin(Stdio::null()).stdout(output).stderr(self.log.try_clone()?);
+        die_with_this_thread(&mut command).spawn().with_context(|| {
+            let program = command.get_program().display();
+            format!("cannot run {program}: use the bundle, or run `scripts/set-up cluster`")
+        })
+    }
+
+    fn rotate_log(&self) -> std::io::Result<()> {
+        if self.log.metadata()?.len() > LOG_BYTES_MAX {
+            // The daemon holds the file open, so it is copied and emptied rather than renamed.
+            let path = self.process.log();
+            let copied = std::fs::copy(&path, path.with_added_extension("old"));
+            self.log.set_len(0)?;
+            copied?;
+        }
+        Ok(())
+    }
+}
+
+impl Daemon<'_> {
+    /// Sleeps for one poll, and fails if the daemon has ended or must end.
+    pub(crate) fn watch(&mut self) -> Result<()> {
+        if let Err(stopped) = self.keeper.pause() {
+            self.ask_to_end()?;
+            return Err(stopped);
+        }
+        if let Err(error) = self.keeper.rotate_log() {
+            self.keeper.note(&format!("cannot keep the old log: {error}"));
+        }
+        self.check()
+    }
+
+    pub(crate) fn check(&mut self) -> Result<()> {
+        let from_outside = [Signal::KILL, Signal::TERM].map(|signal| Some(signal.as_raw()));
+        match self.child.try_wait()? {
+            None => Ok(()),
+            Some(status) if from_outside.contains(&status.signal()) => bail!(Stopped("killed")),
+            Some(status) => bail!(Crashed(status)),
+        }
+    }
+
+    /// Watches the daemon until `probe` succeeds.
+    pub(crate) fn wait_until(&mut self, mut probe: impl FnMut() -> Result<()>) -> Result<()> {
+        while let Err(error) = probe() {
+            self.check()?;
+            self.keeper.report(State::Starting, &format!("{error:#}"));
+            self.watch()?;
+        }
+        Ok(())
+    }
+
+    /// Reports the daemon as ready, and watches it for the rest of its life.
+    pub(crate) fn serve(mut self) -> Ended {
+        self.keeper.report(State::Ready, "");
+        loop {
+            self.watch()?;
+        }
+    }
+
+    fn ask_to_end(&mut self) -> Result<()> {
+        // Etcd and Ceph lose nothing when killed. A node hands its work over if it is asked.
+        if self.keeper.process.role == Role::Node && self.child.try_wait()?.is_none() {
+            rustix::process::kill_process(Pid::from_child(&self.child), Signal::TERM)?;
+            let deadline = Instant::now() + STOP_GRACE;
+            while self.child.try_wait()?.is_none() && Instant::now() < deadline {
+                thread::sleep(POLL);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Daemon<'_> {
+    fn drop(&mut self) {
+        // Either call fails only if the daemon is gone already.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        self.keeper.update(|progress| (progress.daemon, progress.state) = (None, State::Starting));
+    }
+}
+
+/// What keeping a process returns: nothing but the reason why it ended.
+pub(crate) type Ended = Result<std::convert::Infallible>;
+
+/// No daemon may outlive its keeper, or it would vote beside its own replacement.
+#[expect(unsafe_code, reason = "the standard library has no safe way to set this")]
+pub(crate) fn die_with_this_thread(command: &mut Command) -> &mut Command {
+    let parent = rustix::process::getpid();
+    let arm = move || {
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        if rustix::process::getppid() != Some(parent) {
+            return Err(rustix::io::Errno::SRCH.into());
+        }
+        Ok(())
+    };
+    // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
+    unsafe { command.pre_exec(arm) }
+}
+
+/// The folder of the bundle that we run from, as its start script announces it.
+pub(crate) fn bundle() -> Option<PathBuf> {
+    std::env::var_os("CONTRAIL_BUNDLE").map(PathBuf::from)
+}
+
+/// A command for one of etcd's or Ceph's programs.
+pub(crate) fn program(name: &str) -> Command {
+    Command::new(bundle().map_or(name.into(), |bundle| bundle.join("bin").join(name)))
+}

@@ -1,0 +1,172 @@
+//! A whole cluster on this machine: one host for each process, each with an address of its own.
+//!
+//! Every cluster draws its own block of addresses. That keeps clusters apart better than free
+//! ports would, since a stopped process's ports stay its own until it comes back.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use contrail_settings::ByteSize;
+
+use crate::cluster_file::{
+    ClusterFile, DEFAULT_FIRST_PORT, FILE_NAME, Host, PORTS_PER_HOST, Resources, Role,
+};
+use crate::node::{machine_cores, machine_memory};
+use crate::share;
+
+/// A block has 254 addresses; the bridge and the other roles take 14.
+pub(crate) const NODES_MAX: u8 = 240;
+pub(crate) const DEFAULT_STORAGE_SIZE: &str = "10GiB";
+const MEMORY_PER_CORE: ByteSize = ByteSize::gib(4);
+const CACHE: ByteSize = ByteSize::gib(2);
+const BLOCK_TRIES: u16 = 50;
+
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct Shape {
+    /// How many nodes to start, beside etcd and the store.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(..=i64::from(NODES_MAX)))]
+    pub nodes: u8,
+    /// By default the nodes divide this machine's cores among them.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub cores_per_node: Option<u32>,
+    /// By default 4 GiB a core, or less if the nodes would take over half of the machine.
+    #[arg(long)]
+    pub memory_per_node: Option<ByteSize>,
+    /// The most that each of the five storage daemons may hold.
+    #[arg(long, default_value = DEFAULT_STORAGE_SIZE)]
+    pub storage_size: ByteSize,
+    /// Put each process in its own network namespace, so that it can be cut off. Needs root.
+    #[arg(long)]
+    pub namespaces: bool,
+}
+
+/// Writes the cluster file, secrets and shares of a new local cluster.
+pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
+    let (block, first_port) = free_block(shape)?;
+    let counts = [
+        (Role::Etcd, 3),
+        (Role::Monitor, 3),
+        (Role::Storage, 5),
+        (Role::Gateway, 2),
+        (Role::Node, shape.nodes),
+    ];
+    let names = counts
+        .into_iter()
+        .flat_map(|(role, count)| (0..count).map(move |index| (role, format!("{role}-{index}"))));
+    // The first address of the block is the bridge's.
+    let hosts = names.zip(2..=u8::MAX).map(|((role, name), last)| Host {
+        address: Some(Ipv4Addr::new(block[0], block[1], block[2], last).to_string()),
+        roles: [role].into(),
+        namespace: shape.namespaces.then(|| format!("{}-{name}", bridge_name(block))),
+        name,
+        resources: Resources::default(),
+    });
+    let nodes = shape.nodes.max(1);
+    let cores = shape.cores_per_node.unwrap_or((machine_cores() / u32::from(nodes)).max(1));
+    let memory = (MEMORY_PER_CORE * cores).min(ByteSize(machine_memory().0 / 2 / u64::from(nodes)));
+    let defaults = Resources {
+        first_port: Some(first_port),
+        data: Some("../../data".into()),
+        storage_data: None,
+        logs: Some("../../logs".into()),
+        storage_size: Some(shape.storage_size),
+        cores: Some(cores),
+        memory: Some(shape.memory_per_node.unwrap_or(memory)),
+        summary_cache: Some(CACHE),
+        chunk_cache: Some(CACHE),
+    };
+    let cluster = ClusterFile { defaults, hosts: hosts.collect(), ..ClusterFile::default() };
+    // Going through the file applies the checks that a hand-written one gets.
+    share::create_private_folder(folder)?;
+    let draft = tempfile::NamedTempFile::new_in(folder)?;
+    contrail_settings::write(draft.path(), &cluster)?;
+    share::generate(&ClusterFile::load(draft.path())?, folder)
+}
+
+/// Draws a block of addresses, and finds ports on which no other program listens for all.
+fn free_block(shape: &Shape) -> Result<([u8; 3], u16)> {
+    let mut candidates = (0..BLOCK_TRIES).map(|attempt| {
+        // 198.18.0.0/15 is set aside for test networks.
+        let block = match shape.namespaces {
+            true => [198, rand::random_range(18..=19), rand::random()],
+            false => [127, rand::random_range(1..=254), rand::random()],
+        };
+        (block, DEFAULT_FIRST_PORT + attempt * PORTS_PER_HOST)
+    });
+    let is_free = |&(block, first_port): &([u8; 3], u16)| {
+        let address = Ipv4Addr::new(block[0], block[1], block[2], 2);
+        let mut ports = first_port..first_port + PORTS_PER_HOST;
+        match shape.namespaces {
+            true => !link_exists(&bridge_name(block)),
+            false => ports.all(|port| TcpListener::bind((address, port)).is_ok()),
+        }
+    };
+    candidates.find(is_free).context("found no free addresses and ports on this machine")
+}
+
+/// Makes those namespaces of a local cluster that are missing, all on one bridge.
+pub(crate) fn create_network(folder: &Path) -> Result<()> {
+    for (namespace, address) in namespaces(folder)? {
+        let [first, second, third, last] = address.octets();
+        let bridge = bridge_name([first, second, third]);
+        if !link_exists(&bridge) {
+            ip(&format!("link add {bridge} up type bridge"))?;
+            ip(&format!("address add {first}.{second}.{third}.1/24 dev {bridge}"))?;
+        }
+        let link = format!("{bridge}-{last}");
+        if !link_exists(&link) {
+            ip(&format!("netns add {namespace}"))?;
+            ip(&format!("link add {link} type veth peer name eth0 netns {namespace}"))?;
+            ip(&format!("link set {link} master {bridge} up"))?;
+            ip(&format!("-n {namespace} address add {address}/24 dev eth0"))?;
+            ip(&format!("-n {namespace} link set eth0 up"))?;
+            ip(&format!("-n {namespace} link set lo up"))?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn remove_network(folder: &Path) -> Result<()> {
+    let mut bridge = None;
+    for (namespace, address) in namespaces(folder)? {
+        let [first, second, third, last] = address.octets();
+        let link = format!("{}-{last}", bridge.insert(bridge_name([first, second, third])));
+        if link_exists(&link) {
+            ip(&format!("link delete {link}"))?;
+            ip(&format!("netns delete {namespace}"))?;
+        }
+    }
+    match bridge {
+        Some(bridge) if link_exists(&bridge) => ip(&format!("link delete {bridge}")),
+        _ => Ok(()),
+    }
+}
+
+/// The namespaces that [`create`] planned. Any that the user named are the user's to manage.
+fn namespaces(folder: &Path) -> Result<Vec<(String, Ipv4Addr)>> {
+    let ours = |host: Host| {
+        let address: Ipv4Addr = host.address().parse().ok()?;
+        let [first, second, third, _] = address.octets();
+        let namespace = host.namespace?;
+        namespace.starts_with(&bridge_name([first, second, third])).then_some((namespace, address))
+    };
+    Ok(ClusterFile::load(&folder.join(FILE_NAME))?.hosts.into_iter().filter_map(ours).collect())
+}
+
+fn bridge_name([_, second, third]: [u8; 3]) -> String {
+    format!("ctrl{second:02x}{third:02x}")
+}
+
+fn link_exists(name: &str) -> bool {
+    ip(&format!("link show dev {name}")).is_ok()
+}
+
+fn ip(arguments: &str) -> Result<()> {
+    let output = Command::new("ip").args(arguments.split(' ')).output();
+    let output = output.context("cannot run `ip`, from the package iproute2")?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "`ip {arguments}` failed: {}", complaint.trim());
+    Ok(())
+}

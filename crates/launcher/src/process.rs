@@ -1,0 +1,173 @@
+//! One role on one host, as seen from outside: its folders, and how it is doing.
+//!
+//! A keeper holds a lock on a file for as long as it lives, and writes its progress beside it.
+//! So nothing that a crash or a power loss leaves behind can be taken for a running process.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster_file::{Host, Role};
+use crate::share::Share;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Process {
+    pub share: Arc<Share>,
+    pub role: Role,
+    pub name: String,
+}
+
+/// One entry of `contrail cluster status`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    pub name: String,
+    pub role: Role,
+    pub pid: Option<u32>,
+    pub data: PathBuf,
+    pub log: PathBuf,
+    pub address: String,
+    pub namespace: Option<String>,
+    pub state: State,
+    /// What it waits for, or why it went down.
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    #[default]
+    Down,
+    Starting,
+    /// Held back until other processes are there.
+    Waiting,
+    Ready,
+}
+
+/// What a keeper writes down.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub keeper: u32,
+    pub daemon: Option<u32>,
+    pub state: State,
+    pub detail: String,
+}
+
+/// A request to a keeper, left as an empty file.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Order {
+    Stop,
+    /// The operator accepts that what only lost members held is gone.
+    AcceptLoss,
+}
+
+impl Process {
+    pub(crate) fn all_in(share: Share) -> Vec<Process> {
+        let share = Arc::new(share);
+        let process =
+            |&role| Process { share: share.clone(), role, name: share.host.process_name(role) };
+        share.host.roles.iter().map(process).collect()
+    }
+
+    pub(crate) fn host(&self) -> &Host {
+        &self.share.host
+    }
+
+    pub(crate) fn data(&self) -> PathBuf {
+        let resources = &self.host().resources;
+        let own = resources.storage_data.as_ref().filter(|_| self.role == Role::Storage);
+        self.folder(own.or(resources.data.as_ref()), "data").join(&self.name)
+    }
+
+    pub(crate) fn log(&self) -> PathBuf {
+        self.folder(self.host().resources.logs.as_ref(), "logs").join(format!("{}.log", self.name))
+    }
+
+    /// Holds locks, sockets and generated settings. It is apart from the data, which may be lost.
+    pub(crate) fn run_folder(&self) -> PathBuf {
+        self.share.folder.join("run").join(&self.name)
+    }
+
+    fn folder(&self, chosen: Option<&PathBuf>, default: &str) -> PathBuf {
+        let path = self.share.folder.join(chosen.map_or(Path::new(default), PathBuf::as_path));
+        path.canonicalize().unwrap_or(path)
+    }
+
+    pub(crate) fn open_log(&self) -> Result<File> {
+        let path = self.log();
+        fs::create_dir_all(path.parent().unwrap_or(&path))
+            .and_then(|()| File::options().create(true).append(true).open(&path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub(crate) fn lock_path(&self) -> PathBuf {
+        self.run_folder().join("lock")
+    }
+
+    pub(crate) fn has_keeper(&self) -> bool {
+        File::open(self.lock_path()).is_ok_and(|file| file.try_lock_shared().is_err())
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        let text = fs::read(self.run_folder().join("progress.json")).unwrap_or_default();
+        serde_json::from_slice(&text).unwrap_or_default()
+    }
+
+    pub(crate) fn write_progress(&self, progress: &Progress) -> Result<()> {
+        let draft = self.run_folder().join("progress.draft");
+        fs::write(&draft, serde_json::to_vec(progress)?)?;
+        Ok(fs::rename(draft, self.run_folder().join("progress.json"))?)
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        let progress = self.progress();
+        let is_up = self.has_keeper() && progress.daemon.is_none_or(is_alive);
+        let state = if is_up { progress.state } else { State::Down };
+        Status {
+            name: self.name.clone(),
+            role: self.role,
+            pid: progress.daemon.filter(|_| is_up),
+            data: self.data(),
+            log: self.log(),
+            address: self.host().address().to_owned(),
+            namespace: self.host().namespace.clone(),
+            state,
+            detail: if state == progress.state { progress.detail } else { String::new() },
+        }
+    }
+
+    pub(crate) fn give(&self, order: Order) -> Result<()> {
+        fs::create_dir_all(self.run_folder())?;
+        Ok(fs::write(self.order_path(order), "")?)
+    }
+
+    pub(crate) fn has(&self, order: Order) -> bool {
+        self.order_path(order).exists()
+    }
+
+    pub(crate) fn withdraw(&self, order: Order) {
+        // Mostly there is no such order.
+        let _ = fs::remove_file(self.order_path(order));
+    }
+
+    fn order_path(&self, order: Order) -> PathBuf {
+        self.run_folder().join(match order {
+            Order::Stop => "stop",
+            Order::AcceptLoss => "accept-loss",
+        })
+    }
+}
+
+/// A process that has been killed counts as dead at once, although the kernel may take a while
+/// to free its memory. Otherwise a `start` right after a `kill` would find nothing to do.
+fn is_alive(pid: u32) -> bool {
+    const KILL_BIT: u64 = 1 << (rustix::process::Signal::KILL.as_raw() - 1);
+    let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { return false };
+    !status.lines().filter_map(|line| line.split_once(":\t")).any(|field| match field {
+        ("State", state) => state.starts_with(['Z', 'X']),
+        ("ShdPnd", mask) => u64::from_str_radix(mask, 16).is_ok_and(|mask| mask & KILL_BIT != 0),
+        _ => false,
+    })
+}

@@ -1,0 +1,163 @@
+//! A host's share: the folder that is copied to it, with the secrets that its roles need.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use contrail_settings::{ClientSettings, Secret, TlsFiles, write, write_private};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster_file::{ClusterFile, FILE_NAME, Host, Port, Role};
+use crate::{ceph, tls};
+
+pub(crate) const HOSTS_FOLDER: &str = "hosts";
+pub(crate) const CLIENT_FILE: &str = "client.toml";
+pub(crate) const IDENTITY_FILE: &str = "host.toml";
+const SECRETS_FILE: &str = "secrets.toml";
+/// More addresses than this in `client.toml` would add nothing to its chance of finding a node.
+const CLIENT_NODES_MAX: usize = 32;
+
+#[derive(Debug)]
+pub(crate) struct Share {
+    pub folder: PathBuf,
+    pub cluster: ClusterFile,
+    pub host: Host,
+    pub identity: Identity,
+}
+
+/// Which host a share is for, and the secrets that it is trusted with.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Identity {
+    pub host: String,
+    pub cluster_id: String,
+    pub administrator_token_hash: String,
+    pub store_key: Secret,
+    pub monitor_key: Option<Secret>,
+    pub ceph_administrator_key: Option<Secret>,
+    pub gateway_key: Option<Secret>,
+}
+
+/// Every secret of a cluster. The file stays with the operator, who needs it to add hosts.
+#[derive(Debug, Serialize, Deserialize)]
+struct Secrets {
+    cluster_id: String,
+    authority: tls::Authority,
+    administrator_token: Secret,
+    store_key: Secret,
+    monitor_key: Secret,
+    ceph_administrator_key: Secret,
+    gateway_key: Secret,
+}
+
+impl Share {
+    pub(crate) fn open(folder: &Path) -> Result<Share> {
+        let identity: Identity = contrail_settings::read(&folder.join(IDENTITY_FILE))?;
+        let cluster = ClusterFile::load(&folder.join(FILE_NAME))?;
+        let host = cluster.hosts.iter().find(|host| host.name == identity.host).cloned();
+        let host = host.with_context(|| {
+            format!("{} has no host `{}`", folder.join(FILE_NAME).display(), identity.host)
+        })?;
+        Ok(Share { folder: folder.canonicalize()?, cluster, host, identity })
+    }
+
+    pub(crate) fn tls_files(&self) -> TlsFiles {
+        tls_files(&self.folder)
+    }
+}
+
+fn tls_files(share: &Path) -> TlsFiles {
+    TlsFiles {
+        ca: share.join("ca.pem"),
+        certificate: share.join("certificate.pem"),
+        key: share.join("key.pem"),
+    }
+}
+
+/// Writes `client.toml` and every host's share into `folder`. Secrets that are there already are
+/// kept, so running it again with more hosts grows the same cluster.
+pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
+    create_private_folder(folder)?;
+    let secrets_path = folder.join(SECRETS_FILE);
+    let secrets = if secrets_path.exists() {
+        check_voters_unchanged(&ClusterFile::load(&folder.join(FILE_NAME))?, cluster)?;
+        contrail_settings::read(&secrets_path)?
+    } else {
+        Secrets::generate()?
+    };
+    write(&folder.join(FILE_NAME), cluster)?;
+    write(&secrets_path, &secrets)?;
+    for host in &cluster.hosts {
+        let share = folder.join(HOSTS_FOLDER).join(&host.name);
+        create_private_folder(&share)?;
+        write(&share.join(FILE_NAME), cluster)?;
+        let (certificate, key) = secrets.authority.issue(host)?;
+        let files = tls_files(&share);
+        write_private(&files.ca, secrets.authority.certificate.as_bytes())?;
+        write_private(&files.certificate, certificate.as_bytes())?;
+        write_private(&files.key, key.reveal().as_bytes())?;
+        write(&share.join(IDENTITY_FILE), &secrets.identity(host))?;
+    }
+    let nodes = cluster.hosts_with(Role::Node).take(CLIENT_NODES_MAX);
+    let client = ClientSettings {
+        nodes: nodes.map(|host| host.url(Port::Api)).collect(),
+        token: secrets.administrator_token,
+        ca_certificate: secrets.authority.certificate,
+    };
+    Ok(write(&folder.join(CLIENT_FILE), &client)?)
+}
+
+/// The guard counts majorities from the cluster file, so all hosts must agree on who votes.
+fn check_voters_unchanged(old: &ClusterFile, new: &ClusterFile) -> Result<()> {
+    for role in [Role::Etcd, Role::Monitor] {
+        let voters = |file: &ClusterFile| -> std::collections::BTreeSet<_> {
+            file.hosts_with(role).map(|host| (host.name.clone(), host.url(Port::Api))).collect()
+        };
+        ensure!(
+            voters(old) == voters(new),
+            "the hosts with the role {role} cannot change: replace a lost one under the same \
+             name and address"
+        );
+    }
+    Ok(())
+}
+
+pub(crate) fn create_private_folder(path: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created.with_context(|| format!("cannot create {}", path.display()))?;
+    // What is later synced into the folder is only as durable as the folder's own entry.
+    Ok(fs::File::open(path.join(".."))?.sync_all()?)
+}
+
+impl Secrets {
+    fn generate() -> Result<Secrets> {
+        Ok(Secrets {
+            cluster_id: uuid::Uuid::new_v4().to_string(),
+            authority: tls::Authority::generate()?,
+            administrator_token: Secret::generate(),
+            store_key: Secret::generate(),
+            monitor_key: ceph::generate_key(),
+            ceph_administrator_key: ceph::generate_key(),
+            gateway_key: ceph::generate_key(),
+        })
+    }
+
+    fn identity(&self, host: &Host) -> Identity {
+        let for_roles = |roles: &[Role], key: &Secret| {
+            roles.iter().any(|role| host.roles.contains(role)).then(|| key.clone())
+        };
+        Identity {
+            host: host.name.clone(),
+            cluster_id: self.cluster_id.clone(),
+            administrator_token_hash: self.administrator_token.hash(),
+            store_key: self.store_key.clone(),
+            monitor_key: for_roles(&[Role::Monitor], &self.monitor_key),
+            ceph_administrator_key: for_roles(
+                &[Role::Monitor, Role::Storage],
+                &self.ceph_administrator_key,
+            ),
+            gateway_key: for_roles(&[Role::Monitor, Role::Gateway], &self.gateway_key),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The processes that one folder stands for on this machine: a host's share, or a whole cluster.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal};
+
+use crate::cluster_file::{ClusterFile, FILE_NAME};
+use crate::keeper::{self, POLL};
+use crate::process::{Order, Process, State};
+use crate::share::{HOSTS_FOLDER, IDENTITY_FILE, Share};
+
+/// How long a keeper may take to end, once its daemon is dead or it has been told to stop.
+const KEEPER_END_LIMIT: Duration = Duration::from_secs(20);
+/// A supervised process that keeps ending is started again after a pause that doubles up to this.
+const RESTART_PAUSE_MAX: Duration = Duration::from_secs(16);
+
+#[derive(Debug)]
+pub(crate) struct Site {
+    pub processes: Vec<Process>,
+}
+
+/// A mistake in what was asked for, as against a failure in doing it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Misuse(pub String);
+
+impl Site {
+    pub(crate) fn open(folder: &Path) -> Result<Site> {
+        if folder.join(IDENTITY_FILE).exists() {
+            return Ok(Site { processes: Process::all_in(Share::open(folder)?) });
+        }
+        let file = folder.join(FILE_NAME);
+        ensure!(file.exists(), Misuse(format!("{} holds no cluster", folder.display())));
+        let mut processes = Vec::new();
+        for host in ClusterFile::load(&file)?.hosts {
+            let share = Share::open(&folder.join(HOSTS_FOLDER).join(host.name))?;
+            processes.extend(Process::all_in(share));
+        }
+        Ok(Site { processes })
+    }
+
+    pub(crate) fn find(&self, name: &str) -> Result<&Process> {
+        self.processes.iter().find(|process| process.name == name).with_context(|| {
+            let names: Vec<_> = self.processes.iter().map(|process| &process.name[..]).collect();
+            Misuse(format!("no process is named `{name}`; there are {}", names.join(", ")))
+        })
+    }
+
+    /// Stops every process, and returns when all are gone.
+    pub(crate) fn stop(&self) -> Result<()> {
+        for process in &self.processes {
+            process.give(Order::Stop)?;
+        }
+        for process in &self.processes {
+            if !holds_within(KEEPER_END_LIMIT, || !process.has_keeper()) {
+                // The lock proves that the number is still the keeper's. Its daemon dies with it.
+                let keeper = process.progress().keeper;
+                ensure!(keeper != std::process::id(), "{} does not stop", process.name);
+                signal(keeper, Signal::KILL)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs every process, and starts again any that ends, until told to stop.
+    pub(crate) fn supervise(&self) -> Result<()> {
+        for process in &self.processes {
+            ensure!(!process.has_keeper(), Misuse(format!("{} is running already", process.name)));
+            process.withdraw(Order::Stop);
+        }
+        thread::scope(|scope| {
+            for process in &self.processes {
+                scope.spawn(|| supervise(process));
+            }
+        });
+        Ok(())
+    }
+}
+
+fn supervise(process: &Process) {
+    let mut pause = POLL;
+    while !holds_within(pause, || process.has(Order::Stop)) {
+        let started = Instant::now();
+        eprintln!("starting {}; its log is {}", process.name, process.log().display());
+        let ended = keeper_command(process)
+            .and_then(|mut command| Ok(keeper::die_with_this_thread(&mut command).status()?));
+        let reason = ended.map_or_else(|error| format!("{error:#}"), |_| process.status().detail);
+        eprintln!("{} is down: {reason}", process.name);
+        let ran_well = started.elapsed() > RESTART_PAUSE_MAX;
+        pause = if ran_well { POLL } else { (pause * 2).min(RESTART_PAUSE_MAX) };
+    }
+}
+
+/// Makes way for a new keeper. Returns false if the process is up, and so needs none.
+pub(crate) fn needs_keeper(process: &Process) -> Result<bool> {
+    // A keeper whose daemon has just died may not have noticed yet.
+    let is_up = || matches!(process.status().state, State::Waiting | State::Ready);
+    let is_starting = || process.status().pid.is_some();
+    holds_within(KEEPER_END_LIMIT, || !process.has_keeper() || is_up() || is_starting());
+    if process.has_keeper() {
+        ensure!(process.status().state != State::Down, "{} does not end", process.name);
+        return Ok(false);
+    }
+    process.withdraw(Order::Stop);
+    Ok(true)
+}
+
+/// Starts keepers that outlive this program, for those of the processes that are down.
+pub(crate) fn start_detached(processes: &[Process]) -> Result<()> {
+    let mut started = Vec::new();
+    for process in processes {
+        if needs_keeper(process)? {
+            started.push((process, keeper_command(process)?.process_group(0).spawn()?));
+        }
+    }
+    for (process, mut child) in started {
+        while process.progress().keeper != child.id() && child.try_wait()?.is_none() {
+            thread::sleep(POLL / 10);
+        }
+    }
+    Ok(())
+}
+
+fn keeper_command(process: &Process) -> Result<Command> {
+    let mut command = match &process.host().namespace {
+        Some(namespace) => {
+            let mut command = Command::new("ip");
+            command.args(["netns", "exec", namespace]).arg(this_program()?);
+            command
+        }
+        None => Command::new(this_program()?),
+    };
+    command.args(["cluster", "keep", "--dir"]).arg(&process.share.folder).arg(&process.name);
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(process.open_log()?);
+    Ok(command)
+}
+
+pub(crate) fn this_program() -> Result<PathBuf> {
+    match keeper::bundle() {
+        Some(bundle) => Ok(bundle.join("bin/contrail")),
+        None => Ok(std::env::current_exe()?),
+    }
+}
+
+/// Waits until all are ready. Fails as soon as one is down.
+pub(crate) fn wait_until_ready(processes: &[Process], limit: Duration) -> Result<()> {
+    let deadline = Instant::now() + limit;
+    loop {
+        let unready = processes.iter().filter(|process| process.status().state != State::Ready);
+        let Some(process) = unready.min_by_key(|process| process.has_keeper()) else {
+            return Ok(());
+        };
+        // A keeper that is still there tries again, even if its daemon has just crashed.
+        let (has_keeper, status) = (process.has_keeper(), process.status());
+        let (name, detail, log) = (status.name, status.detail, status.log.display());
+        ensure!(has_keeper, "{name} is down: {detail}; see {log}");
+        ensure!(Instant::now() < deadline, "{name} is not ready in {limit:?}: {detail}; see {log}");
+        thread::sleep(POLL);
+    }
+}
+
+pub(crate) fn holds_within(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + limit;
+    while !condition() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        thread::sleep(POLL / 2);
+    }
+    true
+}
+
+pub(crate) fn signal(pid: u32, signal: Signal) -> Result<()> {
+    let pid = Pid::from_raw(pid.try_into()?).context("there is no process 0")?;
+    Ok(rustix::process::kill_process(pid, signal)?)
+}

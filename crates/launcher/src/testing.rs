@@ -1,0 +1,185 @@
+//! A real cluster for tests, with no `contrail` program needed for etcd and the store.
+//!
+//! Its keepers are threads of the test, so even a test that is killed leaves no daemon behind.
+//! All calls block; an asynchronous test may make them as long as nothing else of its must run.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use contrail_settings::{ClientSettings, NodeSettings};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::keeper::{Guarding, Keeper};
+use crate::local::{self, Shape};
+use crate::process::{Order, Process};
+use crate::site::{self, Site};
+use crate::{Role, Status, ceph, etcd, node, share};
+
+const READY_LIMIT: Duration = Duration::from_secs(300);
+const CORES_PER_NODE: u32 = 2;
+
+/// Processes are named `etcd-0` to `etcd-2`, `monitor-0` to `monitor-2`, `storage-0` to
+/// `storage-4`, `gateway-0`, `gateway-1`, and `node-0` onwards. Dropping it stops them all.
+#[derive(Debug)]
+pub struct TestCluster {
+    site: Site,
+    contrail: PathBuf,
+    folder: TempDir,
+}
+
+impl TestCluster {
+    /// Starts etcd alone, with addresses and settings prepared for `nodes` nodes.
+    pub fn etcd(nodes: u8) -> Result<TestCluster> {
+        TestCluster::with_roles(nodes, &[Role::Etcd])
+    }
+
+    /// Starts etcd and the store, with addresses and settings prepared for `nodes` nodes.
+    pub fn etcd_and_store(nodes: u8) -> Result<TestCluster> {
+        TestCluster::with_roles(nodes, &[Role::Etcd, Role::Monitor, Role::Storage, Role::Gateway])
+    }
+
+    /// Starts everything. The nodes are processes of the program `contrail`.
+    pub fn whole(contrail: &Path, nodes: u8) -> Result<TestCluster> {
+        let mut cluster = TestCluster::etcd_and_store(nodes)?;
+        cluster.contrail = contrail.canonicalize()?;
+        cluster.start_roles(&[Role::Node])?;
+        Ok(cluster)
+    }
+
+    pub fn with_roles(nodes: u8, roles: &[Role]) -> Result<TestCluster> {
+        let folder = tempfile::Builder::new().prefix("contrail-cluster-").tempdir()?;
+        let shape = Shape {
+            nodes,
+            cores_per_node: Some(CORES_PER_NODE),
+            memory_per_node: None,
+            storage_size: local::DEFAULT_STORAGE_SIZE.parse().map_err(anyhow::Error::msg)?,
+            namespaces: false,
+        };
+        local::create(folder.path(), &shape)?;
+        let site = Site::open(folder.path())?;
+        let mut cluster = TestCluster { site, contrail: "contrail".into(), folder };
+        if let Err(error) = cluster.start_roles(roles) {
+            cluster.keep_logs();
+            return Err(error);
+        }
+        Ok(cluster)
+    }
+
+    /// Starts every process of these roles that is down, and waits until all of them are ready.
+    pub fn start_roles(&self, roles: &[Role]) -> Result<()> {
+        let processes = self.site.processes.iter().filter(|each| roles.contains(&each.role));
+        let processes: Vec<_> = processes.cloned().collect();
+        processes.iter().try_for_each(|process| self.spawn_keeper(process, Guarding::On))?;
+        site::wait_until_ready(&processes, READY_LIMIT)
+    }
+
+    /// What `node-INDEX` would be started with, for a test that runs the node itself.
+    pub fn node_settings(&self, index: u8) -> Result<NodeSettings> {
+        Ok(node::settings(self.site.find(&format!("node-{index}"))?))
+    }
+
+    /// The path of `client.toml`, which holds the administrator's token.
+    pub fn client_file(&self) -> PathBuf {
+        self.folder.path().join(share::CLIENT_FILE)
+    }
+
+    pub fn client_settings(&self) -> Result<ClientSettings> {
+        Ok(ClientSettings::load(&self.client_file())?)
+    }
+
+    pub fn status(&self, name: &str) -> Result<Status> {
+        Ok(self.site.find(name)?.status())
+    }
+
+    /// Kills the process, or ends its wait to start. It stays down.
+    pub fn kill(&self, name: &str) -> Result<()> {
+        let process = self.site.find(name)?;
+        if let Some(pid) = process.status().pid {
+            site::signal(pid, Signal::KILL)?;
+        }
+        Site { processes: vec![process.clone()] }.stop()
+    }
+
+    pub fn pause(&self, name: &str) -> Result<()> {
+        self.signal(name, Signal::STOP)
+    }
+
+    pub fn resume(&self, name: &str) -> Result<()> {
+        self.signal(name, Signal::CONT)
+    }
+
+    /// Starts a process that is down, and waits until it is ready.
+    pub fn start(&self, name: &str) -> Result<()> {
+        self.begin_start(name)?;
+        self.wait_until_ready(name)
+    }
+
+    /// Starts a process without waiting, for one that needs others that are down too.
+    pub fn begin_start(&self, name: &str) -> Result<()> {
+        self.spawn_keeper(self.site.find(name)?, Guarding::On)
+    }
+
+    /// Starts an etcd member or a monitor as it would start by itself, on whatever disk it has.
+    pub fn begin_start_without_guard(&self, name: &str) -> Result<()> {
+        self.spawn_keeper(self.site.find(name)?, Guarding::Off)
+    }
+
+    pub fn wait_until_ready(&self, name: &str) -> Result<()> {
+        site::wait_until_ready(std::slice::from_ref(self.site.find(name)?), READY_LIMIT)
+    }
+
+    /// What `contrail cluster accept-loss` does.
+    pub fn accept_loss(&self, name: &str) -> Result<()> {
+        self.site.find(name)?.give(Order::AcceptLoss)
+    }
+
+    /// What `contrail cluster ceph` does, such as `("osd pool set", ["pool=...", ...])`.
+    pub fn ceph(&self, command: &str, arguments: &[String]) -> Result<String> {
+        ceph::operator_command(&self.site, command, arguments)
+    }
+
+    /// Writes a key through whichever etcd member takes it. Not for asynchronous tests.
+    pub fn etcd_put(&self, key: &str, value: &str) -> Result<()> {
+        self.etcd_client()?.on_any(|member| member.put(key, value, None))
+    }
+
+    pub fn etcd_get(&self, key: &str) -> Result<Option<String>> {
+        self.etcd_client()?.on_any(|member| member.get(key))
+    }
+
+    fn etcd_client(&self) -> Result<etcd::Client> {
+        etcd::Client::for_cluster(&self.site.find("etcd-0")?.share)
+    }
+
+    fn signal(&self, name: &str, signal: Signal) -> Result<()> {
+        site::signal(self.status(name)?.pid.with_context(|| format!("{name} is down"))?, signal)
+    }
+
+    fn spawn_keeper(&self, process: &Process, guarding: Guarding) -> Result<()> {
+        if site::needs_keeper(process)? {
+            let (keeper, contrail) = (Keeper::new(process.clone())?, self.contrail.clone());
+            std::thread::spawn(move || keeper.run(&contrail, guarding));
+        }
+        Ok(())
+    }
+
+    fn keep_logs(&mut self) {
+        self.folder.disable_cleanup(true);
+        // The data is large, and a failure to remove it should not hide the test's own.
+        let _ = self.site.stop();
+        let _ = std::fs::remove_dir_all(self.folder.path().join("data"));
+        eprintln!("the cluster's logs are kept in {}", self.folder.path().join("logs").display());
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.keep_logs();
+        } else if let Err(error) = self.site.stop() {
+            eprintln!("cannot stop the cluster: {error:#}");
+        }
+    }
+}
