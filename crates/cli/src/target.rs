@@ -3,16 +3,19 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use contrail_client::Client;
 use contrail_query::{Query, Row};
-use contrail_recording::Recording;
+use contrail_recording::{Recording, RecordingId};
 
-use crate::local::Local;
+use crate::{cluster, cluster::Cluster, local::Local};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Target {
-    /// The recording's folder
+    /// The recording's folder; or on a cluster its ID, the start of that, or its name
     #[arg(value_name = "REC")]
     recording: PathBuf,
+    #[command(flatten)]
+    cluster: Cluster,
 }
 
 /// Takes an answer's rows in ascending order, some at a time. An error from it ends the query.
@@ -20,8 +23,23 @@ pub(crate) type Deliver<'a> = &'a mut dyn FnMut(&[Row]) -> anyhow::Result<()>;
 
 impl Target {
     pub(crate) async fn open(&self) -> anyhow::Result<Recording> {
-        Recording::open_folder(&self.recording)
-            .with_context(|| format!("cannot open {}", self.recording.display()))
+        let opened = match self.on_cluster().await? {
+            Some((client, id)) => Recording::open(client.recording_store(id)).await,
+            None => Recording::open_folder(&self.recording),
+        };
+        opened.with_context(|| format!("cannot open {}", self.recording.display()))
+    }
+
+    /// `None` for a folder. A folder here wins over a recording of the same name on the cluster.
+    async fn on_cluster(&self) -> anyhow::Result<Option<(Client, RecordingId)>> {
+        let name = self.recording.to_string_lossy();
+        let may_be_remote = self.cluster.is_named() || name.parse::<RecordingId>().is_ok();
+        if !may_be_remote || name.contains('/') || self.recording.is_dir() {
+            return Ok(None);
+        }
+        let client = self.cluster.client()?;
+        let id = cluster::find_recording(&client, &name).await?;
+        Ok(Some((client, id)))
     }
 
     /// Returns without an error only once the whole answer has been delivered.

@@ -99,13 +99,13 @@ impl Client {
         self.json(|node| node.request(Method::GET, &format!("/v1/recordings/{id}"))).await
     }
 
-    pub async fn delete_recording(&self, id: RecordingId) -> Result<(), Error> {
-        self.recording(id).await?;
+    pub async fn delete_recording(&self, id: RecordingId) -> Result<SavedRecording, Error> {
+        let recording = self.recording(id).await?;
         let path = format!("/v1/recordings/{id}");
         match self.exchange(|node| node.bulk(Method::DELETE, &path), Response::bytes).await {
             // It was there a moment ago, so this is the repeat of a request that worked.
-            Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => Ok(()),
-            outcome => outcome.map(drop),
+            Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => Ok(recording),
+            outcome => outcome.map(|_| recording),
         }
     }
 
@@ -138,9 +138,7 @@ impl WholeObjects for Remote {
         let route = format!("/v1/recordings/{id}/{path}");
         let bytes = self.lane().exchange(|node| node.bulk(Method::GET, &route), Response::bytes);
         bytes.await.map_err(|error| match error.code() {
-            Some(
-                ErrorCode::UnknownRecording | ErrorCode::UnknownChunk | ErrorCode::BadRecording,
-            ) => not_found(error.into()),
+            Some(ErrorCode::UnknownRecording | ErrorCode::UnknownChunk) => not_found(error.into()),
             _ => through_store(error),
         })
     }

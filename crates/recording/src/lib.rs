@@ -36,5 +36,5 @@ pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest, S
 pub use recorder::{Cadence, Options, Progress, record, record_in_memory};
 pub use recording::Recording;
 pub use replay::Replay;
-pub use storage::create_folder;
+pub use storage::{create_folder, existing_folder};
 pub use traffic::{Message, Messages, Traffic, TrafficError, TrafficReader, TrafficWriter};

@@ -3,12 +3,12 @@
 use std::{path::Path, sync::Arc};
 
 use contrail_machine::{End, InstructionCount, PAGE_SIZE, Program, Time};
-use object_store::{ObjectStore, local::LocalFileSystem};
+use object_store::ObjectStore;
 
 use crate::{
     Error, Facts, Manifest, RecordingId, Side,
     manifest::{Contents, Log},
-    storage::{Storage, block_on},
+    storage::{Storage, block_on, existing_folder},
     stream::{Piece, StreamReader},
 };
 
@@ -44,12 +44,7 @@ impl Recording {
     }
 
     pub fn open_folder(path: &Path) -> Result<Recording, Error> {
-        if !path.is_dir() {
-            return Err(Error::Missing);
-        }
-        let store = LocalFileSystem::new_with_prefix(path)
-            .map_err(|error| Error::store(format!("open {}", path.display()), error))?;
-        block_on(Recording::open(Arc::new(store)))
+        block_on(Recording::open(existing_folder(path)?))
     }
 
     fn load(storage: Storage, stored_manifest: &[u8]) -> Result<Recording, Error> {

@@ -50,6 +50,16 @@ pub fn create_folder(path: &Path) -> Result<Arc<dyn ObjectStore>, Error> {
     Ok(Arc::new(store.with_fsync(true)))
 }
 
+/// The store of a recording that is in a folder already.
+pub fn existing_folder(path: &Path) -> Result<Arc<dyn ObjectStore>, Error> {
+    if !path.is_dir() {
+        return Err(Error::Missing);
+    }
+    let store = LocalFileSystem::new_with_prefix(path)
+        .map_err(|error| Error::store(format!("open {}", path.display()), error))?;
+    Ok(Arc::new(store))
+}
+
 impl Storage {
     pub(crate) fn new(store: Arc<dyn ObjectStore>) -> Storage {
         let current = Handle::try_current()

@@ -50,7 +50,7 @@ struct Metered<'a> {
     shown: u64,
 }
 
-pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { guest, instructions, seed, incidents, traffic_out, .. } = arguments;
     let workload = Workload::new(guest, InstructionCount(instructions), seed).map_err(bad_input)?;
     let options =
@@ -64,7 +64,9 @@ pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     let bar = progress::bar("generating", Some(instructions));
     let mut traffic = Metered { generator: Generator::new(workload, copy)?, bar: &bar, shown: 0 };
-    if let Err(error) = arguments.destination.record(guest.elf(), &mut traffic, &options, &bar) {
+    if let Err(error) =
+        arguments.destination.record(guest.elf(), &mut traffic, &options, &bar).await
+    {
         // A traffic file has no end marker, so part of one would pass for the whole.
         let is_plain_file = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_file());
         let _ = traffic_out.filter(is_plain_file).map(fs::remove_file);

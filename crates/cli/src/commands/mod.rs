@@ -8,10 +8,12 @@ mod info;
 mod node;
 mod query;
 mod record;
+mod recordings;
 mod replay;
 mod sinks;
 mod sources;
 mod token;
+mod transfer;
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -31,6 +33,12 @@ pub(crate) enum Command {
     Query(query::Arguments),
     /// Run a whole recording again, and check that nothing in it is damaged
     Replay(replay::Arguments),
+    /// Save a recording on a cluster, and print its ID; run it again to resume
+    Upload(transfer::Upload),
+    /// Copy a cluster's recording into a folder, checking every chunk
+    Download(transfer::Download),
+    /// List a cluster's recordings, or delete one
+    Recordings(recordings::Arguments),
     /// Issue, list and revoke users' tokens
     Token(token::Arguments),
     /// Start, inspect and stop a cluster, on one machine or on many
@@ -44,14 +52,17 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) async fn run(self) -> anyhow::Result<()> {
         match self {
-            Command::Record(arguments) => record::run(arguments),
-            Command::Generate(arguments) => generate::run(arguments),
+            Command::Record(arguments) => record::run(arguments).await,
+            Command::Generate(arguments) => generate::run(arguments).await,
             Command::Info(arguments) => info::run(arguments).await,
             Command::Events(arguments) => events::run(arguments).await,
             Command::Sources(arguments) => sources::run(arguments).await,
             Command::Sinks(arguments) => sinks::run(arguments).await,
             Command::Query(arguments) => query::run(arguments).await,
             Command::Replay(arguments) => replay::run(arguments).await,
+            Command::Upload(arguments) => transfer::upload(arguments).await,
+            Command::Download(arguments) => transfer::download(arguments).await,
+            Command::Recordings(arguments) => recordings::run(arguments).await,
             Command::Token(arguments) => token::run(arguments).await,
             Command::Cluster(arguments) => cluster::run(arguments).await,
             Command::Node(arguments) => node::run(arguments).await,

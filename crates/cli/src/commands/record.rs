@@ -5,15 +5,17 @@ use std::{
     io::{self, Read},
     ops::ControlFlow,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use contrail_recording::{Cadence, Error, Options, Progress, Traffic, TrafficReader};
+use contrail_recording::{Cadence, Error, Options, Progress, Recording, Traffic, TrafficReader};
 use indicatif::{HumanCount, ProgressBar};
+use object_store::ObjectStore;
 
 use super::info;
-use crate::{exit::bad_input, output, progress, values};
+use crate::{cluster::Cluster, exit::bad_input, output, progress, values};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -34,14 +36,19 @@ pub(crate) struct Arguments {
 #[derive(Debug, clap::Args)]
 pub(super) struct Destination {
     /// The folder to put the recording in
-    #[arg(long, value_name = "REC")]
-    out: PathBuf,
+    #[arg(long, value_name = "REC", required_unless_present = "upload")]
+    out: Option<PathBuf>,
+    /// Stream it to the cluster under this name, with no local copy, and print its ID once saved
+    #[arg(long, value_name = "NAME", conflicts_with = "out")]
+    upload: Option<String>,
+    #[command(flatten)]
+    cluster: Cluster,
     /// Describe the recording as one JSON object
     #[arg(long)]
     json: bool,
 }
 
-pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { guest, traffic: path, checkpoint_every: cadence, destination } = arguments;
     let reading = |path: &Path| format!("cannot read {}", path.display());
     let elf = fs::read(&guest).with_context(|| reading(&guest)).map_err(bad_input)?;
@@ -50,7 +57,7 @@ pub(crate) fn run(arguments: Arguments) -> anyhow::Result<()> {
     let traffic = TrafficReader::new(bar.wrap_read(file));
     let mut traffic = traffic.with_context(|| reading(&path)).map_err(bad_input)?;
 
-    let outcome = destination.record(&elf, &mut traffic, &Options { cadence }, &bar);
+    let outcome = destination.record(&elf, &mut traffic, &Options { cadence }, &bar).await;
     outcome.map_err(|error| match error.downcast_ref() {
         Some(Error::Program(_)) => error.context(reading(&guest)),
         Some(Error::Traffic(_)) => error.context(reading(&path)),
@@ -70,7 +77,7 @@ fn open(path: &Path) -> io::Result<(Box<dyn Read>, Option<u64>)> {
 
 impl Destination {
     /// Records a run and describes it. The caller moves `bar` along as the traffic is used up.
-    pub(super) fn record(
+    pub(super) async fn record(
         &self,
         elf: &[u8],
         traffic: &mut dyn Traffic,
@@ -82,25 +89,37 @@ impl Destination {
             bar.set_message(format!("{instructions} instructions, {stored} stored"));
             ControlFlow::Continue(())
         };
-        let is_new = !self.out.exists();
-        let outcome = contrail_recording::create_folder(&self.out).and_then(|store| {
-            contrail_recording::record(store, elf, traffic, options, &mut report)
-        });
+        let mut record =
+            |store| contrail_recording::record(store, elf, traffic, options, &mut report);
+        let (outcome, place) = match &self.out {
+            Some(folder) => (record_into(folder, record), folder.display().to_string()),
+            None => {
+                let name = self.upload.as_deref().unwrap_or_default();
+                (record(self.cluster.client()?.streamed_upload(name).await?), "the cluster".into())
+            }
+        };
         bar.finish_and_clear();
-        let recording = outcome.map_err(|error| {
-            // Chunks without a manifest are harmless, but they may be what has filled the disk.
-            if is_new && !matches!(error, Error::Exists) {
-                let _ = fs::remove_dir_all(&self.out);
-            }
-            match error {
-                Error::Program(_) | Error::Traffic(_) => anyhow::Error::new(error),
-                _ => anyhow::Error::new(error)
-                    .context(format!("cannot record into {}", self.out.display())),
-            }
+        let recording = outcome.map_err(|error| match error {
+            Error::Program(_) | Error::Traffic(_) => anyhow::Error::new(error),
+            _ => anyhow::Error::new(error).context(format!("cannot record into {place}")),
         })?;
-        match self.json {
-            true => output::json(&info::Description::of(&recording)),
-            false => output::line(info::text(&recording)),
+        match (self.json, &self.out) {
+            (true, _) => output::json(&info::Description::of(&recording)),
+            (false, Some(_)) => output::line(info::text(&recording)),
+            (false, None) => output::line(recording.id()),
         }
     }
+}
+
+fn record_into(
+    folder: &Path,
+    record: impl FnOnce(Arc<dyn ObjectStore>) -> Result<Recording, Error>,
+) -> Result<Recording, Error> {
+    let is_new = !folder.exists();
+    contrail_recording::create_folder(folder).and_then(record).inspect_err(|error| {
+        // Chunks without a manifest are harmless, but they may be what has filled the disk.
+        if is_new && !matches!(error, Error::Exists) {
+            let _ = fs::remove_dir_all(folder);
+        }
+    })
 }

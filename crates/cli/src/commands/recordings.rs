@@ -1,0 +1,79 @@
+//! `contrail recordings`
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use contrail_api::{RecordingList, SavedRecording};
+use contrail_machine::Time;
+use indicatif::HumanCount;
+
+use crate::{cluster, cluster::Cluster, output, words};
+
+/// As much of an ID as a list shows. Any command takes the start of an ID for the whole.
+const SHOWN_DIGITS: usize = 12;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    action: Option<Action>,
+    /// Print one JSON object
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Action {
+    /// Delete a recording for good; refused while a query on it runs
+    Delete {
+        /// Its ID, the start of that, or its name
+        recording: String,
+    },
+    /// Rebuild the catalog from the store, after etcd's data was lost
+    Rebuild,
+}
+
+pub(crate) async fn run(Arguments { action, json, cluster }: Arguments) -> anyhow::Result<()> {
+    let client = cluster.client()?;
+    match action {
+        None => print(client.recordings().await?, json),
+        Some(Action::Delete { recording }) => {
+            let id = cluster::find_recording(&client, &recording).await?;
+            let deleted = client.delete_recording(id).await?;
+            match json {
+                true => output::json(&deleted),
+                false => output::line(format!("Deleted {id}.")),
+            }
+        }
+        Some(Action::Rebuild) => {
+            let rebuild = client.rebuild_catalog().await?;
+            print(rebuild.restored, json)?;
+            let problems = rebuild.problems.join("\n  ");
+            ensure!(problems.is_empty(), "these were left as they are:\n  {problems}");
+            Ok(())
+        }
+    }
+}
+
+fn print(recordings: Vec<SavedRecording>, json: bool) -> anyhow::Result<()> {
+    if json {
+        return output::json(&RecordingList { recordings });
+    }
+    let line = |[id, uploaded, instructions, stored, owner, name]: [&str; 6]| {
+        output::line(format!(
+            "{id:SHOWN_DIGITS$.SHOWN_DIGITS$}  {uploaded:16.16}  {instructions:>17}  {stored:>9}  \
+             {owner:13}  {name}"
+        ))
+    };
+    line(["ID", "UPLOADED (UTC)", "INSTRUCTIONS", "STORED", "OWNER", "NAME"])?;
+    recordings.iter().try_for_each(|recording| {
+        line([
+            &recording.id,
+            &words::time(Time(recording.uploaded_unix_seconds.saturating_mul(1_000_000_000))),
+            &HumanCount(recording.facts.instructions.0).to_string(),
+            &ByteSize(recording.stored_bytes.0).to_string(),
+            &recording.owner,
+            &recording.name,
+        ])
+    })
+}

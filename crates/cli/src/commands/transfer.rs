@@ -1,0 +1,63 @@
+//! `contrail upload` and `contrail download`
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use contrail_recording::{Error, MANIFEST_NAME};
+use indicatif::ProgressBar;
+
+use crate::{cluster, cluster::Cluster, output, progress};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Upload {
+    /// The recording's folder
+    #[arg(value_name = "REC")]
+    folder: PathBuf,
+    /// What to call it on the cluster [default: the folder's name]
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Download {
+    /// Its ID, the start of that, or its name
+    recording: String,
+    /// The folder to put the recording in
+    #[arg(long, value_name = "REC")]
+    out: PathBuf,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) async fn upload(Upload { folder, name, cluster }: Upload) -> anyhow::Result<()> {
+    let client = cluster.client()?;
+    let failed = || format!("cannot upload {}", folder.display());
+    let source = contrail_recording::existing_folder(&folder).with_context(failed)?;
+    let own_name = || Some(folder.canonicalize().ok()?.file_name()?.to_string_lossy().into_owned());
+    let name = name.or_else(own_name).unwrap_or_default();
+    let bar = progress::bar("uploading", Some(0));
+    let id = client.upload(&*source, &name, &|done, total| show(&bar, done, total)).await;
+    drop(bar);
+    output::line(id.with_context(failed)?)
+}
+
+pub(crate) async fn download(Download { recording, out, cluster }: Download) -> anyhow::Result<()> {
+    let client = cluster.client()?;
+    let id = cluster::find_recording(&client, &recording).await?;
+    let failed = || format!("cannot download into {}", out.display());
+    if out.join(MANIFEST_NAME).exists() {
+        return Err(Error::Exists).with_context(failed);
+    }
+    let target = contrail_recording::create_folder(&out).with_context(failed)?;
+    let bar = progress::bar("downloading", Some(0));
+    client.download(id, &*target, &|done, total| show(&bar, done, total)).await.with_context(failed)
+}
+
+fn show(bar: &ProgressBar, done: u64, total: u64) {
+    bar.set_length(total);
+    bar.set_position(done);
+    bar.set_message(format!("{} of {}", ByteSize(done), ByteSize(total)));
+}
