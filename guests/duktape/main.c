@@ -11,11 +11,11 @@ enum { SCRIPT_CHANNEL = 0, MESSAGE_LIMIT = 65536 };
 
 int main(void) {
     static char buffer[MESSAGE_LIMIT];
+    struct contrail_message message = contrail_recv(buffer, sizeof buffer);
+    /* Duktape reads the clock as it starts, and before the first message that stands at 1970. */
     duk_context *context = duk_create_heap_default();
     if (!context) abort();
-    for (;;) {
-        struct contrail_message message = contrail_recv(buffer, sizeof buffer);
-        if (message.length == 0) return 0;
+    for (; message.length > 0; message = contrail_recv(buffer, sizeof buffer)) {
         if (message.channel == SCRIPT_CHANNEL) {
             duk_peval_lstring(context, buffer, message.length);
         } else {

@@ -46,10 +46,10 @@ char *copy_string(struct slice slice) {
 int main(void) {
     static char buffer[RECEIVE_CAPACITY];
     unsigned log_flushed = 0;
+    struct contrail_message message = contrail_recv(buffer, sizeof buffer);
+    /* Before the first message the clock stands at 1970, and so would this input. */
     contrail_random(&hash_seed, sizeof hash_seed);
-    for (;;) {
-        struct contrail_message message = contrail_recv(buffer, sizeof buffer);
-        if (message.length == 0) break;
+    for (; message.length > 0; message = contrail_recv(buffer, sizeof buffer)) {
         now = contrail_clock() / 1000000000;
         reply.channel = message.channel;
         receive(message.channel, (struct slice){buffer, message.length}, &reply);

@@ -4,9 +4,9 @@
 
 enum {
     CACHE_CAPACITY = 50000,
-    /* A cached route is planned again when it is this old, or traffic has made it a quarter slower. */
+    /* A cached route is planned again when it is this old, or has become a quarter slower. */
     CACHE_SECONDS = 3600,
-    /* A search gives up after queueing this many junctions, so that no request holds up the rest. */
+    /* A search gives up after queueing this many junctions, lest it hold up other requests. */
     SEARCH_LIMIT = 30000,
 };
 

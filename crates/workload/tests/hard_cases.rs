@@ -102,7 +102,6 @@ fn unions_per_instruction(guest: Guest, total: u64, start: u64, length: u64) -> 
 #[test]
 fn a_third_of_the_blowup_guests_instructions_leave_a_live_union() {
     let (_, live) = unions_per_instruction(Guest::Blowup, 20_000_000, 10_000_000, 5_000_000);
-    println!("{live}");
     assert!((0.30..0.37).contains(&live), "{live}");
 }
 
@@ -111,6 +110,5 @@ fn the_skew_guest_has_one_phase_dense_in_unions() {
     // By the load of the day, 09:00 comes after 51.8% of the instructions.
     let (usual, _) = unions_per_instruction(Guest::Skew, 50_000_000, 20_000_000, 1_000_000);
     let (dense, _) = unions_per_instruction(Guest::Skew, 50_000_000, 26_100_000, 1_000_000);
-    println!("{usual} {dense}");
     assert!(dense > 1.0 && dense > 100.0 * usual, "{dense} against {usual}");
 }

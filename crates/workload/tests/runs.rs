@@ -33,8 +33,7 @@ fn runs_have_the_size_asked_for_and_span_six_hours() {
             let ratio = history.instructions.0 as f64 / asked as f64;
             assert!((1.0..1.0 + tolerance).contains(&ratio), "{guest} at {asked}: {ratio}");
             assert_eq!(history.end, End::Exit { code: 0 }, "{guest}");
-            let mut times =
-                history.inputs.iter().map(|input| input.time.0).filter(|&time| time > 0);
+            let mut times = history.inputs.iter().map(|input| input.time.0);
             let (first, last) = (times.next().unwrap(), times.next_back().unwrap());
             assert_eq!(last - first, 6 * HOUR, "{guest}");
         }
