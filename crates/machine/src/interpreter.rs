@@ -92,6 +92,10 @@ impl Machine {
         Machine { cpu, memory, program }
     }
 
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
     /// Runs until `until` instructions have completed, the observer wants a pause, or the run
     /// ends. A machine whose run has ended must not be run again.
     pub fn run<W: World>(

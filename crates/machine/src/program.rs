@@ -5,7 +5,7 @@ use object::{
     read::elf::{FileHeader, ProgramHeader},
 };
 
-use crate::{Address, Instruction, MEMORY_END, MEMORY_START, Memory, Op, decode};
+use crate::{Address, Instruction, MEMORY_END, MEMORY_START, Memory, Op, PAGE_SIZE, decode};
 
 /// Segments may share bytes of the file, so without a limit a small file could demand gigabytes.
 const MAX_LOADED_BYTES: u64 = 256 << 20;
@@ -89,6 +89,16 @@ impl Program {
 
     pub fn entry(&self) -> Address {
         self.entry
+    }
+
+    /// Whether the address shares a page with code, and so can never be written.
+    pub fn is_read_only(&self, address: Address) -> bool {
+        let page = |address: u32| address as usize / PAGE_SIZE;
+        let last_page = |segment: &Segment| page(segment.address + (segment.size - 1));
+        let first = self.segments.partition_point(|segment| last_page(segment) < page(address.0));
+        (self.segments[first..].iter())
+            .take_while(|segment| page(segment.address) <= page(address.0))
+            .any(|segment| segment.executable)
     }
 
     /// Leaves `memory` as it is before the first instruction, with no page counted as changed.

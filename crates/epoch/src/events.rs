@@ -1,0 +1,84 @@
+//! An epoch's own inputs or outputs, so that a summary can serve a query with no other reading.
+
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, Time};
+
+/// Within an epoch, the bytes of its events are named by 32-bit offsets from the first.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Events {
+    pub(crate) first_number: EventNumber,
+    pub(crate) first_position: Position,
+    pub(crate) entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Entry {
+    /// The offset just past its last byte.
+    end: u32,
+    channel: u32,
+    time: u64,
+    instruction: u64,
+}
+
+impl Events {
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The event, and the offsets of its bytes.
+    pub fn get(&self, index: usize) -> (Event, Range<u32>) {
+        let Entry { end, channel, time, instruction } = self.entries[index];
+        let start = index.checked_sub(1).map_or(0, |before| self.entries[before].end);
+        let event = Event {
+            number: EventNumber(self.first_number.0 + index as u64),
+            position: self.position(start),
+            len: end - start,
+            channel: Channel(channel),
+            time: Time(time),
+            instruction: InstructionCount(instruction),
+        };
+        (event, start..end)
+    }
+
+    /// The index of the event that has the byte at `offset`.
+    pub fn index_at(&self, offset: u32) -> usize {
+        self.entries.partition_point(|entry| entry.end <= offset)
+    }
+
+    /// How many of the events happened before `moment`.
+    pub fn count_before(&self, moment: InstructionCount) -> usize {
+        self.entries.partition_point(|entry| entry.instruction < moment.0)
+    }
+
+    pub fn position(&self, offset: u32) -> Position {
+        Position(self.first_position.0 + u64::from(offset))
+    }
+
+    pub(crate) fn starting_at(first_number: EventNumber, first_position: Position) -> Events {
+        Events { first_number, first_position, entries: Vec::new() }
+    }
+
+    /// Returns the offset of the event's first byte.
+    pub(crate) fn push(&mut self, event: &Event) -> u32 {
+        let start = self.end();
+        assert_eq!(self.position(start), event.position, "an event was missed");
+        self.entries.push(Entry {
+            end: start + event.len,
+            channel: event.channel.0,
+            time: event.time.0,
+            instruction: event.instruction.0,
+        });
+        start
+    }
+
+    pub(crate) fn end(&self) -> u32 {
+        self.entries.last().map_or(0, |entry| entry.end)
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of_val(&self.entries[..])
+    }
+}

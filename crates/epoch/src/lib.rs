@@ -1,0 +1,24 @@
+//! One epoch's dependency graph: logged during replay, collected as it grows, and sealed into a
+//! [`Summary`].
+//!
+//! An epoch knows nothing of earlier taint, nor of any query. Every location starts as "whatever
+//! was here", so a summary is a pure function of the recording, the policy and the span, and is
+//! exact for every register and byte at its end, wherever it was cut.
+
+mod adjacency;
+mod columns;
+mod events;
+mod logger;
+mod ports;
+mod rules;
+mod seal;
+mod shadow;
+mod summary;
+mod tag;
+mod unions;
+
+pub use adjacency::Adjacency;
+pub use events::Events;
+pub use logger::{InputTooLarge, Logger};
+pub use ports::{BLOCK, Port, Ports};
+pub use summary::{Reach, Stretch, Summary, Vertex};

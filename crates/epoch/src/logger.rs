@@ -1,0 +1,214 @@
+//! Watches a replay and keeps its graph within a budget.
+
+use std::{error, fmt};
+
+use contrail_machine::{
+    Address, Event, Instruction, InstructionCount, Machine, Observer, Op, Register, Span,
+};
+use contrail_query::Policy;
+
+use crate::{
+    Events, Port, Summary, Vertex,
+    rules::Tracker,
+    seal::seal,
+    shadow::Shadow,
+    tag::{CLEAN_LANES, Lanes, Tag},
+    unions::{Roots, Unions},
+};
+
+/// Meant to be reused from one epoch to the next, to spare the host's page faults.
+///
+/// Call [`Logger::begin`], then replay with the logger as the observer, calling [`Logger::tidy`]
+/// at least every [`Logger::STRIDE`] instructions and at every pause, then [`Logger::seal`].
+pub struct Logger {
+    tracker: Tracker,
+    start: InstructionCount,
+    budget_bytes: usize,
+    inputs: Events,
+    outputs: Events,
+    /// The output bytes that are not clean. Until sealing, the "vertex" of each is a tag.
+    sent: Vec<Port>,
+    /// The length of the log at which it is next collected.
+    collect_at: usize,
+    refused: Option<InputTooLarge>,
+}
+
+/// One input cannot be cut in two, so it must fit in the budget by itself.
+#[derive(Clone, Copy, Debug)]
+pub struct InputTooLarge(Event);
+
+/// A log this short is not worth a scan of the shadow.
+const LEAST_UNIONS_TO_COLLECT: usize = 1 << 20;
+/// These three keep tags and offsets within their ranges, whatever the budget.
+const MOST_UNIONS: usize = 1 << 27;
+const MOST_EVENT_BYTES: u32 = 1 << 28;
+const LARGEST_INPUT: u32 = (1 << 30) - MOST_EVENT_BYTES;
+/// An input of this size is taken even under a budget that it passes.
+const ALWAYS_ALLOWED_INPUT: u32 = 1 << 22;
+/// Sealing holds the log, an owner for each union and the edges in both directions all at once.
+const BYTES_PER_SEALED_UNION: usize = 40;
+
+impl Logger {
+    pub const STRIDE: u64 = 1 << 16;
+
+    pub fn new() -> Logger {
+        Logger {
+            tracker: Tracker {
+                policy: Policy::Data,
+                registers: [CLEAN_LANES; 32],
+                shadow: Shadow::new(),
+                unions: Unions::new(),
+            },
+            start: InstructionCount(0),
+            budget_bytes: 0,
+            inputs: Events::default(),
+            outputs: Events::default(),
+            sent: Vec::new(),
+            collect_at: 0,
+            refused: None,
+        }
+    }
+
+    /// Starts an epoch where `machine` stands. The budget covers logging and sealing.
+    pub fn begin(&mut self, machine: &Machine, policy: Policy, budget_bytes: usize) {
+        let tracker = &mut self.tracker;
+        tracker.policy = policy;
+        tracker.registers = std::array::from_fn(|register| Tag::untouched(register as u32 * 4));
+        tracker.registers[0] = CLEAN_LANES;
+        tracker.shadow.reset(machine.program().clone());
+        tracker.unions.reset();
+        self.start = machine.cpu.instructions;
+        self.budget_bytes = budget_bytes;
+        self.inputs = Events::starting_at(machine.cpu.next_input, machine.cpu.input_position);
+        self.outputs = Events::starting_at(machine.cpu.next_output, machine.cpu.output_position);
+        self.sent.clear();
+        self.refused = None;
+        self.plan_collection();
+    }
+
+    /// Collects the log if that is due. Returns whether there is room for the epoch to go on.
+    pub fn tidy(&mut self) -> Result<bool, InputTooLarge> {
+        if let Some(refused) = self.refused {
+            return Err(refused);
+        }
+        if self.tracker.unions.parents.len() >= self.collect_at {
+            self.collect();
+            // Going on with less room than this would mean collecting all the time.
+            if self.tracker.unions.parents.len() >= self.room_for_unions() / 4 * 3 {
+                return Ok(false);
+            }
+            self.plan_collection();
+        }
+        self.collect_at = self.collect_at.min(self.room_for_unions());
+        Ok(!self.wants_pause())
+    }
+
+    pub fn seal(&mut self, end: InstructionCount) -> Summary {
+        assert!(self.refused.is_none(), "an epoch that refused an input has no true summary");
+        self.collect();
+        let events = [&mut self.inputs, &mut self.outputs].map(std::mem::take);
+        seal(Span { start: self.start, end }, &self.tracker, &self.sent, events)
+    }
+
+    fn collect(&mut self) {
+        let Tracker { registers, shadow, unions, .. } = &mut self.tracker;
+        unions.collect(&mut Holders { registers, shadow, sent: &mut self.sent });
+    }
+
+    /// A collection costs as much as the roots and the survivors, so it waits for as many new
+    /// unions. That bounds its share of the time.
+    fn plan_collection(&mut self) {
+        let roots = self.tracker.shadow.bytes() / size_of::<Tag>() + self.sent.len();
+        let due = (2 * self.tracker.unions.parents.len() + roots).max(LEAST_UNIONS_TO_COLLECT);
+        self.collect_at = due.min(self.room_for_unions());
+    }
+
+    fn room_for_unions(&self) -> usize {
+        let left = self.budget_bytes.saturating_sub(self.bytes_apart_from_unions());
+        (left / BYTES_PER_SEALED_UNION).min(MOST_UNIONS)
+    }
+
+    /// What is held now, and as much again for the ports and vertices that sealing makes of it.
+    fn bytes_apart_from_unions(&self) -> usize {
+        let events = self.inputs.memory_bytes() + self.outputs.memory_bytes();
+        2 * (self.tracker.shadow.bytes() + 2 * size_of_val(&self.sent[..]) + events)
+    }
+}
+
+impl Observer for Logger {
+    #[inline(always)]
+    fn instruction(&mut self, op: Op, instruction: &Instruction, address: Address) {
+        self.tracker.apply(op, instruction, address);
+    }
+
+    fn input(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
+        let affordable = self.budget_bytes / size_of::<Tag>();
+        if event.len > LARGEST_INPUT
+            || (event.len > ALWAYS_ALLOWED_INPUT && event.len as usize > affordable)
+        {
+            self.refused = Some(InputTooLarge(*event));
+            return;
+        }
+        let first = self.inputs.push(event);
+        self.tracker.shadow.fill(buffer, event.len, |offset| Tag::input(first + offset));
+    }
+
+    fn output(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
+        let mut place = self.outputs.push(event);
+        self.tracker.shadow.read(buffer, event.len, |tag| {
+            if tag != Tag::CLEAN {
+                Port::append_tag(&mut self.sent, place, tag);
+            }
+            place += 1;
+        });
+    }
+
+    fn call_result(&mut self, register: Register) {
+        self.tracker.registers[register.index()] = CLEAN_LANES;
+    }
+
+    fn wants_pause(&self) -> bool {
+        self.refused.is_some()
+            || self.inputs.end().max(self.outputs.end()) >= MOST_EVENT_BYTES
+            || self.bytes_apart_from_unions() >= self.budget_bytes
+    }
+}
+
+struct Holders<'a> {
+    registers: &'a mut [Lanes; 32],
+    shadow: &'a mut Shadow,
+    sent: &'a mut [Port],
+}
+
+impl Roots for Holders<'_> {
+    fn for_each(&mut self, mut visit: impl FnMut(&mut Tag)) {
+        self.registers.as_flattened_mut().iter_mut().for_each(&mut visit);
+        self.shadow.tags_mut().iter_mut().for_each(&mut visit);
+        for port in self.sent.iter_mut() {
+            let mut tag = Tag(port.vertex.0);
+            visit(&mut tag);
+            port.vertex = Vertex(tag.0);
+        }
+    }
+}
+
+impl Default for Logger {
+    fn default() -> Logger {
+        Logger::new()
+    }
+}
+
+impl fmt::Debug for Logger {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Logger(from {})", self.start)
+    }
+}
+
+impl fmt::Display for InputTooLarge {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Event { number, len, .. } = self.0;
+        write!(formatter, "input {number} has {len} bytes, too many to track in one epoch's memory")
+    }
+}
+
+impl error::Error for InputTooLarge {}

@@ -1,0 +1,137 @@
+//! A tag for every byte of guest memory, at a cost only for the lines that an epoch touches.
+//!
+//! A server changes nearly every page of its heap in an epoch but few of its bytes, so the unit
+//! is a 64-byte line and not a page.
+
+use std::sync::Arc;
+
+use contrail_machine::{Address, MEMORY_END, Program};
+
+use crate::tag::{CLEAN_LANES, Lanes, Tag};
+
+pub(crate) const LINE: usize = 64;
+
+pub(crate) struct Shadow {
+    /// For each line of memory, 1 more than its index in `lines`, or 0 if it is untouched.
+    directory: Vec<u32>,
+    lines: Vec<[Tag; LINE]>,
+    /// Where each of `lines` starts.
+    addresses: Vec<u32>,
+    program: Option<Arc<Program>>,
+}
+
+impl Shadow {
+    pub(crate) fn new() -> Shadow {
+        let directory = vec![0; MEMORY_END as usize / LINE];
+        Shadow { directory, lines: Vec::new(), addresses: Vec::new(), program: None }
+    }
+
+    pub(crate) fn reset(&mut self, program: Arc<Program>) {
+        for address in self.addresses.drain(..) {
+            self.directory[address as usize / LINE] = 0;
+        }
+        self.lines.clear();
+        self.program = Some(program);
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        // A line also has its address, and an entry in the directory.
+        self.lines.len() * (LINE + 2) * size_of::<Tag>()
+    }
+
+    /// The tags of `N` bytes, in the lowest lanes.
+    #[inline(always)]
+    pub(crate) fn load<const N: usize>(&mut self, address: Address) -> Lanes {
+        let mut lanes = CLEAN_LANES;
+        match self.touch(address.0).get(..N) {
+            Some(tags) => lanes[..N].copy_from_slice(tags),
+            None => lanes = self.load_across_lines(address.0, N),
+        }
+        lanes
+    }
+
+    #[inline(always)]
+    pub(crate) fn store<const N: usize>(&mut self, address: Address, lanes: Lanes) {
+        match self.touch(address.0).get_mut(..N) {
+            Some(tags) => tags.copy_from_slice(&lanes[..N]),
+            None => self.fill(address, N as u32, |offset| lanes[offset as usize]),
+        }
+    }
+
+    pub(crate) fn fill(&mut self, address: Address, len: u32, tag_at: impl Fn(u32) -> Tag) {
+        let mut offset = 0;
+        while offset < len {
+            for tag in self.touch(address.0 + offset).iter_mut().take((len - offset) as usize) {
+                *tag = tag_at(offset);
+                offset += 1;
+            }
+        }
+    }
+
+    /// Visits the tags of a buffer. It touches no line, since a buffer can be most of memory.
+    pub(crate) fn read(&self, address: Address, len: u32, mut visit: impl FnMut(Tag)) {
+        let (mut next, end) = (address.0, address.0 + len);
+        while next < end {
+            let start = next & !(LINE as u32 - 1);
+            let line = match self.directory[next as usize / LINE] {
+                0 => &self.untouched_line(start),
+                slot => &self.lines[slot as usize - 1],
+            };
+            let stop = end.min(start + LINE as u32);
+            line[(next - start) as usize..(stop - start) as usize]
+                .iter()
+                .for_each(|&tag| visit(tag));
+            next = stop;
+        }
+    }
+
+    pub(crate) fn tags_mut(&mut self) -> &mut [Tag] {
+        self.lines.as_flattened_mut()
+    }
+
+    /// The touched lines that the guest could have written, in ascending order of address.
+    pub(crate) fn writable_lines(&self) -> Vec<(u32, &[Tag; LINE])> {
+        let mut lines: Vec<_> = (self.addresses.iter().copied().zip(&self.lines))
+            .filter(|&(address, _)| !self.is_read_only(address))
+            .collect();
+        lines.sort_unstable_by_key(|&(address, _)| address);
+        lines
+    }
+
+    /// The tags from `address` to the end of its line.
+    #[inline(always)]
+    fn touch(&mut self, address: u32) -> &mut [Tag] {
+        let mut slot = self.directory[address as usize / LINE];
+        if slot == 0 {
+            slot = self.add_line(address & !(LINE as u32 - 1));
+        }
+        &mut self.lines[slot as usize - 1][address as usize % LINE..]
+    }
+
+    #[cold]
+    fn add_line(&mut self, start: u32) -> u32 {
+        self.lines.push(self.untouched_line(start));
+        self.addresses.push(start);
+        self.directory[start as usize / LINE] = self.lines.len() as u32;
+        self.lines.len() as u32
+    }
+
+    /// No input can ever have reached a read-only page, so its constants are known to be clean.
+    fn untouched_line(&self, start: u32) -> [Tag; LINE] {
+        if self.is_read_only(start) {
+            return [Tag::CLEAN; LINE];
+        }
+        std::array::from_fn(|offset| Tag(start + offset as u32))
+    }
+
+    fn is_read_only(&self, address: u32) -> bool {
+        self.program.as_ref().is_some_and(|program| program.is_read_only(Address(address)))
+    }
+
+    #[cold]
+    fn load_across_lines(&mut self, address: u32, len: usize) -> Lanes {
+        std::array::from_fn(|lane| {
+            if lane < len { self.touch(address + lane as u32)[0] } else { Tag::CLEAN }
+        })
+    }
+}

@@ -1,0 +1,23 @@
+//! The passes that stitch summaries into an answer. This crate knows what happens at one summary;
+//! `pipeline` decides where and when.
+//!
+//! A pass carries a [`Frontier`] from one cut to the next. A hop distributes over union, so the
+//! work at a summary splits in three, and only the middle part has to wait for a neighbour:
+//!
+//! 1. [`Hop::launch`] takes the summary's own sources (or sinks) to its far side.
+//! 2. [`Hop::carry`] takes the neighbour's frontier across, through the transfer graph alone.
+//! 3. [`Hop::harvest`] takes both to the summary's own sinks (or sources).
+
+mod findings;
+mod frontier;
+mod hop;
+mod id_set;
+mod overlap;
+mod packing;
+mod sweep;
+
+pub use findings::{Cursor, Findings, Page};
+pub use frontier::Frontier;
+pub use hop::{Arrivals, Hop, Pass, Pruning};
+pub use packing::MalformedFrontier;
+pub use sweep::Interrupted;
