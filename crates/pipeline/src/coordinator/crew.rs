@@ -1,0 +1,385 @@
+//! The workers of one query: telling them what to do, noticing when one falls silent, and giving
+//! its epochs to others. A false alarm wastes work and cannot change the answer.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use contrail_machine::Span;
+
+use super::gather::Gather;
+use crate::{
+    Admission, Failure, Job, Member, NodeId, Owner, Progress,
+    message::{Body, Duty, EpochStatus, Order, Orders, Report, Standing, Status},
+    peer::Context,
+    units::Tick,
+};
+
+#[derive(Debug)]
+pub(super) struct Crew {
+    owner: Owner,
+    job: Arc<Job>,
+    admitted: bool,
+    epochs: Vec<Epoch>,
+    workers: BTreeMap<NodeId, Link>,
+    /// The members that answered the survey, which are tried before others as replacements.
+    spares: Vec<Member>,
+    /// Workers that were given up on, and when.
+    shunned: BTreeMap<NodeId, Tick>,
+    /// Those of them that fell silent, and have not been heard since.
+    missing: BTreeSet<NodeId>,
+    /// How many ticks of silence lose a worker.
+    patience: u64,
+    cpu: BTreeMap<NodeId, Duration>,
+    moves: usize,
+}
+
+#[derive(Debug)]
+struct Epoch {
+    span: Span,
+    worker: NodeId,
+    duty: Duty,
+    attempt: u32,
+    status: EpochStatus,
+    /// Whether it was sealed already at the first report.
+    reused: Option<bool>,
+    /// How often it has failed for a reason that would probably recur.
+    errors: u32,
+    outages: u32,
+    /// The workers that went missing while running it.
+    victims: BTreeSet<NodeId>,
+}
+
+#[derive(Debug)]
+struct Link {
+    /// The latest orders that the worker has answered.
+    sequence: u64,
+    heard_at: Tick,
+    has_job: bool,
+    /// Its orders have changed since they were last sent.
+    stale: bool,
+}
+
+/// In ticks.
+const HEARTBEAT: u64 = 2;
+const PATIENCE_WITH_LEAVERS: u64 = HEARTBEAT + 1;
+const FIRST_PATIENCE: u64 = 10;
+const MOST_PATIENCE: u64 = 80;
+const SHUN_FOR: u64 = 100;
+
+/// For one epoch, before the query fails. Outages of the store get more tries than errors.
+const MOST_ERRORS: u32 = 3;
+const MOST_OUTAGES: u32 = 8;
+/// Machines die for other reasons too, so it takes several deaths at one epoch to blame it.
+const MOST_VICTIMS: usize = 4;
+
+impl Crew {
+    pub(super) fn new(
+        owner: Owner,
+        job: Arc<Job>,
+        admission: Admission,
+        epochs: Vec<(Span, NodeId)>,
+        spares: Vec<Member>,
+        context: &Context,
+    ) -> Crew {
+        let epoch = |&(span, worker): &(Span, NodeId)| Epoch {
+            span,
+            worker,
+            duty: Duty::Prepare,
+            attempt: 0,
+            status: EpochStatus::default(),
+            reused: None,
+            errors: 0,
+            outages: 0,
+            victims: BTreeSet::new(),
+        };
+        Crew {
+            owner,
+            job,
+            admitted: admission == Admission::Granted,
+            workers: epochs.iter().map(|&(_, worker)| (worker, Link::new(context.now))).collect(),
+            epochs: epochs.iter().map(epoch).collect(),
+            spares,
+            shunned: BTreeMap::new(),
+            missing: BTreeSet::new(),
+            patience: FIRST_PATIENCE,
+            cpu: BTreeMap::new(),
+            moves: 0,
+        }
+    }
+
+    pub(super) fn is_admitted(&self) -> bool {
+        self.admitted
+    }
+
+    pub(super) fn index_of(&self, span: Span) -> Option<usize> {
+        self.epochs.binary_search_by_key(&span, |epoch| epoch.span).ok()
+    }
+
+    pub(super) fn set_duties(&mut self, gather: &Gather, context: &mut Context) {
+        if gather.is_complete() {
+            // The workers keep their last orders, and with them the list of epochs to seal.
+            return self.release(true, context);
+        }
+        for (index, epoch) in self.epochs.iter_mut().enumerate() {
+            let duty = gather.duty(index);
+            if std::mem::replace(&mut epoch.duty, duty) != duty
+                && let Some(link) = self.workers.get_mut(&epoch.worker)
+            {
+                link.stale = true;
+            }
+        }
+        self.send_orders(context);
+    }
+
+    pub(super) fn dismiss(&mut self, context: &mut Context) {
+        self.release(false, context);
+    }
+
+    pub(super) fn tick(&mut self, context: &mut Context) -> Result<(), Failure> {
+        let is_silent = |(&node, link): (&NodeId, &Link)| {
+            let silence = context.now.since(link.heard_at);
+            let is_lost = silence >= self.patience || (silence >= PATIENCE_WITH_LEAVERS && !context.is_member(node));
+            (node != context.id && is_lost).then_some(node)
+        };
+        let silent: Vec<NodeId> = self.workers.iter().filter_map(is_silent).collect();
+        for epoch in self.epochs.iter_mut().filter(|epoch| silent.contains(&epoch.worker)) {
+            if epoch.status.running {
+                epoch.victims.insert(epoch.worker);
+            }
+            if epoch.victims.len() >= MOST_VICTIMS {
+                let reason = format!("{MOST_VICTIMS} were lost on instructions {}", epoch.span);
+                return Err(Failure::Crashed(reason));
+            }
+        }
+        context.doubted.extend(&silent);
+        self.missing.extend(&silent);
+        self.replace(&silent, context);
+
+        if context.now.0.is_multiple_of(HEARTBEAT) {
+            self.workers.values_mut().for_each(|link| link.stale = true);
+        }
+        self.send_orders(context);
+        Ok(())
+    }
+
+    pub(super) fn take_report(
+        &mut self,
+        from: NodeId,
+        report: Report,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        if self.missing.remove(&from) {
+            // It was only slow. Others may be too, and hasty moves would add to the load.
+            self.patience = MOST_PATIENCE.min(2 * self.patience);
+            for epoch in &mut self.epochs {
+                epoch.victims.remove(&from);
+            }
+        }
+        let Some(link) = self.workers.get_mut(&from) else {
+            if matches!(report.standing, Standing::Working(_)) {
+                context.send(from, Body::Release { owner: self.owner, warm: false });
+            }
+            return Ok(());
+        };
+        if report.sequence < link.sequence {
+            return Ok(());
+        }
+        if report.sequence > link.sequence {
+            (link.sequence, link.heard_at) = (report.sequence, context.now);
+            context.doubted.remove(&from);
+        }
+        match report.standing {
+            Standing::Superseded => return Err(Failure::Superseded),
+            Standing::Refused if !self.admitted => return Err(Failure::Busy),
+            Standing::Refused | Standing::NeedsJob => (link.has_job, link.stale) = (false, true),
+            Standing::Working(status) => {
+                link.has_job = true;
+                self.admitted |= self.workers.values().all(|link| link.has_job);
+                self.take_status(from, status, context)?;
+            }
+        }
+        self.send_orders(context);
+        Ok(())
+    }
+
+    pub(super) fn progress(&self) -> Progress {
+        let count =
+            |test: &dyn Fn(&Epoch) -> bool| self.epochs.iter().filter(|epoch| test(epoch)).count();
+        let crossed = |forward: bool| {
+            let earlier = self.job.passes().iter().position(|pass| pass.is_forward() == forward)?;
+            Some(count(&|epoch| {
+                usize::from(epoch.status.crossings) > earlier || epoch.duty == Duty::Rest
+            }))
+        };
+        Progress {
+            epochs: self.epochs.len(),
+            epochs_sealed: count(&|epoch| epoch.status.sealed),
+            epochs_reused: count(&|epoch| epoch.reused == Some(true)),
+            epochs_moved: self.moves,
+            instructions: self.epochs.iter().map(|epoch| epoch.span.len()).sum(),
+            instructions_replayed: self.epochs.iter().map(Epoch::replayed).sum(),
+            backward: crossed(false),
+            forward: crossed(true),
+            workers: self.cpu.len(),
+            cpu: self.cpu.values().fold(Duration::ZERO, |sum, &cpu| sum.saturating_add(cpu)),
+        }
+    }
+
+    fn take_status(
+        &mut self,
+        from: NodeId,
+        status: Status,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        self.cpu.insert(from, status.cpu);
+        for (span, status) in status.epochs {
+            let Some(index) =
+                self.index_of(span).filter(|&index| self.epochs[index].worker == from)
+            else {
+                continue;
+            };
+            let epoch = &mut self.epochs[index];
+            epoch.reused.get_or_insert(status.sealed);
+            epoch.status = status;
+            if let Some((_, failure)) =
+                epoch.status.failure.take().filter(|failed| failed.0 == epoch.attempt)
+            {
+                epoch.count(failure)?;
+                let worker = self.least_loaded(Some(from), &self.backlogs(), context);
+                self.give(index, worker, context);
+            }
+        }
+        // Two workers that cannot talk must not stay neighbours. The coordinator's own node stays.
+        if let Some(other) = status
+            .unreachable
+            .filter(|other| self.workers.contains_key(other) || *other == context.id)
+        {
+            let leaver = if other == context.id { from } else { other };
+            if leaver != context.id {
+                self.replace(&[leaver], context);
+            }
+        }
+        Ok(())
+    }
+
+    /// Spreads the epochs of lost workers, one at a time, over whoever has least to do.
+    fn replace(&mut self, lost: &[NodeId], context: &mut Context) {
+        if lost.is_empty() {
+            return;
+        }
+        for node in lost {
+            self.workers.remove(node);
+            self.shunned.insert(*node, context.now);
+        }
+        let mut backlogs = self.backlogs();
+        for index in 0..self.epochs.len() {
+            if lost.contains(&self.epochs[index].worker) {
+                let worker = self.least_loaded(None, &backlogs, context);
+                *backlogs.entry(worker).or_default() += self.epochs[index].span.len();
+                self.give(index, worker, context);
+            }
+        }
+    }
+
+    fn give(&mut self, index: usize, worker: NodeId, context: &Context) {
+        let epoch = &mut self.epochs[index];
+        let before = std::mem::replace(&mut epoch.worker, worker);
+        (epoch.attempt, epoch.status) = (epoch.attempt + 1, EpochStatus::default());
+        epoch.reused.get_or_insert(false);
+        self.moves += 1;
+        self.workers.entry(worker).or_insert_with(|| Link::new(context.now));
+        let nearby = self.epochs.iter().take(index + 2).skip(index.saturating_sub(1));
+        for node in nearby.map(|epoch| epoch.worker).chain([before]) {
+            self.workers.entry(node).and_modify(|link| link.stale = true);
+        }
+    }
+
+    /// The instructions that each worker has yet to replay for this query.
+    fn backlogs(&self) -> BTreeMap<NodeId, u64> {
+        let mut backlogs = BTreeMap::new();
+        for epoch in self.epochs.iter().filter(|epoch| epoch.duty != Duty::Rest) {
+            *backlogs.entry(epoch.worker).or_default() += epoch.span.len() - epoch.replayed();
+        }
+        backlogs
+    }
+
+    fn least_loaded(
+        &self,
+        avoid: Option<NodeId>,
+        backlogs: &BTreeMap<NodeId, u64>,
+        context: &Context,
+    ) -> NodeId {
+        let is_trusted = |member: &&Member| {
+            Some(member.id) != avoid
+                && !context.doubted.contains(&member.id)
+                && !self.missing.contains(&member.id)
+                && self.shunned.get(&member.id).is_none_or(|&at| context.now.since(at) >= SHUN_FOR)
+        };
+        let load =
+            |member: &&Member| backlogs.get(&member.id).unwrap_or(&0) / u64::from(member.cores);
+        let is_member = |spare: &&Member| context.members.contains(spare);
+        let known = self.spares.iter().filter(is_member).filter(is_trusted).min_by_key(load);
+        let anyone = || context.members.iter().filter(is_trusted).min_by_key(load);
+        known.or_else(anyone).map_or(context.id, |member| member.id)
+    }
+
+    fn send_orders(&mut self, context: &mut Context) {
+        let stale = self.workers.iter().filter(|(_, link)| link.stale);
+        let mut lists: BTreeMap<NodeId, Vec<Order>> =
+            stale.map(|(&node, _)| (node, Vec::new())).collect();
+        if lists.is_empty() {
+            return;
+        }
+        let worker_at = |index: usize| self.epochs.get(index).map(|epoch| epoch.worker);
+        for (index, &Epoch { span, worker, duty, attempt, .. }) in self.epochs.iter().enumerate() {
+            if let Some(list) = lists.get_mut(&worker) {
+                let neighbours = [index.checked_sub(1).and_then(worker_at), worker_at(index + 1)];
+                list.push(Order { span, neighbours, duty, attempt });
+            }
+        }
+        for (node, epochs) in lists {
+            let link = self.workers.get_mut(&node).expect("listed above");
+            link.stale = false;
+            let orders = Orders {
+                owner: self.owner,
+                sequence: context.next_number(),
+                job: (!link.has_job).then(|| self.job.clone()),
+                refusable: !self.admitted,
+                epochs,
+            };
+            context.send(node, Body::Orders(orders));
+        }
+    }
+
+    fn release(&mut self, warm: bool, context: &mut Context) {
+        for node in std::mem::take(&mut self.workers).into_keys() {
+            context.send(node, Body::Release { owner: self.owner, warm });
+        }
+    }
+}
+
+impl Epoch {
+    fn replayed(&self) -> u64 {
+        self.status.replayed.min(self.span.len())
+    }
+
+    /// Gives the failure back if the query must end with it.
+    fn count(&mut self, failure: Failure) -> Result<(), Failure> {
+        let (count, most) = match failure {
+            Failure::Unavailable(_) => (&mut self.outages, MOST_OUTAGES),
+            Failure::OverBudget(_) | Failure::Crashed(_) => (&mut self.errors, MOST_ERRORS),
+            Failure::Recording(_) | Failure::Busy | Failure::Superseded => return Err(failure),
+        };
+        *count += 1;
+        if *count < most { Ok(()) } else { Err(failure) }
+    }
+}
+
+impl Link {
+    fn new(now: Tick) -> Link {
+        Link { sequence: 0, heard_at: now, has_job: false, stale: true }
+    }
+}

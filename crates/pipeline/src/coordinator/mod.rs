@@ -1,0 +1,276 @@
+//! The owner of one query. It surveys the members, plans, and then keeps its crew of workers told
+//! what it wants. All that it knows can be found again, so a successor simply starts afresh.
+
+mod crew;
+mod gather;
+mod plan;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use contrail_query::Row;
+
+pub use self::plan::Layout;
+use self::{crew::Crew, gather::Gather, plan::Candidate};
+use crate::{
+    Effect, Failure, Job, Member, NodeId, Owner,
+    message::{Body, Findings, Holdings, Report},
+    peer::Context,
+    units::Tick,
+    worker,
+};
+
+#[derive(Debug)]
+pub(crate) struct Coordinator {
+    owner: Owner,
+    job: Arc<Job>,
+    admission: Admission,
+    share: f64,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// A new query, which is refused if there is no room.
+    Ask,
+    /// An acknowledged query. Recovery outranks admission, so it is never refused.
+    Granted,
+}
+
+#[derive(Debug)]
+pub enum Answer {
+    Pending,
+    /// At least one.
+    Rows(Vec<Row>),
+    Complete,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub epochs: usize,
+    pub epochs_sealed: usize,
+    /// Those that were already sealed when the query reached their workers.
+    pub epochs_reused: usize,
+    /// How many times an epoch has been given to another worker.
+    pub epochs_moved: usize,
+    /// In all the epochs, the reused ones included.
+    pub instructions: u64,
+    pub instructions_replayed: u64,
+    /// How many epochs each pass has crossed, or `None` if the query has no such pass.
+    pub backward: Option<usize>,
+    pub forward: Option<usize>,
+    pub workers: usize,
+    /// As far as the workers have reported it.
+    pub cpu: Duration,
+}
+
+#[derive(Debug)]
+enum Phase {
+    Surveying(Survey),
+    Running(Box<Crew>, Gather),
+    Failed(Failure),
+}
+
+#[derive(Debug)]
+struct Survey {
+    layout: Layout,
+    /// In the series' order of preference.
+    asked: Vec<Member>,
+    answers: BTreeMap<NodeId, Holdings>,
+    started_at: Tick,
+}
+
+/// In ticks: how long to wait for the last answers to a survey, and for the first half. When most
+/// are late the fault is probably here, and a plan for the few would be a slow one.
+const SURVEY_PATIENCE: u64 = 3;
+const SURVEY_LIMIT: u64 = 10;
+
+impl Coordinator {
+    pub(crate) fn new(
+        owner: Owner,
+        job: Job,
+        layout: Layout,
+        admission: Admission,
+        context: &mut Context,
+    ) -> Coordinator {
+        // Twice what it can use leaves a choice of workers, and spares to replace them.
+        let ranked = plan::ranked(&context.members, job.series);
+        let asked = plan::enough(ranked, 2 * u64::from(context.limits.cores_per_query));
+        let survey = Survey { layout, asked, answers: BTreeMap::new(), started_at: context.now };
+        survey.ask(owner, &job, context);
+        Coordinator { owner, job: Arc::new(job), admission, share: 0.0, phase: Phase::Surveying(survey) }
+    }
+
+    pub(crate) fn is_admitted(&self) -> Result<bool, Failure> {
+        match &self.phase {
+            Phase::Surveying(_) => Ok(false),
+            Phase::Running(crew, gather) => Ok(crew.is_admitted() || gather.is_complete()),
+            Phase::Failed(failure) => Err(failure.clone()),
+        }
+    }
+
+    pub(crate) fn share(&self) -> f64 {
+        self.share
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        match &self.phase {
+            Phase::Running(crew, _) => crew.progress(),
+            Phase::Surveying(_) | Phase::Failed(_) => Progress::default(),
+        }
+    }
+
+    pub(crate) fn take_rows(&mut self, context: &mut Context) -> Result<Answer, Failure> {
+        let (crew, gather) = match &mut self.phase {
+            Phase::Surveying(_) => return Ok(Answer::Pending),
+            Phase::Running(crew, gather) => (crew, gather),
+            Phase::Failed(failure) => return Err(failure.clone()),
+        };
+        let rows = gather.take_final_rows();
+        crew.set_duties(gather, context);
+        Ok(match rows.is_empty() {
+            false => Answer::Rows(rows),
+            true if gather.is_complete() => Answer::Complete,
+            true => Answer::Pending,
+        })
+    }
+
+    pub(crate) fn take_holdings(
+        &mut self,
+        from: NodeId,
+        holdings: Holdings,
+        context: &mut Context,
+    ) {
+        if let Phase::Surveying(survey) = &mut self.phase {
+            survey.answers.insert(from, holdings);
+            self.plan_if_ready(context);
+        }
+    }
+
+    pub(crate) fn take_report(&mut self, from: NodeId, report: Report, context: &mut Context) {
+        let before = self.is_admitted();
+        self.while_running(context, |crew, _, context| crew.take_report(from, report, context));
+        if self.is_admitted() != before {
+            context.effects.push(Effect::Wake(self.owner));
+        }
+    }
+
+    pub(crate) fn take_findings(&mut self, findings: Findings, context: &mut Context) {
+        self.while_running(context, |crew, gather, context| {
+            if let Some(epoch) = crew.index_of(findings.epoch) {
+                gather.add(epoch, findings.from, findings.page, findings.ends_pass)?;
+                crew.set_duties(gather, context);
+            }
+            Ok(())
+        });
+        context.effects.push(Effect::Wake(self.owner));
+    }
+
+    pub(crate) fn tick(&mut self, context: &mut Context) {
+        if let Phase::Surveying(survey) = &self.phase {
+            survey.ask(self.owner, &self.job, context);
+            return self.plan_if_ready(context);
+        }
+        self.while_running(context, |crew, _, context| crew.tick(context));
+    }
+
+    pub(crate) fn release_workers(&mut self, context: &mut Context) {
+        if let Phase::Running(crew, _) = &mut self.phase {
+            crew.dismiss(context);
+        }
+    }
+
+    fn while_running(
+        &mut self,
+        context: &mut Context,
+        act: impl FnOnce(&mut Crew, &mut Gather, &mut Context) -> Result<(), Failure>,
+    ) {
+        if let Phase::Running(crew, gather) = &mut self.phase
+            && let Err(failure) = act(crew, gather, context)
+        {
+            crew.dismiss(context);
+            self.phase = Phase::Failed(failure);
+            context.effects.push(Effect::Wake(self.owner));
+        }
+    }
+
+    fn plan_if_ready(&mut self, context: &mut Context) {
+        let Phase::Surveying(survey) = &mut self.phase else { return };
+        if let Some(candidates) = survey.conclude(context) {
+            let layout = survey.layout.clone();
+            self.phase = self.plan(&layout, candidates, context).unwrap_or_else(Phase::Failed);
+            context.effects.push(Effect::Wake(self.owner));
+        }
+    }
+
+    fn plan(
+        &mut self,
+        layout: &Layout,
+        mut candidates: Vec<Candidate>,
+        context: &mut Context,
+    ) -> Result<Phase, Failure> {
+        let limit = u64::from(context.limits.cores_per_query);
+        let members =
+            |candidates: &[Candidate]| candidates.iter().map(|one| one.member).collect::<Vec<_>>();
+        let spares = members(&candidates);
+        // The grid follows the membership and not the survey, so that a late answer cannot move it.
+        let cores = plan::cores(&context.members).min(limit);
+        let epochs = plan::tile(self.job.span(), layout, cores, &candidates);
+
+        if self.admission == Admission::Ask {
+            candidates.retain(|one| one.holdings.room_for_query && one.holdings.room_for_replay);
+        }
+        candidates.sort_by_key(|candidate| candidate.holdings.rivals);
+        let team = plan::enough(members(&candidates), limit);
+        // On a small part of its cores a replay would be no better than one that queues.
+        let is_cold = epochs.iter().any(|(_, holder)| holder.is_none());
+        if is_cold && 2 * plan::cores(&team) < plan::cores(&spares).min(limit) {
+            return Err(Failure::Busy);
+        }
+
+        let places = worker::places_for(is_cold, self.job.is_wide());
+        self.share = cores as f64 / plan::cores(&context.members) as f64 / places as f64;
+
+        let epochs = plan::deal(epochs, &team);
+        let forward = self.job.last_pass().is_forward();
+        let gather = Gather::new(forward, epochs.len(), cores, context.limits.page_runs);
+        let mut crew =
+            Crew::new(self.owner, self.job.clone(), self.admission, epochs, spares, context);
+        crew.set_duties(&gather, context);
+        Ok(Phase::Running(Box::new(crew), gather))
+    }
+}
+
+impl Survey {
+    fn ask(&self, owner: Owner, job: &Job, context: &mut Context) {
+        let (series, span, wide) = (job.series, job.span(), job.is_wide());
+        let nodes = self.asked.iter().map(|member| member.id);
+        let is_stranded =
+            self.answers.is_empty() && context.now.since(self.started_at) >= SURVEY_LIMIT;
+        for node in nodes.chain(is_stranded.then_some(context.id)) {
+            if !self.answers.contains_key(&node) {
+                context.send(node, Body::Survey { owner, series, span, wide });
+            }
+        }
+    }
+
+    /// The members that answered, once there is no point in waiting for more.
+    fn conclude(&mut self, context: &mut Context) -> Option<Vec<Candidate>> {
+        let missing: Vec<NodeId> = (self.asked.iter().map(|member| member.id))
+            .filter(|node| !self.answers.contains_key(node))
+            .collect();
+        let waited = context.now.since(self.started_at);
+        let most_answered = 2 * missing.len() <= self.asked.len();
+        let rest_are_doubted = missing.iter().all(|&node| context.doubted.contains(&node) || !context.is_member(node));
+        let is_over = waited >= SURVEY_LIMIT
+            || most_answered && (rest_are_doubted || waited >= SURVEY_PATIENCE);
+        if !is_over || self.answers.is_empty() {
+            return None;
+        }
+        context.doubted.extend(missing);
+        let itself = Member { id: context.id, cores: context.limits.cores };
+        let candidate = |&member: &Member| {
+            Some(Candidate { member, holdings: self.answers.remove(&member.id)? })
+        };
+        Some(self.asked.iter().chain([&itself]).filter_map(candidate).collect())
+    }
+}

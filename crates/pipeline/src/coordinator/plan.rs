@@ -1,0 +1,174 @@
+//! Where to cut a run, and who gets each epoch.
+
+use std::collections::BTreeMap;
+
+use contrail_machine::{InstructionCount, Span};
+
+use crate::{Member, NodeId, Series, message::Holdings};
+
+/// What the planner needs to know of a recording.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub instructions: InstructionCount,
+    /// Ascending, from 0.
+    pub checkpoints: Vec<InstructionCount>,
+    /// Cut at every multiple of this and reuse no other cuts, as a test of exactness may ask.
+    pub fixed_stride: Option<u64>,
+}
+
+/// A member that answered the survey.
+#[derive(Debug)]
+pub(super) struct Candidate {
+    pub(super) member: Member,
+    pub(super) holdings: Holdings,
+}
+
+/// More epochs than cores even out their costs. Fewer make less summary, and restore fewer
+/// checkpoints, so waves are added only while each epoch still starts at one.
+const MOST_WAVES: u64 = 3;
+/// What losing one epoch may cost, in instructions.
+const LONGEST_EPOCH: u64 = 6_000_000_000;
+/// Each epoch between two checkpoints replays plainly from the first, so more would add more work
+/// than they share out.
+const MOST_EPOCHS_PER_CHECKPOINT: u64 = 8;
+
+/// The members in the order in which a series prefers them. Every coordinator agrees on it, and a
+/// change of membership hardly moves it, so a later query looks where the summaries are.
+pub(super) fn ranked(members: &[Member], series: Series) -> Vec<Member> {
+    let mut members = members.to_vec();
+    members.sort_by_cached_key(|member| {
+        let mut hasher = blake3::Hasher::new_keyed(&series.recording);
+        hasher.update(&[series.policy as u8]).update(&member.id.0.to_le_bytes());
+        *hasher.finalize().as_bytes()
+    });
+    members
+}
+
+/// The first of `members` that together have `cores`, or all of them.
+pub(super) fn enough(members: impl IntoIterator<Item = Member>, cores: u64) -> Vec<Member> {
+    let mut total = 0;
+    let is_needed = |member: &Member| {
+        total += u64::from(member.cores);
+        total - u64::from(member.cores) < cores
+    };
+    members.into_iter().take_while(is_needed).collect()
+}
+
+pub(super) fn cores(members: &[Member]) -> u64 {
+    members.iter().map(|member| u64::from(member.cores)).sum()
+}
+
+/// Covers `span` exactly once, with the epochs that candidates hold wherever those fit, and new
+/// ones between. The first and last may reach beyond it, so that other queries can use them.
+pub(super) fn tile(
+    span: Span,
+    layout: &Layout,
+    cores: u64,
+    candidates: &[Candidate],
+) -> Vec<(Span, Option<NodeId>)> {
+    let grid = Grid::new(layout, span, cores);
+    let mut held: BTreeMap<Span, Vec<NodeId>> = BTreeMap::new();
+    for Candidate { member, holdings } in candidates {
+        let usable = |epoch: &&Span| {
+            !epoch.is_empty()
+                && epoch.end <= layout.instructions
+                && (layout.fixed_stride.is_none() || grid.cell_at(epoch.start) == **epoch)
+        };
+        for &epoch in holdings.epochs.iter().filter(usable) {
+            held.entry(epoch).or_default().push(member.id);
+        }
+    }
+
+    let covers_start = |epoch: &&Span| epoch.start <= span.start && span.start < epoch.end;
+    let first = held.keys().filter(covers_start).max_by_key(|epoch| epoch.end);
+    let mut at = first.map_or(grid.cell_at(span.start).start, |epoch| epoch.start);
+    let mut epochs: Vec<(Span, Option<NodeId>)> = Vec::new();
+    while at < span.end {
+        let mut later = held.range(Span { start: at, end: at }..).peekable();
+        let next_held = later.peek().map(|(epoch, _)| epoch.start);
+        let epoch = match later.take_while(|(epoch, _)| epoch.start == at).last() {
+            Some((&epoch, holders)) => {
+                let neighbour = epochs.last().and_then(|epoch| epoch.1);
+                (epoch, neighbour.filter(|node| holders.contains(node)).or(Some(holders[0])))
+            }
+            None => {
+                let end = grid.cell_at(at).end;
+                (Span { start: at, end: next_held.map_or(end, |held| held.min(end)) }, None)
+            }
+        };
+        at = epoch.0.end;
+        epochs.push(epoch);
+    }
+    epochs
+}
+
+/// Deals out the epochs that nobody holds, by cores and in unbroken blocks, so that most frontiers
+/// never leave their node.
+pub(super) fn deal(epochs: Vec<(Span, Option<NodeId>)>, team: &[Member]) -> Vec<(Span, NodeId)> {
+    let unheld = epochs.iter().filter(|epoch| epoch.1.is_none());
+    let total: u128 = unheld.map(|epoch| u128::from(epoch.0.len())).sum();
+    let (mut dealt, mut member, mut cores_so_far) = (0, 0, 0);
+    let place = |(span, holder): (Span, Option<NodeId>)| {
+        let worker = holder.unwrap_or_else(|| {
+            let middle = dealt + u128::from(span.len() / 2);
+            dealt += u128::from(span.len());
+            let core = middle * u128::from(cores(team)) / total;
+            while cores_so_far + u128::from(team[member].cores) <= core {
+                cores_so_far += u128::from(team[member].cores);
+                member += 1;
+            }
+            team[member].id
+        });
+        (span, worker)
+    };
+    epochs.into_iter().map(place).collect()
+}
+
+/// Even cuts, each moved to a checkpoint if one is near. They depend on the recording and the
+/// cores, and hardly on the query, so that different queries cut alike.
+struct Grid<'a> {
+    layout: &'a Layout,
+    stride: u64,
+    /// How far a cut may move. Less than half the stride, so that cuts keep their order.
+    slack: u64,
+}
+
+impl<'a> Grid<'a> {
+    fn new(layout: &'a Layout, span: Span, cores: u64) -> Grid<'a> {
+        if let Some(stride) = layout.fixed_stride {
+            return Grid { layout, stride: stride.max(1), slack: 0 };
+        }
+        let (total, checkpoints) = (layout.instructions.0, layout.checkpoints.len().max(1) as u64);
+        let waves = (checkpoints / cores).clamp(1, MOST_WAVES);
+        let waves = waves.max(total.div_ceil(cores * LONGEST_EPOCH));
+        let shortest = total.div_ceil(checkpoints * MOST_EPOCHS_PER_CHECKPOINT).min(LONGEST_EPOCH);
+        let mut stride = total.div_ceil(cores * waves).max(shortest).max(1);
+        while span.len() / stride < cores / 2 && stride / 2 >= shortest.max(1) {
+            stride /= 2;
+        }
+        Grid { layout, stride, slack: stride / 4 }
+    }
+
+    fn cell_at(&self, at: InstructionCount) -> Span {
+        let mut number = at.0 / self.stride;
+        if self.cut(number) > at {
+            number -= 1;
+        } else if self.cut(number + 1) <= at {
+            number += 1;
+        }
+        Span { start: self.cut(number), end: self.cut(number + 1) }
+    }
+
+    fn cut(&self, number: u64) -> InstructionCount {
+        let Layout { instructions, checkpoints, .. } = self.layout;
+        let even = InstructionCount(number.saturating_mul(self.stride));
+        if even >= *instructions {
+            return *instructions;
+        }
+        let after = checkpoints.partition_point(|&checkpoint| checkpoint < even);
+        let distance = |checkpoint: &InstructionCount| checkpoint.0.abs_diff(even.0);
+        let nearest =
+            checkpoints.iter().copied().skip(after.saturating_sub(1)).take(2).min_by_key(distance);
+        nearest.filter(|checkpoint| distance(checkpoint) <= self.slack).unwrap_or(even)
+    }
+}

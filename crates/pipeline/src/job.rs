@@ -1,0 +1,117 @@
+//! A query, with what has been decided about how to answer it.
+
+use contrail_machine::Span;
+use contrail_passes::Pass;
+use contrail_query::{Grain, Policy, Query};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    pub series: Series,
+    pub query: Query,
+    sources: Span,
+    sinks: Span,
+    strategy: Strategy,
+}
+
+/// The summaries of one recording under one policy, which all its queries can share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Series {
+    /// The hash that names the recording.
+    pub recording: [u8; 32],
+    pub policy: Policy,
+}
+
+/// Where a selector's bytes lie, and roughly how many there are.
+#[derive(Clone, Copy, Debug)]
+pub struct Extent {
+    /// Must cover the call of every selected event.
+    pub span: Span,
+    pub events: u64,
+    pub bytes: u64,
+}
+
+/// Why a query has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("there is no room for another query now")]
+    Busy,
+    #[error("another coordinator has taken over the query")]
+    Superseded,
+    /// Worth trying again.
+    #[error("the recording cannot be reached: {0}")]
+    Unavailable(String),
+    /// The recording is damaged, or its replay diverges.
+    #[error("{0}")]
+    Recording(String),
+    #[error("the query does not fit its budget: {0}")]
+    OverBudget(String),
+    #[error("the query keeps crashing its workers: {0}")]
+    Crashed(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Strategy {
+    Backward,
+    Forward,
+    PruneThenForward,
+}
+
+/// An end with at most this many identities is narrow. A backward pass can report nothing until
+/// it is over, and then gathers each row from every epoch, so it suits only a few sinks: a
+/// handful of replies at byte grain, or some seconds' worth at event grain.
+const NARROW: u64 = 16_384;
+
+impl Job {
+    /// `None` if no source comes before a sink, so that the answer is empty.
+    pub fn new(recording: [u8; 32], query: Query, sources: Extent, sinks: Extent) -> Option<Job> {
+        let [source_ids, sink_ids] = [sources, sinks].map(|extent| match query.grain {
+            Grain::Byte => extent.bytes,
+            Grain::Event => extent.events,
+        });
+        let strategy = match source_ids.min(sink_ids) {
+            fewest if fewest > NARROW => Strategy::PruneThenForward,
+            _ if sink_ids <= source_ids => Strategy::Backward,
+            _ => Strategy::Forward,
+        };
+        let series = Series { recording, policy: query.policy };
+        let job = Job { series, query, sources: sources.span, sinks: sinks.span, strategy };
+        (!job.span().is_empty()).then_some(job)
+    }
+
+    /// The only part of the run that can matter.
+    pub fn span(&self) -> Span {
+        Span { start: self.sources.start, end: self.sinks.end }
+    }
+
+    pub fn passes(&self) -> &'static [Pass] {
+        match self.strategy {
+            Strategy::Backward => &[Pass::Backward],
+            Strategy::Forward => &[Pass::Forward],
+            Strategy::PruneThenForward => &[Pass::Prune, Pass::Forward],
+        }
+    }
+
+    pub(crate) fn is_wide(&self) -> bool {
+        self.strategy == Strategy::PruneThenForward
+    }
+
+    /// The pass that carries identities, and finds the answer.
+    pub(crate) fn last_pass(&self) -> Pass {
+        self.passes()[self.passes().len() - 1]
+    }
+
+    /// Covers the events at which a pass starts.
+    pub(crate) fn seeds(&self, pass: Pass) -> Span {
+        if pass.is_forward() { self.sources } else { self.sinks }
+    }
+
+    /// Whether a pass has any seeds left once it has crossed `epoch`.
+    pub(crate) fn has_seeds_beyond(&self, pass: Pass, epoch: Span) -> bool {
+        if pass.is_forward() {
+            self.sources.end > epoch.end
+        } else {
+            self.sinks.start < epoch.start
+        }
+    }
+}

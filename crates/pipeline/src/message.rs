@@ -1,0 +1,188 @@
+//! What peers say to each other.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use contrail_machine::{InstructionCount, Span};
+use contrail_passes::{Cursor, Page, Pass};
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, Job, NodeId, Owner, QueryId, Series};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+/// Liveness is judged on the control lane, which must not wait behind the bulk lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Control,
+    Bulk,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    // From a coordinator to a worker.
+    Survey {
+        owner: Owner,
+        series: Series,
+        span: Span,
+        wide: bool,
+    },
+    Orders(Orders),
+    /// With `warm`, the worker goes on to seal the epochs it was given, when it has nothing else.
+    Release {
+        owner: Owner,
+        warm: bool,
+    },
+
+    // From a worker to a coordinator.
+    Holdings {
+        owner: Owner,
+        holdings: Holdings,
+    },
+    Report(Report),
+    Findings(Findings),
+
+    // Between neighbours.
+    Want {
+        name: FrontierName,
+        resume: Option<Resume>,
+    },
+    NotYet {
+        name: FrontierName,
+    },
+    Piece {
+        name: FrontierName,
+        piece: Piece,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    /// The epochs that are sealed here, or are going to be.
+    pub(crate) epochs: Vec<Span>,
+    pub(crate) room_for_query: bool,
+    pub(crate) room_for_replay: bool,
+    /// Replays of other series that would share the cores.
+    pub(crate) rivals: u32,
+}
+
+/// All that a coordinator wants of one worker. It replaces any earlier orders.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    pub(crate) owner: Owner,
+    pub(crate) sequence: u64,
+    /// Left out once the worker is known to have it.
+    pub(crate) job: Option<Arc<Job>>,
+    /// A query that has not been acknowledged yet may be refused.
+    pub(crate) refusable: bool,
+    /// In ascending order.
+    pub(crate) epochs: Vec<Order>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub(crate) span: Span,
+    /// Who has the epoch before, and the one after.
+    pub(crate) neighbours: [Option<NodeId>; 2],
+    pub(crate) duty: Duty,
+    /// Grows when the coordinator wants an epoch that failed to be tried again.
+    pub(crate) attempt: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Duty {
+    /// Its findings will be wanted, but not yet. Holding back bounds the memory that they take.
+    Prepare,
+    Send {
+        from: Cursor,
+        runs: u32,
+    },
+    /// Its findings are gathered. It works again only if a neighbour wants a frontier.
+    Rest,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) owner: Owner,
+    /// Of the latest orders. Only if this grows is the link known to work both ways.
+    pub(crate) sequence: u64,
+    pub(crate) standing: Standing,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Working(Status),
+    NeedsJob,
+    Refused,
+    Superseded,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub(crate) epochs: Vec<(Span, EpochStatus)>,
+    /// A node that this one cannot exchange data with.
+    pub(crate) unreachable: Option<NodeId>,
+    pub(crate) cpu: Duration,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EpochStatus {
+    pub(crate) replayed: u64,
+    pub(crate) sealed: bool,
+    /// If the worker dies now, this epoch may be why.
+    pub(crate) running: bool,
+    /// How many passes have crossed it.
+    pub(crate) crossings: u8,
+    /// What became of the given attempt.
+    pub(crate) failure: Option<(u32, Failure)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    pub(crate) owner: Owner,
+    pub(crate) epoch: Span,
+    pub(crate) from: Cursor,
+    pub(crate) page: Page,
+    /// The pass left this epoch with nothing and has no seeds left, so no further epoch matters.
+    pub(crate) ends_pass: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct FrontierName {
+    pub(crate) query: QueryId,
+    pub(crate) pass: Pass,
+    pub(crate) cut: InstructionCount,
+}
+
+/// Two attempts may pack one frontier differently, so pieces fit together only within a digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Resume {
+    pub(crate) digest: [u8; 32],
+    pub(crate) offset: u64,
+}
+
+/// A frontier is complete only when all `len` bytes have come and they match the digest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub(crate) at: Resume,
+    pub(crate) len: u64,
+    pub(crate) bytes: Bytes,
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self.0 {
+            Body::Findings(_) | Body::Piece { .. } => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("writing to memory").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Message> {
+        postcard::from_bytes(bytes).ok()
+    }
+}

@@ -1,0 +1,244 @@
+//! One node: a worker, and the coordinators of the queries that it owns.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    fmt,
+    sync::Arc,
+};
+
+use contrail_machine::Span;
+
+use crate::{
+    Admission, Answer, Build, Failure, Finished, Job, Layout, Load, Message, NodeId, Owner,
+    Progress, Sealed, Series, Step, TaskId,
+    coordinator::Coordinator,
+    message::{Body, Standing},
+    units::Tick,
+    worker::Worker,
+};
+
+#[derive(Debug)]
+pub struct Peer {
+    context: Context,
+    worker: Worker,
+    coordinators: BTreeMap<Owner, Coordinator>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub id: NodeId,
+    pub cores: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// How many epochs this node replays at once.
+    pub cores: u32,
+    pub cores_per_query: u32,
+    /// Beyond this, sealed epochs that no query is using are dropped.
+    pub summary_bytes: u64,
+    /// The most runs in a page of findings, and bytes in a piece of a frontier.
+    pub page_runs: u32,
+    pub piece_bytes: u32,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Never to the peer itself.
+    Send(NodeId, Message),
+    /// At most `cores` of these are outstanding.
+    Build(Build),
+    Step(Step),
+    /// The query may have been admitted, have failed or have more rows.
+    Wake(Owner),
+    /// Freeing this may take long, so it should be dropped on another thread.
+    Discard(Box<dyn Litter>),
+}
+
+pub trait Litter: fmt::Debug + Send {}
+
+impl<T: fmt::Debug + Send> Litter for T {}
+
+/// What the worker and the coordinators share.
+#[derive(Debug)]
+pub(crate) struct Context {
+    pub(crate) id: NodeId,
+    pub(crate) limits: Limits,
+    pub(crate) now: Tick,
+    /// Always includes this node.
+    pub(crate) members: Vec<Member>,
+    /// Members that some query found silent, and that have not answered since. Other queries
+    /// still ask them, but do not wait for them.
+    pub(crate) doubted: BTreeSet<NodeId>,
+    pub(crate) effects: Vec<Effect>,
+    to_self: VecDeque<Body>,
+    counter: u64,
+}
+
+impl Limits {
+    /// With pages and pieces that keep every message well under 2 MiB.
+    pub fn new(cores: u32, cores_per_query: u32, summary_bytes: u64) -> Limits {
+        Limits { cores, cores_per_query, summary_bytes, page_runs: 1 << 15, piece_bytes: 1 << 19 }
+    }
+}
+
+impl Peer {
+    pub fn new(id: NodeId, limits: Limits) -> Peer {
+        let context = Context {
+            id,
+            limits,
+            now: Tick::default(),
+            members: vec![Member { id, cores: limits.cores }],
+            doubted: BTreeSet::new(),
+            effects: Vec::new(),
+            to_self: VecDeque::new(),
+            counter: 0,
+        };
+        Peer { context, worker: Worker::default(), coordinators: BTreeMap::new() }
+    }
+
+    /// Where work may be sent. A member that leaves the list keeps its work while it answers, but
+    /// is given up on sooner.
+    pub fn set_members(&mut self, mut members: Vec<Member>) {
+        let Context { id, limits, doubted, .. } = &mut self.context;
+        members.retain(|member| member.id != *id && member.cores > 0);
+        members.push(Member { id: *id, cores: limits.cores });
+        doubted.retain(|node| members.iter().any(|member| member.id == *node));
+        self.context.members = members;
+    }
+
+    /// Offers an epoch that was sealed before this peer began.
+    pub fn adopt(&mut self, series: Series, span: Span, sealed: Arc<dyn Sealed>) {
+        self.worker.adopt(series, span, sealed, &mut self.context);
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: Message) {
+        self.dispatch(from, message.0);
+        self.settle();
+    }
+
+    pub fn tick(&mut self) {
+        self.context.now.0 += 1;
+        self.worker.tick(&mut self.context);
+        for coordinator in self.coordinators.values_mut() {
+            coordinator.tick(&mut self.context);
+        }
+        self.settle();
+    }
+
+    pub fn finish(&mut self, finished: Finished) {
+        self.worker.finish(finished, &mut self.context);
+        self.settle();
+    }
+
+    /// Starts to coordinate a query, until [`Peer::release`].
+    pub fn coordinate(&mut self, owner: Owner, job: Job, layout: Layout, admission: Admission) {
+        let coordinator = Coordinator::new(owner, job, layout, admission, &mut self.context);
+        self.coordinators.insert(owner, coordinator);
+        self.settle();
+    }
+
+    /// Whether every worker has made room for the query.
+    pub fn is_admitted(&self, owner: Owner) -> Result<bool, Failure> {
+        self.coordinators.get(&owner).ok_or(Failure::Superseded)?.is_admitted()
+    }
+
+    /// The rows that have become final since the last call. Workers wait while nobody calls.
+    pub fn take_rows(&mut self, owner: Owner) -> Result<Answer, Failure> {
+        let coordinator = self.coordinators.get_mut(&owner).ok_or(Failure::Superseded)?;
+        let answer = coordinator.take_rows(&mut self.context);
+        self.settle();
+        answer
+    }
+
+    pub fn progress(&self, owner: Owner) -> Option<Progress> {
+        self.coordinators.get(&owner).map(Coordinator::progress)
+    }
+
+    /// The part of the cluster's room for queries that this one took, from 0 to 1.
+    pub fn share(&self, owner: Owner) -> f64 {
+        self.coordinators.get(&owner).map_or(0.0, Coordinator::share)
+    }
+
+    pub fn release(&mut self, owner: Owner) {
+        if let Some(mut coordinator) = self.coordinators.remove(&owner) {
+            coordinator.release_workers(&mut self.context);
+            self.settle();
+        }
+    }
+
+    pub fn load(&self) -> Load {
+        self.worker.load()
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.context.effects)
+    }
+
+    fn settle(&mut self) {
+        while let Some(body) = self.context.to_self.pop_front() {
+            self.dispatch(self.context.id, body);
+        }
+    }
+
+    fn dispatch(&mut self, from: NodeId, body: Body) {
+        let Peer { context, worker, coordinators } = self;
+        match body {
+            Body::Survey { owner, series, span, wide } => {
+                let holdings = worker.holdings(series, span, wide);
+                context.send(from, Body::Holdings { owner, holdings });
+            }
+            Body::Orders(orders) => worker.take_orders(from, orders, context),
+            Body::Release { owner, warm } => worker.release(from, owner, warm, context),
+            Body::Want { name, resume } => worker.want(from, name, resume, context),
+            Body::NotYet { name } => worker.hear(from, name, None, context),
+            Body::Piece { name, piece } => worker.hear(from, name, Some(piece), context),
+            Body::Holdings { owner, holdings } => {
+                context.doubted.remove(&from);
+                if let Some(coordinator) = coordinators.get_mut(&owner) {
+                    coordinator.take_holdings(from, holdings, context);
+                }
+            }
+            Body::Report(report) => match coordinators.get_mut(&report.owner) {
+                Some(coordinator) => coordinator.take_report(from, report, context),
+                None if matches!(report.standing, Standing::Working(_)) => {
+                    context.send(from, Body::Release { owner: report.owner, warm: false });
+                }
+                None => {}
+            },
+            Body::Findings(findings) => {
+                if let Some(coordinator) = coordinators.get_mut(&findings.owner) {
+                    coordinator.take_findings(findings, context);
+                }
+            }
+        }
+    }
+}
+
+impl Context {
+    pub(crate) fn send(&mut self, to: NodeId, body: Body) {
+        if to == self.id {
+            self.to_self.push_back(body);
+        } else {
+            self.effects.push(Effect::Send(to, Message(body)));
+        }
+    }
+
+    pub(crate) fn discard(&mut self, litter: impl Litter + 'static) {
+        self.effects.push(Effect::Discard(Box::new(litter)));
+    }
+
+    pub(crate) fn is_member(&self, node: NodeId) -> bool {
+        self.members.iter().any(|member| member.id == node)
+    }
+
+    /// Greater than any that this peer has given before.
+    pub(crate) fn next_number(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+
+    pub(crate) fn next_task(&mut self) -> TaskId {
+        TaskId(self.next_number())
+    }
+}

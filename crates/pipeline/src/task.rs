@@ -1,0 +1,247 @@
+//! The work that a peer asks to have done away from its own thread.
+
+use std::{
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use contrail_epoch::Summary;
+use contrail_machine::Span;
+use contrail_passes::{Arrivals, Findings, Frontier, Hop, Interrupted, Pass, Pruning};
+
+use crate::{Failure, Job, Series};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TaskId(pub(crate) u64);
+
+/// Replay an epoch and seal it.
+#[derive(Debug)]
+pub struct Build {
+    pub id: TaskId,
+    pub series: Series,
+    pub span: Span,
+    pub control: Arc<Control>,
+}
+
+/// A sealed epoch, wherever it is kept. Dropping the last handle frees it.
+///
+/// It is several summaries in a row if the memory budget ended some early.
+pub trait Sealed: fmt::Debug + Send + Sync {
+    fn summary_count(&self) -> usize;
+    fn bytes(&self) -> u64;
+    /// `None` if the copy on disk has gone bad.
+    fn summary(&self, index: usize) -> Option<Arc<Summary>>;
+}
+
+/// Shared between a running task and the peer that asked for it.
+#[derive(Debug, Default)]
+pub struct Control {
+    abandoned: AtomicBool,
+    replayed: AtomicU64,
+}
+
+/// One step of a pass at one epoch. It is a pure function, so a driver just calls [`Step::run`].
+#[derive(Debug)]
+pub struct Step {
+    pub id: TaskId,
+    pub(crate) control: Arc<Control>,
+    pub(crate) work: Work,
+}
+
+#[derive(Debug)]
+pub struct Finished {
+    pub(crate) id: TaskId,
+    pub(crate) outcome: Result<Product, Mishap>,
+    pub cpu: Duration,
+}
+
+#[derive(Debug)]
+pub enum Mishap {
+    /// The peer no longer wanted it.
+    Abandoned,
+    /// The epoch has to be sealed again.
+    SummaryLost,
+    Failed(Failure),
+}
+
+#[derive(Debug)]
+pub(crate) enum Work {
+    Launch(Site),
+    Carry { site: Site, incoming: Parcel, launched: Vec<Frontier> },
+    Prune { site: Site, arrivals: Arc<[Arrivals]> },
+    Harvest { site: Site, arrivals: Arc<[Arrivals]> },
+    Pack(Arc<Frontier>),
+}
+
+/// The lists in these have one item for each of the epoch's summaries.
+#[derive(Debug)]
+pub(crate) enum Product {
+    Sealed(Arc<dyn Sealed>),
+    Launched(Pass, Vec<Frontier>),
+    Carried { pass: Pass, outgoing: Frontier, arrivals: Arc<[Arrivals]> },
+    Pruned(Arc<[Pruning]>),
+    Harvested(Findings),
+    Packed(Parcel),
+}
+
+/// A pass at an epoch.
+#[derive(Debug)]
+pub(crate) struct Site {
+    pub(crate) job: Arc<Job>,
+    pub(crate) pass: Pass,
+    pub(crate) sealed: Arc<dyn Sealed>,
+    pub(crate) pruning: Option<Arc<[Pruning]>>,
+}
+
+/// A complete frontier. Between epochs of one node it is never packed.
+#[derive(Clone, Debug)]
+pub(crate) enum Parcel {
+    Open(Arc<Frontier>),
+    Packed { bytes: Bytes, digest: [u8; 32] },
+}
+
+impl Control {
+    pub fn is_abandoned(&self) -> bool {
+        self.abandoned.load(Relaxed)
+    }
+
+    /// How many of the epoch's instructions have been logged.
+    pub fn set_replayed(&self, instructions: u64) {
+        self.replayed.store(instructions, Relaxed);
+    }
+
+    pub(crate) fn replayed(&self) -> u64 {
+        self.replayed.load(Relaxed)
+    }
+
+    pub(crate) fn abandon(&self) {
+        self.abandoned.store(true, Relaxed);
+    }
+}
+
+impl Finished {
+    pub fn sealed(id: TaskId, sealed: Arc<dyn Sealed>) -> Finished {
+        Finished { id, outcome: Ok(Product::Sealed(sealed)), cpu: Duration::ZERO }
+    }
+
+    pub fn with_mishap(id: TaskId, mishap: Mishap) -> Finished {
+        Finished { id, outcome: Err(mishap), cpu: Duration::ZERO }
+    }
+}
+
+impl Step {
+    /// What to call it in a profile.
+    pub fn name(&self) -> &'static str {
+        match &self.work {
+            Work::Launch(_) => "launch",
+            Work::Carry { .. } => "carry",
+            Work::Prune { .. } => "prune",
+            Work::Harvest { .. } => "harvest",
+            Work::Pack(_) => "pack",
+        }
+    }
+
+    /// `out_of_memory` is asked now and then, and fails the step when it says yes.
+    pub fn run(self, out_of_memory: &dyn Fn() -> bool) -> Finished {
+        let control = self.control;
+        let outcome = self.work.run(&|| control.is_abandoned() || out_of_memory());
+        let outcome = outcome.map_err(|mishap| match mishap {
+            Mishap::Abandoned if !control.is_abandoned() => Mishap::Failed(Failure::OverBudget(
+                "its passes need more memory than there is; select fewer bytes, or use event grain"
+                    .into(),
+            )),
+            mishap => mishap,
+        });
+        Finished { id: self.id, outcome, cpu: Duration::ZERO }
+    }
+}
+
+impl Product {
+    pub(crate) fn into_sealed(self) -> Arc<dyn Sealed> {
+        let Product::Sealed(sealed) = self else { panic!("a build gave {self:?}") };
+        sealed
+    }
+}
+
+impl Work {
+    fn run(self, stop: &dyn Fn() -> bool) -> Result<Product, Mishap> {
+        Ok(match self {
+            Work::Launch(site) => {
+                Product::Launched(site.pass, site.each(stop, |hop, _| hop.launch())?)
+            }
+            Work::Carry { site, incoming, mut launched } => {
+                let incoming = incoming.open()?;
+                let mut outgoing = None;
+                let arrivals = site.each(stop, |hop, index| {
+                    let launched = std::mem::take(&mut launched[index]);
+                    let (next, arrivals) =
+                        hop.carry(outgoing.as_ref().unwrap_or(&*incoming), launched)?;
+                    outgoing = Some(next);
+                    Ok(arrivals)
+                })?;
+                let outgoing = outgoing.expect("an epoch has at least one summary");
+                Product::Carried { pass: site.pass, outgoing, arrivals: arrivals.into() }
+            }
+            Work::Prune { site, arrivals } => {
+                Product::Pruned(site.each(stop, |hop, index| hop.prune(&arrivals[index]))?.into())
+            }
+            Work::Harvest { site, arrivals } => {
+                let parts = site.each(stop, |hop, index| hop.harvest(&arrivals[index]))?;
+                Product::Harvested(Findings::join(parts))
+            }
+            Work::Pack(frontier) => {
+                let bytes = Bytes::from(frontier.pack());
+                Product::Packed(Parcel::Packed { digest: blake3::hash(&bytes).into(), bytes })
+            }
+        })
+    }
+}
+
+impl Site {
+    /// Visits the summaries in the order of the pass, holding one at a time, and returns the
+    /// results in the order of the run.
+    fn each<T>(
+        &self,
+        should_stop: &dyn Fn() -> bool,
+        mut visit: impl FnMut(Hop<'_>, usize) -> Result<T, Interrupted>,
+    ) -> Result<Vec<T>, Mishap> {
+        let (count, pass) = (self.sealed.summary_count(), self.pass);
+        let mut results = Vec::with_capacity(count);
+        for step in 0..count {
+            let index = if pass.is_forward() { step } else { count - 1 - step };
+            if should_stop() {
+                return Err(Mishap::Abandoned);
+            }
+            let hop = Hop {
+                summary: &*self.sealed.summary(index).ok_or(Mishap::SummaryLost)?,
+                query: &self.job.query,
+                pass,
+                seeds: self.job.seeds(pass),
+                pruning: self.pruning.as_ref().map(|pruning| &pruning[index]),
+                should_stop,
+            };
+            results.push(visit(hop, index).map_err(|Interrupted| Mishap::Abandoned)?);
+        }
+        if !pass.is_forward() {
+            results.reverse();
+        }
+        Ok(results)
+    }
+}
+
+impl Parcel {
+    fn open(self) -> Result<Arc<Frontier>, Mishap> {
+        let crashed = |reason: String| Mishap::Failed(Failure::Crashed(reason));
+        match self {
+            Parcel::Open(frontier) => Ok(frontier),
+            Parcel::Packed { bytes, .. } => {
+                Frontier::unpack(&bytes).map(Arc::new).map_err(|error| crashed(error.to_string()))
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! One query's progress at one epoch, and the rule that picks its next step.
+
+use std::sync::Arc;
+
+use contrail_machine::InstructionCount;
+use contrail_passes::{Arrivals, Cursor, Findings, Frontier, Pass, Pruning};
+
+use super::exchange::{REPEAT_AFTER, UNREACHABLE_AFTER};
+use crate::{
+    Failure, Job, NodeId, Sealed,
+    message::{Duty, Order},
+    task::{Parcel, Product, Site, Work},
+    units::Tick,
+};
+
+#[derive(Debug)]
+pub(super) struct Epoch {
+    pub(super) order: Order,
+    /// Steps at one epoch run one at a time.
+    pub(super) busy: bool,
+    pub(super) failure: Option<Failure>,
+    /// How often its summaries have been lost.
+    pub(super) losses: u32,
+    /// The passes that have crossed it, whether or not what they left is still kept.
+    pub(super) crossed: Vec<Pass>,
+    pub(super) trail: Option<Trail>,
+    pub(super) findings: Option<Findings>,
+    /// The last pass left with nothing, and has no seeds beyond.
+    pub(super) ends_pass: bool,
+    offer: Option<Offer>,
+}
+
+/// What passes leave behind. It refers to one sealing's vertices, and so lives and dies with it.
+#[derive(Debug)]
+pub(super) struct Trail {
+    pub(super) sealed: Arc<dyn Sealed>,
+    launched: Option<(Pass, Vec<Frontier>)>,
+    arrivals: Option<(Pass, Arc<[Arrivals]>)>,
+    pruning: Option<Arc<[Pruning]>>,
+}
+
+/// What is wanted of an epoch in one pass.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Need {
+    /// To cross it, which takes the neighbour's frontier.
+    pub(super) carry: bool,
+    /// To end the pass here, by pruning or by harvesting.
+    pub(super) conclude: bool,
+}
+
+/// A page that has been sent, and is still being asked for.
+#[derive(Clone, Copy, Debug)]
+struct Offer {
+    from: Cursor,
+    first_at: Tick,
+    last_at: Tick,
+}
+
+impl Epoch {
+    pub(super) fn new(order: Order) -> Epoch {
+        Epoch {
+            order,
+            busy: false,
+            failure: None,
+            losses: 0,
+            crossed: Vec::new(),
+            trail: None,
+            findings: None,
+            ends_pass: false,
+            offer: None,
+        }
+    }
+
+    pub(super) fn update(&mut self, order: Order, is_new_coordinator: bool) {
+        if is_new_coordinator || order.attempt != self.order.attempt {
+            self.failure = None;
+        }
+        if is_new_coordinator || order.duty != self.order.duty {
+            self.offer = None;
+        }
+        self.order = order;
+    }
+
+    pub(super) fn pin(&mut self, sealed: Arc<dyn Sealed>) {
+        self.trail = Some(Trail { sealed, launched: None, arrivals: None, pruning: None });
+    }
+
+    /// Where a pass comes in, and who has the epoch that it comes from.
+    pub(super) fn near_side(&self, pass: Pass) -> (InstructionCount, Option<NodeId>) {
+        self.side(!pass.is_forward())
+    }
+
+    pub(super) fn far_side(&self, pass: Pass) -> (InstructionCount, Option<NodeId>) {
+        self.side(pass.is_forward())
+    }
+
+    /// Whether its findings will be wanted and have not been made.
+    pub(super) fn owes_findings(&self) -> bool {
+        self.order.duty != Duty::Rest && self.findings.is_none()
+    }
+
+    /// `later_need` is that of the pass after this one, if there is one.
+    pub(super) fn need(&self, pass: Pass, frontier_wanted: bool, later_need: Option<Need>) -> Need {
+        let trail = self.trail.as_ref();
+        let conclude = match later_need {
+            None => self.owes_findings() && self.order.duty != Duty::Prepare,
+            Some(later) => {
+                (later.carry || self.owes_findings())
+                    && trail.is_none_or(|trail| trail.pruning.is_none())
+            }
+        };
+        let has_arrivals = trail.is_some_and(|trail| trail.arrivals(pass).is_some());
+        Need { carry: frontier_wanted || (conclude && !has_arrivals), conclude }
+    }
+
+    /// The step that would help with `need`, if one can run now.
+    pub(super) fn next_work(
+        &mut self,
+        job: &Arc<Job>,
+        pass: Pass,
+        need: Need,
+        incoming: Option<Parcel>,
+    ) -> Option<Work> {
+        let trail = self.trail.as_mut()?;
+        let pruning = if pass == Pass::Prune { None } else { trail.pruning.clone() };
+        if job.is_wide() && pass != Pass::Prune && pruning.is_none() {
+            return None;
+        }
+        let site = Site { job: job.clone(), pass, sealed: trail.sealed.clone(), pruning };
+        let has_seeds = job.seeds(pass).overlaps(self.order.span);
+
+        if need.carry {
+            let is_launched = trail.launched.as_ref().is_some_and(|(own, _)| *own == pass);
+            if has_seeds && !is_launched {
+                return Some(Work::Launch(site));
+            }
+            let incoming = incoming?;
+            let launched = match trail.launched.take_if(|_| is_launched) {
+                Some((_, launched)) => launched,
+                None => vec![Frontier::default(); site.sealed.summary_count()],
+            };
+            return Some(Work::Carry { site, incoming, launched });
+        }
+        let arrivals = trail.arrivals(pass).filter(|_| need.conclude)?.clone();
+        if pass == Pass::Prune {
+            return Some(Work::Prune { site, arrivals });
+        }
+        if !has_seeds && arrivals.iter().all(Arrivals::is_empty) {
+            self.findings = Some(Findings::default());
+            return None;
+        }
+        Some(Work::Harvest { site, arrivals })
+    }
+
+    /// Returns the frontier that leaves the epoch, if the step made one.
+    pub(super) fn keep(&mut self, product: Product, job: &Job) -> Option<(Pass, Frontier)> {
+        let trail = self.trail.as_mut().expect("a busy epoch keeps its trail");
+        match product {
+            Product::Launched(pass, launched) => trail.launched = Some((pass, launched)),
+            Product::Carried { pass, outgoing, arrivals } => {
+                trail.arrivals = Some((pass, arrivals));
+                if !self.crossed.contains(&pass) {
+                    self.crossed.push(pass);
+                }
+                if pass == job.last_pass() {
+                    self.ends_pass =
+                        outgoing.is_empty() && !job.has_seeds_beyond(pass, self.order.span);
+                }
+                return Some((pass, outgoing));
+            }
+            Product::Pruned(pruning) => (trail.pruning, trail.arrivals) = (Some(pruning), None),
+            Product::Harvested(findings) => self.findings = Some(findings),
+            Product::Sealed(_) | Product::Packed(_) => panic!("not a step of a pass"),
+        }
+        None
+    }
+
+    /// The page that the coordinator asks for, if it is ready and has not just been sent.
+    pub(super) fn page_due(&mut self, now: Tick) -> Option<(Cursor, contrail_passes::Page)> {
+        let (Duty::Send { from, runs }, Some(findings)) = (self.order.duty, &self.findings) else {
+            return None;
+        };
+        let earlier = self.offer.filter(|offer| offer.from == from);
+        if earlier.is_some_and(|offer| now.since(offer.last_at) < REPEAT_AFTER) {
+            return None;
+        }
+        let first_at = earlier.map_or(now, |offer| offer.first_at);
+        self.offer = Some(Offer { from, first_at, last_at: now });
+        Some((from, findings.page(from, runs as usize)))
+    }
+
+    /// Whether orders kept asking for a page long after it was first sent.
+    pub(super) fn page_is_not_arriving(&self, ordered_at: Tick) -> bool {
+        self.offer.is_some_and(|offer| ordered_at.0 >= offer.first_at.0 + UNREACHABLE_AFTER)
+    }
+
+    fn side(&self, later: bool) -> (InstructionCount, Option<NodeId>) {
+        let Order { span, neighbours, .. } = self.order;
+        if later { (span.end, neighbours[1]) } else { (span.start, neighbours[0]) }
+    }
+}
+
+impl Trail {
+    fn arrivals(&self, pass: Pass) -> Option<&Arc<[Arrivals]>> {
+        self.arrivals.as_ref().filter(|(own, _)| *own == pass).map(|(_, arrivals)| arrivals)
+    }
+}
