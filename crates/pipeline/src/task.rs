@@ -146,6 +146,11 @@ impl Step {
         }
     }
 
+    /// Whether other epochs are waiting for it.
+    pub fn is_on_chain(&self) -> bool {
+        matches!(self.work, Work::Carry { .. } | Work::Pack(_))
+    }
+
     /// `out_of_memory` is asked now and then, and fails the step when it says yes.
     pub fn run(self, out_of_memory: &dyn Fn() -> bool) -> Finished {
         let control = self.control;

@@ -141,7 +141,8 @@ impl Crew {
     pub(super) fn tick(&mut self, context: &mut Context) -> Result<(), Failure> {
         let is_silent = |(&node, link): (&NodeId, &Link)| {
             let silence = context.now.since(link.heard_at);
-            let is_lost = silence >= self.patience || (silence >= PATIENCE_WITH_LEAVERS && !context.is_member(node));
+            let is_lost = silence >= self.patience
+                || (silence >= PATIENCE_WITH_LEAVERS && !context.is_member(node));
             (node != context.id && is_lost).then_some(node)
         };
         let silent: Vec<NodeId> = self.workers.iter().filter_map(is_silent).collect();

@@ -43,7 +43,12 @@ const MOST_RUNS_IN_A_ROW: usize = 1 << 26;
 impl Gather {
     pub(super) fn new(forward: bool, epochs: usize, cores: u64, page_runs: u32) -> Gather {
         let window = if forward { epochs.min(2 * cores as usize + 2) } else { epochs };
-        let stream = Stream { rows: VecDeque::new(), runs: 0, next: Some(Cursor::default()), skipped: false };
+        let stream = Stream {
+            rows: VecDeque::new(),
+            runs: 0,
+            next: Some(Cursor::default()),
+            skipped: false,
+        };
         Gather { forward, streams: vec![stream; epochs], drained: 0, window, page_runs }
     }
 

@@ -97,7 +97,13 @@ impl Coordinator {
         let asked = plan::enough(ranked, 2 * u64::from(context.limits.cores_per_query));
         let survey = Survey { layout, asked, answers: BTreeMap::new(), started_at: context.now };
         survey.ask(owner, &job, context);
-        Coordinator { owner, job: Arc::new(job), admission, share: 0.0, phase: Phase::Surveying(survey) }
+        Coordinator {
+            owner,
+            job: Arc::new(job),
+            admission,
+            share: 0.0,
+            phase: Phase::Surveying(survey),
+        }
     }
 
     pub(crate) fn is_admitted(&self) -> Result<bool, Failure> {
@@ -260,7 +266,8 @@ impl Survey {
             .collect();
         let waited = context.now.since(self.started_at);
         let most_answered = 2 * missing.len() <= self.asked.len();
-        let rest_are_doubted = missing.iter().all(|&node| context.doubted.contains(&node) || !context.is_member(node));
+        let rest_are_doubted =
+            missing.iter().all(|&node| context.doubted.contains(&node) || !context.is_member(node));
         let is_over = waited >= SURVEY_LIMIT
             || most_answered && (rest_are_doubted || waited >= SURVEY_PATIENCE);
         if !is_over || self.answers.is_empty() {

@@ -1,0 +1,250 @@
+//! Carries out what the peer asks for.
+//!
+//! The peer sits behind a lock, and whichever thread has news takes it. A thread that finishes a
+//! step goes straight on to the next, so a pass crosses a node's epochs with no hand-overs.
+
+use std::{
+    collections::HashMap,
+    fmt, io,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, Mutex, MutexGuard, Weak},
+    thread,
+};
+
+use contrail_pipeline::{
+    Build, Effect, Failure, Finished, Limits, Mishap, NodeId, Owner, Peer, Step, TICK, TaskId,
+};
+use contrail_recording::RecordingId;
+use tokio::{runtime::Handle, sync::oneshot};
+
+use crate::{
+    Config, Library, Statistics, Transport, failure,
+    meter::{Meter, thread_cpu},
+    run::Watcher,
+    shelf::Shelf,
+    workshop::Workshop,
+};
+
+pub(crate) struct Driver {
+    pub(crate) config: Config,
+    pub(crate) library: Arc<dyn Library>,
+    pub(crate) shelf: Arc<Shelf>,
+    peer: Mutex<Peer>,
+    watchers: Mutex<HashMap<Owner, Arc<Watcher>>>,
+    transport: Arc<dyn Transport>,
+    workshop: Arc<Workshop>,
+    meter: Arc<Meter>,
+    runtime: Handle,
+}
+
+/// How the memory is shared out, in percent. The rest is for the passes and the process itself.
+const REPLAY_SHARE: u64 = 45;
+const SUMMARY_SHARE: u64 = 30;
+/// Past the first, caches are emptied. Past the second, steps fail.
+const SHED_AT: u64 = 85;
+const FULL_AT: u64 = 93;
+
+/// Replays fill every core, and must not delay heartbeats or the hops of warm queries.
+const REPLAY_NICENESS: i32 = 10;
+
+impl Driver {
+    pub(crate) fn start(
+        id: NodeId,
+        config: Config,
+        library: Arc<dyn Library>,
+        transport: Arc<dyn Transport>,
+    ) -> io::Result<Arc<Driver>> {
+        let share = |percent| config.memory_bytes / 100 * percent;
+        let (shelf, saved) = Shelf::open(config.cache.as_deref(), share(SUMMARY_SHARE))?;
+        // With no cache, unused summaries should be dropped before the shelf has to spill them.
+        let disk_bytes = if config.cache.is_some() { config.cache_bytes } else { 0 };
+        let summary_bytes = disk_bytes.max(share(SUMMARY_SHARE) / 4 * 3);
+        let cores = config.cores.max(1);
+        let mut peer =
+            Peer::new(id, Limits::new(cores, config.cores_per_query.max(1), summary_bytes));
+        for (series, span, sealed) in saved {
+            peer.adopt(series, span, sealed);
+        }
+
+        let meter = Arc::new(Meter::new());
+        let driver = Arc::new(Driver {
+            workshop: Arc::new(Workshop::new(
+                share(REPLAY_SHARE),
+                cores,
+                shelf.clone(),
+                meter.clone(),
+            )),
+            config,
+            library,
+            shelf,
+            peer: Mutex::new(peer),
+            watchers: Mutex::default(),
+            transport,
+            meter,
+            runtime: Handle::current(),
+        });
+        let weak = Arc::downgrade(&driver);
+        thread::Builder::new().name("ticker".into()).spawn(move || tick(&weak))?;
+        Ok(driver)
+    }
+
+    pub(crate) fn with_peer<T>(self: &Arc<Self>, act: impl FnOnce(&mut Peer) -> T) -> T {
+        let (result, effects) = self.consult(act);
+        self.perform(effects);
+        result
+    }
+
+    pub(crate) fn watch(&self, owner: Owner, watcher: Arc<Watcher>) {
+        lock(&self.watchers).insert(owner, watcher);
+    }
+
+    pub(crate) fn unwatch(&self, owner: Owner) {
+        lock(&self.watchers).remove(&owner);
+    }
+
+    pub(crate) fn statistics(&self) -> Statistics {
+        let load = lock(&self.peer).load();
+        Statistics {
+            load,
+            summary_bytes_in_memory: self.shelf.resident_bytes(),
+            ..self.meter.statistics()
+        }
+    }
+
+    fn consult<T>(&self, act: impl FnOnce(&mut Peer) -> T) -> (T, Vec<Effect>) {
+        // After a panic the peer's state cannot be trusted. Dying lets the others take over.
+        let mut peer = self.peer.lock().unwrap_or_else(|_| std::process::abort());
+        (act(&mut peer), peer.take_effects())
+    }
+
+    fn perform(self: &Arc<Self>, effects: Vec<Effect>) {
+        let mut litter = Vec::new();
+        for effect in effects {
+            match effect {
+                Effect::Send(to, message) => {
+                    self.transport.send(to, message.lane(), message.encode())
+                }
+                Effect::Build(build) => self.start_build(build),
+                Effect::Step(step) => {
+                    let driver = self.clone();
+                    self.runtime.spawn_blocking(move || driver.run_steps(step));
+                }
+                Effect::Wake(owner) => {
+                    if let Some(watcher) = lock(&self.watchers).get(&owner) {
+                        watcher.wake.notify_one();
+                    }
+                }
+                Effect::Discard(item) => litter.push(item),
+            }
+        }
+        if !litter.is_empty() {
+            self.runtime.spawn_blocking(move || drop(litter));
+        }
+    }
+
+    fn run_steps(self: Arc<Self>, first: Step) {
+        let mut next = Some(first);
+        while let Some(step) = next.take() {
+            let (id, name) = (step.id, step.name());
+            let finished =
+                guarded(id, || self.meter.time(name, || step.run(&|| self.is_out_of_memory())));
+            let ((), mut effects) = self.consult(|peer| peer.finish(finished));
+            let is_on_chain =
+                |effect: &Effect| matches!(effect, Effect::Step(step) if step.is_on_chain());
+            let is_step = |effect: &Effect| matches!(effect, Effect::Step(_));
+            let own =
+                effects.iter().position(is_on_chain).or_else(|| effects.iter().position(is_step));
+            if let Some(Effect::Step(step)) = own.map(|index| effects.remove(index)) {
+                next = Some(step);
+            }
+            self.perform(effects);
+        }
+    }
+
+    /// The replay holds the driver weakly, so that dropping the engine abandons it.
+    fn start_build(self: &Arc<Self>, build: Build) {
+        let (id, driver) = (build.id, Arc::downgrade(self));
+        let (library, workshop) = (self.library.clone(), self.workshop.clone());
+        self.runtime.spawn(async move {
+            let outcome = async {
+                let recording =
+                    library.open(RecordingId(build.series.recording)).await.map_err(failure)?;
+                let (sender, receiver) = oneshot::channel();
+                // A thread cannot regain its priority and passes it on to those that it starts, so
+                // each replay has its own, which does nothing else.
+                let replay = move || {
+                    let thread = Some(rustix::thread::gettid());
+                    _ = rustix::process::setpriority_process(thread, REPLAY_NICENESS);
+                    _ = sender.send(guarded(id, || match workshop.build(&recording, &build) {
+                        Ok(sealed) => Finished::sealed(id, sealed),
+                        Err(mishap) => Finished::with_mishap(id, mishap),
+                    }));
+                };
+                (thread::Builder::new().name("replay".into()).spawn(replay)).map_err(|error| {
+                    Failure::OverBudget(format!("no thread can be started: {error}"))
+                })?;
+                receiver.await.map_err(|_| Failure::Crashed("a replay's thread died".into()))
+            };
+            let finished = outcome
+                .await
+                .unwrap_or_else(|failure| Finished::with_mishap(id, Mishap::Failed(failure)));
+            if let Some(driver) = driver.upgrade() {
+                driver.with_peer(|peer| peer.finish(finished));
+            }
+        });
+    }
+
+    fn is_out_of_memory(&self) -> bool {
+        let is_past =
+            |percent| self.meter.resident_bytes() > self.config.memory_bytes / 100 * percent;
+        if !is_past(SHED_AT) {
+            return false;
+        }
+        self.workshop.shed();
+        self.shelf.shed();
+        self.meter.sample_memory();
+        is_past(FULL_AT)
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.shelf.close();
+    }
+}
+
+impl fmt::Debug for Driver {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Driver").field("config", &self.config).finish_non_exhaustive()
+    }
+}
+
+/// For locks whose contents stay valid even if a holder panics.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
+
+fn tick(driver: &Weak<Driver>) {
+    loop {
+        thread::sleep(TICK);
+        let Some(driver) = driver.upgrade() else { return };
+        driver.meter.sample_memory();
+        let watchers = lock(&driver.watchers).clone();
+        driver.with_peer(|peer| {
+            peer.tick();
+            watchers.iter().for_each(|(&owner, watcher)| watcher.refresh(peer, owner));
+        });
+    }
+}
+
+/// Times a task, and turns its panic into a failure of the query and not of the node.
+fn guarded(id: TaskId, task: impl FnOnce() -> Finished) -> Finished {
+    let before = thread_cpu();
+    let mut finished = catch_unwind(AssertUnwindSafe(task)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let reason = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+        Finished::with_mishap(id, Mishap::Failed(Failure::Crashed(reason.into())))
+    });
+    finished.cpu = thread_cpu() - before;
+    finished
+}

@@ -1,0 +1,173 @@
+//! Replays epochs into summaries, within a budget of memory.
+
+use std::sync::{Arc, Condvar, Mutex};
+
+use contrail_epoch::Logger;
+use contrail_machine::{InstructionCount, Memory};
+use contrail_pipeline::{Build, Failure, Mishap, Sealed, TICK};
+use contrail_recording::{Recording, Replay};
+
+use crate::{driver::lock, failure, meter::Meter, shelf::Shelf};
+
+#[derive(Debug)]
+pub(crate) struct Workshop {
+    budget_bytes: u64,
+    cores: u32,
+    benches: Mutex<Benches>,
+    bench_freed: Condvar,
+    shelf: Arc<Shelf>,
+    meter: Arc<Meter>,
+}
+
+#[derive(Debug, Default)]
+struct Benches {
+    /// Kept between replays, because the first touch of fresh memory is slow.
+    idle: Vec<Bench>,
+    /// What the replays under way may use.
+    lent_bytes: u64,
+}
+
+#[derive(Debug)]
+struct Bench {
+    memory: Memory,
+    logger: Logger,
+    /// The most that it may have touched.
+    bytes: u64,
+}
+
+/// A replay's claim on the budget.
+struct Loan<'a> {
+    workshop: &'a Workshop,
+    bytes: u64,
+}
+
+/// With less than this, or than the guest's own size, epochs would end too often to be of use.
+const LEAST_GRAPH_BYTES: u64 = 8 << 20;
+
+impl Workshop {
+    pub(crate) fn new(
+        budget_bytes: u64,
+        cores: u32,
+        shelf: Arc<Shelf>,
+        meter: Arc<Meter>,
+    ) -> Workshop {
+        Workshop {
+            budget_bytes,
+            cores,
+            benches: Mutex::default(),
+            bench_freed: Condvar::new(),
+            shelf,
+            meter,
+        }
+    }
+
+    /// When memory is short for all the cores, fewer replays run at once.
+    pub(crate) fn build(
+        &self,
+        recording: &Recording,
+        build: &Build,
+    ) -> Result<Arc<dyn Sealed>, Mishap> {
+        let guest_bytes = recording.memory_needed();
+        let least = guest_bytes + LEAST_GRAPH_BYTES;
+        if least > self.budget_bytes {
+            return Err(over_budget(format!(
+                "replaying this guest takes {} MiB, and the memory limit leaves {} MiB for replays",
+                least.div_ceil(1 << 20),
+                self.budget_bytes >> 20
+            )));
+        }
+        let fair_share = self.budget_bytes / u64::from(self.cores);
+        let bytes = fair_share.max(least + guest_bytes).min(self.budget_bytes);
+        let (loan, Bench { memory, mut logger, .. }) = self.borrow(bytes, build)?;
+
+        let start = build.span.start;
+        let replay = self.meter.time("restore", || recording.replay_from(start, memory));
+        let mut replay = replay.map_err(|error| Mishap::Failed(failure(error)))?;
+        let sealed = self.seal(&mut replay, &mut logger, (bytes - guest_bytes) as usize, build);
+        lock(&self.benches).idle.push(Bench { memory: replay.into_memory(), logger, bytes });
+        drop(loan);
+        sealed
+    }
+
+    /// Gives back the memory that no replay is using.
+    pub(crate) fn shed(&self) {
+        let idle = std::mem::take(&mut lock(&self.benches).idle);
+        drop(idle);
+    }
+
+    fn seal(
+        &self,
+        replay: &mut Replay,
+        logger: &mut Logger,
+        graph_bytes: usize,
+        build: &Build,
+    ) -> Result<Arc<dyn Sealed>, Mishap> {
+        let mut epoch = self.shelf.begin(build.series, build.span);
+        while replay.machine().cpu.instructions < build.span.end {
+            logger.begin(replay.machine(), build.series.policy, graph_bytes);
+            let end = self.meter.time("log", || log(replay, logger, build))?;
+            let summary = self.meter.time("seal", || logger.seal(end));
+            self.meter.count_sealed(summary.span.len(), summary.memory_bytes() as u64);
+            epoch.push(summary);
+        }
+        Ok(self.shelf.finish(epoch))
+    }
+
+    fn borrow(&self, bytes: u64, build: &Build) -> Result<(Loan<'_>, Bench), Mishap> {
+        let mut benches = lock(&self.benches);
+        while benches.lent_bytes + bytes > self.budget_bytes {
+            if build.control.is_abandoned() {
+                return Err(Mishap::Abandoned);
+            }
+            benches = self.bench_freed.wait_timeout(benches, TICK).expect("no holder panics").0;
+        }
+        benches.lent_bytes += bytes;
+        let fitting = benches.idle.iter().rposition(|bench| bench.bytes <= bytes);
+        let reused = fitting.map(|index| benches.idle.remove(index));
+        let mut spare = self.budget_bytes - benches.lent_bytes;
+        let does_not_fit =
+            |bench: &mut Bench| spare.checked_sub(bench.bytes).map(|left| spare = left).is_none();
+        let surplus: Vec<Bench> = benches.idle.extract_if(.., does_not_fit).collect();
+        drop(benches);
+        drop(surplus);
+
+        let loan = Loan { workshop: self, bytes };
+        let fresh = || Memory::new().map(|memory| Bench { memory, logger: Logger::new(), bytes });
+        let bench = reused.map_or_else(fresh, Ok);
+        Ok((loan, bench.map_err(|error| over_budget(format!("no room for a guest: {error}")))?))
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        lock(&self.workshop.benches).lent_bytes -= self.bytes;
+        self.workshop.bench_freed.notify_all();
+    }
+}
+
+/// Logs to the end of the epoch, or until the graph is as large as it may be.
+fn log(
+    replay: &mut Replay,
+    logger: &mut Logger,
+    build: &Build,
+) -> Result<InstructionCount, Mishap> {
+    loop {
+        if build.control.is_abandoned() {
+            return Err(Mishap::Abandoned);
+        }
+        let until = InstructionCount(replay.machine().cpu.instructions.0 + Logger::STRIDE);
+        replay
+            .run(until.min(build.span.end), logger)
+            .map_err(|error| Mishap::Failed(failure(error)))?;
+        let now = replay.machine().cpu.instructions;
+        build.control.set_replayed(now.0 - build.span.start.0);
+        let has_room = logger.tidy().map_err(|error| over_budget(error.to_string()))?;
+        if now == build.span.end || !has_room {
+            return Ok(now);
+        }
+    }
+}
+
+fn over_budget(reason: String) -> Mishap {
+    Mishap::Failed(Failure::OverBudget(reason))
+}
