@@ -24,9 +24,11 @@ incident's answer is a few offsets added to those, with no model of the server's
 
 - `blowup` overshot 1e6 by 10%, since two readings of 49,000 instructions came after the mark. A
   reading now does half the work, and the last request is a cheap one.
-- Duktape cannot do 1e6 at all sensibly: one request takes about 100,000 instructions, and starting
+- Duktape cannot do 1e6 at all sensibly: one request takes over 100,000 instructions, and starting
   up and compiling the script take millions. Its least size is 1e7, and less is refused.
 - The routing server and Duktape each took an input before the first message, so their runs
   seemed to start in 1970. Both now wait for a message first.
 - The first mix sent parcels up to 14 junctions away and cost 113 instructions a byte at 1e10, mostly
   in searches. With 8 it costs 78, near the 75 that 40 GB in 3e12 instructions implies.
+- Duktape's first script read and wrote only JSON, and its all-to-all answer under `data` was empty:
+  the engine passes those bytes through tables. The script now builds its replies by hand.

@@ -3,7 +3,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use contrail_machine::{End, InstructionCount};
-use contrail_query::canonical_text;
+use contrail_query::{Grain, Policy, Query, Selector, canonical_text};
 use contrail_recording::TrafficReader;
 use contrail_workload::{Generated, Guest, Workload};
 use object_store::memory::InMemory;
@@ -87,5 +87,21 @@ fn the_oracle_finds_exactly_the_planted_incidents() {
                 assert_eq!(found, planted, "{} at {instructions}", incident.name);
             }
         }
+    }
+}
+
+/// Tests that compare two taint passes on these guests would prove nothing with empty answers.
+#[test]
+fn every_guest_has_flows_under_data_and_those_that_copy_under_copy() {
+    for guest in Guest::ALL {
+        let run = generate(workload(guest, 2 * guest.fewest_instructions().0, 1)).1;
+        let tainted_bytes = |policy| {
+            let (sources, sinks) = (Selector::everything(), Selector::everything());
+            let query = Query { sources, sinks, policy, grain: Grain::Byte };
+            contrail_sequential::rows(&query, |pass| _ = run.run(pass)).len()
+        };
+        let (copied, computed) = (tainted_bytes(Policy::Copy), tainted_bytes(Policy::Data));
+        assert!(computed > copied, "{guest}");
+        assert_eq!(copied > 0, guest != Guest::Blowup, "{guest}");
     }
 }

@@ -1,4 +1,4 @@
-//! Traffic for `guests/duktape`: its script, and then requests in JSON.
+//! Traffic for `guests/duktape`: its script, and then requests for the script.
 
 use contrail_machine::Channel;
 
@@ -31,27 +31,28 @@ impl Shippers {
     fn quote(&mut self, outbox: &mut Outbox) {
         let (id, dice) = (quote_id(self.quotes), &mut self.dice);
         self.quotes += 1;
-        outbox.put((r#"{"op":"quote","id":"#, id, (r#","customer":""#, words::firm(dice))));
-        outbox.put((r#"","postcode":""#, words::postcode(dice), r#"","parcels":["#));
+        say!(outbox, "quote", id, "for", words::firm(dice));
+        outbox.put((r#"{"postcode":""#, words::postcode(dice), r#"","parcels":["#));
         for index in 0..dice.between(1, 3) {
             let mut side = || dice.between(5, 60);
             let sides = ((side(), ","), (side(), ","), side());
             outbox.put(if index == 0 { "" } else { "," });
             outbox.put((r#"{"grams":"#, dice.between(50, 20_000), (r#","cm":["#, sides, "]}")));
         }
-        outbox.put("]}");
+        outbox.put("]}\n");
     }
 
     /// Some quotes have been accepted already, so the script's exceptions get their turn too.
     fn accept(&mut self, outbox: &mut Outbox) {
         let age = self.dice.zipf(self.quotes.min(QUOTE_LIMIT.into()) as u32, 16);
-        outbox.put((r#"{"op":"accept","id":"#, quote_id(self.quotes - 1 - u64::from(age)), "}"));
+        say!(outbox, "accept", quote_id(self.quotes - 1 - u64::from(age)));
     }
 
     fn tariff(&mut self, outbox: &mut Outbox) {
         let dice = &mut self.dice;
-        outbox.put((r#"{"op":"tariff","area":""#, dice.pick(words::POSTAL_AREAS), r#"","base":"#));
-        outbox.put((dice.between(300, 700), r#","perKilogram":"#, (dice.between(40, 120), "}")));
+        say!(outbox, "tariff", dice.pick(words::POSTAL_AREAS));
+        outbox.put((r#"{"base":"#, dice.between(300, 700)));
+        outbox.put((r#","perKilogram":"#, dice.between(40, 120), "}\n"));
     }
 }
 
@@ -63,7 +64,7 @@ impl Clients for Shippers {
             return SCRIPT_CHANNEL;
         }
         match self.dice.below(100) {
-            _ if self.summary.rings(now) => outbox.put(r#"{"op":"summary"}"#),
+            _ if self.summary.rings(now) => say!(outbox, "summary", 5),
             0..3 => self.tariff(outbox),
             3..35 if self.quotes > 0 => self.accept(outbox),
             _ => self.quote(outbox),
@@ -73,5 +74,5 @@ impl Clients for Shippers {
 }
 
 fn quote_id(serial: u64) -> impl Piece {
-    (r#""Q"#, (serial % u64::from(QUOTE_LIMIT)) as u32, r#"""#)
+    ("Q", (serial % u64::from(QUOTE_LIMIT)) as u32)
 }
