@@ -59,13 +59,16 @@ pub struct Progress {
     pub epochs_done: u32,
     /// Those whose summary was there already.
     pub epochs_reused: u32,
+    /// How many times an epoch was given to another worker.
+    pub epochs_moved: u32,
     /// In the span that the query covers.
     pub instructions: Big,
     pub instructions_done: Big,
-    /// The instruction count up to which the forward pass is complete.
-    pub forward_position: Option<Big>,
-    /// The instruction count down to which the backward pass is complete.
-    pub backward_position: Option<Big>,
+    /// How many epochs the forward pass has crossed, if the query has one.
+    pub forward_epochs: Option<u32>,
+    /// The same for the backward pass.
+    pub backward_epochs: Option<u32>,
+    pub workers: u32,
     pub answer_bytes: Big,
     pub warmth: Warmth,
     /// CPU time on all workers together.

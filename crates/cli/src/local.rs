@@ -17,7 +17,7 @@ const PROGRAM_BYTES: u64 = 32 << 20;
 pub(crate) struct Local {
     /// Use the plain single-threaded pass, against which the engine is checked
     #[arg(long)]
-    sequential: bool,
+    pub(crate) sequential: bool,
     #[command(flatten)]
     jobs: Jobs,
     /// The most memory to use, such as 8GiB [default: three quarters of what is free]

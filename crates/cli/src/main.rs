@@ -11,6 +11,7 @@ mod listing;
 mod local;
 mod output;
 mod progress;
+mod remote;
 mod target;
 mod values;
 mod words;

@@ -7,7 +7,7 @@ use contrail_client::Client;
 use contrail_query::{Query, Row};
 use contrail_recording::{Recording, RecordingId};
 
-use crate::{cluster, cluster::Cluster, local::Local};
+use crate::{cluster, cluster::Cluster, local::Local, remote};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Target {
@@ -42,6 +42,14 @@ impl Target {
         Ok(Some((client, id)))
     }
 
+    /// The cluster that is to answer queries. The plain pass runs here, wherever the recording is.
+    pub(crate) async fn answering_cluster(
+        &self,
+        local: &Local,
+    ) -> anyhow::Result<Option<(Client, RecordingId)>> {
+        if local.sequential { Ok(None) } else { self.on_cluster().await }
+    }
+
     /// Returns without an error only once the whole answer has been delivered.
     pub(crate) async fn answer(
         &self,
@@ -49,6 +57,10 @@ impl Target {
         local: &Local,
         deliver: Deliver<'_>,
     ) -> anyhow::Result<()> {
+        if let Some((client, id)) = self.answering_cluster(local).await? {
+            return remote::answer(&client, id, query, &mut |text| deliver(&remote::rows(text)?))
+                .await;
+        }
         local.answer(&self.open().await?, query, deliver).await
     }
 }

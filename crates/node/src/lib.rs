@@ -1,59 +1,106 @@
 //! A cluster node. Every node is the same program: it serves the API, coordinates queries and
 //! works on them. This crate is the engine's edge, where etcd, the store and the network are.
 
+mod engine;
 mod http;
+mod metrics;
+mod queries;
 mod storage;
 mod stored;
 mod tls;
 mod tokens;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
-use contrail_etcd::Etcd;
-use contrail_peers::{Member, Peer, PeerId, Roster};
+use contrail_api::NodeView;
+use contrail_engine::Engine;
+use contrail_etcd::{Credentials, Etcd};
+use contrail_peers::{Dialer, Links, Member, Peer, PeerId, Roster};
 use contrail_settings::NodeSettings;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::queries::{Parts, Queries};
 use crate::storage::Storage;
 use crate::tokens::Tokens;
 
-/// What the routes and the background tasks share.
+/// How long a leaving node tries to tell etcd. If it cannot, its leases say the same later.
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What the routes share.
 struct Node {
+    engine: Engine,
+    links: Links,
+    queries: Arc<Queries>,
     roster: Arc<Roster>,
     storage: Storage,
     tokens: Tokens,
 }
 
-/// Runs a node until `leave` is cancelled.
+/// Runs a node until `leave` is cancelled, and then hands its queries over.
 pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Result<()> {
     let credentials = tls::read(&settings.tls)?;
-    let etcd_credentials = tls::read(settings.etcd_tls())?;
-    let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&etcd_credentials)).await?;
-    let listener = TcpListener::bind(settings.api.listen)
-        .await
-        .with_context(|| format!("cannot listen on {}", settings.api.listen))?;
-    let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
-    let storage = Storage::start(&settings, etcd.clone(), leave.clone())?;
-    let roster = Roster::new(etcd, introduce(&settings));
-    let node = Arc::new(Node { roster: roster.clone(), storage, tokens });
+    let acceptor = tls::api_acceptor(&credentials)?;
+    let api_listener = listen(settings.api.listen).await?;
+    let peer_listener = listen(settings.peer.listen).await?;
+    let node = Arc::new(Node::start(&settings, &credentials, &leave).await?);
+    let Node { engine, queries, roster, .. } = &*node;
+    let peers = contrail_peers::serve(peer_listener, &credentials, roster.clone(), queries.clone());
     tokio::select! {
-        () = http::serve(listener, tls::api_acceptor(&credentials)?, http::router(node), leave) => {}
-        () = roster.attend(drop) => {}
+        () = http::serve(api_listener, acceptor, http::router(node.clone()), leave) => {}
+        outcome = peers => outcome.context("cannot serve other nodes")?,
+        () = roster.attend(|members| engine::set_members(engine, &members)) => {}
+        () = queries.act_as_steward() => {}
     }
-    Ok(roster.leave().await?)
+    let farewell = async { tokio::join!(roster.leave(), queries.handed_over()).0 };
+    match tokio::time::timeout(FAREWELL_TIMEOUT, farewell).await {
+        Ok(Ok(())) => tracing::info!("left the cluster"),
+        _ => tracing::warn!("left the cluster, but could not tell etcd"),
+    }
+    Ok(())
+}
+
+impl Node {
+    async fn start(
+        settings: &NodeSettings,
+        credentials: &Credentials,
+        leave: &CancellationToken,
+    ) -> anyhow::Result<Node> {
+        let etcd_credentials = tls::read(settings.etcd_tls())?;
+        let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&etcd_credentials)).await?;
+        let storage = Storage::start(settings, etcd.clone(), leave.clone())?;
+        let roster = Roster::new(etcd.clone(), introduce(settings));
+        let dialer = Dialer::new(roster.clone(), credentials);
+        let links = Links::new(dialer.clone());
+        let engine =
+            engine::start(roster.me().peer.id, settings, storage.shelf.clone(), links.clone())?;
+        let parts = Parts {
+            engine: engine.clone(),
+            roster: roster.clone(),
+            dialer,
+            store: Arc::new(storage.gateways.clone()),
+            limits: settings.limits.clone(),
+            leave: leave.clone(),
+        };
+        let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
+        Ok(Node { engine, links, queries: Queries::new(etcd, parts), roster, storage, tokens })
+    }
+}
+
+async fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
 fn introduce(settings: &NodeSettings) -> Member {
-    let view = contrail_api::NodeView {
+    let view = NodeView {
         name: settings.name.clone(),
         url: format!("https://{}", settings.api.advertise),
         cores: settings.cores,
         memory_bytes: settings.memory.as_u64().into(),
     };
-    Member {
-        peer: Peer { id: PeerId(rand::random()), address: settings.peer.advertise.clone() },
-        view,
-    }
+    let peer = Peer { id: PeerId(rand::random()), address: settings.peer.advertise.clone() };
+    Member { peer, view }
 }

@@ -101,6 +101,14 @@ pub struct Limits {
     /// A query whose answer passes this size fails.
     #[serde(serialize_with = "exact_size")]
     pub answer_size: ByteSize,
+    /// How many queries a user may run at once. Administrators have no such limit.
+    pub queries_per_user: u32,
+    /// How much of the cluster's capacity those may reserve together. A first query always fits.
+    pub share_per_user_percent: u32,
+    /// A query and its answer are kept at least this long after it ends,
+    pub query_retention_seconds: u64,
+    /// unless this many have ended since. etcd needs up to 35 KB for each.
+    pub queries_kept: u64,
     /// An upload that receives nothing for this long is removed.
     pub abandoned_upload_seconds: u64,
 }
@@ -110,6 +118,10 @@ impl Default for Limits {
         Limits {
             cores_per_query: 800,
             answer_size: ByteSize::gb(10),
+            queries_per_user: 16,
+            share_per_user_percent: 75,
+            query_retention_seconds: 7 * 86_400,
+            queries_kept: 20_000,
             abandoned_upload_seconds: 86_400,
         }
     }
@@ -141,6 +153,8 @@ impl NodeSettings {
             (!self.name.is_empty(), "`name` is empty"),
             (self.cores > 0, "`cores` must be at least 1"),
             (self.limits.cores_per_query > 0, "`limits.cores_per_query` must be at least 1"),
+            // A larger answer's index would not fit in one of etcd's requests.
+            (self.limits.answer_size <= ByteSize::gb(100), "`limits.answer_size` is above 100 GB"),
             (!self.etcd.endpoints.is_empty(), "`etcd.endpoints` lists no address"),
             (!self.store.endpoints.is_empty(), "`store.endpoints` lists no address"),
             (

@@ -6,6 +6,8 @@ mod events;
 mod generate;
 mod info;
 mod node;
+mod nodes;
+mod queries;
 mod query;
 mod record;
 mod recordings;
@@ -39,6 +41,18 @@ pub(crate) enum Command {
     Download(transfer::Download),
     /// List a cluster's recordings, or delete one
     Recordings(recordings::Arguments),
+    /// Start a query on a cluster, and print its ID once it is saved
+    Submit(queries::Submit),
+    /// Show a query's state and progress
+    Status(queries::OneQuery),
+    /// Print a query's answer as it becomes final, to its end
+    Results(queries::Results),
+    /// Stop a running query
+    Cancel(queries::OneQuery),
+    /// List a cluster's queries, the newest first
+    Queries(queries::List),
+    /// List a cluster's nodes
+    Nodes(nodes::Arguments),
     /// Issue, list and revoke users' tokens
     Token(token::Arguments),
     /// Start, inspect and stop a cluster, on one machine or on many
@@ -63,6 +77,12 @@ impl Command {
             Command::Upload(arguments) => transfer::upload(arguments).await,
             Command::Download(arguments) => transfer::download(arguments).await,
             Command::Recordings(arguments) => recordings::run(arguments).await,
+            Command::Submit(arguments) => queries::submit(arguments).await,
+            Command::Status(arguments) => queries::status(arguments).await,
+            Command::Results(arguments) => queries::results(arguments).await,
+            Command::Cancel(arguments) => queries::cancel(arguments).await,
+            Command::Queries(arguments) => queries::list(arguments).await,
+            Command::Nodes(arguments) => nodes::run(arguments).await,
             Command::Token(arguments) => token::run(arguments).await,
             Command::Cluster(arguments) => cluster::run(arguments).await,
             Command::Node(arguments) => node::run(arguments).await,

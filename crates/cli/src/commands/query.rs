@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, ensure};
 use contrail_query::{Query, Row};
 
-use crate::{exit::bad_input, listing, local::Local, output, target::Target};
+use crate::{exit::bad_input, listing, local::Local, output, remote, target::Target};
 
 /// No query is this long, so a longer file was named by mistake.
 const QUERY_BYTES_MAX: u64 = 64 << 20;
@@ -62,7 +62,12 @@ pub(super) struct Printer {
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { target, spec, form, local } = arguments;
     let (query, mut printer) = (spec.read()?, form.printer());
-    let outcome = target.answer(&query, &local, &mut |rows| printer.print(rows)).await;
+    let outcome = match target.answering_cluster(&local).await? {
+        Some((client, id)) => {
+            remote::answer(&client, id, &query, &mut |text| printer.print_text(text)).await
+        }
+        None => target.answer(&query, &local, &mut |rows| printer.print(rows)).await,
+    };
     printer.finish(outcome)
 }
 
@@ -106,6 +111,15 @@ impl Printer {
             self.rows += 1;
         }
         output::bytes(&text)
+    }
+
+    /// Canonical text passes straight through, since an answer may have gigabytes of it.
+    pub(super) fn print_text(&mut self, text: &[u8]) -> anyhow::Result<()> {
+        if self.format != Format::Canonical {
+            return self.print(&remote::rows(text)?);
+        }
+        self.rows += memchr::memchr_iter(b'\n', text).count() as u64;
+        output::bytes(text)
     }
 
     /// `outcome` says whether every row was printed.

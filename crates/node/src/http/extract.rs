@@ -28,6 +28,9 @@ pub(crate) struct JsonBody<T>(pub(crate) T);
 /// The variable parts of the path.
 pub(crate) struct Path<T>(pub(crate) T);
 
+/// What follows the question mark.
+pub(crate) struct Parameters<T>(pub(crate) T);
+
 pub(super) async fn authenticate(
     State(node): State<Arc<Node>>,
     mut request: Request,
@@ -91,6 +94,14 @@ impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Path<T>
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Path<T>, ApiError> {
         let path = axum::extract::Path::from_request_parts(parts, state).await;
         Ok(Path(path.map_err(malformed)?.0))
+    }
+}
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Parameters<T>, ApiError> {
+        Ok(Parameters(axum::extract::Query::try_from_uri(&parts.uri).map_err(malformed)?.0))
     }
 }
 

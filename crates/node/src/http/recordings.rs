@@ -195,7 +195,7 @@ pub(crate) fn refusal(error: Error) -> ApiError {
     ApiError::new(code, error)
 }
 
-fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Result<T, ApiError> {
+pub(super) fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Result<T, ApiError> {
     text.parse().map_err(|error| malformed(format!("the {what}: {error}")))
 }
 

@@ -1,0 +1,30 @@
+//! `contrail nodes`
+
+use bytesize::ByteSize;
+
+use crate::{cluster::Cluster, output};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) async fn run(Arguments { json, cluster }: Arguments) -> anyhow::Result<()> {
+    let view = cluster.client()?.cluster().await?;
+    if json {
+        return output::json(&view);
+    }
+    let line = |[name, cores, memory, url]: [&str; 4]| {
+        output::line(format!("{name:16}  {cores:>5}  {memory:>10}  {url}"))
+    };
+    line(["NAME", "CORES", "MEMORY", "URL"])?;
+    for node in &view.nodes {
+        let memory = ByteSize(node.memory_bytes.0).to_string();
+        line([&node.name, &node.cores.to_string(), &memory, &node.url])?;
+    }
+    output::line(format!("Queries running: {}", view.running_queries))
+}

@@ -1,0 +1,149 @@
+//! `contrail submit`, `status`, `results`, `cancel` and `queries`
+
+use bytesize::ByteSize;
+use contrail_api::{Big, QueryFilter, QueryPage, QueryState, QueryStatus};
+use contrail_machine::Time;
+
+use super::query::{Form, Spec};
+use crate::{cluster, cluster::Cluster, output, remote, words};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Submit {
+    /// The recording's ID, the start of that, or its name
+    recording: String,
+    #[command(flatten)]
+    spec: Spec,
+    /// Any text; submitting again with the same one prints the same query's ID
+    #[arg(long, value_name = "TEXT")]
+    idempotency_key: Option<String>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct OneQuery {
+    /// The query's ID
+    query: String,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Results {
+    /// The query's ID
+    query: String,
+    #[command(flatten)]
+    form: Form,
+    /// Print only the rows after this sink
+    #[arg(long, value_name = "SINK")]
+    after: Option<u64>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct List {
+    /// Only this user's
+    #[arg(long)]
+    user: Option<String>,
+    /// Only those that are still running
+    #[arg(long)]
+    running: bool,
+    /// How many to list at most
+    #[arg(long, value_name = "N", default_value_t = 20)]
+    limit: usize,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) async fn submit(arguments: Submit) -> anyhow::Result<()> {
+    let (query, client) = (arguments.spec.read()?, arguments.cluster.client()?);
+    let recording = cluster::find_recording(&client, &arguments.recording).await?.to_string();
+    let status = match &arguments.idempotency_key {
+        Some(key) => client.submit_once(&recording, &query, key).await?,
+        None => client.submit(&recording, &query).await?,
+    };
+    output::line(status.id)
+}
+
+pub(crate) async fn status(OneQuery { query, json, cluster }: OneQuery) -> anyhow::Result<()> {
+    print(&cluster.client()?.status(&query).await?, json)
+}
+
+pub(crate) async fn cancel(OneQuery { query, json, cluster }: OneQuery) -> anyhow::Result<()> {
+    print(&cluster.client()?.cancel(&query).await?, json)
+}
+
+pub(crate) async fn results(
+    Results { query, form, after, cluster }: Results,
+) -> anyhow::Result<()> {
+    let (client, mut printer) = (cluster.client()?, form.printer());
+    let outcome =
+        remote::follow(&client, &query, after, &mut |text| printer.print_text(text)).await;
+    printer.finish(outcome)
+}
+
+pub(crate) async fn list(List { user, running, limit, json, cluster }: List) -> anyhow::Result<()> {
+    let client = cluster.client()?;
+    let mut filter =
+        QueryFilter { user, state: running.then_some(QueryState::Running), after: None };
+    let mut queries = Vec::new();
+    loop {
+        let page = client.queries(&filter).await?;
+        queries.extend(page.queries);
+        filter.after = page.next;
+        if queries.len() >= limit || filter.after.is_none() {
+            break;
+        }
+    }
+    queries.truncate(limit);
+    if json {
+        return output::json(&QueryPage { queries, next: None });
+    }
+    let line = |[id, submitted, state, recording, user]: [&str; 5]| {
+        output::line(format!("{id:32}  {submitted:19.19}  {state:9}  {recording:12.12}  {user}"))
+    };
+    line(["ID", "SUBMITTED (UTC)", "STATE", "RECORDING", "USER"])?;
+    queries.iter().try_for_each(|query| {
+        let submitted = moment(query.submitted_unix_milliseconds);
+        line([&query.id, &submitted, query.state.name(), &query.recording, &query.user])
+    })
+}
+
+fn print(status: &QueryStatus, json: bool) -> anyhow::Result<()> {
+    if json {
+        return output::json(status);
+    }
+    let submitted = status.submitted_unix_milliseconds;
+    let progress = status.progress.as_ref();
+    let seconds_left = progress.and_then(|progress| progress.seconds_left);
+    let took = |ended: Big| ended.0.saturating_sub(submitted.0) as f64 / 1000.0;
+    let answer = status.answer.as_ref().map(|answer| {
+        let (rows, size) = (words::counted(answer.rows.0, "row"), ByteSize(answer.bytes.0));
+        format!("{rows}, {size}, SHA-256 {}", answer.sha256)
+    });
+    let lines = [
+        ("state", Some(status.state.name().to_owned())),
+        ("reason", status.error.as_ref().map(ToString::to_string)),
+        ("recording", Some(status.recording.clone())),
+        ("submitted", Some(format!("{} UTC by {}", moment(submitted), status.user))),
+        ("coordinator", Some(format!("{} (attempt {})", status.coordinator, status.attempts))),
+        ("progress", progress.map(remote::describe)),
+        ("time left", seconds_left.map(|seconds| format!("about {seconds:.0} s"))),
+        ("took", status.ended_unix_milliseconds.map(|ended| format!("{:.3} s", took(ended)))),
+        ("cost", progress.map(|progress| format!("{:.2} core-seconds", progress.core_seconds))),
+        ("answer", answer),
+    ];
+    let lines = lines.into_iter().filter_map(|(name, value)| Some(format!("{name:12} {}", value?)));
+    output::line(lines.collect::<Vec<_>>().join("\n"))
+}
+
+fn moment(unix_milliseconds: Big) -> String {
+    words::time(Time(unix_milliseconds.0.saturating_mul(1_000_000)))
+}

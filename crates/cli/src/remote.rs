@@ -1,0 +1,65 @@
+//! Answering a query on a cluster.
+
+use anyhow::Context;
+use contrail_api::Progress;
+use contrail_client::{Client, Piece};
+use contrail_query::{Query, Row};
+use contrail_recording::RecordingId;
+
+use crate::{exit::ClosedPipe, progress};
+
+/// Takes whole lines of a canonical answer, some at a time.
+pub(crate) type DeliverText<'a> = &'a mut dyn FnMut(&[u8]) -> anyhow::Result<()>;
+
+/// Submits a query and reads its answer. Returns without an error only once all is delivered.
+pub(crate) async fn answer(
+    client: &Client,
+    recording: RecordingId,
+    query: &Query,
+    deliver: DeliverText<'_>,
+) -> anyhow::Result<()> {
+    let id = client.submit(&recording.to_string(), query).await?.id;
+    let outcome = follow(client, &id, None, deliver).await;
+    if outcome.as_ref().is_err_and(|error| error.is::<ClosedPipe>()) {
+        // Nobody has been told the ID, so nobody would read the rest.
+        client.cancel(&id).await?;
+    }
+    outcome.with_context(|| format!("query {id}"))
+}
+
+pub(crate) async fn follow(
+    client: &Client,
+    id: &str,
+    after: Option<u64>,
+    deliver: DeliverText<'_>,
+) -> anyhow::Result<()> {
+    let mut results = client.results(id, after);
+    // A query that ends before its first report of progress shows no bar at all.
+    let mut bar = None;
+    loop {
+        match results.next().await? {
+            Piece::Rows(text) => deliver(&text)?,
+            Piece::Progress(progress) => {
+                let bar = bar.get_or_insert_with(|| progress::bar("tracing", Some(0)));
+                bar.set_length(progress.instructions.0.max(1));
+                bar.set_position(progress.instructions_done.0);
+                bar.set_message(describe(&progress));
+            }
+            Piece::End(_) => return Ok(()),
+        }
+    }
+}
+
+pub(crate) fn rows(text: &[u8]) -> anyhow::Result<Vec<Row>> {
+    Ok(std::str::from_utf8(text)?.lines().map(str::parse).collect::<Result<_, _>>()?)
+}
+
+/// Such as "12 of 40 epochs (cold), backward pass 3".
+pub(crate) fn describe(progress: &Progress) -> String {
+    let Progress { epochs, epochs_done, warmth, .. } = progress;
+    let passes = [("backward", progress.backward_epochs), ("forward", progress.forward_epochs)];
+    let passes = passes
+        .into_iter()
+        .filter_map(|(name, crossed)| Some(format!(", {name} pass {}", crossed?)));
+    format!("{epochs_done} of {epochs} epochs ({}){}", warmth.name(), passes.collect::<String>())
+}

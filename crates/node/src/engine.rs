@@ -1,0 +1,63 @@
+//! Starting the engine, with the store and the network plugged in.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::Bytes;
+use contrail_catalog::Shelf;
+use contrail_engine::{Config, Engine, Lane, Library, Member, NodeId, Transport};
+use contrail_peers::{Links, PeerId};
+use contrail_recording::{Recording, RecordingId};
+use contrail_settings::NodeSettings;
+
+/// The engine may use all of the node's memory but this part, which is for chunks, answers on
+/// their way, and queues.
+const RESERVED_MEMORY_DIVISOR: u64 = 8;
+
+struct Recordings(Shelf);
+
+struct Network(Links);
+
+pub(crate) fn start(
+    id: PeerId,
+    settings: &NodeSettings,
+    shelf: Shelf,
+    links: Links,
+) -> anyhow::Result<Engine> {
+    let memory = settings.memory.as_u64();
+    let config = Config {
+        cores: settings.cores,
+        memory_bytes: memory - memory / RESERVED_MEMORY_DIVISOR,
+        cache: Some(settings.data.join("summaries")),
+        cache_bytes: settings.summary_cache.as_u64(),
+        cores_per_query: settings.limits.cores_per_query,
+        epoch_instructions: None,
+    };
+    Engine::start(NodeId(id.0), config, Arc::new(Recordings(shelf)), Arc::new(Network(links)))
+        .context("cannot start the engine")
+}
+
+pub(crate) fn set_members(engine: &Engine, members: &[contrail_peers::Member]) {
+    let member = |member: &contrail_peers::Member| Member {
+        id: NodeId(member.peer.id.0),
+        cores: member.view.cores,
+    };
+    engine.set_members(members.iter().map(member).collect());
+}
+
+#[async_trait::async_trait]
+impl Library for Recordings {
+    async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
+        self.0.open(id).await
+    }
+}
+
+impl Transport for Network {
+    fn send(&self, to: NodeId, lane: Lane, message: Bytes) {
+        let lane = match lane {
+            Lane::Control => contrail_peers::Lane::Control,
+            Lane::Bulk => contrail_peers::Lane::Bulk,
+        };
+        self.0.send(PeerId(to.0), lane, message);
+    }
+}

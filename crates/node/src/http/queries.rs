@@ -1,0 +1,175 @@
+//! Routes that submit, watch and cancel queries, and stream their answers.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use contrail_api::{
+    ApiError, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery, Note, QueryFilter,
+    QueryPage, QueryStatus, ResultsFormat, ResultsRequest,
+};
+use contrail_engine::QueryId;
+use contrail_peers::Piece;
+use contrail_query::Row;
+use futures::stream;
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::extract::{Caller, JsonBody, Parameters, Path, malformed};
+use crate::Node;
+use crate::queries::{Results, unknown_query};
+
+const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(450);
+
+type Shared = State<Arc<Node>>;
+
+/// One response's body.
+struct Lines {
+    results: Results,
+    format: ResultsFormat,
+    progress_sent_at: Option<Instant>,
+}
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(submit_query, list_queries))
+        .routes(routes!(query_status))
+        .routes(routes!(cancel_query))
+        .routes(routes!(query_results))
+}
+
+/// Starts a query, and answers once it is saved. With no room for it, the answer is `busy`.
+#[utoipa::path(post, path = "/v1/queries", tag = "queries", request_body = NewQuery,
+    params(("Idempotency-Key" = Option<String>, Header,
+        description = "All of a user's requests with one key make one query.")),
+    responses((status = OK, body = QueryStatus),
+        (status = TOO_MANY_REQUESTS, body = ApiError, headers(("Retry-After" = u32))),
+        (status = "default", body = ApiError)))]
+async fn submit_query(
+    State(node): Shared,
+    Caller(token): Caller,
+    headers: HeaderMap,
+    JsonBody(request): JsonBody<NewQuery>,
+) -> Result<Json<QueryStatus>, ApiError> {
+    let own_key = rand::random::<[u8; 16]>();
+    let key = headers.get(IDEMPOTENCY_KEY).map_or(&own_key[..], |key| key.as_bytes());
+    if !(1..=IDEMPOTENCY_KEY_BYTES_MAX).contains(&key.len()) {
+        return Err(malformed(format!(
+            "an idempotency key has 1 to {IDEMPOTENCY_KEY_BYTES_MAX} bytes"
+        )));
+    }
+    let recording = super::recordings::parse("recording ID", &request.recording)?;
+    let query = (request.query.parse())
+        .map_err(|error| ApiError::new(ErrorCode::InvalidQuery, format!("the query: {error}")))?;
+    Ok(Json(node.queries.submit(&token, key, recording, query).await?))
+}
+
+/// Lists queries, the newest first.
+#[utoipa::path(get, path = "/v1/queries", tag = "queries", params(QueryFilter),
+    responses((status = OK, body = QueryPage), (status = "default", body = ApiError)))]
+async fn list_queries(
+    State(node): Shared,
+    Parameters(filter): Parameters<QueryFilter>,
+) -> Result<Json<QueryPage>, ApiError> {
+    Ok(Json(node.queries.list(filter).await?))
+}
+
+/// A query's state and progress.
+#[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
+    responses((status = OK, body = QueryStatus), (status = "default", body = ApiError)))]
+async fn query_status(
+    State(node): Shared,
+    Path(id): Path<String>,
+) -> Result<Json<QueryStatus>, ApiError> {
+    Ok(Json(node.queries.status(parse_id(&id)?).await?))
+}
+
+/// Cancels a running query. One that has ended stays as it is. For its user and administrators.
+#[utoipa::path(post, path = "/v1/queries/{id}/cancel", tag = "queries",
+    params(("id" = String, Path)),
+    responses((status = OK, body = QueryStatus), (status = "default", body = ApiError)))]
+async fn cancel_query(
+    State(node): Shared,
+    Caller(token): Caller,
+    Path(id): Path<String>,
+) -> Result<Json<QueryStatus>, ApiError> {
+    Ok(Json(node.queries.cancel(parse_id(&id)?, &token).await?))
+}
+
+/// Streams the rows as they become final, and then an `end` or `error` note.
+#[utoipa::path(get, path = "/v1/queries/{id}/results", tag = "queries",
+    params(("id" = String, Path), ResultsRequest),
+    responses((status = OK, description = "Lines, each a `JsonRow` or a `Note`.",
+        content((JsonRow = "application/x-ndjson"), (String = "text/plain"))),
+        (status = "default", body = ApiError)))]
+async fn query_results(
+    State(node): Shared,
+    Path(id): Path<String>,
+    Parameters(ResultsRequest { after, format }): Parameters<ResultsRequest>,
+) -> Result<Response, ApiError> {
+    let results = node.queries.results(parse_id(&id)?, after.map(|sink| sink.0)).await?;
+    let body =
+        stream::unfold(Some(Lines { results, format, progress_sent_at: None }), |lines| async {
+            let mut lines = lines?;
+            let (text, is_last) = lines.next().await;
+            Some((Ok::<_, Infallible>(text), (!is_last).then_some(lines)))
+        });
+    let content_type = match format {
+        ResultsFormat::Ndjson => "application/x-ndjson",
+        ResultsFormat::Canonical => "text/plain; charset=utf-8",
+    };
+    let headers = [(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "no-store")];
+    Ok((headers, Body::from_stream(body)).into_response())
+}
+
+impl Lines {
+    /// Some whole lines, and whether they are the last.
+    async fn next(&mut self) -> (Bytes, bool) {
+        loop {
+            match self.results.next().await {
+                Piece::Text(rows) => return (self.rows(rows), false),
+                Piece::Note(note @ Note::Progress(_)) => {
+                    if self.progress_sent_at.is_none_or(|at| at.elapsed() >= PROGRESS_INTERVAL) {
+                        self.progress_sent_at = Some(Instant::now());
+                        return (self.note(&note), false);
+                    }
+                }
+                Piece::Note(note) => return (self.note(&note), true),
+            }
+        }
+    }
+
+    fn rows(&self, canonical: Bytes) -> Bytes {
+        if self.format == ResultsFormat::Canonical {
+            return canonical;
+        }
+        let mut text = Vec::with_capacity(3 * canonical.len());
+        for line in String::from_utf8_lossy(&canonical).lines() {
+            let row: Row = line.parse().expect("the text was written from rows, and checked");
+            push_line(&mut text, &JsonRow::from(row));
+        }
+        text.into()
+    }
+
+    fn note(&self, note: &Note) -> Bytes {
+        let mut text =
+            Vec::from_iter((self.format == ResultsFormat::Canonical).then_some(NOTE_MARK));
+        push_line(&mut text, note);
+        text.into()
+    }
+}
+
+fn push_line(text: &mut Vec<u8>, value: &impl serde::Serialize) {
+    serde_json::to_writer(&mut *text, value).expect("rows and notes are JSON");
+    text.push(b'\n');
+}
+
+fn parse_id(text: &str) -> Result<QueryId, ApiError> {
+    text.parse().map_err(|_| unknown_query(text))
+}

@@ -1,0 +1,139 @@
+//! A node's metrics. Most are read from their owners when Prometheus asks.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use contrail_api::{Progress, QueryState};
+use contrail_engine::Statistics;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::Node;
+
+type Label = [(&'static str, &'static str); 1];
+
+/// Each event is counted on one node, so sums over the cluster are right.
+pub(crate) struct QueryMetrics {
+    pub(crate) accepted: Counter,
+    pub(crate) refused: Counter,
+    pub(crate) taken_over: Counter,
+    ended: Family<Label, Counter>,
+    core_seconds: Counter<f64, AtomicU64>,
+    answer_bytes: Counter,
+    seconds: Family<Label, Histogram>,
+}
+
+/// A registry that lives for one scrape.
+#[derive(Default)]
+struct Sheet(Registry);
+
+impl Default for QueryMetrics {
+    fn default() -> QueryMetrics {
+        let (accepted, refused, taken_over, ended, core_seconds, answer_bytes) = Default::default();
+        // From 4 ms to over an hour.
+        let seconds = Family::<_, _>::new_with_constructor(|| {
+            Histogram::new(exponential_buckets(0.004, 2.0, 21))
+        });
+        QueryMetrics { accepted, refused, taken_over, ended, core_seconds, answer_bytes, seconds }
+    }
+}
+
+impl QueryMetrics {
+    pub(crate) fn count_ending(&self, state: QueryState) {
+        self.ended.get_or_create(&[("state", state.name())]).inc();
+    }
+
+    pub(crate) fn measure(&self, progress: &Progress, wait: Duration) {
+        self.core_seconds.inc_by(progress.core_seconds);
+        self.answer_bytes.inc_by(progress.answer_bytes.0);
+        let warmth = [("warmth", progress.warmth.name())];
+        self.seconds.get_or_create(&warmth).observe(wait.as_secs_f64());
+    }
+
+    fn register(&self, registry: &mut Registry) {
+        registry.register("queries_accepted", "Queries saved", self.accepted.clone());
+        registry.register("queries_refused", "Queries refused as busy", self.refused.clone());
+        registry.register("queries_taken_over", "Later attempts begun", self.taken_over.clone());
+        registry.register("queries_ended", "Queries ended", self.ended.clone());
+        registry.register("query_core_seconds", "CPU of ended queries", self.core_seconds.clone());
+        registry.register("answer_bytes", "Text of ended queries", self.answer_bytes.clone());
+        registry.register("query_seconds", "From submission to the end", self.seconds.clone());
+    }
+}
+
+pub(crate) fn render(node: &Node) -> String {
+    let mut sheet = Sheet::default();
+    sheet.process();
+    node.queries.metrics.register(sheet.0.sub_registry_with_prefix("contrail"));
+    sheet.gauge("members", "Nodes on this node's list", node.roster.members().len() as u64);
+    sheet.gauge("queries_coordinated", "Running here", node.queries.coordinated() as u64);
+    sheet.gauge("result_streams", "Open to clients", node.queries.streams() as u64);
+
+    let (traffic, read) = (node.links.traffic(), |count: &AtomicU64| count.load(Ordering::Relaxed));
+    sheet.counter("peer_sent_bytes", "Sent to other engines", read(&traffic.sent_bytes));
+    sheet.counter("peer_sent_messages", "Sent to other engines", read(&traffic.sent_messages));
+    sheet.counter("peer_dropped_messages", "Never sent", read(&traffic.dropped_messages));
+    sheet.counter("peer_connections", "Made to other engines", read(&traffic.connections));
+    sheet.gauge("peer_links", "Open to other engines", node.links.open() as u64);
+
+    let chunks = node.storage.shelf.chunks().statistics();
+    sheet.counter("chunk_reads", "From the cache or the store", chunks.reads);
+    sheet.counter("chunk_fetches", "From the store", chunks.fetches);
+    sheet.counter("chunk_fetched_bytes", "From the store", chunks.fetched_bytes);
+    sheet.gauge("chunk_cache_bytes", "On disk", chunks.disk_bytes);
+    sheet.counter("gateway_failovers", "Failed or overtaken", node.storage.gateways.failovers());
+
+    sheet.engine(&node.engine.statistics());
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &sheet.0)
+        .expect("a string takes any text");
+    text
+}
+
+impl Sheet {
+    fn process(&mut self) {
+        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        self.0.register(
+            "process_cpu_seconds",
+            "User and system",
+            ConstCounter::new(cpu.as_secs_f64()),
+        );
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        for (field, name, help) in [
+            ("VmRSS:", "process_resident_memory_bytes", "Now"),
+            ("VmHWM:", "process_resident_memory_peak_bytes", "Since the start"),
+        ] {
+            let kibibytes = status.split_whitespace().skip_while(|&word| word != field).nth(1);
+            if let Some(kibibytes) = kibibytes.and_then(|text| text.parse::<i64>().ok()) {
+                self.0.register(name, help, ConstGauge::new(kibibytes << 10));
+            }
+        }
+    }
+
+    fn engine(&mut self, statistics: &Statistics) {
+        let load = statistics.load;
+        self.gauge("queries_served", "Those with epochs here", load.queries as u64);
+        self.gauge("epochs_replaying", "Not sealed yet", load.epochs_replaying as u64);
+        self.gauge("summaries", "Held here", load.epochs_sealed as u64);
+        self.gauge("summary_bytes", "In memory or on disk", load.summary_bytes);
+        self.gauge("summary_memory_bytes", "In memory", statistics.summary_bytes_in_memory);
+        self.counter("instructions_logged", "In sealed epochs", statistics.instructions_logged);
+        let cpu = Family::<Label, Counter<f64, AtomicU64>>::default();
+        for phase in &statistics.phases {
+            cpu.get_or_create(&[("phase", phase.name)]).inc_by(phase.cpu.as_secs_f64());
+        }
+        self.0.register("contrail_phase_cpu_seconds", "Of the engine's tasks", cpu);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(format!("contrail_{name}"), help, ConstCounter::new(value));
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(format!("contrail_{name}"), help, ConstGauge::new(value as i64));
+    }
+}

@@ -1,0 +1,199 @@
+//! One coordinator's attempt at a query, as its readers see it.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use contrail_answers::{Answer, Reader};
+use contrail_api::{AnswerSummary, ApiError, Note, Progress, Warmth};
+use contrail_etcd::Lease;
+use contrail_peers::Piece;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::stored::unavailable;
+
+/// Progress goes out this often, which also tells a relaying node that we are alive.
+pub(super) const HEARTBEAT: Duration = Duration::from_millis(250);
+/// The end marker waits this long for the query to be marked done. That is time for a healthy
+/// etcd, and keeps a stalled etcd or store from holding back an answer that is complete.
+const SAVING_GRACE: Duration = Duration::from_millis(25);
+
+pub(super) struct Attempt {
+    answer: Answer,
+    phase: watch::Sender<Phase>,
+    /// Set once the engine has taken the query.
+    gauge: OnceLock<watch::Receiver<contrail_engine::Progress>>,
+    started_at: Instant,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Phase {
+    Running,
+    /// Running, but out of touch with etcd, so there may be a successor that we cannot hear of.
+    Doubtful,
+    /// The whole text is there, and is being saved.
+    Complete(AnswerSummary),
+    /// etcd says so too.
+    Ended(Result<AnswerSummary, ApiError>),
+    /// Readers must ask etcd what has become of the query.
+    Abandoned,
+}
+
+/// One reader's way through an attempt.
+pub(super) struct Feed {
+    attempt: Arc<Attempt>,
+    /// `None` once all the text has gone out.
+    reader: Option<Reader>,
+    heartbeat_at: Instant,
+    is_over: bool,
+}
+
+impl Attempt {
+    pub(super) fn new(answer: Answer) -> Attempt {
+        let phase = watch::Sender::new(Phase::Running);
+        Attempt { answer, phase, gauge: OnceLock::new(), started_at: Instant::now() }
+    }
+
+    pub(super) fn attach(&self, gauge: watch::Receiver<contrail_engine::Progress>) {
+        self.gauge.set(gauge).expect("an attempt has one run");
+    }
+
+    /// An abandoned attempt stays so.
+    pub(super) fn enter(&self, next: Phase) {
+        self.phase.send_if_modified(|phase| {
+            *phase != Phase::Abandoned && std::mem::replace(phase, next) != *phase
+        });
+    }
+
+    pub(super) fn weigh(&self, lease: &Lease, silence_max: Duration) {
+        let next =
+            if lease.confirmed_within(silence_max) { Phase::Running } else { Phase::Doubtful };
+        self.phase.send_if_modified(|phase| {
+            matches!(phase, Phase::Running | Phase::Doubtful)
+                && std::mem::replace(phase, next) != *phase
+        });
+    }
+
+    /// Sends its readers away, and makes its coordinator let go.
+    pub(super) fn abandon(&self) {
+        self.enter(Phase::Abandoned);
+    }
+
+    pub(super) async fn abandoned(&self) {
+        self.phase_that(|phase| *phase == Phase::Abandoned).await;
+    }
+
+    pub(super) fn is_abandoned(&self) -> bool {
+        *self.phase.borrow() == Phase::Abandoned
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        !matches!(*self.phase.borrow(), Phase::Ended(_) | Phase::Abandoned)
+    }
+
+    pub(super) fn bytes_in_memory(&self) -> usize {
+        self.answer.bytes_in_memory()
+    }
+
+    pub(super) fn progress(&self) -> Progress {
+        let engine = self.gauge.get().map(|gauge| *gauge.borrow()).unwrap_or_default();
+        let warmth = match engine.epochs_reused {
+            0 => Warmth::Cold,
+            reused if reused < engine.epochs => Warmth::Mixed,
+            _ => Warmth::Warm,
+        };
+        let (total, done) = (engine.instructions as f64, engine.instructions_replayed as f64);
+        let reused = total * engine.epochs_reused as f64 / engine.epochs.max(1) as f64;
+        let rate = (done - reused) / self.started_at.elapsed().as_secs_f64();
+        Progress {
+            epochs: engine.epochs as u32,
+            epochs_done: engine.epochs_sealed as u32,
+            epochs_reused: engine.epochs_reused as u32,
+            epochs_moved: engine.epochs_moved as u32,
+            instructions: engine.instructions.into(),
+            instructions_done: engine.instructions_replayed.into(),
+            forward_epochs: engine.forward.map(|crossed| crossed as u32),
+            backward_epochs: engine.backward.map(|crossed| crossed as u32),
+            workers: engine.workers as u32,
+            answer_bytes: self.answer.bytes().into(),
+            warmth,
+            core_seconds: engine.cpu.as_secs_f64(),
+            seconds_left: (rate > 0.0 && done < total).then(|| (total - done) / rate),
+        }
+    }
+
+    /// Waits while a complete answer is being saved.
+    pub(super) async fn settled_progress(&self) -> Progress {
+        self.phase_that(|phase| !matches!(phase, Phase::Complete(_))).await;
+        self.progress()
+    }
+
+    async fn phase_that(&self, is_wanted: impl FnMut(&Phase) -> bool) -> Phase {
+        self.phase.subscribe().wait_for(is_wanted).await.expect("we hold the sender").clone()
+    }
+}
+
+impl Feed {
+    pub(super) fn new(attempt: Arc<Attempt>, after: Option<u64>) -> Feed {
+        let reader = Some(attempt.answer.read(after));
+        Feed { attempt, reader, heartbeat_at: Instant::now() + HEARTBEAT, is_over: false }
+    }
+
+    /// `None` after the last note, or earlier if the attempt is abandoned.
+    pub(super) async fn next(&mut self) -> Option<Piece> {
+        if self.is_over {
+            return None;
+        }
+        let piece = self.wait_for_piece().await;
+        self.is_over = !matches!(piece, Some(Piece::Text(_) | Piece::Note(Note::Progress(_))));
+        piece
+    }
+
+    async fn wait_for_piece(&mut self) -> Option<Piece> {
+        let attempt = &self.attempt;
+        let is_spoilt = |phase: &Phase| matches!(phase, Phase::Ended(Err(_)) | Phase::Abandoned);
+        while let Some(reader) = &mut self.reader {
+            let text = tokio::select! {
+                biased;
+                phase = attempt.phase_that(is_spoilt) => return last_note(phase),
+                () = sleep_until(self.heartbeat_at) => {
+                    self.heartbeat_at = Instant::now() + HEARTBEAT;
+                    return Some(Piece::Note(match *attempt.phase.borrow() {
+                        Phase::Doubtful => Note::Error(unavailable("the coordinator has lost etcd")),
+                        _ => Note::Progress(attempt.progress()),
+                    }));
+                }
+                text = reader.next() => text,
+            };
+            match text {
+                Ok(Some(text)) => return Some(Piece::Text(text)),
+                Ok(None) => self.reader = None,
+                Err(contrail_answers::Error::Lost(how)) => {
+                    tracing::warn!("a stored part of an answer is {how}; computing it again");
+                    attempt.abandon();
+                    return None;
+                }
+                // The coordinator is about to say why it stopped writing.
+                Err(contrail_answers::Error::Abandoned) => {
+                    return last_note(attempt.phase_that(is_spoilt).await);
+                }
+                Err(error) => return Some(Piece::Note(Note::Error(unavailable(error)))),
+            }
+        }
+        let is_saved = |phase: &Phase| matches!(phase, Phase::Ended(_) | Phase::Abandoned);
+        _ = timeout(SAVING_GRACE, attempt.phase_that(is_saved)).await;
+        last_note(
+            attempt.phase_that(|phase| !matches!(phase, Phase::Running | Phase::Doubtful)).await,
+        )
+    }
+}
+
+fn last_note(phase: Phase) -> Option<Piece> {
+    match phase {
+        Phase::Complete(summary) | Phase::Ended(Ok(summary)) => {
+            Some(Piece::Note(Note::End(summary)))
+        }
+        Phase::Ended(Err(error)) => Some(Piece::Note(Note::Error(error))),
+        Phase::Running | Phase::Doubtful | Phase::Abandoned => None,
+    }
+}

@@ -1,0 +1,293 @@
+//! Coordinating one query: from the engine's rows to a stored answer and a fenced write.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use contrail_answers::Writer;
+use contrail_api::{AnswerSummary, ApiError, ErrorCode};
+use contrail_engine::{Failure, Fence, Run};
+use futures::FutureExt;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{sleep, timeout};
+use tracing::Instrument;
+
+use super::Queries;
+use super::attempt::{Attempt, Phase};
+use super::leases::LEASE_LIFE;
+use super::ledger::{Claim, Standing};
+use super::record::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT, Record, state_of, unix_milliseconds};
+use crate::stored::unavailable;
+
+/// How soon a coordinator learns that its query was cancelled or taken.
+const CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// After this long without word from etcd, readers are sent to look for a successor.
+const DOUBT_AFTER: Duration = LEASE_LIFE.saturating_mul(2);
+/// A query waits at least five minutes for a store that is out of reach.
+const SETBACKS_MAX: u32 = 300;
+const SETBACK_PAUSE: Duration = Duration::from_secs(1);
+const WRITE_RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A quick query is done before its client asks for results, which then need not be read back.
+const LINGER_FOR: Duration = Duration::from_secs(10);
+
+pub(super) enum Start {
+    Admitted(Run),
+    /// With the node's one place for a suspect, if the query is one.
+    Resumed(Option<OwnedSemaphorePermit>),
+}
+
+/// Why an attempt stops.
+enum Stop {
+    Answered {
+        summary: AnswerSummary,
+        index: Vec<u8>,
+    },
+    Failed(ApiError),
+    /// The store is out of reach. A later attempt may do better.
+    Setback(ApiError),
+    /// The node is leaving, the claim is over, or the answer must be written afresh.
+    LetGo,
+}
+
+struct Coordinator {
+    queries: Arc<Queries>,
+    attempt: Arc<Attempt>,
+    claim: Claim,
+    /// The claim's record, as amended since.
+    record: Mutex<Record>,
+    suspect_slot: Mutex<Option<OwnedSemaphorePermit>>,
+}
+
+impl Queries {
+    /// Tries to become the coordinator of a query that has none, or whose answer is lost. Whether
+    /// that worked, or somebody else was quicker, shows when the caller looks again.
+    pub(super) async fn adopt(self: &Arc<Self>, standing: Standing) -> Result<(), ApiError> {
+        let (id, roster) = (standing.id, &self.parts.roster);
+        if self.parts.leave.is_cancelled() {
+            return Err(unavailable("this node is leaving"));
+        }
+        let record = standing.record.clone().taken_by(roster.me());
+        let deaths = record.troubles.deaths(|node| roster.contains(node));
+        if deaths >= DEATHS_TO_FAIL {
+            let reason = format!("{deaths} coordinators died in a row while it made no progress");
+            let error =
+                ApiError::new(ErrorCode::Crashed, format!("the query was given up: {reason}"));
+            let record = standing.record.clone().ended(Err(error.clone()), None);
+            if self.ledger.end(&standing, &record).await? {
+                tracing::error!(query = %id, "{error}");
+                self.metrics.count_ending(record.state());
+            }
+            return Ok(());
+        }
+        let slot = (deaths >= DEATHS_TO_SUSPECT)
+            .then(|| self.suspect_slot.clone().try_acquire_owned())
+            .transpose()
+            .map_err(|_| unavailable("the query is waiting for a coordinator of its own"))?;
+        let lease = self.leases.take().await?;
+        let owner = (&roster.me().peer, &lease);
+        if let Some(revision) = self.ledger.claim(&standing, &record, owner).await? {
+            let (from, attempt) = (standing.record.coordinator, record.attempts);
+            tracing::info!(query = %id, from, attempt, repairing = record.repairing, "took over");
+            self.metrics.taken_over.inc();
+            self.coordinate(Claim { id, record, revision, lease }, Start::Resumed(slot));
+        }
+        Ok(())
+    }
+
+    pub(super) fn coordinate(self: &Arc<Self>, claim: Claim, start: Start) {
+        let writer = Writer::new(self.folder(claim.id), self.parts.limits.answer_size.as_u64());
+        let attempt = Arc::new(Attempt::new(writer.answer()));
+        if let Some(older) = self.attempts.lock().unwrap().insert(claim.id, attempt.clone()) {
+            older.abandon();
+        }
+        let (run, slot) = match start {
+            Start::Admitted(run) => (Some(run), None),
+            Start::Resumed(slot) => (None, slot),
+        };
+        let span = tracing::info_span!(parent: None, "query", query = %claim.id);
+        let (queries, record) = (self.clone(), claim.record.clone().into());
+        let coordinator =
+            Coordinator { queries, attempt, claim, record, suspect_slot: slot.into() };
+        self.coordinators.spawn(coordinator.run(run, writer).instrument(span));
+    }
+}
+
+impl Coordinator {
+    async fn run(self, run: Option<Run>, writer: Writer) {
+        let leave = &self.queries.parts.leave;
+        let stop = tokio::select! {
+            stop = AssertUnwindSafe(self.produce(run, writer)).catch_unwind() => match stop {
+                Ok(Ok(stop) | Err(stop)) => stop,
+                Err(_) => Stop::Failed(ApiError::new(ErrorCode::Crashed, "its coordinator panicked")),
+            },
+            () = self.watch_claim() => Stop::LetGo,
+            () = self.attempt.abandoned() => Stop::LetGo,
+            () = leave.cancelled() => Stop::LetGo,
+        };
+        match stop {
+            Stop::Answered { summary, index } => self.finish(Ok(summary), Some(&index)).await,
+            Stop::Failed(error) => self.finish(Err(error), None).await,
+            Stop::Setback(error) => self.suffer(error).await,
+            Stop::LetGo => self.let_go().await,
+        }
+        let Coordinator { queries, attempt, claim, suspect_slot, .. } = self;
+        drop((claim.lease, suspect_slot));
+        if let Ok(_room) = queries.lingering_room.try_acquire_many(attempt.bytes_in_memory() as u32)
+        {
+            let linger = timeout(LINGER_FOR, attempt.abandoned());
+            queries.parts.leave.run_until_cancelled(linger).await;
+        }
+        let mut attempts = queries.attempts.lock().unwrap();
+        if attempts.get(&claim.id).is_some_and(|listed| Arc::ptr_eq(listed, &attempt)) {
+            attempts.remove(&claim.id);
+        }
+    }
+
+    async fn produce(&self, run: Option<Run>, mut writer: Writer) -> Result<Stop, Stop> {
+        let Claim { id, record, revision, .. } = &self.claim;
+        let mut run = match run {
+            Some(run) => run,
+            None => {
+                let (engine, fence) = (&self.queries.parts.engine, Fence(*revision as u64));
+                engine.resume(*id, fence, record.recording, record.query.clone()).await?
+            }
+        };
+        self.attempt.attach(run.progress());
+        while let Some(rows) = run.next().await? {
+            writer.append(&rows).await?;
+        }
+        // The workers are free from here on, however long the store takes.
+        drop(run);
+        let summary = writer.close();
+        if record.ending.as_ref().is_some_and(|first| first.outcome.as_ref() != Ok(&summary)) {
+            let problem = "the answer was lost, and computing it again gave a different one";
+            return Err(Stop::Failed(ApiError::new(ErrorCode::Internal, problem)));
+        }
+        self.attempt.enter(Phase::Complete(summary.clone()));
+        Ok(Stop::Answered { summary, index: writer.store().await? })
+    }
+
+    /// Returns when the claim is over. Until then, writes down any progress that clears a trouble.
+    async fn watch_claim(&self) {
+        let ledger = &self.queries.ledger;
+        let checks = async {
+            loop {
+                sleep(CLAIM_CHECK_INTERVAL).await;
+                if ledger.still_holds(&self.claim).await == Ok(false) {
+                    return;
+                }
+                let mut record = self.record();
+                if !record.troubles.is_clear()
+                    && record.troubles.forgive(&self.attempt.progress())
+                    && ledger.amend(&self.claim, &record).await.is_ok()
+                {
+                    *self.record.lock().unwrap() = record;
+                    self.suspect_slot.lock().unwrap().take();
+                }
+            }
+        };
+        // This has a loop of its own because a check takes seconds when etcd is silent.
+        let doubts = async {
+            loop {
+                sleep(CLAIM_CHECK_INTERVAL).await;
+                self.attempt.weigh(&self.claim.lease, DOUBT_AFTER);
+            }
+        };
+        tokio::select! {
+            () = checks => {}
+            () = doubts => {}
+        }
+    }
+
+    async fn finish(&self, outcome: Result<AnswerSummary, ApiError>, index: Option<&[u8]>) {
+        let Queries { ledger, metrics, .. } = &*self.queries;
+        let progress = self.attempt.progress();
+        let record = self.record().ended(outcome.clone(), Some(progress.clone()));
+        let is_saved = loop {
+            match ledger.finish(&self.claim, &record, index).await {
+                Ok(is_saved) => break is_saved,
+                Err(error) if self.claim.lease.confirmed_within(DOUBT_AFTER * 4) => {
+                    tracing::warn!(%error, "cannot save the query's end yet");
+                    sleep(WRITE_RETRY_PAUSE).await;
+                }
+                Err(_) => break false,
+            }
+        };
+        if !is_saved {
+            tracing::info!("lost the claim at the very end");
+            return self.attempt.abandon();
+        }
+        let milliseconds = unix_milliseconds().saturating_sub(record.submitted_unix_milliseconds);
+        tracing::info!(
+            state = state_of(&outcome).name(),
+            error = outcome.as_ref().err().map(|error| &error.message),
+            milliseconds,
+            warmth = progress.warmth.name(),
+            core_seconds = progress.core_seconds,
+            answer_bytes = progress.answer_bytes.0,
+            "ended"
+        );
+        if !self.claim.record.repairing {
+            metrics.count_ending(record.state());
+            metrics.measure(&progress, Duration::from_millis(milliseconds));
+        }
+        self.attempt.enter(Phase::Ended(outcome));
+    }
+
+    async fn suffer(&self, error: ApiError) {
+        tracing::warn!(%error, "the attempt failed");
+        let setbacks = {
+            let troubles = &mut self.record.lock().unwrap().troubles;
+            troubles.setbacks += 1;
+            troubles.setbacks
+        };
+        if setbacks >= SETBACKS_MAX {
+            return self.finish(Err(ApiError::new(ErrorCode::StoreFailed, error)), None).await;
+        }
+        sleep(SETBACK_PAUSE).await;
+        self.let_go().await;
+    }
+
+    async fn let_go(&self) {
+        tracing::info!("letting go");
+        self.attempt.abandon();
+        let mut record = self.record();
+        record.troubles.let_go();
+        // If this fails the lease runs out, which does the same more slowly.
+        _ = self.queries.ledger.release(&self.claim, &record).await;
+    }
+
+    fn record(&self) -> Record {
+        self.record.lock().unwrap().clone()
+    }
+}
+
+impl From<Failure> for Stop {
+    fn from(failure: Failure) -> Stop {
+        match failure {
+            Failure::Superseded => Stop::LetGo,
+            Failure::Busy | Failure::Unavailable(_) => Stop::Setback(explain(failure)),
+            _ => Stop::Failed(explain(failure)),
+        }
+    }
+}
+
+impl From<contrail_answers::Error> for Stop {
+    fn from(error: contrail_answers::Error) -> Stop {
+        let code = match error {
+            contrail_answers::Error::TooLarge(_) => ErrorCode::AnswerTooLarge,
+            _ => ErrorCode::StoreFailed,
+        };
+        Stop::Failed(ApiError::new(code, error))
+    }
+}
+
+pub(super) fn explain(failure: Failure) -> ApiError {
+    let code = match failure {
+        Failure::Busy | Failure::Superseded | Failure::Unavailable(_) => ErrorCode::Unavailable,
+        Failure::Recording(_) => ErrorCode::BadRecording,
+        Failure::OverBudget(_) => ErrorCode::OverBudget,
+        Failure::Crashed(_) => ErrorCode::Crashed,
+    };
+    ApiError::new(code, failure)
+}

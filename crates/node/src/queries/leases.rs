@@ -1,0 +1,46 @@
+//! The leases by which coordinators own queries.
+//!
+//! Each claim has a lease of its own, renewed only while its coordinator's task holds it. So
+//! whatever happens to that task, or to a write whose outcome nobody learned, the query is free
+//! again within seconds. An idle node renews nothing here.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use contrail_api::ApiError;
+use contrail_etcd::{Etcd, Lease};
+
+use crate::stored::unavailable;
+
+/// The least that etcd grants with its default election timeout.
+pub(super) const LEASE_LIFE: Duration = Duration::from_secs(2);
+/// One lease is kept ready for this long after each use, to spare the next query a write's wait.
+const SPARE_KEPT_FOR: Duration = Duration::from_secs(60);
+
+pub(super) struct Leases {
+    etcd: Etcd,
+    spare: Arc<Mutex<Option<Lease>>>,
+}
+
+impl Leases {
+    pub(super) fn new(etcd: Etcd) -> Leases {
+        Leases { etcd, spare: Arc::default() }
+    }
+
+    pub(super) async fn take(&self) -> Result<Lease, ApiError> {
+        let spare = self.spare.lock().unwrap().take();
+        tokio::spawn(keep_spare(self.etcd.clone(), self.spare.clone()));
+        match spare.filter(|lease| lease.confirmed_within(LEASE_LIFE / 2)) {
+            Some(lease) => Ok(lease),
+            None => Lease::hold(&self.etcd, LEASE_LIFE).await.map_err(unavailable),
+        }
+    }
+}
+
+async fn keep_spare(etcd: Etcd, spare: Arc<Mutex<Option<Lease>>>) {
+    let Ok(lease) = Lease::hold(&etcd, LEASE_LIFE).await else { return };
+    let id = lease.id();
+    *spare.lock().unwrap() = Some(lease);
+    tokio::time::sleep(SPARE_KEPT_FOR).await;
+    spare.lock().unwrap().take_if(|lease| lease.id() == id);
+}

@@ -1,0 +1,337 @@
+//! What etcd holds about queries, and every change to it.
+//!
+//! | key | exists | value |
+//! |---|---|---|
+//! | `queries/ID` | until the query expires | its [`Record`] |
+//! | `keys/HASH` | likewise | the ID that a user's idempotency key made |
+//! | `running/USER/ID` | while it needs a coordinator | its [`Share`] |
+//! | `owners/ID` | while it has one, under a lease | the [`Owner`] |
+//! | `ended/ID` | while it needs none | nothing; its revision orders expiry |
+//! | `answers/ID` | once it is done | the answer's index, or a small answer itself |
+//!
+//! Each change is one transaction that compares revisions, so a late or repeated copy of it does
+//! nothing. A coordinator's writes compare the revision at which it became the owner. A query costs
+//! two writes however many epochs it has, and a few more each time it changes hands.
+
+use std::collections::HashSet;
+
+use contrail_api::{ApiError, ErrorCode};
+use contrail_engine::QueryId;
+use contrail_etcd::{
+    Compare, CompareOp, Etcd, GetOptions, KeyValue, Lease, LeaseId, SortOrder, SortTarget, Txn,
+    TxnOp, TxnResponse, reads,
+};
+use contrail_peers::Peer;
+use serde::{Deserialize, Serialize};
+
+use super::record::{Record, Share};
+use crate::stored::{decode, encode, unavailable};
+
+const QUERIES: &str = "queries/";
+const RUNNING: &str = "running/";
+const OWNERS: &str = "owners/";
+const ENDED: &str = "ended/";
+const ANSWERS: &str = "answers/";
+
+#[derive(Clone)]
+pub(super) struct Ledger {
+    etcd: Etcd,
+}
+
+/// A query's entries at one moment.
+pub(super) struct Standing {
+    pub(super) id: QueryId,
+    pub(super) record: Record,
+    record_revision: i64,
+    pub(super) owner: Option<Owner>,
+    /// Empty unless it is done.
+    pub(super) index: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Owner {
+    pub(super) peer: Peer,
+    #[serde(skip)]
+    revision: i64,
+}
+
+/// The right to write about one query, until somebody takes it.
+pub(super) struct Claim {
+    pub(super) id: QueryId,
+    pub(super) record: Record,
+    pub(super) revision: i64,
+    pub(super) lease: Lease,
+}
+
+/// What decides whether a new query may be saved.
+pub(super) struct Outlook {
+    /// The query that has the idempotency key already.
+    pub(super) earlier: Option<QueryId>,
+    pub(super) recording_exists: bool,
+    /// Of the user's running queries.
+    pub(super) shares: Vec<Share>,
+    revision: i64,
+}
+
+impl Ledger {
+    pub(super) fn new(etcd: Etcd) -> Ledger {
+        Ledger { etcd }
+    }
+
+    pub(super) async fn read(&self, id: QueryId) -> Result<Standing, ApiError> {
+        let gets = [QUERIES, OWNERS, ANSWERS].map(|prefix| TxnOp::get(key(prefix, id), None));
+        let [record, owner, index] = found(&self.txn(Txn::new().and_then(gets)).await?);
+        let record = record.first().ok_or_else(|| unknown_query(id))?;
+        Ok(Standing {
+            id,
+            record: decode(record)?,
+            record_revision: record.mod_revision(),
+            owner: owner.first().map(read_owner).transpose()?,
+            index: index.first().map(|index| index.value().to_vec()).unwrap_or_default(),
+        })
+    }
+
+    pub(super) async fn owner(&self, id: QueryId) -> Result<Option<Owner>, ApiError> {
+        let entry = self.etcd.get(&key(OWNERS, id)).await.map_err(unavailable)?;
+        entry.as_ref().map(read_owner).transpose()
+    }
+
+    /// Up to `limit` records, the newest first.
+    pub(super) async fn page(
+        &self,
+        after: Option<QueryId>,
+        limit: usize,
+    ) -> Result<Vec<(QueryId, Record)>, ApiError> {
+        let start = after.map_or(QUERIES.into(), |id| key(QUERIES, id) + "\0");
+        let range = GetOptions::new().with_range(key(QUERIES, "~")).with_limit(limit as i64);
+        let response = self.etcd.range(&start, range).await.map_err(unavailable)?;
+        response.kvs().iter().map(|entry| Ok((id_in(entry)?, decode(entry)?))).collect()
+    }
+
+    pub(super) async fn outlook(&self, record: &Record) -> Result<Outlook, ApiError> {
+        let gets = [
+            TxnOp::get(record.idempotency_key.as_str(), None),
+            TxnOp::get(running_prefix(record), Some(GetOptions::new().with_prefix())),
+        ];
+        let exists = [contrail_catalog::exists(record.recording)];
+        let response =
+            self.txn(Txn::new().when(exists).and_then(gets.clone()).or_else(gets)).await?;
+        let [earlier, running] = found(&response);
+        Ok(Outlook {
+            earlier: earlier.first().map(|entry| decode(entry).and_then(id_from)).transpose()?,
+            recording_exists: response.succeeded(),
+            shares: running.iter().map(decode).collect::<Result<_, _>>()?,
+            revision: revision(&response),
+        })
+    }
+
+    /// Saves a new query with `me` as its owner, and returns the revision of that; or `None` if
+    /// its key is taken, its recording is gone, or the user has started another since `shares_seen`.
+    pub(super) async fn create(
+        &self,
+        id: QueryId,
+        record: &Record,
+        (me, lease): (&Peer, &Lease),
+        shares_seen: Option<&Outlook>,
+    ) -> Result<Option<i64>, ApiError> {
+        let idempotency_key = record.idempotency_key.as_str();
+        let mut conditions = vec![
+            Compare::create_revision(idempotency_key, CompareOp::Equal, 0),
+            contrail_catalog::exists(record.recording),
+        ];
+        conditions.extend(shares_seen.map(|outlook| {
+            Compare::mod_revision(running_prefix(record), CompareOp::Less, outlook.revision + 1)
+                .with_prefix()
+        }));
+        let mut changes = start(id, record);
+        changes.push(TxnOp::put(idempotency_key, encode(&id.to_string()), None));
+        self.take(id, record, (me, lease), conditions, changes).await
+    }
+
+    /// Makes `me` the owner, with `record` in place of the old one, if nothing has changed since
+    /// `standing` was read. A query that had ended starts again, if its recording is still there.
+    pub(super) async fn claim(
+        &self,
+        standing: &Standing,
+        record: &Record,
+        (me, lease): (&Peer, &Lease),
+    ) -> Result<Option<i64>, ApiError> {
+        let mut conditions = standing.unchanged();
+        let mut changes = Vec::new();
+        if !standing.record.needs_coordinator() {
+            conditions.push(contrail_catalog::exists(record.recording));
+            changes = start(standing.id, record);
+        }
+        self.take(standing.id, record, (me, lease), conditions, changes).await
+    }
+
+    async fn take(
+        &self,
+        id: QueryId,
+        record: &Record,
+        (me, lease): (&Peer, &Lease),
+        conditions: Vec<Compare>,
+        mut changes: Vec<TxnOp>,
+    ) -> Result<Option<i64>, ApiError> {
+        let owner = encode(&Owner { peer: me.clone(), revision: 0 });
+        changes.push(TxnOp::put(key(OWNERS, id), owner, lease.attach()));
+        changes.push(TxnOp::put(key(QUERIES, id), encode(record), None));
+        let look = [TxnOp::get(key(OWNERS, id), None)];
+        let response =
+            self.txn(Txn::new().when(conditions).and_then(changes).or_else(look)).await?;
+        if response.succeeded() {
+            return Ok(Some(revision(&response)));
+        }
+        // Each lease serves one claim, so finding ours means that an earlier copy got through.
+        let [owner] = found(&response);
+        let ours = owner.first().filter(|owner| LeaseId(owner.lease()) == lease.id());
+        Ok(ours.map(KeyValue::mod_revision))
+    }
+
+    pub(super) async fn still_holds(&self, claim: &Claim) -> Result<bool, ApiError> {
+        Ok(self.owner(claim.id).await?.is_some_and(|owner| owner.revision == claim.revision))
+    }
+
+    pub(super) async fn amend(&self, claim: &Claim, record: &Record) -> Result<(), ApiError> {
+        let put = TxnOp::put(key(QUERIES, claim.id), encode(record), None);
+        self.fenced(claim, vec![put]).await.map(drop)
+    }
+
+    /// Leaves the query for another coordinator.
+    pub(super) async fn release(&self, claim: &Claim, record: &Record) -> Result<(), ApiError> {
+        let put = TxnOp::put(key(QUERIES, claim.id), encode(record), None);
+        self.fenced(claim, vec![put, TxnOp::delete(key(OWNERS, claim.id), None)]).await.map(drop)
+    }
+
+    /// Ends the query as `record` says. False if the claim was over, perhaps because an earlier
+    /// copy of this write got through.
+    pub(super) async fn finish(
+        &self,
+        claim: &Claim,
+        record: &Record,
+        index: Option<&[u8]>,
+    ) -> Result<bool, ApiError> {
+        let mut changes = end(claim.id, record);
+        changes.extend(index.map(|index| TxnOp::put(key(ANSWERS, claim.id), index, None)));
+        self.fenced(claim, changes).await
+    }
+
+    /// Ends the query over its owner's head, if nothing has changed since `standing` was read.
+    pub(super) async fn end(&self, standing: &Standing, record: &Record) -> Result<bool, ApiError> {
+        let txn = Txn::new().when(standing.unchanged()).and_then(end(standing.id, record));
+        Ok(self.txn(txn).await?.succeeded())
+    }
+
+    /// The queries that need a coordinator and have none.
+    pub(super) async fn orphans(&self) -> Result<Vec<QueryId>, ApiError> {
+        let keys = || Some(GetOptions::new().with_prefix().with_keys_only());
+        let gets = [RUNNING, OWNERS].map(|prefix| TxnOp::get(prefix, keys()));
+        let [running, owners] = found(&self.txn(Txn::new().and_then(gets)).await?);
+        let owned: HashSet<QueryId> = owners.iter().flat_map(id_in).collect();
+        Ok(running.iter().flat_map(id_in).filter(|id| !owned.contains(id)).collect())
+    }
+
+    pub(super) async fn running(&self) -> Result<u32, ApiError> {
+        let count = GetOptions::new().with_prefix().with_count_only();
+        Ok(self.etcd.range(RUNNING, count).await.map_err(unavailable)?.count() as u32)
+    }
+
+    /// Of the `limit` queries that ended first, those that did so before the revision `horizon`
+    /// or are not among the last `kept`.
+    pub(super) async fn expired(
+        &self,
+        horizon: i64,
+        kept: u64,
+        limit: usize,
+    ) -> Result<Vec<QueryId>, ApiError> {
+        let oldest = (GetOptions::new().with_prefix().with_keys_only().with_limit(limit as i64))
+            .with_sort(SortTarget::Mod, SortOrder::Ascend);
+        let response = self.etcd.range(ENDED, oldest).await.map_err(unavailable)?;
+        let surplus = (response.count() as u64).saturating_sub(kept);
+        (response.kvs().iter().zip(0..))
+            .filter(|(entry, place)| *place < surplus || entry.mod_revision() < horizon)
+            .map(|(entry, _)| id_in(entry))
+            .collect()
+    }
+
+    /// Removes every trace of a query that has ended, if nothing has changed since `standing`.
+    pub(super) async fn forget(&self, standing: &Standing) -> Result<(), ApiError> {
+        let keys = [QUERIES, ENDED, ANSWERS].map(|prefix| key(prefix, standing.id));
+        let keys = keys.into_iter().chain([standing.record.idempotency_key.clone()]);
+        let deletes: Vec<TxnOp> = keys.map(|key| TxnOp::delete(key, None)).collect();
+        self.txn(Txn::new().when(standing.unchanged()).and_then(deletes)).await.map(drop)
+    }
+
+    async fn fenced(&self, claim: &Claim, changes: Vec<TxnOp>) -> Result<bool, ApiError> {
+        let fence = Compare::mod_revision(key(OWNERS, claim.id), CompareOp::Equal, claim.revision);
+        Ok(self.txn(Txn::new().when([fence]).and_then(changes)).await?.succeeded())
+    }
+
+    async fn txn(&self, txn: Txn) -> Result<TxnResponse, ApiError> {
+        self.etcd.txn(txn).await.map_err(unavailable)
+    }
+}
+
+impl Standing {
+    /// Every change of owner writes the record too, so its revision stands for both.
+    fn unchanged(&self) -> Vec<Compare> {
+        vec![Compare::mod_revision(key(QUERIES, self.id), CompareOp::Equal, self.record_revision)]
+    }
+}
+
+/// The key under which a user's idempotency key is kept.
+pub(super) fn idempotency_key(user: &str, key: &[u8]) -> String {
+    format!("keys/{}", blake3::hash(&[user.as_bytes(), b"/", key].concat()))
+}
+
+pub(crate) fn unknown_query(id: impl std::fmt::Display) -> ApiError {
+    ApiError::new(ErrorCode::UnknownQuery, format!("there is no query {id}, or it has expired"))
+}
+
+fn start(id: QueryId, record: &Record) -> Vec<TxnOp> {
+    vec![
+        TxnOp::put(key(&running_prefix(record), id), encode(&record.share), None),
+        TxnOp::delete(key(ENDED, id), None),
+        contrail_catalog::pin(record.recording, id),
+    ]
+}
+
+fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
+    vec![
+        TxnOp::put(key(QUERIES, id), encode(record), None),
+        TxnOp::delete(key(&running_prefix(record), id), None),
+        TxnOp::delete(key(OWNERS, id), None),
+        TxnOp::put(key(ENDED, id), "", None),
+        contrail_catalog::unpin(record.recording, id),
+    ]
+}
+
+fn key(prefix: &str, name: impl std::fmt::Display) -> String {
+    format!("{prefix}{name}")
+}
+
+fn running_prefix(record: &Record) -> String {
+    format!("{RUNNING}{}/", record.user)
+}
+
+fn read_owner(entry: &KeyValue) -> Result<Owner, ApiError> {
+    Ok(Owner { revision: entry.mod_revision(), ..decode(entry)? })
+}
+
+fn id_in(entry: &KeyValue) -> Result<QueryId, ApiError> {
+    let key = String::from_utf8_lossy(entry.key());
+    id_from(key.rsplit('/').next().unwrap_or_default().into())
+}
+
+fn id_from(text: String) -> Result<QueryId, ApiError> {
+    let unreadable = format!("etcd holds {text} where a query's ID should be");
+    text.parse().map_err(|_| ApiError::new(ErrorCode::Internal, unreadable))
+}
+
+fn found<const GETS: usize>(response: &TxnResponse) -> [Vec<KeyValue>; GETS] {
+    reads(response).try_into().expect("etcd answers each get")
+}
+
+fn revision(response: &TxnResponse) -> i64 {
+    response.header().expect("etcd's responses have a header").revision()
+}

@@ -1,0 +1,205 @@
+//! A query's life on the cluster: saved, owned, taken over, answered, and at last forgotten.
+//!
+//! etcd says who coordinates a query, and nothing else does. Every other signal, such as a lease
+//! running out or a connection being refused, only prompts somebody to try a fenced write. Two
+//! coordinators may therefore overlap, which is harmless: they produce the same text.
+
+mod attempt;
+mod coordinator;
+mod leases;
+mod ledger;
+mod record;
+mod results;
+mod steward;
+mod submit;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use contrail_answers::Folder;
+use contrail_api::{
+    ApiError, ErrorCode, Progress, QueryFilter, QueryPage, QueryState, QueryStatus, Token,
+};
+use contrail_engine::{Engine, NodeId, QueryId};
+use contrail_etcd::Etcd;
+use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
+use contrail_settings::Limits;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use object_store::ObjectStore;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use self::attempt::{Attempt, Feed};
+use self::leases::Leases;
+pub(crate) use self::ledger::unknown_query;
+use self::ledger::{Ledger, Standing};
+pub(crate) use self::results::Results;
+use crate::metrics::QueryMetrics;
+use crate::stored::unavailable;
+
+/// How often a change is tried when others keep changing the same keys.
+const CONFLICTS_MAX: usize = 32;
+/// How many records one page of a list looks at.
+const PAGE_RECORDS: usize = 200;
+/// How long a status waits for a coordinator's progress before it goes without.
+const INSPECTION_TIMEOUT: Duration = Duration::from_millis(700);
+/// Each stream holds at most three parts of an answer and one row.
+const STREAMS_MAX: usize = 512;
+/// For finished answers that stay in memory a little longer.
+const LINGERING_BYTES_MAX: usize = 128 << 20;
+
+pub(crate) struct Queries {
+    etcd: Etcd,
+    ledger: Ledger,
+    leases: Leases,
+    parts: Parts,
+    /// What this node coordinates, or has just finished.
+    attempts: Mutex<HashMap<QueryId, Arc<Attempt>>>,
+    coordinators: TaskTracker,
+    stream_slots: Arc<Semaphore>,
+    /// Held while this node coordinates a query that may be killing its coordinators.
+    suspect_slot: Arc<Semaphore>,
+    lingering_room: Semaphore,
+    pub(crate) metrics: QueryMetrics,
+}
+
+/// The rest of the node, as far as queries need it.
+pub(crate) struct Parts {
+    pub(crate) engine: Engine,
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) dialer: Dialer,
+    pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) limits: Limits,
+    /// Tells the coordinators to hand their queries over.
+    pub(crate) leave: CancellationToken,
+}
+
+impl Queries {
+    pub(crate) fn new(etcd: Etcd, parts: Parts) -> Arc<Queries> {
+        Arc::new(Queries {
+            ledger: Ledger::new(etcd.clone()),
+            leases: Leases::new(etcd.clone()),
+            etcd,
+            parts,
+            attempts: Mutex::default(),
+            coordinators: TaskTracker::new(),
+            stream_slots: Arc::new(Semaphore::new(STREAMS_MAX)),
+            suspect_slot: Arc::new(Semaphore::new(1)),
+            lingering_room: Semaphore::new(LINGERING_BYTES_MAX),
+            metrics: QueryMetrics::default(),
+        })
+    }
+
+    pub(crate) async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
+        let (standing, progress) = self.look(id).await?;
+        let status = standing.record.status(id);
+        Ok(QueryStatus { progress: status.progress.clone().or(progress), ..status })
+    }
+
+    pub(crate) async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError> {
+        for _ in 0..CONFLICTS_MAX {
+            let (standing, progress) = self.look(id).await?;
+            let record = standing.record.clone();
+            if record.user != token.user && !token.administrator {
+                let refusal = format!("only {} or an administrator may cancel it", record.user);
+                return Err(ApiError::new(ErrorCode::Forbidden, refusal));
+            }
+            if record.ending.is_some() {
+                return Ok(record.status(id));
+            }
+            let reason = format!("the query was cancelled by {}", token.user);
+            let record = record.ended(Err(ApiError::new(ErrorCode::Cancelled, reason)), progress);
+            if self.ledger.end(&standing, &record).await? {
+                tracing::info!(query = %id, user = token.user, "cancelled");
+                self.metrics.count_ending(QueryState::Cancelled);
+                // A coordinator elsewhere finds out when it next checks its claim.
+                self.attempt(id).inspect(|attempt| attempt.abandon());
+                return Ok(record.status(id));
+            }
+        }
+        Err(contended())
+    }
+
+    pub(crate) async fn list(&self, filter: QueryFilter) -> Result<QueryPage, ApiError> {
+        let after = filter.after.map(|id| id.parse().map_err(|_| unknown_query(id))).transpose()?;
+        let records = self.ledger.page(after, PAGE_RECORDS).await?;
+        let next = records.get(PAGE_RECORDS - 1).map(|(id, _)| id.to_string());
+        let queries = (records.into_iter())
+            .filter(|(_, record)| filter.user.as_ref().is_none_or(|user| *user == record.user))
+            .filter(|(_, record)| filter.state.is_none_or(|state| state == record.state()))
+            .map(|(id, record)| record.status(id));
+        Ok(QueryPage { queries: queries.collect(), next })
+    }
+
+    /// On the whole cluster.
+    pub(crate) async fn running(&self) -> Result<u32, ApiError> {
+        self.ledger.running().await
+    }
+
+    /// On this node.
+    pub(crate) fn coordinated(&self) -> usize {
+        self.attempts.lock().unwrap().values().filter(|attempt| attempt.is_running()).count()
+    }
+
+    pub(crate) fn streams(&self) -> usize {
+        STREAMS_MAX - self.stream_slots.available_permits()
+    }
+
+    /// Returns once every coordinator has handed its query over, after `leave` was cancelled.
+    pub(crate) async fn handed_over(&self) {
+        self.coordinators.close();
+        self.coordinators.wait().await;
+    }
+
+    /// The query's entries, and its coordinator's progress. A coordinator whose answer is complete
+    /// delays its reply until that is saved, so whoever has read an answer finds its query done.
+    async fn look(&self, id: QueryId) -> Result<(Standing, Option<Progress>), ApiError> {
+        let standing = self.ledger.read(id).await?;
+        let Some(owner) = standing.owner.as_ref().filter(|_| standing.record.ending.is_none())
+        else {
+            return Ok((standing, None));
+        };
+        let inspection = async {
+            match self.attempt(id) {
+                Some(attempt) => Some(attempt.settled_progress().await),
+                None => self.parts.dialer.inspect(&owner.peer, id.to_string()).await.ok(),
+            }
+        };
+        let progress = timeout(INSPECTION_TIMEOUT, inspection).await.ok().flatten();
+        Ok((self.ledger.read(id).await?, progress))
+    }
+
+    fn attempt(&self, id: QueryId) -> Option<Arc<Attempt>> {
+        self.attempts.lock().unwrap().get(&id).filter(|attempt| !attempt.is_abandoned()).cloned()
+    }
+
+    fn folder(&self, id: QueryId) -> Folder {
+        Folder::new(self.parts.store.clone(), id)
+    }
+}
+
+#[async_trait::async_trait]
+impl Host for Queries {
+    fn deliver(&self, from: PeerId, message: Bytes) {
+        self.parts.engine.deliver(NodeId(from.0), message);
+    }
+
+    fn follow(&self, query: &str, after: Option<u64>) -> Option<BoxStream<'static, Piece>> {
+        let feed = Feed::new(self.attempt(query.parse().ok()?)?, after);
+        let pieces = stream::unfold(feed, |mut feed| async { Some((feed.next().await?, feed)) });
+        Some(pieces.boxed())
+    }
+
+    async fn inspect(&self, query: &str) -> Option<Progress> {
+        Some(self.attempt(query.parse().ok()?)?.settled_progress().await)
+    }
+}
+
+fn contended() -> ApiError {
+    unavailable("others keep changing the same entries in etcd")
+}

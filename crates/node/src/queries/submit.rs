@@ -1,0 +1,146 @@
+//! Admitting a query and saving it. Nothing waits here: it starts now or is refused.
+
+use std::sync::Arc;
+
+use contrail_api::{ApiError, ErrorCode, QueryStatus, Token};
+use contrail_engine::{Failure, QueryId};
+use contrail_query::Query;
+use contrail_recording::RecordingId;
+use contrail_settings::Limits;
+use tracing::Instrument;
+
+use super::coordinator::{Start, explain};
+use super::ledger::{Claim, Outlook, idempotency_key};
+use super::record::{Record, Share, new_id};
+use super::{CONFLICTS_MAX, Queries, contended};
+use crate::stored::unavailable;
+
+/// Each may hold 36 MiB of its answer. Another node can take the query, so this is not "busy".
+const COORDINATED_MAX: usize = 128;
+/// Spread at random, so that those refused together do not return together.
+const RETRY_AFTER_SECONDS: std::ops::RangeInclusive<u32> = 1..=3;
+
+impl Queries {
+    pub(crate) async fn submit(
+        self: &Arc<Self>,
+        token: &Token,
+        key: &[u8],
+        recording: RecordingId,
+        query: Query,
+    ) -> Result<QueryStatus, ApiError> {
+        let key = idempotency_key(&token.user, key);
+        let record = Record::new(token.user.clone(), key, recording, query);
+        let (id, record) = (new_id(), record.taken_by(self.parts.roster.me()));
+        let span = tracing::info_span!("query", query = %id);
+        let mut outcome = self.admit_and_save(id, token, record.clone()).instrument(span).await;
+        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Busy) {
+            // What filled the cluster may be this very query, saved meanwhile by an earlier try.
+            match self.ledger.outlook(&record).await?.earlier {
+                Some(earlier) => outcome = self.repeat(earlier, &record).await,
+                None => _ = self.metrics.refused.inc(),
+            }
+        }
+        outcome
+    }
+
+    async fn admit_and_save(
+        self: &Arc<Self>,
+        id: QueryId,
+        token: &Token,
+        mut record: Record,
+    ) -> Result<QueryStatus, ApiError> {
+        let mut outlook = self.ledger.outlook(&record).await?;
+        if let Some(earlier) = self.judge(&outlook, token, &record)? {
+            return self.repeat(earlier, &record).await;
+        }
+        if self.coordinated() >= COORDINATED_MAX || self.parts.leave.is_cancelled() {
+            return Err(unavailable("this node cannot coordinate another query now"));
+        }
+        let admission = self.parts.engine.admit(id, record.recording, record.query.clone());
+        let run = admission.await.map_err(|failure| match failure {
+            Failure::Busy => busy("the cluster is busy"),
+            failure => explain(failure),
+        })?;
+        record.share = Share(run.share());
+        let lease = self.leases.take().await?;
+        for _ in 0..CONFLICTS_MAX {
+            if let Some(earlier) = self.judge(&outlook, token, &record)? {
+                drop(run);
+                return self.repeat(earlier, &record).await;
+            }
+            // If the outcome is unknown the run and the lease are dropped. Should the query have
+            // been saved after all, it is then an orphan, and the client's retry finds its key.
+            let owner = (&self.parts.roster.me().peer, &lease);
+            let shares_seen = (!token.administrator).then_some(&outlook);
+            if let Some(revision) = self.ledger.create(id, &record, owner, shares_seen).await? {
+                tracing::info!(user = record.user, recording = %record.recording, "accepted");
+                self.metrics.accepted.inc();
+                let status = record.clone().status(id);
+                self.coordinate(Claim { id, record, revision, lease }, Start::Admitted(run));
+                return Ok(status);
+            }
+            outlook = self.ledger.outlook(&record).await?;
+        }
+        Err(contended())
+    }
+
+    /// Refuses the query, or lets it go on, or names the one that its key has made already.
+    fn judge(
+        &self,
+        outlook: &Outlook,
+        token: &Token,
+        record: &Record,
+    ) -> Result<Option<QueryId>, ApiError> {
+        if outlook.earlier.is_some() {
+            return Ok(outlook.earlier);
+        }
+        if !outlook.recording_exists {
+            let unknown = contrail_catalog::Error::UnknownRecording(record.recording);
+            return Err(crate::http::recordings::refusal(unknown));
+        }
+        // An administrator could issue tokens for any number of users, so a share would be idle.
+        if !token.administrator && !fits(&self.parts.limits, &outlook.shares, record.share) {
+            return Err(busy("your running queries fill your share of the cluster"));
+        }
+        Ok(None)
+    }
+
+    async fn repeat(&self, earlier: QueryId, record: &Record) -> Result<QueryStatus, ApiError> {
+        let saved = self.ledger.read(earlier).await?.record;
+        if (saved.recording, &saved.query) != (record.recording, &record.query) {
+            let conflict = format!("the idempotency key belongs to another query, {earlier}");
+            return Err(ApiError::new(ErrorCode::IdempotencyConflict, conflict));
+        }
+        Ok(saved.status(earlier))
+    }
+}
+
+/// A user's first query always fits, or a small cluster would serve nobody.
+fn fits(limits: &Limits, running: &[Share], new: Share) -> bool {
+    let total = running.iter().map(|share| share.0).sum::<f64>() + new.0;
+    running.is_empty()
+        || running.len() < limits.queries_per_user as usize
+            && total * 100.0 <= f64::from(limits.share_per_user_percent)
+}
+
+fn busy(reason: &str) -> ApiError {
+    let seconds = rand::random_range(RETRY_AFTER_SECONDS);
+    ApiError::busy(format!("{reason}; try again in {seconds} s"), seconds)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_is_held_to_a_count_and_to_a_part_of_the_capacity() {
+        let limits =
+            Limits { queries_per_user: 3, share_per_user_percent: 50, ..Limits::default() };
+        let (small, quarter) = (Share(0.01), Share(0.25));
+        assert!(fits(&limits, &[], Share(1.0)));
+        assert!(fits(&limits, &[quarter], quarter));
+        assert!(!fits(&limits, &[quarter, quarter], small));
+        assert!(fits(&limits, &[small, small], small));
+        assert!(!fits(&limits, &[small, small, small], small));
+    }
+}
