@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: build test lint
+.PHONY: bundle build test lint
 
 # Leaves the program at target/release/contrail.
 build:
@@ -10,6 +10,11 @@ build:
 test:
 	@scripts/set-up build cluster test
 	cargo test --workspace --locked
+
+# Leaves in bundle/ a folder that runs a cluster on machines with nothing installed.
+bundle: build
+	@scripts/set-up cluster
+	scripts/bundle target/release/contrail bundle
 
 lint:
 	@scripts/set-up build

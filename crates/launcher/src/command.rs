@@ -68,6 +68,8 @@ enum Action {
         /// A member that is waiting for them.
         name: String,
     },
+    /// Succeed only if every object in the store has all four copies.
+    CheckCopies,
     /// Send a command to Ceph's monitors, such as: "osd out" ids=3
     Ceph {
         command: String,
@@ -93,6 +95,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Site::open(folder)?.supervise()
         }
         Action::AcceptLoss { name } => accept_loss(Site::open(folder)?.find(&name)?),
+        Action::CheckCopies => {
+            ceph::check_copies(&Site::open(folder)?)?;
+            Ok(writeln!(std::io::stdout(), "every object has all its copies")?)
+        }
         Action::Ceph { command, arguments } => {
             let answer = ceph::operator_command(&Site::open(folder)?, &command, &arguments)?;
             Ok(writeln!(std::io::stdout(), "{}", answer.trim_end())?)

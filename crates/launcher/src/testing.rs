@@ -4,6 +4,7 @@
 //! All calls block; an asynchronous test may make them as long as nothing else of its must run.
 
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -26,6 +27,7 @@ const CORES_PER_NODE: u32 = 2;
 pub struct TestCluster {
     site: Site,
     contrail: PathBuf,
+    etcd: OnceLock<etcd::Client>,
     folder: TempDir,
 }
 
@@ -59,7 +61,8 @@ impl TestCluster {
         };
         local::create(folder.path(), &shape)?;
         let site = Site::open(folder.path())?;
-        let mut cluster = TestCluster { site, contrail: "contrail".into(), folder };
+        let mut cluster =
+            TestCluster { site, contrail: "contrail".into(), etcd: OnceLock::new(), folder };
         if let Err(error) = cluster.start_roles(roles) {
             cluster.keep_logs();
             return Err(error);
@@ -96,10 +99,12 @@ impl TestCluster {
     /// Kills the process, or ends its wait to start. It stays down.
     pub fn kill(&self, name: &str) -> Result<()> {
         let process = self.site.find(name)?;
-        if let Some(pid) = process.status().pid {
-            site::signal(pid, Signal::KILL)?;
-        }
-        Site { processes: vec![process.clone()] }.stop()
+        kill(&Site { processes: vec![process.clone()] })
+    }
+
+    /// Kills every process at once, as a power cut would, though no unsynced write is lost.
+    pub fn kill_all(&self) -> Result<()> {
+        kill(&self.site)
     }
 
     pub fn pause(&self, name: &str) -> Result<()> {
@@ -149,8 +154,12 @@ impl TestCluster {
         self.etcd_client()?.on_any(|member| member.get(key))
     }
 
-    fn etcd_client(&self) -> Result<etcd::Client> {
-        etcd::Client::for_cluster(&self.site.find("etcd-0")?.share)
+    fn etcd_client(&self) -> Result<&etcd::Client> {
+        if let Some(client) = self.etcd.get() {
+            return Ok(client);
+        }
+        let client = etcd::Client::for_cluster(&self.site.find("etcd-0")?.share)?;
+        Ok(self.etcd.get_or_init(|| client))
     }
 
     fn signal(&self, name: &str, signal: Signal) -> Result<()> {
@@ -172,6 +181,15 @@ impl TestCluster {
         let _ = std::fs::remove_dir_all(self.folder.path().join("data"));
         eprintln!("the cluster's logs are kept in {}", self.folder.path().join("logs").display());
     }
+}
+
+fn kill(site: &Site) -> Result<()> {
+    let pids: Vec<_> = site.processes.iter().filter_map(|process| process.status().pid).collect();
+    for pid in pids {
+        // A guard may have ended its daemon in this very moment.
+        let _ = site::signal(pid, Signal::KILL);
+    }
+    site.stop()
 }
 
 impl Drop for TestCluster {

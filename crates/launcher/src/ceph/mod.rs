@@ -61,7 +61,6 @@ impl Setup {
         if let Some(bundle) = keeper::bundle() {
             let inside = |path| bundle.join(path).display().to_string();
             options.push(("plugin_dir", inside("lib/ceph")));
-            options.push(("erasure_code_dir", inside("lib/ceph/erasure-code")));
             options.push(("osd_class_dir", inside("lib/rados-classes")));
         }
         options.extend(share.cluster.ceph.iter().map(|(name, value)| (&name[..], value.clone())));
@@ -129,12 +128,13 @@ fn needed(key: &Option<Secret>) -> Result<&Secret> {
     key.as_ref().context("this share lacks a key for its roles: run `contrail cluster init` again")
 }
 
+/// Succeeds if every object in the store has all its copies.
+pub(crate) fn check_copies(site: &Site) -> Result<()> {
+    pools::check_copies(&connect_as_operator(site)?)
+}
+
 /// Sends one command to the monitors as Ceph's administrator.
 pub(crate) fn operator_command(site: &Site, command: &str, arguments: &[String]) -> Result<String> {
-    let has_key = |process: &&Process| matches!(process.role, Role::Monitor | Role::Storage);
-    let process = site.processes.iter().find(has_key).with_context(|| {
-        Misuse("only the share of a monitor or storage host can command Ceph".to_owned())
-    })?;
     let mut request = json!({ "prefix": command });
     for argument in arguments {
         let (name, value) = argument
@@ -146,5 +146,13 @@ pub(crate) fn operator_command(site: &Site, command: &str, arguments: &[String])
             _ => serde_json::from_str(value).unwrap_or(json!(value)),
         };
     }
-    Setup::write(process)?.connect(ADMINISTRATOR)?.command(&request, "")
+    connect_as_operator(site)?.command(&request, "")
+}
+
+fn connect_as_operator(site: &Site) -> Result<Session> {
+    let has_key = |process: &&Process| matches!(process.role, Role::Monitor | Role::Storage);
+    let process = site.processes.iter().find(has_key).with_context(|| {
+        Misuse("only the share of a monitor or storage host can command Ceph".to_owned())
+    })?;
+    Setup::write(process)?.connect(ADMINISTRATOR)
 }

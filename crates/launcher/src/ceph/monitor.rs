@@ -62,6 +62,16 @@ impl Monitor<'_> {
         self.resume(store)
     }
 
+    /// A monitor that was frozen may claim a quorum that is long gone. A write cannot lie.
+    fn commit_something(&self) -> bool {
+        let request = json!({
+            "prefix": "config-key set",
+            "key": format!("contrail/rejoin/{}", self.keeper.process.name),
+            "val": uuid::Uuid::new_v4().to_string(),
+        });
+        self.setup.connect(ADMINISTRATOR).and_then(|session| session.command(&request, "")).is_ok()
+    }
+
     /// One of the numbers in which Paxos keeps its state.
     fn read_number(&self, store: &Path, key: &str) -> Result<u64> {
         let output = self.keeper.process.run_folder().join("number");
@@ -89,13 +99,7 @@ impl Voter for Monitor<'_> {
     }
 
     fn others_have_quorum(&self, _: &Reports) -> bool {
-        // A monitor that was frozen may claim a quorum that is long gone. A write cannot lie.
-        let request = json!({
-            "prefix": "config-key set",
-            "key": format!("contrail/rejoin/{}", self.keeper.process.name),
-            "val": uuid::Uuid::new_v4().to_string(),
-        });
-        self.setup.connect(ADMINISTRATOR).and_then(|session| session.command(&request, "")).is_ok()
+        self.commit_something()
     }
 
     fn found(&self, store: &Path) -> Result<Command> {
@@ -120,11 +124,14 @@ impl Voter for Monitor<'_> {
         Ok(monitors.map(|host| host.process_name(Role::Monitor)).collect())
     }
 
+    fn has_joined(&self) -> bool {
+        // An election comes before the winner has shared what it knows, and a write comes after.
+        let is_elected = || self.has_quorum().unwrap_or(false);
+        is_elected() && self.commit_something() && is_elected()
+    }
+
     fn has_quorum(&self) -> Result<bool> {
         let status = self.setup.ask_daemon("mon_status")?;
-        let is_elected = status["state"] == "leader" || status["state"] == "peon";
-        // An election comes before the winner has shared what it knows. The first map is part of
-        // that, and an empty store has only its stand-in, of epoch 0.
-        Ok(is_elected && status["monmap"]["epoch"] != 0)
+        Ok(status["state"] == "leader" || status["state"] == "peon")
     }
 }

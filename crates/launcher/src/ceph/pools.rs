@@ -44,6 +44,8 @@ struct StorageDaemon {
 
 #[derive(Debug, Deserialize)]
 struct Pool {
+    pool: u64,
+    pg_num: u32,
     min_size: u32,
     crush_rule: u32,
     erasure_code_profile: String,
@@ -133,6 +135,19 @@ fn attest(keeper: &Keeper, session: &Session) -> Result<u32> {
         member.put(ATTESTED_COPIES_KEY, &copies.to_string(), Some(ATTESTATION_LIFETIME))
     })?;
     Ok(copies)
+}
+
+/// Succeeds if every object has all its copies, each in its final place. A manager would know at
+/// once, but needs Python. Without one, each placement group must be asked.
+pub(super) fn check_copies(session: &Session) -> Result<()> {
+    for pool in session.query::<Map>("osd dump")?.pools {
+        for group in (0..pool.pg_num).map(|number| format!("{}.{number:x}", pool.pool)) {
+            let state = session.group_state(&group)?;
+            let is_whole = state.starts_with("active+clean") && !state.contains("remapped");
+            ensure!(is_whole, "not all copies are in place: placement group {group} is {state}");
+        }
+    }
+    Ok(())
 }
 
 /// On how many hosts the weakest pool has an object when it acknowledges it.

@@ -1,4 +1,4 @@
-//! Commands to Ceph's monitors, through six calls of librados.
+//! Commands to Ceph, through a few calls of librados.
 //!
 //! Ceph's own `ceph` tool needs Python, which the bundle would then have to carry. The library is
 //! loaded when first used, so that `contrail` builds and runs on machines without Ceph.
@@ -15,15 +15,30 @@ use libloading::Library;
 use serde_json::{Value, json};
 
 /// Without these, a call waits for ever while the monitors have no quorum.
-const OPTIONS: [(&std::ffi::CStr, &std::ffi::CStr); 4] = [
+const OPTIONS: [(&std::ffi::CStr, &std::ffi::CStr); 5] = [
     (c"client_mount_timeout", c"3"),
     (c"rados_mon_op_timeout", c"5"),
+    (c"rados_osd_op_timeout", c"3"),
     (c"log_to_stderr", c"false"),
     (c"err_to_stderr", c"false"),
 ];
 
 type Handle = *mut c_void;
 type Text = *const c_char;
+type Out = *mut *mut c_char;
+type Size = *mut usize;
+type GroupCommand = unsafe extern "C" fn(
+    Handle,
+    Text,
+    *const Text,
+    usize,
+    Text,
+    usize,
+    Out,
+    Size,
+    Out,
+    Size,
+) -> c_int;
 
 /// The signatures are those of `rados/librados.h`.
 struct Calls {
@@ -33,17 +48,18 @@ struct Calls {
     connect: unsafe extern "C" fn(Handle) -> c_int,
     shutdown: unsafe extern "C" fn(Handle),
     free: unsafe extern "C" fn(*mut c_char),
-    command: unsafe extern "C" fn(
+    monitor_command: unsafe extern "C" fn(
         Handle,
         *const Text,
         usize,
         Text,
         usize,
-        *mut *mut c_char,
-        *mut usize,
-        *mut *mut c_char,
-        *mut usize,
+        Out,
+        Size,
+        Out,
+        Size,
     ) -> c_int,
+    group_command: GroupCommand,
     _library: Library,
 }
 
@@ -59,7 +75,8 @@ static CALLS: LazyLock<Result<Calls, libloading::Error>> = LazyLock::new(|| {
             connect: *library.get(b"rados_connect")?,
             shutdown: *library.get(b"rados_shutdown")?,
             free: *library.get(b"rados_buffer_free")?,
-            command: *library.get(b"rados_mon_command")?,
+            monitor_command: *library.get(b"rados_mon_command")?,
+            group_command: *library.get(b"rados_pg_command")?,
             _library: library,
         })
     }
@@ -101,24 +118,36 @@ impl Session {
         }
     }
 
-    /// Returns the command's output, or its remark if it has none.
+    /// Sends a command to the monitors. Returns its output, or its remark if it has none.
     pub(super) fn command(&self, request: &Value, input: &str) -> Result<String> {
+        self.send(None, request, input)
+    }
+
+    /// A placement group's state, such as `active+clean`, from the daemon that leads it.
+    pub(super) fn group_state(&self, group: &str) -> Result<String> {
+        let request = json!({ "prefix": "query", "pgid": group, "format": "json" });
+        let answer = self.send(Some(CString::new(group)?), &request, "");
+        let answer = answer.with_context(|| format!("placement group {group} does not answer"))?;
+        let answer: Value = serde_json::from_str(&answer)?;
+        Ok(answer["state"].as_str().context("the group gives no state")?.to_owned())
+    }
+
+    fn send(&self, group: Option<CString>, request: &Value, input: &str) -> Result<String> {
         let text = CString::new(request.to_string())?;
+        let (handle, words, input, size) =
+            (self.handle, &text.as_ptr(), input.as_ptr().cast(), input.len());
         let (mut output, mut remark) = ((null_mut(), 0), (null_mut(), 0));
+        let ((out, out_size), (note, note_size)) = (&mut output, &mut remark);
+        let Calls { monitor_command: to_monitors, group_command: to_group, .. } = self.calls;
         // SAFETY: the handle is connected, and the inputs outlive the call. The library leaves in
         // each output either null or a buffer of the stated length, which is ours to free.
         let (code, [output, remark]) = unsafe {
-            let code = (self.calls.command)(
-                self.handle,
-                &text.as_ptr(),
-                1,
-                input.as_ptr().cast(),
-                input.len(),
-                &mut output.0,
-                &mut output.1,
-                &mut remark.0,
-                &mut remark.1,
-            );
+            let code = match group.as_ref().map(|group| group.as_ptr()) {
+                None => to_monitors(handle, words, 1, input, size, out, out_size, note, note_size),
+                Some(group) => {
+                    to_group(handle, group, words, 1, input, size, out, out_size, note, note_size)
+                }
+            };
             let take = |(start, length): (*mut c_char, usize)| {
                 if start.is_null() {
                     return String::new();

@@ -8,21 +8,23 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use contrail_settings::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, rados};
+use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, pools, rados};
 use crate::cluster_file::{PORTS_PER_HOST, Port};
-use crate::keeper::{Crashed, Ended, Keeper};
+use crate::keeper::{Crashed, Daemon, Ended, Keeper};
 use crate::process::State;
 use crate::share::create_private_folder;
 
 const DEFAULT_SIZE: ByteSize = ByteSize::gib(100);
 /// A store on which the daemon crashes this often before it is ready counts as damaged.
 const CRASHES_MAX: u32 = 3;
+const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
 const STORE_FOLDER: &str = "store";
 /// Written last, so that a store which lacks it was never finished.
 const IDENTITY_FILE: &str = "identity.toml";
@@ -82,10 +84,26 @@ pub(crate) fn keep(keeper: &Keeper) -> Ended {
             Ok(())
         });
         match started {
-            Ok(()) => return daemon.serve(),
+            Ok(()) => return serve(keeper, &setup, daemon),
             // A crash on a new store is no fault of the disk's.
             Err(error) if error.is::<Crashed>() && !is_new => crashes += 1,
             Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Reports the daemon as ready at once, and as filling until every object has all its copies.
+fn serve(keeper: &Keeper, setup: &Setup, mut daemon: Daemon<'_>) -> Ended {
+    keeper.report(State::Ready, "filling: some objects may still lack a copy");
+    let is_filled = || pools::check_copies(&setup.connect(ADMINISTRATOR)?);
+    let mut checked = Instant::now();
+    loop {
+        daemon.watch()?;
+        if checked.elapsed() > FILL_CHECK_PERIOD {
+            if is_filled().is_ok() {
+                return daemon.serve();
+            }
+            checked = Instant::now();
         }
     }
 }

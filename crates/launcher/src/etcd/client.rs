@@ -1,5 +1,6 @@
 //! The few calls to etcd that keepers make, through its JSON interface.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -16,6 +17,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(3);
 pub(crate) struct Client {
     http: reqwest::blocking::Client,
     endpoints: Vec<String>,
+    last_answered: AtomicUsize,
 }
 
 /// Calls to one member.
@@ -49,18 +51,23 @@ impl Client {
     pub(crate) fn for_cluster(share: &Share) -> Result<Client> {
         let settings = node::etcd_settings(share);
         let http = tls::https_client(&settings.tls.unwrap_or(share.tls_files()), CALL_LIMIT)?;
-        Ok(Client { http, endpoints: settings.endpoints })
+        Ok(Client { http, endpoints: settings.endpoints, last_answered: 0.into() })
     }
 
     pub(super) fn connect(&self, url: String) -> Connection<'_> {
         Connection { http: &self.http, url }
     }
 
-    /// Tries each member in turn.
+    /// Tries each member in turn, from the one that answered last.
     pub(crate) fn on_any<T>(&self, call: impl Fn(&Connection<'_>) -> Result<T>) -> Result<T> {
         let mut outcome = Err(anyhow!("etcd has no endpoints"));
-        for url in &self.endpoints {
-            outcome = outcome.or_else(|_| call(&self.connect(url.clone())));
+        let (first, count) = (self.last_answered.load(Ordering::Relaxed), self.endpoints.len());
+        for index in (first..count).chain(0..first) {
+            outcome = call(&self.connect(self.endpoints[index].clone()));
+            if outcome.is_ok() {
+                self.last_answered.store(index, Ordering::Relaxed);
+                break;
+            }
         }
         outcome
     }

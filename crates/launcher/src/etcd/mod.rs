@@ -172,26 +172,29 @@ impl Voter for Member {
     fn electorate(&self, store: &Path) -> Result<Vec<String>> {
         let url = peer_url(self.process.host(), peer_port(store)?);
         let members = self.client.members_from_peer(&url)?;
-        ensure!(!members.is_empty(), "the log has not been replayed yet");
         let voters = members.iter().filter(|member| !member.is_learner);
         voters.map(|member| Ok(self.identify(member)?.0)).collect()
     }
 
-    fn advance(&self) {
+    fn has_joined(&self) -> bool {
         // A member answers only once it has applied the entry that announces it. That entry
         // follows all that was acknowledged before it started, so an answer means caught up.
-        if let Ok(status) = self.connect(self.process.host()).status()
-            && status.is_learner
-        {
-            // The guard calls again until it has worked.
-            let _ = self.client.on_any(|member| member.promote(&status.id));
+        let own = self.connect(self.process.host());
+        match own.status() {
+            Ok(status) if status.is_learner => {
+                // The guard calls again until it has worked.
+                let _ = self.client.on_any(|member| member.promote(&status.id));
+                false
+            }
+            // A commit index reaches the disk only with the next entry. Without this write, the
+            // member could wake from a crash as a learner, and then could never lead.
+            Ok(_) => own.put(&format!("/contrail/joined/{}", self.process.name), "", None).is_ok(),
+            Err(_) => false,
         }
     }
 
     fn has_quorum(&self) -> Result<bool> {
-        let own = self.connect(self.process.host());
-        let status = own.status()?;
-        Ok(status.has_leader && !status.is_learner && own.has_quorum())
+        Ok(self.connect(self.process.host()).status()?.has_leader)
     }
 }
 

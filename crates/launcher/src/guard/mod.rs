@@ -38,6 +38,7 @@ const PATIENCE_FIRST: Duration = Duration::from_secs(20);
 const PATIENCE_MAX: Duration = Duration::from_secs(1280);
 /// A store on which the daemon crashes this often counts as damaged.
 const CRASHES_MAX: u32 = 2;
+const ELECTORATE_SETTLING: Duration = Duration::from_millis(500);
 /// How often a serving member looks whether it still has a quorum.
 const QUORUM_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
@@ -56,8 +57,9 @@ pub(crate) trait Voter {
     fn rejoin(&self, store: &Path, reports: &Reports) -> Result<Command>;
     /// The members with a vote, as the daemon that runs on `store` sees it.
     fn electorate(&self, store: &Path) -> Result<Vec<String>>;
-    /// Takes the next step towards a vote, if the daemon needs help with that.
-    fn advance(&self) {}
+    /// Whether the daemon that was just started has caught up and votes. If it needs help to get
+    /// there, this takes the next step.
+    fn has_joined(&self) -> bool;
     /// Whether the running daemon is part of a quorum. Fails if it does not answer.
     fn has_quorum(&self) -> Result<bool>;
 }
@@ -188,16 +190,19 @@ impl<'a, V: Voter> Guard<'a, V> {
         is_new: bool,
     ) -> Result<Vec<String>> {
         // A daemon passes through earlier configurations while it replays its log.
+        let settling = if is_new { Duration::ZERO } else { ELECTORATE_SETTLING };
         let deadline = Instant::now() + self.patience;
-        let mut previous = None;
-        let electorate = loop {
+        let (mut electorate, mut since) = (Vec::new(), Instant::now());
+        loop {
             daemon.watch()?;
             ensure!(Instant::now() < deadline, "the daemon does not say who votes");
-            match self.voter.electorate(store).ok() {
-                Some(current) if previous.as_ref() == Some(&current) => break current,
-                current => previous = current,
+            let current = self.voter.electorate(store).unwrap_or_default();
+            if current != electorate {
+                (electorate, since) = (current, Instant::now());
+            } else if electorate.contains(&self.keeper.process.name) && since.elapsed() > settling {
+                break;
             }
-        };
+        }
         let is_present = |name: &&String| seen.get(*name).is_some_and(Option::is_some);
         let others = electorate.iter().filter(|name| **name != self.keeper.process.name);
         let mut seconds: Vec<_> = others.filter(is_present).cloned().collect();
@@ -218,9 +223,8 @@ impl<'a, V: Voter> Guard<'a, V> {
     fn await_quorum(&mut self, daemon: &mut Daemon<'_>) -> Result<()> {
         let deadline = Instant::now() + self.patience;
         let mut checked = Instant::now();
-        while !self.voter.has_quorum().unwrap_or(false) {
+        while !self.voter.has_joined() {
             daemon.watch()?;
-            self.voter.advance();
             if checked.elapsed() > QUORUM_CHECK_PERIOD {
                 ensure!(!rules::all_stopped(&self.exchange.gather()), "the others have stopped");
                 checked = Instant::now();

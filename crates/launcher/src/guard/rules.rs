@@ -144,3 +144,79 @@ impl fmt::Display for Obstacle {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::guard::Position;
+
+    /// Members `a`, `b` and so on, one word each: `-` is silent, `new` and `lost` hold no log,
+    /// `GENERATION.TERM.INDEX` holds one, and a final `!` accepts a loss.
+    fn reports(words: &str) -> Reports {
+        let phase = |word: &str| {
+            let holding = match word.trim_end_matches('!') {
+                "-" => return None,
+                "serving" => return Some(Phase::Serving { generation: 7 }),
+                "joining" => return Some(Phase::Joining),
+                "leads-b" => {
+                    return Some(Phase::Leading { seconds: vec!["b".to_owned()], generation: 7 });
+                }
+                "new" => Holding::New,
+                "lost" => Holding::Lost { reason: String::new() },
+                log => {
+                    let numbers: Vec<u64> = log.split('.').map(|n| n.parse().unwrap()).collect();
+                    let position = Position(numbers[1], numbers[2]);
+                    Holding::Log { generation: numbers[0] as u32, position }
+                }
+            };
+            Some(Phase::Waiting { holding, accepts_loss: word.ends_with('!') })
+        };
+        ('a'..).map(String::from).zip(words.split(' ').map(phase)).collect()
+    }
+
+    #[test]
+    fn who_moves_and_how() {
+        for (members, expected) in [
+            ("new new new", "a leads 0"),
+            ("new new -", ""),
+            ("0.2.9 0.2.9 0.2.9", "a leads 0"),
+            ("0.2.9 0.3.5 lost", "b leads 0"),
+            ("0.9.9 1.2.5 1.2.6", "c leads 1"),
+            ("- 0.2.9 0.2.9", ""),
+            ("- 0.2.8! 0.2.9", "c leads 1"),
+            ("lost new 0.2.9", ""),
+            ("lost! new 0.2.9", "c leads 1"),
+            ("lost lost lost", ""),
+            ("lost lost 0.2.8 0.2.9 0.2.9", "d leads 0"),
+            ("joining 0.2.9 0.2.9", ""),
+            ("leads-b lost 0.2.9", "b seconds a"),
+            ("serving - 9.9.9", "c rejoins 7"),
+        ] {
+            let reports = reports(members);
+            let waiting =
+                reports.iter().filter(|(_, is)| matches!(is, Some(Phase::Waiting { .. })));
+            let moves = waiting.filter_map(|(name, _)| match next_step(name, &reports) {
+                Step::Rejoin { generation } => Some(format!("{name} rejoins {generation}")),
+                Step::Second { leader, .. } => Some(format!("{name} seconds {leader}")),
+                Step::Lead { generation } => Some(format!("{name} leads {generation}")),
+                Step::Wait(_) => None,
+            });
+            assert_eq!(moves.collect::<Vec<_>>().join(", "), expected, "{members}");
+        }
+    }
+
+    #[test]
+    fn a_member_without_a_quorum_stops_only_if_that_can_help() {
+        let (briefly, long) = (Duration::ZERO, ELECTION_PATIENCE * 2);
+        for (members, time, expected) in [
+            ("serving lost 0.2.9", briefly, true),
+            ("serving - 0.2.9", long, false),
+            ("serving - 0.2.9!", briefly, true),
+            ("serving serving 0.2.9", briefly, false),
+            ("serving serving 0.2.9", long, true),
+            ("serving serving serving", long, false),
+        ] {
+            assert_eq!(must_stop(&reports(members), time), expected, "{members}");
+        }
+    }
+}

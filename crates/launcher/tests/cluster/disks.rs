@@ -1,0 +1,56 @@
+//! What can happen to a process's disk.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::Command;
+
+use contrail_launcher::testing::TestCluster;
+use tempfile::TempDir;
+
+use crate::eventually;
+
+/// A copy of a running process's disk, as a snapshot of its machine would hold it.
+pub(crate) struct Snapshot(TempDir);
+
+impl Snapshot {
+    pub(crate) fn take(cluster: &TestCluster, name: &str) -> Snapshot {
+        let snapshot = Snapshot(tempfile::tempdir().unwrap());
+        cluster.pause(name).unwrap();
+        // The keeper runs on, and may remove an earlier store in the middle of the copy.
+        eventually("copying", || copy(&cluster.status(name).unwrap().data, snapshot.0.path()));
+        cluster.resume(name).unwrap();
+        snapshot
+    }
+
+    pub(crate) fn restore(&self, cluster: &TestCluster, name: &str) {
+        wipe(cluster, name);
+        copy(self.0.path(), &cluster.status(name).unwrap().data).unwrap();
+    }
+}
+
+pub(crate) fn wipe(cluster: &TestCluster, name: &str) {
+    fs::remove_dir_all(cluster.status(name).unwrap().data).unwrap();
+}
+
+/// Overwrites the start of every file but the launcher's own notes, which is the harder case: the
+/// disk still looks as if it held a store.
+pub(crate) fn damage(cluster: &TestCluster, name: &str) {
+    let mut folders = vec![cluster.status(name).unwrap().data];
+    while let Some(folder) = folders.pop() {
+        for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+            if path.is_dir() {
+                folders.push(path);
+            } else if path.metadata().unwrap().len() > 1024 {
+                let file = fs::File::options().write(true).open(path).unwrap();
+                file.write_all_at(&[0xa5; 16384], 0).unwrap();
+            }
+        }
+    }
+}
+
+fn copy(from: &Path, to: &Path) -> Result<(), std::process::ExitStatus> {
+    let status = Command::new("cp").args(["-aT", "--sparse=always"]).arg(from).arg(to).status();
+    let status = status.unwrap();
+    if status.success() { Ok(()) } else { Err(status) }
+}

@@ -1,0 +1,234 @@
+//! The rejoin guard. Every scenario runs on etcd's members and on Ceph's monitors.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use contrail_launcher::testing::TestCluster;
+use contrail_launcher::{Role, State};
+use rand::prelude::*;
+
+use crate::disks::{Snapshot, damage, wipe};
+use crate::{await_detail, eventually};
+
+const WRITES: usize = 100;
+
+macro_rules! for_both {
+    ($($scenario:ident),* $(,)?) => {
+        mod etcd {
+            $(#[test] fn $scenario() { super::$scenario(&super::Trio::start(super::Role::Etcd)) })*
+        }
+        mod monitors {
+            $(#[test] fn $scenario() { super::$scenario(&super::Trio::start(super::Role::Monitor)) })*
+        }
+    };
+}
+
+for_both!(
+    without_the_guard_an_old_disk_loses_acknowledged_writes,
+    an_old_disk_waits_for_the_member_that_has_the_writes,
+    an_empty_disk_waits_for_the_member_that_has_the_writes,
+    a_member_that_never_stopped_gives_way_to_a_later_log,
+    only_an_operator_gives_up_a_member,
+    only_an_operator_goes_on_after_most_disks_are_lost,
+    nothing_acknowledged_is_lost_under_load_and_random_faults,
+);
+
+/// Three members, and a way to write numbered keys through them.
+struct Trio {
+    cluster: TestCluster,
+    role: Role,
+    names: [String; 3],
+}
+
+impl Trio {
+    fn start(role: Role) -> Trio {
+        let cluster = TestCluster::with_roles(0, &[role]).unwrap();
+        Trio { cluster, role, names: [0, 1, 2].map(|index| format!("{role}-{index}")) }
+    }
+
+    fn try_write(&self, number: usize) -> anyhow::Result<()> {
+        let key = format!("test/{number}");
+        match self.role {
+            Role::Etcd => self.cluster.etcd_put(&key, "saved"),
+            _ => {
+                let arguments = [format!("key={key}"), "val=saved".to_owned()];
+                self.cluster.ceph("config-key set", &arguments).map(drop)
+            }
+        }
+    }
+
+    fn write(&self, numbers: std::ops::Range<usize>) {
+        numbers.for_each(|number| eventually("writing", || self.try_write(number)));
+    }
+
+    /// How many of the keys are there.
+    fn count(&self, numbers: std::ops::Range<usize>) -> usize {
+        let keys = numbers.map(|number| format!("test/{number}"));
+        if self.role == Role::Etcd {
+            let read = |key: &String| eventually("reading", || self.cluster.etcd_get(key));
+            return keys.filter(|key| read(key).is_some()).count();
+        }
+        let listing = eventually("reading", || self.cluster.ceph("config-key ls", &[]));
+        keys.filter(|key| listing.contains(&format!("\"{key}\""))).count()
+    }
+
+    fn start_all(&self) {
+        self.cluster.start_roles(&[self.role]).unwrap();
+    }
+
+    /// The first two members acknowledge writes while the third is down, and then both die.
+    /// Returns the second's disk from before.
+    fn write_on_two_and_kill_them(&self) -> Snapshot {
+        let [first, second, third] = &self.names;
+        let old = Snapshot::take(&self.cluster, second);
+        self.cluster.kill(third).unwrap();
+        self.write(0..WRITES);
+        self.cluster.kill(first).unwrap();
+        self.cluster.kill(second).unwrap();
+        old
+    }
+
+    /// Starts the two members that lack the writes, and checks that neither runs a daemon.
+    fn start_the_ignorant_majority(&self) {
+        let [first, ignorant @ ..] = &self.names;
+        ignorant.iter().for_each(|name| self.cluster.begin_start(name).unwrap());
+        for name in ignorant {
+            await_detail(&self.cluster, name, &format!("for {first}: without a quorum"));
+        }
+        assert!(self.try_write(WRITES).is_err());
+        for name in ignorant {
+            let status = self.cluster.status(name).unwrap();
+            assert_eq!((status.state, status.pid), (State::Waiting, None));
+            assert!(status.detail.contains("contrail cluster accept-loss"));
+        }
+    }
+}
+
+fn without_the_guard_an_old_disk_loses_acknowledged_writes(trio: &Trio) {
+    let [_, second, third] = &trio.names;
+    trio.write_on_two_and_kill_them().restore(&trio.cluster, second);
+    trio.cluster.begin_start_without_guard(second).unwrap();
+    trio.cluster.begin_start_without_guard(third).unwrap();
+    trio.write(WRITES..WRITES + 1);
+    assert_eq!(trio.count(0..WRITES), 0);
+}
+
+fn an_old_disk_waits_for_the_member_that_has_the_writes(trio: &Trio) {
+    trio.write_on_two_and_kill_them().restore(&trio.cluster, &trio.names[1]);
+    trio.start_the_ignorant_majority();
+    trio.start_all();
+    // The writes must have reached the other two.
+    trio.cluster.kill(&trio.names[0]).unwrap();
+    assert_eq!(trio.count(0..WRITES), WRITES);
+}
+
+fn an_empty_disk_waits_for_the_member_that_has_the_writes(trio: &Trio) {
+    trio.write_on_two_and_kill_them();
+    wipe(&trio.cluster, &trio.names[1]);
+    trio.start_the_ignorant_majority();
+    trio.start_all();
+    assert_eq!(trio.count(0..WRITES), WRITES);
+}
+
+fn a_member_that_never_stopped_gives_way_to_a_later_log(trio: &Trio) {
+    // A tie would go to the first member, so here the last has the only good copy.
+    let [first, second, third] = &trio.names;
+    trio.cluster.pause(first).unwrap();
+    trio.write(0..WRITES);
+    trio.cluster.kill(second).unwrap();
+    trio.cluster.kill(third).unwrap();
+    damage(&trio.cluster, second);
+    trio.cluster.resume(first).unwrap();
+    trio.start_all();
+    assert_eq!(trio.count(0..WRITES), WRITES);
+}
+
+fn only_an_operator_gives_up_a_member(trio: &Trio) {
+    let [_, second, third] = &trio.names;
+    trio.write_on_two_and_kill_them().restore(&trio.cluster, second);
+    trio.start_the_ignorant_majority();
+    trio.cluster.accept_loss(third).unwrap();
+    trio.write(WRITES..WRITES + 1);
+    [second, third].iter().for_each(|name| trio.cluster.wait_until_ready(name).unwrap());
+
+    // The member that was given up has the longest log, and must not win with it.
+    [second, third].iter().for_each(|name| trio.cluster.kill(name).unwrap());
+    trio.start_all();
+    assert_eq!((trio.count(0..WRITES), trio.count(WRITES..WRITES + 1)), (0, 1));
+}
+
+fn only_an_operator_goes_on_after_most_disks_are_lost(trio: &Trio) {
+    let [first, second, third] = &trio.names;
+    trio.write(0..1);
+    // A member that has just rejoined is sure to have the write.
+    trio.cluster.kill(third).unwrap();
+    trio.cluster.start(third).unwrap();
+    trio.names.iter().for_each(|name| trio.cluster.kill(name).unwrap());
+    wipe(&trio.cluster, first);
+    damage(&trio.cluster, second);
+    trio.names.iter().for_each(|name| trio.cluster.begin_start(name).unwrap());
+    await_detail(&trio.cluster, third, &format!("the disks of {first} and {second}"));
+    trio.cluster.accept_loss(first).unwrap();
+    trio.start_all();
+    assert_eq!(trio.count(0..1), 1);
+}
+
+/// Each round kills one, two or all members at once, and spoils the disk of one of them. Half of
+/// the rounds strike again in the middle of the recovery.
+fn nothing_acknowledged_is_lost_under_load_and_random_faults(trio: &Trio) {
+    let setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let mut random = StdRng::seed_from_u64(setting("CONTRAIL_SEED").unwrap_or(0));
+    let oldest = trio.names.each_ref().map(|name| Snapshot::take(&trio.cluster, name));
+    let (acknowledged, done) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let kill_at_once = |victims: &[usize]| {
+        std::thread::scope(|scope| {
+            for &victim in victims {
+                scope.spawn(move || trio.cluster.kill(&trio.names[victim]).unwrap());
+            }
+        });
+    };
+    let mut strike = |round: u64| {
+        let mut members = [0, 1, 2];
+        members.shuffle(&mut random);
+        let (victims, spoiled) = (&members[..=(round % 3) as usize], &trio.names[members[0]]);
+        let recent = Snapshot::take(&trio.cluster, spoiled);
+        let before = acknowledged.load(Ordering::SeqCst);
+        let has_written = || acknowledged.load(Ordering::SeqCst) > before + 1;
+        eventually("writing", || has_written().then_some(()).ok_or(round));
+        kill_at_once(victims);
+        match round % 4 {
+            0 => recent.restore(&trio.cluster, spoiled),
+            1 => oldest[members[0]].restore(&trio.cluster, spoiled),
+            2 => wipe(&trio.cluster, spoiled),
+            _ => damage(&trio.cluster, spoiled),
+        }
+        if random.random() {
+            trio.names.iter().for_each(|name| trio.cluster.begin_start(name).unwrap());
+            std::thread::sleep(std::time::Duration::from_millis(random.random_range(0..3000)));
+            kill_at_once(&members[random.random_range(0..3)..]);
+        }
+        trio.start_all();
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::SeqCst) {
+                let written = trio.try_write(acknowledged.load(Ordering::SeqCst)).is_ok();
+                acknowledged.fetch_add(written.into(), Ordering::SeqCst);
+                std::thread::sleep(std::time::Duration::from_millis(10));
+            }
+        });
+        let _stop_writing = SetOnDrop(&done);
+        (0..setting("CONTRAIL_ROUNDS").unwrap_or(6)).for_each(&mut strike);
+    });
+    let acknowledged = acknowledged.into_inner();
+    println!("{acknowledged} writes were acknowledged");
+    assert_eq!(trio.count(0..acknowledged), acknowledged);
+}
+
+/// Ends the writer even if the test fails.
+struct SetOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::SeqCst);
+    }
+}
