@@ -1,7 +1,8 @@
 //! Answering a query on this machine.
 
-use std::{num::NonZeroUsize, ops::ControlFlow};
+use std::{fmt::Display, num::NonZeroUsize, ops::ControlFlow};
 
+use anyhow::anyhow;
 use bytesize::ByteSize;
 use contrail_query::Query;
 use contrail_recording::Recording;
@@ -42,12 +43,15 @@ impl Local {
         let plan = Plan::new(recording, query).await?;
         let bar = progress::bar("tracing", Some(plan.span().len()));
         let mut delivered = Ok(());
-        plan.run(self.memory_bytes(), &mut |rows, done| {
+        let outcome = plan.run(self.memory_bytes(), &mut |rows, done| {
             bar.set_position(done);
             delivered = deliver(rows);
             if delivered.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        delivered
+        });
+        match outcome {
+            Err(contrail_sequential::Error::OverBudget(error)) => Err(over_budget(error)),
+            other => other.map_err(Into::into).and(delivered),
+        }
     }
 
     fn memory_bytes(&self) -> u64 {
@@ -60,6 +64,10 @@ impl Jobs {
     pub(crate) fn count(&self) -> NonZeroUsize {
         self.jobs.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN)
     }
+}
+
+fn over_budget(problem: impl Display) -> anyhow::Error {
+    anyhow!("{problem}; allow more with --memory, or ask a narrower question")
 }
 
 /// A container's limit counts, as well as the machine's size.
