@@ -7,7 +7,7 @@ use contrail_query::{Grain, Query, Range, Row, Selector};
 
 use crate::{
     rules::Taint,
-    sets::{Set, Sets},
+    sets::{Members, Set, Sets},
     shadow::Shadow,
 };
 
@@ -98,11 +98,14 @@ impl<'a> Pass<'a> {
         }
     }
 
-    fn report(&mut self, sink: u64, set: Set) {
-        if set != Set::EMPTY {
-            let sources = self.taint.sets.members(set);
-            if (self.report)(Row { sink, sources }).is_break() {
+    /// Each sink comes with its set, and there are at most `Members::SETS_MAX`.
+    fn report(&mut self, sinks: impl Iterator<Item = (u64, Set)>) {
+        let (sinks, sets): (Vec<_>, Vec<_>) = sinks.filter(|&(_, set)| set != Set::EMPTY).unzip();
+        let members = self.taint.sets.members(&sets);
+        for (index, sink) in sinks.into_iter().enumerate() {
+            if (self.report)(Row { sink, sources: members.of(index) }).is_break() {
                 self.stop = Some(Stop::Asked);
+                return;
             }
         }
     }
@@ -139,26 +142,21 @@ impl Observer for Pass<'_> {
     }
 
     fn output(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
-        if !self.may_go_on() {
-            return;
-        }
         let is_sink = selected_offsets(&self.query.sinks, event);
-        let sinks = (0..event.len).filter(|&offset| is_sink(offset));
-        match self.query.grain {
-            Grain::Byte => {
-                for offset in sinks {
-                    if self.may_go_on() {
-                        let set = self.taint.memory.get(buffer.0 + offset);
-                        self.report(event.position.0 + u64::from(offset), set);
-                    }
+        let mut offsets = (0..event.len).filter(|&offset| is_sink(offset)).peekable();
+        while offsets.peek().is_some() && self.may_go_on() {
+            let Taint { sets, memory, .. } = &mut self.taint;
+            let bytes = offsets.by_ref().map(|offset| {
+                (event.position.0 + u64::from(offset), memory.get(buffer.0 + offset))
+            });
+            let sinks: Vec<_> = match self.query.grain {
+                Grain::Byte => bytes.take(Members::SETS_MAX).collect(),
+                Grain::Event => {
+                    let whole = bytes.fold(Set::EMPTY, |whole, (_, set)| sets.union(whole, set));
+                    vec![(event.number.0, whole)]
                 }
-            }
-            Grain::Event => {
-                let Taint { sets, memory, .. } = &mut self.taint;
-                let bytes = sinks.map(|offset| memory.get(buffer.0 + offset));
-                let whole = bytes.fold(Set::EMPTY, |whole, set| sets.union(whole, set));
-                self.report(event.number.0, whole);
-            }
+            };
+            self.report(sinks.into_iter());
         }
     }
 

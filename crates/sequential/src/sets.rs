@@ -19,18 +19,29 @@ const WORK_PER_NODE_MAX: usize = 4;
 /// What the allocator needs for a list, beyond its members.
 const LIST_OVERHEAD_BYTES: usize = 48;
 
+/// What a walk may need for each node, beyond the node itself.
+const WALK_BYTES_PER_NODE: usize = 24;
+const UNREACHED: u32 = u32::MAX;
+
 /// A handle, good until a collection that does not have it among its roots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Set(u32);
 
 pub(crate) struct Sets {
     nodes: Vec<Node>,
-    /// Which nodes a walk has reached. All are false between calls.
-    reached: Vec<bool>,
+    /// Where each node comes in the walk under way. All are `UNREACHED` between calls.
+    places: Vec<u32>,
     /// No node before this one is free.
     first_free: usize,
     sources_seen: u64,
     used_bytes: u64,
+}
+
+/// The members of a few sets. The bytes of one output tend to share most of a large graph, so they
+/// are read together, and it is walked once for all of them.
+pub(crate) struct Members {
+    /// Ascending, each with a bit for every set that has it.
+    runs: Vec<(Range, u64)>,
 }
 
 enum Node {
@@ -50,13 +61,24 @@ impl Set {
     }
 }
 
+impl Members {
+    pub(crate) const SETS_MAX: usize = u64::BITS as usize;
+
+    /// Of the set at `index`, as maximal runs in ascending order.
+    pub(crate) fn of(&self, index: usize) -> Vec<Range> {
+        let held = self.runs.iter().filter(|(_, holders)| holders >> index & 1 == 1);
+        maximal_runs(held.map(|&(run, _)| run).collect())
+    }
+}
+
 impl Sets {
     /// Using less than this keeps handles within 32 bits.
-    pub(crate) const USED_BYTES_MAX: u64 = (u32::MAX as u64 - 1024) * size_of::<Node>() as u64;
+    pub(crate) const USED_BYTES_MAX: u64 =
+        (u32::MAX as u64 - 1024) * (size_of::<Node>() + WALK_BYTES_PER_NODE) as u64;
 
     pub(crate) fn new() -> Sets {
         let nodes = vec![Node::Listed(Box::default())];
-        Sets { nodes, reached: vec![false], first_free: 1, sources_seen: 0, used_bytes: 0 }
+        Sets { nodes, places: vec![UNREACHED], first_free: 1, sources_seen: 0, used_bytes: 0 }
     }
 
     /// The size of the nodes in use, garbage included until it is collected.
@@ -80,12 +102,14 @@ impl Sets {
         }
     }
 
-    /// Maximal runs in ascending order.
-    pub(crate) fn members(&mut self, set: Set) -> Vec<Range> {
-        let (members, walked) = self.gather(set, usize::MAX).expect("the work has no limit");
+    pub(crate) fn members(&mut self, sets: &[Set]) -> Members {
+        let (members, walked) = self.gather(sets, usize::MAX).expect("the work has no limit");
         // The next sink is likely to draw on the same long chain, so cut it in half.
-        if walked.len() > members.len().max(GRAPH_NODES_MIN) {
-            self.list(walked[walked.len() / 2], usize::MAX);
+        let is_union = |set: &&Set| matches!(self.nodes[set.index()], Node::Union(..));
+        if walked.len() >= GRAPH_NODES_MIN.max(members.runs.len() / sets.len().max(1))
+            && let Some(&middle) = walked[walked.len() / 2..].iter().find(is_union)
+        {
+            self.list(middle, usize::MAX);
         }
         members
     }
@@ -97,15 +121,15 @@ impl Sets {
         let large: Vec<_> = (roots.clone().map(|root| (root, self.mark(root))))
             .filter(|&(_, nodes)| nodes >= GRAPH_NODES_MIN)
             .collect();
-        self.reached.fill(false);
+        self.places.fill(UNREACHED);
         for (root, nodes) in large {
             self.list(root, nodes * WORK_PER_NODE_MAX);
         }
 
         roots.for_each(|root| _ = self.mark(root));
         self.used_bytes = 0;
-        for (node, reached) in self.nodes.iter_mut().zip(&mut self.reached).skip(1) {
-            if std::mem::take(reached) {
+        for (node, place) in self.nodes.iter_mut().zip(&mut self.places).skip(1) {
+            if std::mem::replace(place, UNREACHED) != UNREACHED {
                 self.used_bytes += node.size_bytes();
             } else {
                 *node = Node::Free;
@@ -142,46 +166,74 @@ impl Sets {
     /// Replaces a node with its members, unless finding them takes more than `work_max` steps.
     fn list(&mut self, set: Set, work_max: usize) {
         if let Node::Union(..) = self.nodes[set.index()]
-            && let Some((members, _)) = self.gather(set, work_max)
+            && let Some((members, _)) = self.gather(&[set], work_max)
         {
-            self.nodes[set.index()] = Node::Listed(Box::new(members));
+            self.nodes[set.index()] = Node::Listed(Box::new(members.of(0)));
             self.used_bytes += self.nodes[set.index()].size_bytes();
         }
     }
 
-    /// The members of `set`, and the nodes that were walked to find them.
-    fn gather(&mut self, set: Set, work_max: usize) -> Option<(Vec<Range>, Vec<Set>)> {
-        let (mut runs, mut walked, mut pending) = (Vec::new(), Vec::new(), vec![set]);
-        let mut work = 0;
-        while let Some(set) = pending.pop() {
-            if self.reached[set.index()] {
-                continue;
+    /// The members of `sets`, and the nodes that were walked to find them.
+    fn gather(&mut self, sets: &[Set], work_max: usize) -> Option<(Members, Vec<Set>)> {
+        assert!(sets.len() <= Members::SETS_MAX);
+        let mut walked = Vec::new();
+        let members = self.walk(sets, work_max, &mut walked).then(|| self.spread(sets, &walked));
+        for set in &walked {
+            self.places[set.index()] = UNREACHED;
+        }
+        members.map(|members| (members, walked))
+    }
+
+    /// Places each node that `sets` need after its operands, or gives up and returns false.
+    fn walk(&mut self, sets: &[Set], work_max: usize, walked: &mut Vec<Set>) -> bool {
+        let (mut pending, mut work) = (sets.to_vec(), 0);
+        while let Some(&set) = pending.last() {
+            let is_unreached = |set: Set| self.places[set.index()] == UNREACHED;
+            match &self.nodes[set.index()] {
+                _ if !is_unreached(set) => _ = pending.pop(),
+                &Node::Union(a, _) if is_unreached(a) => pending.push(a),
+                &Node::Union(_, b) if is_unreached(b) => pending.push(b),
+                node => {
+                    work += if let Node::Listed(runs) = node { runs.len() } else { 1 };
+                    self.places[set.index()] = walked.len() as u32;
+                    walked.push(set);
+                }
             }
-            let node = &self.nodes[set.index()];
-            work += if let Node::Listed(listed) = node { listed.len() } else { 1 };
-            if work > work_max {
-                break;
+            if work + pending.len() > work_max {
+                return false;
             }
-            self.reached[set.index()] = true;
-            walked.push(set);
-            match node {
-                Node::One(source) => runs.push(Range::only(*source)),
-                Node::Listed(listed) => runs.extend_from_slice(listed),
-                Node::Union(a, b) => pending.extend([*a, *b]),
+        }
+        true
+    }
+
+    /// Hands each set's bit down from unions to their operands, until it reaches the sources.
+    fn spread(&self, sets: &[Set], walked: &[Set]) -> Members {
+        let place = |set: Set| self.places[set.index()] as usize;
+        let (mut holders, mut runs) = (vec![0u64; walked.len()], Vec::new());
+        for (index, &set) in sets.iter().enumerate() {
+            holders[place(set)] |= 1 << index;
+        }
+        for &set in walked.iter().rev() {
+            let held_by = holders[place(set)];
+            match &self.nodes[set.index()] {
+                Node::One(source) => runs.push((Range::only(*source), held_by)),
+                Node::Listed(listed) => runs.extend(listed.iter().map(|&run| (run, held_by))),
+                &Node::Union(a, b) => {
+                    holders[place(a)] |= held_by;
+                    holders[place(b)] |= held_by;
+                }
                 Node::Free => unreachable!("a set was used after it was collected"),
             }
         }
-        for set in &walked {
-            self.reached[set.index()] = false;
-        }
-        (work <= work_max).then(|| (maximal_runs(runs), walked))
+        runs.sort();
+        Members { runs }
     }
 
     /// Marks all that `root` needs, and counts the nodes that were not marked before.
     fn mark(&mut self, root: Set) -> usize {
         let (mut count, mut next, mut pending) = (0, Some(root), Vec::new());
         while let Some(set) = next.take().or_else(|| pending.pop()) {
-            if !std::mem::replace(&mut self.reached[set.index()], true) {
+            if std::mem::replace(&mut self.places[set.index()], 0) == UNREACHED {
                 count += 1;
                 if let Node::Union(a, b) = self.nodes[set.index()] {
                     next = Some(b);
@@ -203,7 +255,7 @@ impl Sets {
         }
         let set = Set(self.nodes.len().try_into().expect("the pass keeps to USED_BYTES_MAX"));
         self.nodes.push(node);
-        self.reached.push(false);
+        self.places.push(UNREACHED);
         self.first_free += 1;
         set
     }
@@ -215,7 +267,7 @@ impl Node {
             Node::Listed(runs) => LIST_OVERHEAD_BYTES + size_of_val(&runs[..]),
             _ => 0,
         };
-        (size_of::<Node>() + size_of::<bool>() + list) as u64
+        (size_of::<Node>() + WALK_BYTES_PER_NODE + list) as u64
     }
 }
 
@@ -254,7 +306,7 @@ mod tests {
                 match random.random_range(0..200) {
                     0 => sets.collect(held.iter().map(|(set, _)| *set)),
                     1..4 => {
-                        let runs = sets.members(held[a].0);
+                        let runs = sets.members(&[held[b].0, held[a].0]).of(1);
                         assert!(runs.is_sorted_by(|left, right| left.last + 1 < right.first));
                         let members = runs.iter().flat_map(|run| run.first..=run.last);
                         assert!(members.eq(held[a].1.iter().copied()), "seed {seed}, step {step}");
@@ -278,7 +330,7 @@ mod tests {
             sizes.push(sets.used_bytes());
         }
         assert!(sizes[49] <= sizes[0], "{sizes:?}");
-        assert_eq!(sets.members(sum).len(), table.len());
+        assert_eq!(sets.members(&[sum]).of(0).len(), table.len());
     }
 
     #[test]
@@ -288,9 +340,9 @@ mod tests {
         for source in 0..10 * FEW_SOURCES {
             let added = sets.only(source);
             sum = sets.union(sum, added);
-            assert_eq!(sets.members(sum), [Range { first: 0, last: source }]);
+            assert_eq!(sets.members(&[sum]).of(0), [Range { first: 0, last: source }]);
         }
-        let (_, walked) = sets.gather(sum, usize::MAX).unwrap();
+        let (_, walked) = sets.gather(&[sum], usize::MAX).unwrap();
         assert!(walked.len() <= 2 * GRAPH_NODES_MIN, "{}", walked.len());
     }
 }
