@@ -18,6 +18,10 @@ pub(crate) fn count(text: &str) -> Result<u64, String> {
     exact().ok_or_else(|| "expected a whole number below 2^64, such as 5000 or 1e10".into())
 }
 
+pub(crate) fn positive_count(text: &str) -> Result<u64, String> {
+    Some(count(text)?).filter(|&count| count > 0).ok_or_else(|| "it must be at least 1".into())
+}
+
 /// `N`, `FIRST-LAST`, or `FIRST-` for all from there on.
 pub(crate) fn range(text: &str) -> Result<Range, String> {
     let range = match text.split_once('-') {

@@ -1,5 +1,6 @@
 //! One module for each command, with its `Arguments` and its `run`.
 
+mod bench;
 mod cluster;
 mod completions;
 mod events;
@@ -35,6 +36,8 @@ pub(crate) enum Command {
     Query(query::Arguments),
     /// Run a whole recording again, and check that nothing in it is damaged
     Replay(replay::Arguments),
+    /// Time plain replay, the oracle and the engine, and each phase of a query
+    Bench(bench::Arguments),
     /// Save a recording on a cluster, and print its ID; run it again to resume
     Upload(transfer::Upload),
     /// Copy a cluster's recording into a folder, checking every chunk
@@ -73,6 +76,7 @@ impl Command {
             Command::Sources(arguments) => sources::run(arguments).await,
             Command::Sinks(arguments) => sinks::run(arguments).await,
             Command::Query(arguments) => query::run(arguments).await,
+            Command::Bench(arguments) => bench::run(arguments).await,
             Command::Replay(arguments) => replay::run(arguments).await,
             Command::Upload(arguments) => transfer::upload(arguments).await,
             Command::Download(arguments) => transfer::download(arguments).await,

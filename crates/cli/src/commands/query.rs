@@ -73,12 +73,15 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 impl Spec {
     pub(super) fn read(&self) -> anyhow::Result<Query> {
-        let query = read_query(&self.spec);
-        query.with_context(|| format!("cannot read {}", self.spec.display())).map_err(bad_input)
+        read_query(&self.spec)
     }
 }
 
-fn read_query(path: &Path) -> anyhow::Result<Query> {
+pub(super) fn read_query(path: &Path) -> anyhow::Result<Query> {
+    parse_file(path).with_context(|| format!("cannot read {}", path.display())).map_err(bad_input)
+}
+
+fn parse_file(path: &Path) -> anyhow::Result<Query> {
     let file: Box<dyn Read> =
         if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
     let mut text = Vec::new();

@@ -91,7 +91,7 @@ fn damage_to_any_file_is_found_and_never_changes_an_answer() {
             folder.write(name, damaged);
             folder.fails("contrail replay rec", BAD_INPUT, &["damaged", &name["rec/".len()..]]);
             for query in QUERIES {
-                let output = folder.run(&format!("rm -rf cache; {query}"));
+                let output = folder.run(query);
                 match output.status.code() {
                     Some(0) => assert!(output.stdout == answer.as_bytes(), "{name}"),
                     Some(BAD_INPUT) => assert!(answer.as_bytes().starts_with(&output.stdout)),

@@ -30,12 +30,15 @@ fn check(guest: Guest) {
         for query in queries(recording.facts(), policy) {
             folder.write("q.json", query.to_json());
             let count = folder.ok("contrail query rec --spec q.json --sequential >expected && \
-                                   contrail query rec --spec q.json --jobs 4 | cmp - expected && \
+                                   contrail query rec --spec q.json --jobs 4 --cache cache | cmp - expected && \
                                    wc -l <expected || ! cat q.json >&2");
             lines += count.trim().parse::<u64>().unwrap();
         }
-        // Some guests only compute, and never send a byte as they received it.
-        assert!(lines > 0 || policy == Policy::Copy, "every answer under {policy} was empty");
+        // This guest only computes, and never sends a byte as it received it.
+        assert!(
+            lines > 0 || (guest, policy) == (Guest::Blowup, Policy::Copy),
+            "every answer under {policy} was empty"
+        );
     }
 }
 

@@ -48,7 +48,7 @@ impl Folder {
             .args(["-o", "pipefail", "-c"])
             .arg(format!("contrail() {{ \"$PROGRAM\" \"$@\"; }}; {script}"))
             .env("PROGRAM", env!("CARGO_BIN_EXE_contrail"))
-            .env("XDG_CACHE_HOME", self.path("cache"))
+            .env_remove("CONTRAIL_CACHE")
             .env_remove("CONTRAIL_CLUSTER")
             .current_dir(self.0.path())
             .stdin(Stdio::null())
