@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: bundle build test lint
+.PHONY: bundle build test lint simulate
 
 # Leaves the program at target/release/contrail.
 build:
@@ -20,3 +20,10 @@ lint:
 	@scripts/set-up build
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# The seeded simulation, on more seeds than `make test` gives it.
+SEEDS ?= 10000
+simulate:
+	cargo run --locked --bin simulate -- storm --seeds $(SEEDS)
+	cargo run --locked --bin simulate -- worker-crash --seeds $(SEEDS)
+	cargo run --locked --bin simulate -- coordinator-crash --seeds $(SEEDS)

@@ -46,8 +46,12 @@ impl Guest {
 
     /// A machine before its first instruction and the world to run it in, with no recording.
     pub fn start(&self) -> (Machine, TrafficWorld) {
+        self.start_in(Memory::new().expect("the host has address space to spare"))
+    }
+
+    /// Reusing a machine's memory spares the host's page faults.
+    pub fn start_in(&self, memory: Memory) -> (Machine, TrafficWorld) {
         let program = Program::load(&self.elf).expect("a test's guest is well-formed");
-        let memory = Memory::new().expect("the host has address space to spare");
         (Machine::new(Arc::new(program), memory), TrafficWorld::new(&self.traffic))
     }
 

@@ -1,0 +1,27 @@
+//! A whole cluster in one thread, on simulated time, with every choice drawn from one seed.
+//!
+//! The peers, the summaries, the passes and the bytes of the messages are the real ones. Only what
+//! `engine` and `node` would supply is simulated: threads, ticks, the network, the list of members
+//! and the handing over of a query. This crate knows nothing of a peer but its public interface,
+//! so the scheduler can be rewritten under it.
+//!
+//! A [`Cluster`] checks itself as it runs, and panics at the first broken promise. Each message
+//! starts with the kind of promise: `exactness`, `progress`, `failure`, `leak` or `limit`.
+//! [`storm`] and [`recovery`] drive one at random, and the tests drive one by hand.
+
+mod cluster;
+mod network;
+mod recovery;
+mod seeds;
+mod storm;
+mod subject;
+mod tally;
+mod workshop;
+
+pub use cluster::{Cluster, Ending, Fault, Pace};
+pub use network::{Cut, Weather};
+pub use recovery::{Victim, recovery};
+pub use seeds::{Broken, run_seeds};
+pub use storm::storm;
+pub use subject::{Question, Strategy, Subject};
+pub use tally::Tally;

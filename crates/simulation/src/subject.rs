@@ -1,0 +1,141 @@
+//! What the cluster is asked about, and the oracle's answers.
+
+use std::rc::Rc;
+
+use contrail_machine::{Event, InstructionCount, Span};
+use contrail_pipeline::{Extent, Job, Layout};
+use contrail_query::{Policy, Query, Row, Selector};
+use contrail_testkit::{Guest, History, random_query};
+use rand::{Rng, rngs::StdRng};
+
+/// A random guest, standing in for a recording.
+#[derive(Debug)]
+pub struct Subject {
+    pub(crate) recording: [u8; 32],
+    pub(crate) guest: Guest,
+    history: History,
+    layout: Layout,
+}
+
+#[derive(Clone, Debug)]
+pub struct Question {
+    pub(crate) subject: Rc<Subject>,
+    pub(crate) job: Job,
+    pub(crate) answer: Rc<[Row]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strategy {
+    Backward,
+    Forward,
+    PruneThenForward,
+}
+
+/// Many random queries have an empty answer, which proves less.
+const TRIES_FOR_ROWS: usize = 3;
+
+impl Strategy {
+    pub const ALL: [Strategy; 3] =
+        [Strategy::Backward, Strategy::Forward, Strategy::PruneThenForward];
+
+    /// The estimates of how many sources and sinks there are that lead a job to choose it.
+    fn estimates(self) -> [u64; 2] {
+        match self {
+            Strategy::Backward => [2, 1],
+            Strategy::Forward => [1, 2],
+            Strategy::PruneThenForward => [u64::MAX; 2],
+        }
+    }
+}
+
+impl Subject {
+    /// Some output of it depends on some input. With `fixed_epochs` it is cut into that many, and
+    /// otherwise as the planner likes.
+    pub fn new(random: &mut StdRng, instructions: u64, fixed_epochs: Option<u64>) -> Rc<Subject> {
+        let copies = Query { policy: Policy::Copy, ..Query::default() };
+        let guest = std::iter::repeat_with(|| Guest::random(random.random(), instructions))
+            .find(|guest| !oracle(guest, &copies).is_empty())
+            .expect("the guests never run out");
+        let history = guest.history();
+        let end = history.instructions.0;
+        let mut checkpoints: Vec<InstructionCount> = (0..random.random_range(1..40))
+            .map(|number| InstructionCount(number.min(1) * random.random_range(0..end)))
+            .collect();
+        checkpoints.sort();
+        checkpoints.dedup();
+        let fixed_stride = fixed_epochs.map(|epochs| end.div_ceil(epochs));
+        let layout = Layout { instructions: history.instructions, checkpoints, fixed_stride };
+        Rc::new(Subject { recording: random.random(), guest, history, layout })
+    }
+
+    pub fn instructions(&self) -> u64 {
+        self.history.instructions.0
+    }
+
+    /// Every input against every output.
+    pub fn whole_question(self: &Rc<Self>, policy: Policy, strategy: Strategy) -> Question {
+        self.question(Query { policy, ..Query::default() }, strategy, [0; 2])
+            .expect("some output depends on some input")
+    }
+
+    pub fn random_question(self: &Rc<Self>, random: &mut StdRng, policy: Policy) -> Question {
+        let strategy = Strategy::ALL[random.random_range(0..Strategy::ALL.len())];
+        let draw = || {
+            let query = Query { policy, ..random_query(random.random(), &self.history) };
+            let slack = [(); 2].map(|()| random.random_range(0..200_u64).saturating_sub(100));
+            self.question(query, strategy, slack)
+        };
+        (std::iter::repeat_with(draw).flatten().enumerate())
+            .find(|(tries, question)| *tries == TRIES_FOR_ROWS || !question.answer.is_empty())
+            .expect("the queries never run out")
+            .1
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        self.layout.clone()
+    }
+
+    /// A real index may give extents that are too wide, as `slack` makes these.
+    fn question(
+        self: &Rc<Self>,
+        query: Query,
+        strategy: Strategy,
+        slack: [u64; 2],
+    ) -> Option<Question> {
+        let [source_count, sink_count] = strategy.estimates();
+        let sources = self.extent(&self.history.inputs, &query.sources, source_count, slack[0])?;
+        let sinks = self.extent(&self.history.outputs, &query.sinks, sink_count, slack[1])?;
+        let job = Job::new(self.recording, query, sources, sinks)?;
+        let answer = oracle(&self.guest, &job.query).into();
+        Some(Question { subject: self.clone(), job, answer })
+    }
+
+    fn extent(
+        &self,
+        events: &[Event],
+        selector: &Selector,
+        count: u64,
+        slack: u64,
+    ) -> Option<Extent> {
+        let mut offsets = Vec::new();
+        let mut selected = events.iter().filter(|event| {
+            selector.select(event, &mut offsets);
+            !offsets.is_empty()
+        });
+        let first = selected.next()?;
+        let last = selected.next_back().unwrap_or(first);
+        let end = self.instructions().min(last.instruction.0 + 1 + slack);
+        let span = Span::new(first.instruction.0.saturating_sub(slack), end);
+        Some(Extent { span, events: count, bytes: count })
+    }
+}
+
+impl Question {
+    pub(crate) fn runs(&self) -> usize {
+        self.answer.iter().map(|row| row.sources.len()).sum()
+    }
+}
+
+fn oracle(guest: &Guest, query: &Query) -> Vec<Row> {
+    contrail_sequential::rows(query, |pass| _ = guest.run(pass))
+}

@@ -1,0 +1,54 @@
+//! What happened in some runs.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    counts: BTreeMap<&'static str, u64>,
+    times: BTreeMap<&'static str, Vec<Duration>>,
+}
+
+impl Tally {
+    pub fn count(&self, name: &str) -> u64 {
+        self.counts.get(name).copied().unwrap_or(0)
+    }
+
+    pub fn longest(&self, name: &str) -> Option<Duration> {
+        self.times.get(name)?.iter().copied().max()
+    }
+
+    pub(crate) fn add(&mut self, name: &'static str, count: usize) {
+        *self.counts.entry(name).or_default() += count as u64;
+    }
+
+    pub(crate) fn time(&mut self, name: &'static str, time: Duration) {
+        self.times.entry(name).or_default().push(time);
+    }
+
+    pub(crate) fn merge(&mut self, other: Tally) {
+        other.counts.into_iter().for_each(|(name, count)| self.add(name, count as usize));
+        for (name, times) in other.times {
+            self.times.entry(name).or_default().extend(times);
+        }
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, count) in &self.counts {
+            writeln!(formatter, "{count:>12}  {name}")?;
+        }
+        for (name, times) in &self.times {
+            let mut times = times.clone();
+            times.sort();
+            let [median, tail, most] =
+                [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+            let count = times.len();
+            writeln!(
+                formatter,
+                "{count:>12}  {name}: median {median:.2?}, p99 {tail:.2?}, most {most:.2?}"
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,41 @@
+//! A few hundred seeds of each scenario. `make simulate` runs many more.
+
+use std::time::Duration;
+
+use contrail_simulation::{Victim, recovery, run_seeds, storm};
+
+#[test]
+fn every_promise_holds_in_a_storm() {
+    let (tally, broken) = run_seeds(0..400, storm);
+    assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- --seed SEED");
+    for reached in [
+        "coordinators superseded",
+        "epochs sealed in several parts",
+        "fault: a task fails",
+        "fault: bulk lane cut",
+        "fault: crash",
+        "fault: summary lost",
+        "messages repeated",
+        "queries cancelled",
+    ] {
+        assert!(tally.count(reached) > 10, "too few of: {reached}\n{tally}");
+    }
+    assert!(tally.count("queries answered") > 1000, "{tally}");
+}
+
+#[test]
+fn a_seed_determines_a_run() {
+    for seed in 0..20 {
+        assert_eq!(storm(seed), storm(seed), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_crash_is_made_good_within_three_seconds_and_nothing_sealed_is_replayed() {
+    for victim in [Victim::Worker, Victim::Coordinator] {
+        let (tally, broken) = run_seeds(0..150, |seed| recovery(seed, victim));
+        assert_eq!(broken, [], "{victim:?}");
+        let longest = tally.longest("from the crash to new orders").unwrap();
+        assert!(longest < Duration::from_secs(3), "{victim:?}\n{tally}");
+    }
+}
