@@ -67,6 +67,10 @@ impl Workshop {
         recording: &Recording,
         build: &Build,
     ) -> Result<Arc<dyn Sealed>, Mishap> {
+        if build.span.end > recording.facts().instructions {
+            let reason = format!("instructions {} are not all in the recording", build.span);
+            return Err(Mishap::Failed(Failure::Recording(reason)));
+        }
         let guest_bytes = recording.memory_needed();
         let least = guest_bytes + LEAST_GRAPH_BYTES;
         if least > self.budget_bytes {
@@ -80,9 +84,7 @@ impl Workshop {
         let bytes = fair_share.max(least + guest_bytes).min(self.budget_bytes);
         let (loan, Bench { memory, mut logger, .. }) = self.borrow(bytes, build)?;
 
-        let start = build.span.start;
-        let replay = self.meter.time("restore", || recording.replay_from(start, memory));
-        let mut replay = replay.map_err(|error| Mishap::Failed(failure(error)))?;
+        let mut replay = self.meter.time("restore", || restore(recording, memory, build))?;
         let sealed = self.seal(&mut replay, &mut logger, (bytes - guest_bytes) as usize, build);
         lock(&self.benches).idle.push(Bench { memory: replay.into_memory(), logger, bytes });
         drop(loan);
@@ -145,6 +147,17 @@ impl Drop for Loan<'_> {
     }
 }
 
+/// Replays plainly from the checkpoint before the epoch, which may be far off.
+fn restore(recording: &Recording, memory: Memory, build: &Build) -> Result<Replay, Mishap> {
+    let start = build.span.start;
+    let checkpoint = recording.checkpoints().into_iter().rfind(|&checkpoint| checkpoint <= start);
+    let mut replay = recording.replay_from(checkpoint.unwrap_or(start), memory).map_err(failed)?;
+    while replay.machine().cpu.instructions < start {
+        replay.run(next_stop(&replay, build)?.min(start), &mut ()).map_err(failed)?;
+    }
+    Ok(replay)
+}
+
 /// Logs to the end of the epoch, or until the graph is as large as it may be.
 fn log(
     replay: &mut Replay,
@@ -152,13 +165,7 @@ fn log(
     build: &Build,
 ) -> Result<InstructionCount, Mishap> {
     loop {
-        if build.control.is_abandoned() {
-            return Err(Mishap::Abandoned);
-        }
-        let until = InstructionCount(replay.machine().cpu.instructions.0 + Logger::STRIDE);
-        replay
-            .run(until.min(build.span.end), logger)
-            .map_err(|error| Mishap::Failed(failure(error)))?;
+        replay.run(next_stop(replay, build)?.min(build.span.end), logger).map_err(failed)?;
         let now = replay.machine().cpu.instructions;
         build.control.set_replayed(now.0 - build.span.start.0);
         let has_room = logger.tidy().map_err(|error| over_budget(error.to_string()))?;
@@ -166,6 +173,17 @@ fn log(
             return Ok(now);
         }
     }
+}
+
+fn next_stop(replay: &Replay, build: &Build) -> Result<InstructionCount, Mishap> {
+    if build.control.is_abandoned() {
+        return Err(Mishap::Abandoned);
+    }
+    Ok(InstructionCount(replay.machine().cpu.instructions.0 + Logger::STRIDE))
+}
+
+fn failed(error: contrail_recording::Error) -> Mishap {
+    Mishap::Failed(failure(error))
 }
 
 fn over_budget(reason: String) -> Mishap {
