@@ -14,9 +14,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::failover::describe;
 use crate::queries::query_path;
-use crate::{Client, Error};
+use crate::{Client, Error, Node};
 
-/// A node sends progress every second, so one that is this quiet is stuck.
+/// A node sends progress twice a second, so one that is this quiet is stuck.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// A saved query outlives an outage of the whole cluster, so its reader waits longer than usual.
 const PATIENCE_FACTOR: u32 = 10;
@@ -35,6 +35,9 @@ pub struct Results {
     cursor: Cursor,
     /// Of all rows, if the stream began with the first.
     digest: Option<Sha256>,
+    progress: Option<Progress>,
+    /// When the first connection failed, of those since the query was last seen to move.
+    failing_since: Option<Instant>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -57,6 +60,8 @@ impl Client {
             note: Vec::new(),
             cursor: Cursor::after(after),
             digest: after.is_none().then(Sha256::new),
+            progress: None,
+            failing_since: None,
         }
     }
 
@@ -76,16 +81,28 @@ impl Client {
 impl Results {
     /// Fails if the query failed or was cancelled, or if no node could serve it for a long time.
     pub async fn next(&mut self) -> Result<Piece, Error> {
-        let started = Instant::now();
         loop {
-            match self.next_on_this_connection().await {
-                Err(Error::Unreachable(_)) if started.elapsed() < self.client.patience() => {
-                    self.response = None;
-                    self.client.move_on().await;
-                    sleep(RECONNECT_PAUSE).await;
+            let problem = match self.next_on_this_connection().await {
+                Err(Error::Unreachable(problem)) => problem,
+                Ok(Piece::Progress(progress)) => {
+                    if self.progress.replace(progress.clone()).as_ref() != Some(&progress) {
+                        self.failing_since = None;
+                    }
+                    return Ok(Piece::Progress(progress));
                 }
-                outcome => return outcome,
+                outcome => {
+                    self.failing_since = None;
+                    return outcome;
+                }
+            };
+            let was_connected = self.response.take().is_some();
+            let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
+            // Connecting has used up a patience of its own.
+            if !was_connected || failing_for >= self.client.patience() {
+                return Err(Error::Unreachable(problem));
             }
+            self.client.move_on().await;
+            sleep(RECONNECT_PAUSE).await;
         }
     }
 
@@ -115,7 +132,7 @@ impl Results {
                 self.note.clear();
                 let after = self.cursor.restart().map(Big);
                 let request = ResultsRequest { after, format: ResultsFormat::Canonical };
-                let build = |node: &crate::Node| node.stream(&self.path).query(&request);
+                let build = |node: &Node| node.stream(&self.path).query(&request);
                 let opening = self.client.exchange(build, |response| async { Ok(response) });
                 self.response.insert(opening.await?)
             }

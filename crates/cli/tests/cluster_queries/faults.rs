@@ -1,0 +1,186 @@
+//! What a query survives.
+//!
+//! Some steps need a query that is certain to be still running. They stall the store: an answer
+//! too large for etcd then cannot be saved, however fast the machine.
+
+use contrail_api::{ErrorCode, QueryState, QueryStatus};
+use contrail_client::{Client, Piece};
+use contrail_launcher::testing::TestCluster;
+use contrail_query::{Query, canonical_text};
+use contrail_store::Gateways;
+use contrail_workload::{Generated, Guest};
+use object_store::ObjectStoreExt;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually, within_limit};
+
+type Fault = fn(&TestCluster, &str) -> anyhow::Result<()>;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_or_the_coordinator_fails_in_the_middle_of_a_replay() {
+    let site = Site::start(4).await;
+    let kill: (Fault, Fault) = (TestCluster::kill, TestCluster::start);
+    let pause: (Fault, Fault) = (TestCluster::pause, TestCluster::resume);
+    // node-0 coordinates.
+    let trials = [("node-1", kill), ("node-0", kill), ("node-1", pause), ("node-0", pause)];
+    for (seed, (victim, (strike, undo))) in (1..).zip(trials) {
+        let Generated { recording, incidents } =
+            site.generate(Guest::Routing, 600_000_000, seed).await;
+        let incident = incidents.iter().find(|incident| incident.name == "leaked-card").unwrap();
+        let (first, other) = (site.through(0), site.through(2));
+        let id = first.submit(&recording.id().to_string(), &incident.query).await.unwrap().id;
+        let has_begun = async || {
+            let progress = first.status(&id).await.unwrap().progress;
+            progress.is_some_and(|progress| progress.instructions_done.0 > 0)
+        };
+        eventually("the replay begins", has_begun).await;
+        site.on(&[victim], strike);
+        assert_answer(&other, &id, &canonical_text(&incident.answer)).await;
+        let status = ended(&other, &id).await;
+        assert_eq!(status.state, QueryState::Done);
+        match victim {
+            "node-0" => assert_ne!(status.coordinator, victim),
+            _ => assert!(status.progress.as_ref().unwrap().epochs_moved > 0 || status.attempts > 1),
+        }
+
+        // A coordinator that wakes after its successor has finished must change nothing.
+        site.on(&[victim], undo);
+        eventually("all are members", async || first.cluster().await.unwrap().nodes.len() == 4)
+            .await;
+        assert_answer(&first, &id, &canonical_text(&incident.answer)).await;
+        let later = first.status(&id).await.unwrap();
+        assert_eq!((later.coordinator, later.attempts), (status.coordinator, status.attempts));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_outlive_their_nodes_and_their_stored_parts() {
+    let site = Site::start(3).await;
+    let recording = site.record_echo(4000).await;
+    a_stream_goes_on_where_its_node_died(&site, &recording).await;
+    a_lost_answer_is_computed_again(&site, &recording).await;
+    any_member_of_etcd_may_be_paused(&site, &recording).await;
+}
+
+/// The answer has 62 MB, more than a node or a connection holds.
+async fn a_stream_goes_on_where_its_node_died(site: &Site, recording: &str) {
+    let (query, expected) = echo(4000);
+    let id = site.client.submit(recording, &query).await.unwrap().id;
+    let (mut results, mut text, mut faults) = (site.client.results(&id, None), Vec::new(), 0);
+    loop {
+        match within_limit("a piece", results.next()).await.unwrap() {
+            Piece::Rows(rows) => text.extend_from_slice(&rows),
+            Piece::Progress(_) => {}
+            Piece::End(_) => break,
+        }
+        if text.len() > (2 * faults + 1) * (10 << 20) && faults < 3 {
+            let serving = site.client.cluster().await.unwrap().served_by;
+            site.on(&[&serving], TestCluster::kill);
+            site.on(&[&serving], TestCluster::start);
+            faults += 1;
+        }
+    }
+    assert!(text == expected.as_bytes());
+    let tail = site.ok(&format!("results {id} --after 3999997"), "").await;
+    assert_eq!(tail, "3999998\t3999998\n3999999\t3999999\n");
+}
+
+async fn a_lost_answer_is_computed_again(site: &Site, recording: &str) {
+    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
+    let (query, expected) = echo(700);
+    for is_damaged in [true, false] {
+        let id = site.through(0).submit(recording, &query).await.unwrap().id;
+        let before = ended(&site.client, &id).await;
+        let part = format!("answers/{id}/000001").into();
+        let read_part = async || store.get(&part).await.ok()?.bytes().await.ok();
+        let content = read_part().await.unwrap();
+        match is_damaged {
+            true => drop(store.put(&part, "1\t2\n".into()).await.unwrap()),
+            false => store.delete(&part).await.unwrap(),
+        }
+        assert_answer(&site.through(1), &id, &expected).await;
+        let is_back = async || read_part().await.as_ref() == Some(&content);
+        eventually("the part is stored again", is_back).await;
+        let after = site.client.status(&id).await.unwrap();
+        assert_eq!((after.state, after.answer), (QueryState::Done, before.answer));
+    }
+}
+
+/// One of the three is the leader.
+async fn any_member_of_etcd_may_be_paused(site: &Site, recording: &str) {
+    let (query, expected) = echo(1);
+    for member in ["etcd-0", "etcd-1", "etcd-2"] {
+        site.on(&[member], TestCluster::pause);
+        for node in 0..3 {
+            let id = site.through(node).submit(recording, &query).await.unwrap().id;
+            assert_answer(&site.through((node + 1) % 3), &id, &expected).await;
+        }
+        site.on(&[member], TestCluster::resume);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_change_hands_while_nobody_watches() {
+    let site = Site::start(3).await;
+    let recording = site.record_echo(100).await;
+    let (large, expected) = echo(100);
+    // Every node then has the chunks, so that only saving an answer needs the store.
+    for node in 0..3 {
+        let id = site.through(node).submit(&recording, &large).await.unwrap().id;
+        assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
+    }
+    site.on(GATEWAYS, TestCluster::pause);
+    let id = site.client.submit(&recording, &large).await.unwrap().id;
+    assert_answer(&site.client, &id, &expected).await;
+    assert_eq!(site.client.status(&id).await.unwrap().state, QueryState::Running);
+
+    let leave: Fault = |cluster, name| {
+        let pid = cluster.status(name)?.pid.and_then(|pid| Pid::from_raw(pid as i32));
+        Ok(kill_process(pid.unwrap(), Signal::TERM)?)
+    };
+    for fault in [TestCluster::pause, leave] {
+        let before = site.client.status(&id).await.unwrap();
+        site.on(&[&before.coordinator], fault);
+        replaced(&site.client, &before).await;
+        site.on(&[&before.coordinator], TestCluster::kill);
+        site.on(&[&before.coordinator], TestCluster::start);
+    }
+    site.on(GATEWAYS, TestCluster::resume);
+    assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
+    assert_answer(&site.client, &id, &expected).await;
+
+    a_query_that_only_ever_loses_coordinators_fails(&site, &recording, &large).await;
+}
+
+async fn a_query_that_only_ever_loses_coordinators_fails(
+    site: &Site,
+    recording: &str,
+    query: &Query,
+) {
+    ended(&site.client, &site.through(0).submit(recording, query).await.unwrap().id).await;
+    site.on(GATEWAYS, TestCluster::pause);
+    let mut status = site.through(0).submit(recording, query).await.unwrap();
+    while status.state == QueryState::Running {
+        assert!(status.attempts < 20, "it was never given up");
+        site.on(&[&status.coordinator], TestCluster::kill);
+        site.on(&[&status.coordinator], TestCluster::start);
+        status = replaced(&site.client, &status).await;
+    }
+    site.on(GATEWAYS, TestCluster::resume);
+    assert_eq!(status.error.unwrap().code, ErrorCode::Crashed);
+    let output = site.run(&format!("results {}", status.id), "").await;
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
+
+    let id = site.client.submit(recording, query).await.unwrap().id;
+    assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
+}
+
+/// Asks only for the status, which never takes a query over.
+async fn replaced(client: &Client, before: &QueryStatus) -> QueryStatus {
+    let has_changed = async || {
+        let now = client.status(&before.id).await.unwrap();
+        now.attempts > before.attempts || now.state != QueryState::Running
+    };
+    eventually("a successor takes over", has_changed).await;
+    client.status(&before.id).await.unwrap()
+}

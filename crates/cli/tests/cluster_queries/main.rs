@@ -1,0 +1,9 @@
+//! Queries on a real cluster: etcd, Ceph and nodes, through the real client.
+//!
+//! Starting a cluster takes seconds, so each test runs several steps on one.
+
+mod api;
+mod exactness;
+mod faults;
+mod harness;
+mod strangers;
