@@ -20,6 +20,9 @@ pub struct Memory {
     /// Every page that is not known to be zero, in the order of first use.
     used: Vec<Page>,
     changed: Vec<Page>,
+    /// The runs of read-only pages, in ascending order. With these, the check of a call's buffer
+    /// does not depend on its size, which may be a gigabyte however few bytes arrive.
+    protected: Vec<Range<usize>>,
 }
 
 /// The number of a 4 KiB page that lies within memory.
@@ -64,6 +67,7 @@ impl Memory {
             states: vec![PageState::Zero; PAGE_COUNT].into(),
             used: Vec::new(),
             changed: Vec::new(),
+            protected: Vec::new(),
         })
     }
 
@@ -85,8 +89,11 @@ impl Memory {
     }
 
     pub fn is_writable(&self, address: Address, len: u32) -> bool {
-        buffer(address, len)
-            .is_some_and(|range| !self.states[pages(&range)].contains(&PageState::ReadOnly))
+        buffer(address, len).is_some_and(|range| {
+            let pages = pages(&range);
+            let below = self.protected.partition_point(|run| run.end <= pages.start);
+            self.protected.get(below).is_none_or(|run| run.start >= pages.end)
+        })
     }
 
     pub fn page(&self, page: Page) -> &[u8] {
@@ -141,11 +148,14 @@ impl Memory {
         }
         self.states.fill(PageState::Zero);
         self.changed.clear();
+        self.protected.clear();
     }
 
+    /// Segments must be protected in ascending order of address.
     pub(crate) fn protect(&mut self, address: Address, len: u32) {
         let range = buffer(address, len).expect("the loader checks that segments lie in memory");
         self.states[pages(&range)].fill(PageState::ReadOnly);
+        self.protected.push(pages(&range));
     }
 
     fn note_change(&mut self, page: usize) {
