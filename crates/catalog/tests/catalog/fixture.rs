@@ -1,0 +1,170 @@
+//! A catalog to try things on, and recordings to put in it.
+
+use std::num::NonZeroUsize;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use contrail_catalog::{Catalog, Entry, Error, UploadId, User};
+use contrail_etcd::{Compare, CompareOp, Credentials, DeleteOptions, Etcd, KeyValue, Txn, TxnOp};
+use contrail_launcher::testing::TestCluster;
+use contrail_recording::{
+    ChunkHash, MANIFEST_NAME, Options, Recording, RecordingId, TrafficReader,
+};
+use contrail_settings::Durability;
+use contrail_testkit::Guest;
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use object_store::{ObjectStore, ObjectStoreExt};
+
+const CATALOG_KEYS: &str = "/contrail/catalog/";
+
+pub(crate) struct Fixture {
+    pub(crate) catalog: Catalog,
+    pub(crate) etcd: Etcd,
+    pub(crate) store: Arc<dyn ObjectStore>,
+    _cluster: TestCluster,
+}
+
+pub(crate) struct Sample {
+    pub(crate) id: RecordingId,
+    pub(crate) manifest: Bytes,
+    pub(crate) chunks: Vec<(ChunkHash, Bytes)>,
+}
+
+pub(crate) fn user(name: &str) -> User {
+    User { name: name.into(), administrator: false }
+}
+
+impl Fixture {
+    pub(crate) async fn start() -> Fixture {
+        let cluster = tokio::task::spawn_blocking(|| TestCluster::etcd(1)).await.unwrap().unwrap();
+        let settings = cluster.node_settings(0).unwrap();
+        let files = settings.etcd_tls();
+        let [authority, certificate, key] =
+            [&files.ca, &files.certificate, &files.key].map(|file| std::fs::read(file).unwrap());
+        let credentials = Credentials { authority, certificate, key };
+        let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap();
+        let (catalog, store) = empty_catalog(&etcd);
+        Fixture { catalog, etcd, store, _cluster: cluster }
+    }
+
+    pub(crate) async fn reset(&mut self) {
+        self.restore(Vec::new()).await;
+        (self.catalog, self.store) = empty_catalog(&self.etcd);
+    }
+
+    pub(crate) async fn back_up(&self) -> Vec<KeyValue> {
+        self.etcd.list(CATALOG_KEYS).await.unwrap()
+    }
+
+    pub(crate) async fn restore(&self, backup: Vec<KeyValue>) {
+        let old = TxnOp::delete(CATALOG_KEYS, Some(DeleteOptions::new().with_prefix()));
+        let puts = backup.iter().map(|entry| TxnOp::put(entry.key(), entry.value(), None));
+        for changes in [vec![old], puts.collect()] {
+            // The mark makes a late repeat of this write do nothing.
+            let mark = format!("/restored/{}", rand::random::<u64>());
+            let is_first = Compare::version(&*mark, CompareOp::Equal, 0);
+            let changes = [changes, vec![TxnOp::put(mark, "", None)]].concat();
+            self.etcd.txn(Txn::new().when([is_first]).and_then(changes)).await.unwrap();
+        }
+    }
+
+    /// All but the tombstones.
+    pub(crate) async fn objects(&self) -> Vec<Path> {
+        let objects = self.store.list(Some(&"recordings".into()));
+        objects.map_ok(|object| object.location).try_collect().await.unwrap()
+    }
+
+    pub(crate) async fn contents(&self) -> Vec<(Path, Bytes)> {
+        let mut contents = Vec::new();
+        for path in self.objects().await {
+            contents.push((path.clone(), read(&*self.store, &path).await));
+        }
+        contents
+    }
+}
+
+/// Every request to the store waits first, so that an operation can be paused just before it.
+fn empty_catalog(etcd: &Etcd) -> (Catalog, Arc<dyn ObjectStore>) {
+    let wait = Duration::from_millis(1);
+    let config = ThrottleConfig {
+        wait_delete_per_call: wait,
+        wait_get_per_call: wait,
+        wait_list_per_call: wait,
+        wait_list_with_delimiter_per_call: wait,
+        wait_put_per_call: wait,
+        ..ThrottleConfig::default()
+    };
+    let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
+    (Catalog::new(etcd.clone(), store.clone(), Durability::Vouched), store)
+}
+
+async fn read(store: &dyn ObjectStore, path: &Path) -> Bytes {
+    store.get(path).await.unwrap().bytes().await.unwrap()
+}
+
+impl Sample {
+    pub(crate) fn new(seed: u64) -> Sample {
+        let (guest, store) = (Guest::random(seed, 5000), Arc::new(InMemory::new()));
+        let traffic = &mut TrafficReader::new(&guest.traffic[..]).unwrap();
+        let go_on = &mut |_| ControlFlow::Continue(());
+        let recording = contrail_recording::record(
+            store.clone(),
+            &guest.elf,
+            traffic,
+            &Options::default(),
+            go_on,
+        )
+        .unwrap();
+        let read = |name: &str| futures::executor::block_on(read(&*store, &name.into()));
+        let chunks = recording.manifest().chunks().into_iter();
+        let chunks = chunks.map(|chunk| (chunk.hash, read(&chunk.name()))).collect();
+        Sample { id: recording.id(), manifest: read(MANIFEST_NAME), chunks }
+    }
+
+    /// As `contrail upload` does it.
+    pub(crate) async fn upload(&self, catalog: &Catalog) -> Result<Entry, Error> {
+        self.send(catalog, catalog.begin(&user("ada"), "whole".into(), Some(self.id)).await?).await
+    }
+
+    pub(crate) async fn send(&self, catalog: &Catalog, upload: UploadId) -> Result<Entry, Error> {
+        self.send_chunks(catalog, upload).await;
+        self.finish(catalog, upload).await
+    }
+
+    /// As a recorder does it, up to the manifest.
+    pub(crate) async fn stage(&self, catalog: &Catalog) -> UploadId {
+        let upload = catalog.begin(&user("ada"), "streamed".into(), None).await.unwrap();
+        self.send_chunks(catalog, upload).await;
+        upload
+    }
+
+    pub(crate) async fn finish(&self, catalog: &Catalog, upload: UploadId) -> Result<Entry, Error> {
+        catalog.finish(upload, &user("ada"), self.manifest.clone()).await
+    }
+
+    pub(crate) async fn assert_whole(&self, catalog: &Catalog) {
+        assert_eq!(catalog.read_manifest(self.id).await.unwrap(), self.manifest);
+        for (hash, chunk) in &self.chunks {
+            assert_eq!(catalog.read_chunk(self.id, *hash).await.unwrap(), chunk);
+        }
+    }
+
+    pub(crate) fn first_chunk_in(&self, folder: UploadId) -> Path {
+        format!("recordings/{folder}/{}", self.chunks[0].0.name()).into()
+    }
+
+    pub(crate) fn replay(recording: &Recording) -> Result<(), contrail_recording::Error> {
+        recording.verify(NonZeroUsize::MIN, &|_| {})
+    }
+
+    async fn send_chunks(&self, catalog: &Catalog, upload: UploadId) {
+        for (hash, chunk) in &self.chunks {
+            catalog.put_chunk(upload, &user("ada"), *hash, chunk.clone()).await.unwrap();
+        }
+    }
+}

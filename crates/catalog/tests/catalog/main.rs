@@ -1,0 +1,208 @@
+//! The catalog on a real etcd. The store is in memory, so that a test can look into it and damage
+//! it; the program's own tests use Ceph.
+
+mod fixture;
+mod races;
+
+use std::time::Duration;
+
+use contrail_catalog::{Catalog, Error, Shelf, exists, pin, unpin};
+use contrail_etcd::{Txn, TxnOp};
+use contrail_recording::ChunkHash;
+use contrail_settings::{ATTESTED_COPIES_KEY, Durability};
+use contrail_store::ChunkCache;
+use futures::future::join;
+use object_store::ObjectStoreExt;
+
+use crate::fixture::{Fixture, Sample, user};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_resumes_and_is_saved_only_when_it_is_whole() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (sample, other, ada) = (Sample::new(1), Sample::new(2), user("ada"));
+    let upload = catalog.begin(&ada, "monday".into(), Some(sample.id)).await.unwrap();
+    let (hash, chunk) = sample.chunks[0].clone();
+
+    let refused = catalog.put_chunk(upload, &ada, hash, chunk.slice(1..)).await;
+    assert!(matches!(refused, Err(Error::WrongHash { .. })), "{refused:?}");
+    let refused = catalog.put_chunk(upload, &user("eve"), hash, chunk.clone()).await;
+    assert!(matches!(refused, Err(Error::NotOwner(_))), "{refused:?}");
+    catalog.put_chunk(upload, &ada, hash, chunk).await.unwrap();
+    let refused = catalog.finish(upload, &ada, sample.manifest.clone()).await;
+    let lacking = sample.chunks.len() - 1;
+    assert!(matches!(refused, Err(Error::Incomplete { missing, .. }) if missing == lacking));
+    let refused = catalog.finish(upload, &ada, sample.manifest.slice(..40)).await;
+    assert!(matches!(refused, Err(Error::BadManifest(_))), "{refused:?}");
+    let refused = catalog.finish(upload, &ada, other.manifest).await;
+    assert!(matches!(refused, Err(Error::OtherRecording { .. })), "{refused:?}");
+    assert_eq!(catalog.list().await.unwrap(), []);
+
+    assert_eq!(catalog.begin(&ada, "again".into(), Some(sample.id)).await.unwrap(), upload);
+    assert_eq!(catalog.received(upload, &ada).await.unwrap(), [hash]);
+    let entry = sample.send(catalog, upload).await.unwrap();
+    assert_eq!((entry.id, entry.label.name.as_str()), (sample.id, "monday"));
+    assert_eq!(catalog.finish(upload, &ada, sample.manifest.clone()).await.unwrap(), entry);
+    assert_eq!(catalog.list().await.unwrap(), [entry]);
+    sample.assert_whole(catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_saved_unless_three_copies_are_attested() {
+    let fixture = Fixture::start().await;
+    let catalog = Catalog::new(fixture.etcd.clone(), fixture.store.clone(), Durability::Checked);
+    let attest = async |copies| {
+        let put = TxnOp::put(ATTESTED_COPIES_KEY, copies, None);
+        fixture.etcd.txn(Txn::new().and_then([put])).await.unwrap();
+    };
+    let sample = Sample::new(1);
+    assert!(matches!(sample.upload(&catalog).await, Err(Error::NotDurable(_))));
+    attest("3").await;
+    let upload = sample.stage(&catalog).await;
+    attest("2").await;
+    assert!(matches!(sample.finish(&catalog, upload).await, Err(Error::NotDurable(_))));
+    assert_eq!(catalog.list().await.unwrap(), []);
+    attest("3").await;
+    sample.finish(&catalog, upload).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_its_owner_deletes_a_recording_and_only_while_no_query_runs() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    let submit = || Txn::new().when([exists(sample.id)]).and_then([pin(sample.id, "q1")]);
+    sample.upload(catalog).await.unwrap();
+    assert!(matches!(catalog.delete(sample.id, &user("eve")).await, Err(Error::NotOwner(_))));
+    assert!(fixture.etcd.txn(submit()).await.unwrap().succeeded());
+    let refused = catalog.delete(sample.id, &ada).await;
+    assert!(matches!(refused, Err(Error::InUse { query, .. }) if query == "q1"));
+
+    fixture.etcd.txn(Txn::new().and_then([unpin(sample.id, "q1")])).await.unwrap();
+    catalog.delete(sample.id, &ada).await.unwrap();
+    assert!(!fixture.etcd.txn(submit()).await.unwrap().succeeded());
+    catalog.clean(1).await.unwrap();
+    assert_eq!(fixture.objects().await, []);
+    assert!(matches!(catalog.delete(sample.id, &ada).await, Err(Error::UnknownRecording(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_upload_is_removed_and_a_slow_one_is_not() {
+    let fixture = Fixture::start().await;
+    let (catalog, slow, idle) = (&fixture.catalog, Sample::new(1), Sample::new(2));
+    let (kept, abandoned) = (slow.stage(catalog).await, idle.stage(catalog).await);
+    for _ in 0..5 {
+        let (hash, chunk) = slow.chunks[0].clone();
+        catalog.put_chunk(kept, &user("ada"), hash, chunk).await.unwrap();
+        assert_eq!(catalog.clean(2).await.unwrap().problems, [""; 0]);
+    }
+    assert!(matches!(idle.finish(catalog, abandoned).await, Err(Error::UnknownUpload(_))));
+    assert_eq!(fixture.objects().await.len(), slow.chunks.len());
+
+    // A node that was paused in the middle of a write carries it out now.
+    let late = format!("recordings/{abandoned}/{}", idle.chunks[0].0.name());
+    fixture.store.put(&late.into(), idle.chunks[0].1.clone().into()).await.unwrap();
+    slow.finish(catalog, kept).await.unwrap();
+    catalog.clean(2).await.unwrap();
+    assert_eq!(fixture.objects().await.len(), slow.chunks.len() + 2);
+    slow.assert_whole(catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_take_turns_at_cleaning_by_themselves() {
+    let fixture = Fixture::start().await;
+    Sample::new(1).stage(&fixture.catalog).await;
+    let cleaner = || fixture.catalog.clone().keep_clean(Duration::from_secs(2));
+    let emptied = async {
+        while !fixture.objects().await.is_empty() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = emptied => {}
+        _ = tokio::time::timeout(Duration::from_secs(120), join(cleaner(), cleaner())) => {
+            panic!("the abandoned upload is still there");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_finds_what_was_saved_but_nothing_partial_or_deleted() {
+    let fixture = Fixture::start().await;
+    let catalog = &fixture.catalog;
+    let [kept, deleted, partial, maimed] = [1, 2, 3, 4].map(Sample::new);
+    let kept_upload = kept.stage(catalog).await;
+    deleted.upload(catalog).await.unwrap();
+    let (backup, deleted_objects) = (fixture.back_up().await, fixture.contents().await);
+    let entry = kept.finish(catalog, kept_upload).await.unwrap();
+    catalog.delete(deleted.id, &user("ada")).await.unwrap();
+    catalog.clean(9).await.unwrap();
+    partial.stage(catalog).await;
+    let folder = maimed.upload(catalog).await.unwrap().folder;
+    fixture.store.delete(&maimed.first_chunk_in(folder)).await.unwrap();
+
+    for backup in [Vec::new(), backup] {
+        // As if the deletion had been acknowledged, but no object removed yet.
+        for (path, bytes) in &deleted_objects {
+            fixture.store.put(path, bytes.clone().into()).await.unwrap();
+        }
+        fixture.restore(backup).await;
+        let findings = catalog.clean(0).await.unwrap();
+        assert_eq!(findings.restored, std::slice::from_ref(&entry));
+        assert!(matches!(&findings.problems[..], [only] if only.contains("lacks 1 of")));
+        assert_eq!(catalog.list().await.unwrap(), std::slice::from_ref(&entry));
+        kept.assert_whole(catalog).await;
+        // What is left of the maimed one cannot be replaced, so it stays.
+        assert_eq!(fixture.objects().await.len(), kept.chunks.len() + maimed.chunks.len() + 3);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploading_again_keeps_one_copy_and_replaces_a_lost_chunk() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    let entry = sample.upload(catalog).await.unwrap();
+    let streamed = sample.stage(catalog).await;
+    assert_eq!(sample.finish(catalog, streamed).await.unwrap(), entry);
+    catalog.clean(9).await.unwrap();
+    assert_eq!(sample.finish(catalog, streamed).await.unwrap(), entry);
+
+    fixture.store.delete(&sample.first_chunk_in(entry.folder)).await.unwrap();
+    assert_eq!(sample.upload(catalog).await.unwrap(), entry);
+    sample.assert_whole(catalog).await;
+
+    fixture.store.delete(&sample.first_chunk_in(entry.folder)).await.unwrap();
+    let streamed = sample.stage(catalog).await;
+    assert_eq!(sample.finish(catalog, streamed).await.unwrap().folder, streamed);
+    catalog.clean(9).await.unwrap();
+    sample.assert_whole(catalog).await;
+    assert_eq!(fixture.objects().await.len(), sample.chunks.len() + 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_follows_a_recording_to_its_new_folder_and_names_damage() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    let folder = tempfile::tempdir().unwrap();
+    let shelf = Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0));
+    let replay = async || {
+        let recording = shelf.open(sample.id).await?;
+        tokio::task::spawn_blocking(move || Sample::replay(&recording)).await.unwrap()
+    };
+    assert!(!replay().await.unwrap_err().is_transient());
+    sample.upload(catalog).await.unwrap();
+    replay().await.unwrap();
+    catalog.delete(sample.id, &user("ada")).await.unwrap();
+    catalog.clean(9).await.unwrap();
+    let entry = sample.upload(catalog).await.unwrap();
+    replay().await.unwrap();
+
+    for (hash, chunk) in &sample.chunks {
+        let path = format!("recordings/{}/{}", entry.folder, hash.name());
+        fixture.store.put(&path.into(), vec![0; chunk.len()].into()).await.unwrap();
+    }
+    let error = replay().await.unwrap_err();
+    assert!(!error.is_transient() && error.to_string().contains("does not match"), "{error}");
+    let read = catalog.read_chunk(sample.id, sample.chunks[0].0).await;
+    assert!(matches!(read, Err(Error::Damaged { .. })), "{read:?}");
+    let read = catalog.read_chunk(sample.id, ChunkHash([0; 32])).await;
+    assert!(matches!(read, Err(Error::UnknownChunk { .. })), "{read:?}");
+}
