@@ -12,6 +12,7 @@ mod guest;
 mod incident;
 mod workload;
 
+pub use dice::Dice;
 pub use generator::Generator;
 pub use guest::{Guest, UnknownGuest};
 pub use incident::Incident;

@@ -1,0 +1,199 @@
+//! The main job's benchmark: see `bench/README.md`.
+
+mod load;
+mod local;
+mod mix;
+mod options;
+mod oracle;
+mod questions;
+mod report;
+mod usage;
+
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Parser;
+use contrail_client::Client;
+use contrail_machine::InstructionCount;
+use contrail_settings::ClientSettings;
+use contrail_workload::{Dice, Workload};
+use futures::future::try_join_all;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
+use tokio::time::Instant;
+
+use crate::load::{End, Outcome, offer};
+use crate::local::LocalCluster;
+use crate::options::Options;
+use crate::oracle::Solution;
+use crate::questions::{Question, Subject};
+use crate::report::Report;
+use crate::usage::Meter;
+
+const REPEATS: usize = 3;
+
+/// Everything that is made before the clock starts.
+struct Preparation {
+    /// Each recording's folder and ID.
+    recordings: Vec<(PathBuf, String)>,
+    questions: Vec<(Question, Solution)>,
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let scratch = tempfile::Builder::new().prefix("contrail-bench-").tempdir()?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    // An interruption unwinds like an error, so that the cluster stops and its folder goes.
+    let outcome = runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            outcome = run(&options, scratch.path()) => outcome,
+            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn run(options: &Options, scratch: &Path) -> Result<()> {
+    let given = options.cluster.as_deref().map(ClientSettings::load).transpose()?;
+    let preparation = prepare(options, scratch).await?;
+    if options.digests_only {
+        return Ok(());
+    }
+    let report = match given {
+        Some(settings) => measure(options, &preparation, &settings, None).await?,
+        None => {
+            eprintln!("starting a cluster");
+            let cluster = LocalCluster::up(scratch.join("cluster"), options).await?;
+            let settings = ClientSettings::load(&cluster.client_file())?;
+            measure(options, &preparation, &settings, Some(&cluster)).await?
+        }
+    };
+    if let Some(path) = &options.details {
+        let outcomes: Vec<_> = report.outcomes.iter().chain(&report.repeats).collect();
+        std::fs::write(path, serde_json::to_vec_pretty(&outcomes)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    print!("{report}");
+    ensure!(report.count(|end| *end == End::Wrong) == 0, "an answer differs from the oracle's");
+    Ok(())
+}
+
+async fn prepare(options: &Options, scratch: &Path) -> Result<Preparation> {
+    let (started, mut dice) = (Instant::now(), Dice::new(options.seed));
+    eprintln!("generating {} recordings", options.recordings);
+    let (mut folders, mut generating) = (Vec::new(), Vec::new());
+    for rank in 0..options.recordings {
+        let length = InstructionCount(options.instructions as u64);
+        let workload = Workload::new(options.guest, length, dice.below(u32::MAX).into())?;
+        let folder = scratch.join(format!("{}-{}-{rank}", options.guest, options.seed));
+        let store = contrail_recording::create_folder(&folder)?;
+        folders.push(folder);
+        generating.push(spawn_blocking(move || {
+            let go_on = &mut |_| ControlFlow::Continue(());
+            Subject::new(workload.record(store, &workload.options(), None, go_on)?)
+        }));
+    }
+    let subjects = try_join_all(generating).await?.into_iter().collect::<Result<Vec<_>>>()?;
+    let ids = subjects.iter().map(|subject| subject.recording.id().to_string());
+    let recordings = folders.into_iter().zip(ids).collect();
+
+    let period = Duration::from_secs_f64(f64::from(options.queries) / options.rate * 60.0);
+    let slots = mix::slots(&mut dice, options.queries as usize, subjects.len(), period);
+    let beside_program = std::env::current_exe()?.with_file_name("bench-digests");
+    let digests = options.digests.clone().unwrap_or(beside_program);
+    let questions = spawn_blocking(move || {
+        let mut questions = questions::ask(&mut dice, &slots, &subjects)?;
+        let solutions = oracle::solve(&mut questions, &subjects, &digests)?;
+        anyhow::Ok(questions.into_iter().zip(solutions).collect())
+    });
+    let questions = questions.await??;
+    eprintln!("prepared in {:.0} s", started.elapsed().as_secs_f64());
+    Ok(Preparation { recordings, questions })
+}
+
+async fn measure(
+    options: &Options,
+    preparation: &Preparation,
+    settings: &ClientSettings,
+    local: Option<&LocalCluster>,
+) -> Result<Report> {
+    let client = Client::new(settings)?;
+    upload(&client, preparation).await?;
+    let nodes = client.cluster().await?.nodes;
+    let setting = format!(
+        "{} queries on {} recordings of {} ({:e} instructions, seed {}); {} nodes, {} cores in all",
+        options.queries,
+        options.recordings,
+        options.guest,
+        options.instructions,
+        options.seed,
+        nodes.len(),
+        nodes.iter().map(|node| node.cores).sum::<u32>(),
+    );
+    let meter = Meter::start(settings, nodes.into_iter().map(|node| node.url).collect()).await?;
+    eprintln!("offering {setting}");
+
+    // Each query has a task of its own, so that a large answer holds up no other.
+    let ask = |lane: usize, (question, solution): (Question, Solution), start| {
+        let recording = preparation.recordings[question.slot.recording].1.clone();
+        let patience = Duration::from_secs(options.patience.into());
+        let offering = offer(client.spread(lane), (question, solution), recording, start, patience);
+        tokio::spawn(async { announce(offering.await) })
+    };
+    let (start, mut faults) = (Instant::now(), 0);
+    let offers = preparation.questions.iter().cloned().enumerate();
+    let load = meter.during(try_join_all(offers.map(|(lane, asked)| ask(lane, asked, start))));
+    let (outcomes, usage) = match local.zip(options.fault_every) {
+        None => load.await,
+        Some((cluster, seconds)) => {
+            let plan = (options.fault, Duration::from_secs(seconds.into()));
+            tokio::select! {
+                measured = load => measured,
+                Err(error) = cluster.disturb(plan, Dice::new(options.seed), &mut faults) => return Err(error),
+            }
+        }
+    };
+    let outcomes = outcomes?;
+
+    let mut repeats = Vec::new();
+    let answered = (outcomes.iter().zip(&preparation.questions))
+        .filter(|(outcome, _)| outcome.end == End::Right && report::is_headline(outcome));
+    for (lane, (_, asked)) in answered.rev().take(REPEATS).enumerate() {
+        let mut asked = asked.clone();
+        asked.0.slot.arrival = start.elapsed();
+        repeats.push(ask(lane, asked, start).await?);
+    }
+    Ok(Report { setting, rate: options.rate, outcomes, repeats, usage, faults })
+}
+
+async fn upload(client: &Client, preparation: &Preparation) -> Result<()> {
+    let known = client.recordings().await?;
+    for (folder, id) in &preparation.recordings {
+        let name = folder.file_name().unwrap_or_default().to_string_lossy();
+        let is_fresh = known.iter().all(|recording| recording.id != *id);
+        ensure!(
+            is_fresh,
+            "the cluster has {name} already, so it may not be cold; use another seed"
+        );
+        client.upload(&*contrail_recording::existing_folder(folder)?, &name, &|_, _| {}).await?;
+    }
+    Ok(())
+}
+
+fn announce(outcome: Outcome) -> Outcome {
+    let Outcome { question: Question { slot, topic, .. }, end, wait, answer_bytes, .. } = &outcome;
+    eprintln!(
+        "{:6.1} s: {:?} {} {topic}, recording {}: {end:?} after {:.2} s, {answer_bytes} bytes",
+        slot.arrival.as_secs_f64(),
+        slot.class,
+        slot.policy.name(),
+        slot.recording,
+        wait.as_secs_f64(),
+    );
+    outcome
+}
