@@ -61,6 +61,7 @@ pub(crate) enum Body {
 pub(crate) struct Holdings {
     /// The epochs that are sealed here, or are going to be.
     pub(crate) epochs: Vec<Span>,
+    pub(crate) is_replaying: bool,
     pub(crate) room_for_query: bool,
     pub(crate) room_for_replay: bool,
     /// Replays of other series that would share the cores.

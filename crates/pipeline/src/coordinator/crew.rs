@@ -26,8 +26,9 @@ pub(super) struct Crew {
     workers: BTreeMap<NodeId, Link>,
     /// The members that answered the survey, which are tried before others as replacements.
     spares: Vec<Member>,
-    /// Workers that were given up on, and when.
-    shunned: BTreeMap<NodeId, Tick>,
+    /// Workers that were given up on: when, and for how many ticks. The time doubles at each
+    /// relapse, or else a few unreachable nodes would be tried in turn for ever.
+    shunned: BTreeMap<NodeId, (Tick, u64)>,
     /// Those of them that fell silent, and have not been heard since.
     missing: BTreeSet<NodeId>,
     /// How many ticks of silence lose a worker.
@@ -67,7 +68,8 @@ const HEARTBEAT: u64 = 2;
 const PATIENCE_WITH_LEAVERS: u64 = HEARTBEAT + 1;
 const FIRST_PATIENCE: u64 = 10;
 const MOST_PATIENCE: u64 = 80;
-const SHUN_FOR: u64 = 100;
+const FIRST_SHUNNING: u64 = 100;
+const LONGEST_SHUNNING: u64 = 100_000;
 
 /// For one epoch, before the query fails. Outages of the store get more tries than errors.
 const MOST_ERRORS: u32 = 3;
@@ -82,7 +84,7 @@ impl Crew {
         admission: Admission,
         epochs: Vec<(Span, NodeId)>,
         spares: Vec<Member>,
-        context: &Context,
+        context: &mut Context,
     ) -> Crew {
         let epoch = |&(span, worker): &(Span, NodeId)| Epoch {
             span,
@@ -99,7 +101,7 @@ impl Crew {
             owner,
             job,
             admitted: admission == Admission::Granted,
-            workers: epochs.iter().map(|&(_, worker)| (worker, Link::new(context.now))).collect(),
+            workers: epochs.iter().map(|&(_, worker)| (worker, Link::new(context))).collect(),
             epochs: epochs.iter().map(epoch).collect(),
             spares,
             shunned: BTreeMap::new(),
@@ -273,25 +275,28 @@ impl Crew {
         }
         for node in lost {
             self.workers.remove(node);
-            self.shunned.insert(*node, context.now);
+            let ticks = self.shunned.get(node).map_or(FIRST_SHUNNING, |before| 2 * before.1);
+            self.shunned.insert(*node, (context.now, ticks.min(LONGEST_SHUNNING)));
         }
         let mut backlogs = self.backlogs();
         for index in 0..self.epochs.len() {
             if lost.contains(&self.epochs[index].worker) {
-                let worker = self.least_loaded(None, &backlogs, context);
+                // If it killed this node too, the count of its victims would be lost.
+                let spared = (!self.epochs[index].victims.is_empty()).then_some(context.id);
+                let worker = self.least_loaded(spared, &backlogs, context);
                 *backlogs.entry(worker).or_default() += self.epochs[index].span.len();
                 self.give(index, worker, context);
             }
         }
     }
 
-    fn give(&mut self, index: usize, worker: NodeId, context: &Context) {
+    fn give(&mut self, index: usize, worker: NodeId, context: &mut Context) {
         let epoch = &mut self.epochs[index];
         let before = std::mem::replace(&mut epoch.worker, worker);
         (epoch.attempt, epoch.status) = (epoch.attempt + 1, EpochStatus::default());
         epoch.reused.get_or_insert(false);
         self.moves += 1;
-        self.workers.entry(worker).or_insert_with(|| Link::new(context.now));
+        self.workers.entry(worker).or_insert_with(|| Link::new(context));
         let nearby = self.epochs.iter().take(index + 2).skip(index.saturating_sub(1));
         for node in nearby.map(|epoch| epoch.worker).chain([before]) {
             self.workers.entry(node).and_modify(|link| link.stale = true);
@@ -317,7 +322,10 @@ impl Crew {
             Some(member.id) != avoid
                 && !context.doubted.contains(&member.id)
                 && !self.missing.contains(&member.id)
-                && self.shunned.get(&member.id).is_none_or(|&at| context.now.since(at) >= SHUN_FOR)
+                && self
+                    .shunned
+                    .get(&member.id)
+                    .is_none_or(|&(at, ticks)| context.now.since(at) >= ticks)
         };
         let load =
             |member: &&Member| backlogs.get(&member.id).unwrap_or(&0) / u64::from(member.cores);
@@ -380,7 +388,9 @@ impl Epoch {
 }
 
 impl Link {
-    fn new(now: Tick) -> Link {
-        Link { sequence: 0, heard_at: now, has_job: false, stale: true }
+    /// Answers to orders that were sent before this link was made do not count.
+    fn new(context: &mut Context) -> Link {
+        let sequence = context.next_number();
+        Link { sequence, heard_at: context.now, has_job: false, stale: true }
     }
 }

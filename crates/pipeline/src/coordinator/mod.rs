@@ -23,7 +23,10 @@ use crate::{
 pub(crate) struct Coordinator {
     owner: Owner,
     job: Arc<Job>,
+    layout: Layout,
     admission: Admission,
+    /// How often a worker has refused it after saying that it had room.
+    races_lost: u32,
     share: f64,
     phase: Phase,
 }
@@ -66,13 +69,14 @@ pub struct Progress {
 #[derive(Debug)]
 enum Phase {
     Surveying(Survey),
+    /// Until it surveys again.
+    Waiting(Tick),
     Running(Box<Crew>, Gather),
     Failed(Failure),
 }
 
 #[derive(Debug)]
 struct Survey {
-    layout: Layout,
     /// In the series' order of preference.
     asked: Vec<Member>,
     answers: BTreeMap<NodeId, Holdings>,
@@ -83,6 +87,10 @@ struct Survey {
 /// are late the fault is probably here, and a plan for the few would be a slow one.
 const SURVEY_PATIENCE: u64 = 3;
 const SURVEY_LIMIT: u64 = 10;
+/// Queries that arrive together can each take part of the last room, and all be refused. So a
+/// refused one lets go, waits up to this many ticks, and asks again.
+const LONGEST_WAIT: u64 = 3;
+const MOST_RACES_LOST: u32 = 3;
 
 impl Coordinator {
     pub(crate) fn new(
@@ -92,23 +100,21 @@ impl Coordinator {
         admission: Admission,
         context: &mut Context,
     ) -> Coordinator {
-        // Twice what it can use leaves a choice of workers, and spares to replace them.
-        let ranked = plan::ranked(&context.members, job.series);
-        let asked = plan::enough(ranked, 2 * u64::from(context.limits.cores_per_query));
-        let survey = Survey { layout, asked, answers: BTreeMap::new(), started_at: context.now };
-        survey.ask(owner, &job, context);
+        let phase = Phase::Surveying(Survey::start(owner, &job, context));
         Coordinator {
             owner,
             job: Arc::new(job),
+            layout,
             admission,
+            races_lost: 0,
             share: 0.0,
-            phase: Phase::Surveying(survey),
+            phase,
         }
     }
 
     pub(crate) fn is_admitted(&self) -> Result<bool, Failure> {
         match &self.phase {
-            Phase::Surveying(_) => Ok(false),
+            Phase::Surveying(_) | Phase::Waiting(_) => Ok(false),
             Phase::Running(crew, gather) => Ok(crew.is_admitted() || gather.is_complete()),
             Phase::Failed(failure) => Err(failure.clone()),
         }
@@ -121,13 +127,13 @@ impl Coordinator {
     pub(crate) fn progress(&self) -> Progress {
         match &self.phase {
             Phase::Running(crew, _) => crew.progress(),
-            Phase::Surveying(_) | Phase::Failed(_) => Progress::default(),
+            Phase::Surveying(_) | Phase::Waiting(_) | Phase::Failed(_) => Progress::default(),
         }
     }
 
     pub(crate) fn take_rows(&mut self, context: &mut Context) -> Result<Answer, Failure> {
         let (crew, gather) = match &mut self.phase {
-            Phase::Surveying(_) => return Ok(Answer::Pending),
+            Phase::Surveying(_) | Phase::Waiting(_) => return Ok(Answer::Pending),
             Phase::Running(crew, gather) => (crew, gather),
             Phase::Failed(failure) => return Err(failure.clone()),
         };
@@ -172,11 +178,16 @@ impl Coordinator {
     }
 
     pub(crate) fn tick(&mut self, context: &mut Context) {
-        if let Phase::Surveying(survey) = &self.phase {
-            survey.ask(self.owner, &self.job, context);
-            return self.plan_if_ready(context);
+        match &self.phase {
+            Phase::Surveying(survey) => {
+                survey.ask(self.owner, &self.job, context);
+                self.plan_if_ready(context);
+            }
+            Phase::Waiting(until) if context.now >= *until => {
+                self.phase = Phase::Surveying(Survey::start(self.owner, &self.job, context));
+            }
+            _ => self.while_running(context, |crew, _, context| crew.tick(context)),
         }
-        self.while_running(context, |crew, _, context| crew.tick(context));
     }
 
     pub(crate) fn release_workers(&mut self, context: &mut Context) {
@@ -194,7 +205,14 @@ impl Coordinator {
             && let Err(failure) = act(crew, gather, context)
         {
             crew.dismiss(context);
-            self.phase = Phase::Failed(failure);
+            self.races_lost += u32::from(failure == Failure::Busy);
+            self.phase = match failure {
+                Failure::Busy if self.races_lost < MOST_RACES_LOST => {
+                    let lot = (self.owner.query.0 % u128::from(LONGEST_WAIT)) as u64;
+                    Phase::Waiting(Tick(context.now.0 + 1 + lot))
+                }
+                failure => Phase::Failed(failure),
+            };
             context.effects.push(Effect::Wake(self.owner));
         }
     }
@@ -202,15 +220,13 @@ impl Coordinator {
     fn plan_if_ready(&mut self, context: &mut Context) {
         let Phase::Surveying(survey) = &mut self.phase else { return };
         if let Some(candidates) = survey.conclude(context) {
-            let layout = survey.layout.clone();
-            self.phase = self.plan(&layout, candidates, context).unwrap_or_else(Phase::Failed);
+            self.phase = self.plan(candidates, context).unwrap_or_else(Phase::Failed);
             context.effects.push(Effect::Wake(self.owner));
         }
     }
 
     fn plan(
         &mut self,
-        layout: &Layout,
         mut candidates: Vec<Candidate>,
         context: &mut Context,
     ) -> Result<Phase, Failure> {
@@ -220,7 +236,7 @@ impl Coordinator {
         let spares = members(&candidates);
         // The grid follows the membership and not the survey, so that a late answer cannot move it.
         let cores = plan::cores(&context.members).min(limit);
-        let epochs = plan::tile(self.job.span(), layout, cores, &candidates);
+        let epochs = plan::tile(self.job.span(), &self.layout, cores, &candidates);
 
         if self.admission == Admission::Ask {
             candidates.retain(|one| one.holdings.room_for_query && one.holdings.room_for_replay);
@@ -236,7 +252,9 @@ impl Coordinator {
         let places = worker::places_for(is_cold, self.job.is_wide());
         self.share = cores as f64 / plan::cores(&context.members) as f64 / places as f64;
 
-        let epochs = plan::deal(epochs, &team);
+        let is_under_way = is_cold && candidates.iter().any(|one| one.holdings.is_replaying);
+        let joined = is_under_way.then(|| plan::join(&epochs, &team)).flatten();
+        let epochs = joined.unwrap_or_else(|| plan::deal(epochs, &team));
         let forward = self.job.last_pass().is_forward();
         let gather = Gather::new(forward, epochs.len(), cores, context.limits.page_runs);
         let mut crew =
@@ -247,6 +265,15 @@ impl Coordinator {
 }
 
 impl Survey {
+    fn start(owner: Owner, job: &Job, context: &mut Context) -> Survey {
+        // Twice what it can use leaves a choice of workers, and spares to replace them.
+        let ranked = plan::ranked(&context.members, job.series);
+        let asked = plan::enough(ranked, 2 * u64::from(context.limits.cores_per_query));
+        let survey = Survey { asked, answers: BTreeMap::new(), started_at: context.now };
+        survey.ask(owner, job, context);
+        survey
+    }
+
     fn ask(&self, owner: Owner, job: &Job, context: &mut Context) {
         let (series, span, wide) = (job.series, job.span(), job.is_wide());
         let nodes = self.asked.iter().map(|member| member.id);

@@ -124,6 +124,18 @@ pub(super) fn deal(epochs: Vec<(Span, Option<NodeId>)>, team: &[Member]) -> Vec<
     epochs.into_iter().map(place).collect()
 }
 
+/// A survey may cross another query's first orders, and see only a part of them. If that part is
+/// as a fresh deal would be, so is the rest, and following it keeps the replay shared.
+pub(super) fn join(
+    epochs: &[(Span, Option<NodeId>)],
+    team: &[Member],
+) -> Option<Vec<(Span, NodeId)>> {
+    let fresh = deal(epochs.iter().map(|&(span, _)| (span, None)).collect(), team);
+    let agrees = (epochs.iter().zip(&fresh))
+        .all(|(&(_, holder), &(_, worker))| holder.is_none_or(|holder| holder == worker));
+    agrees.then_some(fresh)
+}
+
 /// Even cuts, each moved to a checkpoint if one is near. They depend on the recording and the
 /// cores, and hardly on the query, so that different queries cut alike.
 struct Grid<'a> {

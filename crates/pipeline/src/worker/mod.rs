@@ -85,6 +85,7 @@ impl Worker {
         let rivals = replays.iter().filter(|&&other| other != series).count();
         Holdings {
             epochs: epochs.into_iter().collect(),
+            is_replaying: replays.contains(&series),
             room_for_query: self.assignments.len() < MOST_QUERIES
                 && (!wide || wide_queries < MOST_WIDE_QUERIES),
             room_for_replay: replays.contains(&series) || rivals < MOST_REPLAYS,

@@ -1,0 +1,208 @@
+//! Courses that chance seldom takes. Each ends with the simulation's own checks for leaks, and
+//! every row is checked against the oracle on the way.
+
+use std::{rc::Rc, time::Duration};
+
+use contrail_pipeline::{Failure, Limits, NodeId, QueryId};
+use contrail_query::Policy;
+use contrail_simulation::{
+    Cluster, Cut, Ending, Fault, Question, Strategy, Subject, Tally, run_seeds,
+};
+
+const DEADLINE: Duration = Duration::from_secs(300);
+const FOR_GOOD: Duration = Duration::from_secs(100_000);
+
+fn cluster(seed: u64, nodes: usize, cores: u32) -> (Cluster, Vec<NodeId>) {
+    let mut cluster = Cluster::new(seed);
+    let nodes = cluster.start(vec![Limits::new(cores, 800, u64::MAX); nodes]);
+    (cluster, nodes)
+}
+
+fn subject(cluster: &mut Cluster, epochs: u64) -> Rc<Subject> {
+    Subject::new(&mut cluster.random, 1000, Some(epochs))
+}
+
+fn question(subject: &Rc<Subject>, seed: u64) -> Question {
+    subject.whole_question(Policy::Data, Strategy::ALL[seed as usize % Strategy::ALL.len()])
+}
+
+/// Submits a query, and waits until it is acknowledged or refused.
+fn admit(cluster: &mut Cluster, node: NodeId, question: &Question) -> QueryId {
+    let query = cluster.submit(node, question);
+    let is_decided =
+        |cluster: &Cluster| cluster.running().contains(&query) || cluster.ending(query).is_some();
+    assert!(cluster.run_until(Duration::from_secs(5), is_decided), "admission hangs");
+    query
+}
+
+fn finish_with_answers(mut cluster: Cluster, queries: &[QueryId]) -> Tally {
+    cluster.await_endings(DEADLINE);
+    for &query in queries {
+        assert_eq!(cluster.ending(query), Some(Ending::Answered), "query {}", query.0);
+    }
+    cluster.finish(DEADLINE)
+}
+
+fn check(seeds: u64, run: fn(u64) -> Tally) -> Tally {
+    let (tally, broken) = run_seeds(0..seeds, run);
+    assert_eq!(broken, []);
+    tally
+}
+
+#[test]
+fn a_crash_at_any_effect_costs_only_time() {
+    const EFFECTS: u64 = 300;
+    let tally = check(3 * EFFECTS, |number| {
+        let (strategy, effects) = (number / EFFECTS, number % EFFECTS);
+        let (mut cluster, nodes) = cluster(1, 3, 1);
+        cluster.pace.replay = Duration::from_millis(100);
+        let question = question(&subject(&mut cluster, 5), strategy);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.strike(Fault::CrashAfterEffects(effects));
+        finish_with_answers(cluster, &[query])
+    });
+    // The last fuses are longer than the runs, so no effect was left out.
+    assert!((100..2 * EFFECTS).contains(&tally.count("fault: crash")), "{tally}");
+}
+
+#[test]
+fn excess_replays_are_refused_but_a_shared_one_or_a_takeover_is_not() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 2);
+        let questions: Vec<_> = (0..12).map(|_| question(&subject(&mut cluster, 40), 0)).collect();
+        let queries: Vec<_> = (questions.iter().zip(nodes.iter().cycle()))
+            .map(|(question, &node)| admit(&mut cluster, node, question))
+            .collect();
+        let mut accepted = cluster.running();
+        assert!((1..=6).contains(&accepted.len()), "{accepted:?}");
+        assert_eq!(accepted, queries[..accepted.len()]);
+        for &query in &queries[accepted.len()..] {
+            assert_eq!(cluster.ending(query), Some(Ending::Failed(Failure::Busy)));
+        }
+
+        accepted.push(admit(&mut cluster, nodes[1], &questions[0]));
+        cluster.take_over(accepted[1], nodes[3]);
+        cluster.await_endings(DEADLINE);
+        accepted.push(admit(&mut cluster, nodes[2], &questions[11]));
+        finish_with_answers(cluster, &accepted)
+    });
+}
+
+#[test]
+fn of_queries_that_race_for_the_last_room_some_get_it() {
+    check(40, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 6, 1);
+        for &node in nodes.iter().cycle().take(12) {
+            let question = question(&subject(&mut cluster, 12), 0);
+            cluster.submit(node, &question);
+        }
+        cluster.run_for(Duration::from_secs(1));
+        let accepted = cluster.running();
+        assert!((1..=8).contains(&accepted.len()), "{accepted:?}");
+        finish_with_answers(cluster, &accepted)
+    });
+}
+
+#[test]
+fn simultaneous_and_later_queries_share_one_replay() {
+    check(30, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 5, 2);
+        let subject = subject(&mut cluster, 10);
+        let ask = |cluster: &mut Cluster, number: usize| {
+            cluster.submit(nodes[number], &question(&subject, number as u64))
+        };
+        let mut queries: Vec<_> = (0..4).map(|number| ask(&mut cluster, number)).collect();
+        cluster.await_endings(DEADLINE);
+        queries.push(ask(&mut cluster, 4));
+        let tally = finish_with_answers(cluster, &queries);
+        assert!(tally.count("epochs sealed") <= 10, "{tally}");
+        tally
+    });
+}
+
+#[test]
+fn a_poison_epoch_fails_only_its_own_query_and_kills_only_a_few_nodes() {
+    check(100, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 12, 2);
+        let [poisoned, innocent] = [(); 2].map(|()| subject(&mut cluster, 24));
+        cluster.poison(&poisoned, poisoned.instructions() / 2);
+        let doomed = admit(&mut cluster, nodes[0], &question(&poisoned, seed));
+        let bystander = admit(&mut cluster, nodes[1], &question(&innocent, seed));
+        cluster.await_endings(DEADLINE);
+        let ending = cluster.ending(doomed);
+        assert!(matches!(ending, Some(Ending::Failed(Failure::Crashed(_)))), "{ending:?}");
+        let tally = finish_with_answers(cluster, &[bystander]);
+        assert!(tally.count("fault: crash") <= 8, "{} crashes", tally.count("fault: crash"));
+        tally
+    });
+}
+
+#[test]
+fn a_deposed_coordinator_is_told_and_does_not_disturb_its_successor() {
+    let tally = check(30, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        let question = question(&subject(&mut cluster, 12), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.strike(Fault::Pause(nodes[0], Duration::from_millis(50 * seed)));
+        cluster.take_over(query, nodes[1]);
+        finish_with_answers(cluster, &[query])
+    });
+    assert_eq!(tally.count("coordinators superseded"), 30);
+}
+
+#[test]
+fn a_query_ends_though_one_node_stays_cut_off_in_any_way() {
+    check(2 * 2 * 3 * 6, |seed| {
+        let (mut cluster, mut others) = cluster(seed, 10, 1);
+        let question = question(&subject(&mut cluster, 10), seed / 12);
+        let query = admit(&mut cluster, others[0], &question);
+        let cut = [Cut::BothLanes, Cut::BulkLane][seed as usize % 2];
+        let alone = vec![others.remove(seed as usize / 2 % 2)];
+        for (from, to) in [(&alone, &others), (&others, &alone)]
+            .into_iter()
+            .zip([seed / 4 % 3 != 0, seed / 4 % 3 != 1])
+            .filter_map(|(link, is_cut)| is_cut.then_some(link))
+        {
+            cluster.strike(Fault::Cut {
+                from: from.clone(),
+                to: to.clone(),
+                cut,
+                lasting: FOR_GOOD,
+            });
+        }
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_reader_that_is_slower_than_every_time_limit_moves_no_work() {
+    check(9, |seed| {
+        let mut cluster = Cluster::new(seed);
+        let nodes = cluster.start([Limits { page_runs: 64, ..Limits::new(1, 800, u64::MAX) }; 3]);
+        let question = question(&subject(&mut cluster, 12), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.pace.read = Duration::from_secs(30);
+        let has_moved = |cluster: &Cluster| {
+            cluster.progress(query).is_some_and(|progress| progress.epochs_moved > 0)
+        };
+        assert!(!cluster.run_until(Duration::from_secs(200), has_moved));
+        cluster.pace.read = Duration::ZERO;
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_cancelled_query_frees_every_core_within_a_second() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 2);
+        let question = question(&subject(&mut cluster, 24), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.cancel(query);
+        cluster.run_for(Duration::from_secs(1));
+        for node in nodes {
+            let load = cluster.load(node);
+            assert_eq!((load.queries, load.epochs_replaying), (0, 0));
+        }
+        cluster.finish(DEADLINE)
+    });
+}
