@@ -14,6 +14,7 @@ test:
 # Leaves in bundle/ a folder that runs a cluster on machines with nothing installed.
 bundle: build
 	@scripts/set-up cluster
+	cargo build --release --locked --bin contrail-checker
 	scripts/bundle target/release/contrail bundle
 
 lint:

@@ -1,0 +1,204 @@
+//! Judging a history against each promise. It reads files, and touches no cluster.
+
+mod costs;
+mod ledger;
+mod overload;
+mod queries;
+mod recordings;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::Result;
+
+use crate::corpus::Corpus;
+use crate::fault_log;
+use crate::history::{self, Exchange, Reply, Request, Seconds, State};
+use costs::Costs;
+use ledger::Ledger;
+
+/// More than this many breaches of one promise are counted, and not shown.
+const BREACHES_SHOWN_MAX: usize = 5;
+
+/// Each is a row of `docs/promises.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    ExactAnswer,
+    QuerySaved,
+    QueryEnds,
+    AnsweredDespiteOneFault,
+    EndIsFinal,
+    OneQueryPerKey,
+    BusySavesNothing,
+    RecordingSaved,
+    ThreeCopies,
+    DeletedStaysDeleted,
+    HonestErrors,
+    OverloadIsRefused,
+    ServiceResumes,
+}
+
+/// The outcome of one trial, or of several together.
+#[derive(Debug, Default)]
+pub struct Report {
+    pub verdict: Verdict,
+    counts: BTreeMap<&'static str, usize>,
+    waits: Sample,
+    overload: String,
+    costs: Costs,
+}
+
+#[derive(Debug, Default)]
+pub struct Verdict(BTreeMap<Promise, Tally>);
+
+#[derive(Debug, Default)]
+struct Tally {
+    checks: usize,
+    breaches: Vec<String>,
+}
+
+#[derive(Debug, Default)]
+struct Sample(Vec<Seconds>);
+
+impl Report {
+    pub fn add_trial(&mut self, folder: &Path) -> Result<()> {
+        let (corpus, history) = (Corpus::read(folder)?, history::read(folder)?);
+        self.add(&Ledger::new(&corpus, &history, &fault_log::read(folder)?));
+        Ok(())
+    }
+
+    fn add(&mut self, ledger: &Ledger<'_>) {
+        queries::check(ledger, &mut self.verdict);
+        recordings::check(ledger, &mut self.verdict);
+        self.overload += &overload::check(ledger, &mut self.verdict);
+        for exchange in ledger.history.iter().filter(|exchange| !exchange.reply.is_open()) {
+            let outcome =
+                queries::require(is_honest(exchange), "a sound request got this", exchange);
+            self.verdict.judge(Promise::HonestErrors, &exchange.client, outcome);
+        }
+        self.verdict.judge(Promise::ServiceResumes, "the cluster", resumes(ledger));
+        self.costs.add(ledger);
+        self.count(ledger);
+    }
+
+    fn count(&mut self, ledger: &Ledger<'_>) {
+        let mut count = |name, amount| *self.counts.entry(name).or_default() += amount;
+        count("faults", ledger.faults.len());
+        count("requests", ledger.history.len());
+        for exchange in ledger.history {
+            match (&exchange.request, &exchange.reply) {
+                (Request::Results { after: Some(_), .. }, Reply::Rows(_)) => {
+                    count("streams resumed by cursor", 1)
+                }
+                (Request::Save { .. }, Reply::Saved { .. }) => count("recordings acknowledged", 1),
+                (_, reply) if reply.code() == Some("busy") => count("refusals as busy", 1),
+                _ => {}
+            }
+        }
+        for life in ledger.queries.values() {
+            count("queries", 1);
+            count(
+                "queries taken over",
+                life.statuses.iter().any(|(_, status)| status.attempts > 1).into(),
+            );
+            match life.end().map(|(_, status)| status.state) {
+                Some(State::Done) => count("queries done", 1),
+                Some(State::Cancelled) => count("queries cancelled", 1),
+                Some(State::Failed) => count("queries failed", 1),
+                _ => count("queries that never ended", 1),
+            }
+            self.waits.0.extend(life.wait());
+        }
+    }
+}
+
+/// No fault makes a sound request a bad one, or a valid token an invalid one. What is allowed here
+/// and still breaks a promise, such as a forgotten query, is judged under that promise.
+fn is_honest(exchange: &Exchange) -> bool {
+    let Some(code) = exchange.reply.code() else {
+        return !matches!(exchange.reply, Reply::Garbled(_));
+    };
+    let allowed: &[&str] = match exchange.request {
+        Request::Results { .. } => {
+            return !["unauthenticated", "forbidden", "malformed_request"].contains(&code);
+        }
+        Request::Status { .. } | Request::Cancel { .. } => &["unknown_query"],
+        Request::Submit(_) => &["busy", "unknown_recording", "bad_input"],
+        Request::Fetch { .. } => &["unknown_recording", "unknown_chunk", "bad_recording"],
+        Request::Delete { .. } => &["unknown_recording", "recording_in_use"],
+        _ => &[],
+    };
+    allowed.contains(&code)
+}
+
+/// A cluster that refused everything would keep every other promise.
+fn resumes(ledger: &Ledger<'_>) -> Result<(), String> {
+    let calm = ledger.faults.iter().map(|fault| fault.lifted).fold(0.0, f64::max);
+    if !ledger.queries.values().any(|life| life.submitted > calm && life.wait().is_some()) {
+        return Err("no query was submitted and answered after the last fault".into());
+    }
+    let is_upload =
+        |each: &Exchange| each.ended > calm && matches!(each.reply, Reply::Saved { .. });
+    match ledger.history.iter().any(is_upload) {
+        true => Ok(()),
+        false => Err("no recording was acknowledged after the last fault".into()),
+    }
+}
+
+impl Verdict {
+    pub fn broken(&self) -> Vec<Promise> {
+        let broken = self.0.iter().filter(|(_, tally)| !tally.breaches.is_empty());
+        broken.map(|(promise, _)| *promise).collect()
+    }
+
+    /// How often the history put the promise to the test.
+    pub fn checks(&self, promise: Promise) -> usize {
+        self.0.get(&promise).map_or(0, |tally| tally.checks)
+    }
+
+    fn judge(&mut self, promise: Promise, subject: &str, outcome: Result<(), String>) {
+        let tally = self.0.entry(promise).or_default();
+        tally.checks += 1;
+        tally.breaches.extend(outcome.err().map(|problem| format!("{subject}: {problem}")));
+    }
+}
+
+impl Sample {
+    fn quantile(&self, fraction: f64) -> Seconds {
+        let mut sorted = self.0.clone();
+        sorted.sort_by(f64::total_cmp);
+        let rank = (fraction * sorted.len() as f64).ceil() as usize;
+        sorted.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
+    }
+}
+
+impl FromIterator<Seconds> for Sample {
+    fn from_iter<I: IntoIterator<Item = Seconds>>(values: I) -> Sample {
+        Sample(values.into_iter().collect())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{}{}", self.costs, self.overload)?;
+        for (name, count) in &self.counts {
+            writeln!(formatter, "- {name}: {count}")?;
+        }
+        let [median, high, longest] = [0.5, 0.99, 1.0].map(|each| self.waits.quantile(each));
+        writeln!(
+            formatter,
+            "- waits: median {median:.1} s, 99% {high:.1} s, longest {longest:.1} s"
+        )?;
+        writeln!(formatter, "\n| promise | checks | breaches |\n|---|---|---|")?;
+        for (promise, Tally { checks, breaches }) in &self.verdict.0 {
+            writeln!(formatter, "| {promise:?} | {checks} | {} |", breaches.len())?;
+        }
+        for (promise, tally) in &self.verdict.0 {
+            for breach in tally.breaches.iter().take(BREACHES_SHOWN_MAX) {
+                writeln!(formatter, "\nBROKEN {promise:?}: {breach}")?;
+            }
+        }
+        Ok(())
+    }
+}

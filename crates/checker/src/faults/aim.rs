@@ -1,0 +1,68 @@
+//! Finding the machine that plays a part at this moment.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::{Nemesis, Target};
+use crate::history::Status;
+use crate::lab::{self, Machine, Role};
+
+/// A phase may be too short to be seen. After this long, any node will do.
+const PHASE_PATIENCE: Duration = Duration::from_secs(5);
+
+impl<'a> Nemesis<'a> {
+    /// Any machine that could play the target's part.
+    pub(super) fn draw(&mut self, target: Target) -> &'a Machine {
+        let role = match target {
+            Target::EtcdLeader => Role::Etcd,
+            Target::Monitor => Role::Monitor,
+            Target::Storage => Role::Storage,
+            Target::Gateway => Role::Gateway,
+            _ => Role::Node,
+        };
+        self.lab.with_role(role).choose(&mut self.random).expect("every role has a machine")
+    }
+
+    /// Waits until one of the `candidates` plays the part, if it is one that comes and goes.
+    /// Gives nothing if none was seen to.
+    pub(super) fn aim(
+        &mut self,
+        target: Target,
+        candidates: &[&'a Machine],
+    ) -> Result<Option<&'a Machine>> {
+        let (deadline, mut found) = (Instant::now() + PHASE_PATIENCE, None);
+        lab::wait_until("a target", || {
+            let (lab, scene) = (self.lab, self.scene);
+            let plays = |machine: &&Machine| match target {
+                Target::Monitor | Target::Storage | Target::Gateway => true,
+                Target::EtcdLeader => lab.is_etcd_leader(machine).unwrap_or(false),
+                Target::Streamer => scene
+                    .view()
+                    .streams
+                    .values()
+                    .any(|url| url.contains(&format!("/{}:", machine.address))),
+                _ => scene.view().running.values().any(|status| involves(target, status, machine)),
+            };
+            found = candidates.iter().copied().filter(plays).choose(&mut self.random);
+            Ok(found.is_some() || Instant::now() > deadline)
+        })?;
+        Ok(found)
+    }
+}
+
+fn involves(target: Target, status: &Status, machine: &Machine) -> bool {
+    let Some(progress) = status.progress.as_ref().filter(|progress| progress.epochs > 0) else {
+        return false;
+    };
+    let phase = match (progress.epochs_done < progress.epochs, &*progress.answer_bytes) {
+        (true, _) => Target::WorkerReplay,
+        (false, "0") => Target::WorkerPasses,
+        (false, _) => Target::WorkerResults,
+    };
+    match status.coordinator == machine.name {
+        true => target == Target::Coordinator && phase == Target::WorkerReplay,
+        false => target == phase || target == Target::WorkerResults && progress.answer_bytes != "0",
+    }
+}

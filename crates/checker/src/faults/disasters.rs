@@ -1,0 +1,66 @@
+//! Faults that strike several machines. A query may fail under them, but nothing saved may be lost.
+
+use std::thread::sleep;
+
+use anyhow::Result;
+use rand::seq::SliceRandom;
+
+use super::single::LASTING;
+use super::{Disaster, Nemesis};
+use crate::lab::{Machine, Role};
+
+impl<'a> Nemesis<'a> {
+    pub(super) fn strike_several(&mut self, disaster: Disaster) -> Result<()> {
+        let storage = self.shuffled(Role::Storage);
+        match disaster {
+            Disaster::Blackout => self.cut_power(&self.lab.machines.iter().collect::<Vec<_>>()),
+            Disaster::DestroyTwo => self.destroy(&storage[..2]),
+            Disaster::DestroyTwoOfThree => {
+                // The recording then has three copies at most, and one survives only if it has three.
+                self.begin();
+                self.lab.kill(&storage[..2])?;
+                self.await_upload_within(LASTING * 2);
+                self.destroy(&storage[2..4])
+            }
+            Disaster::TooFewStorage => {
+                self.lab.kill(&storage[..3])?;
+                self.begin();
+                sleep(LASTING);
+                Ok(())
+            }
+            Disaster::EtcdAmnesia => self.amnesia(Role::Etcd),
+            Disaster::MonitorAmnesia => self.amnesia(Role::Monitor),
+        }
+    }
+
+    fn destroy(&mut self, machines: &[&Machine]) -> Result<()> {
+        self.await_upload_within(LASTING);
+        self.begin();
+        self.lab.kill(machines)?;
+        machines.iter().try_for_each(|machine| machine.disk.wipe())
+    }
+
+    /// Two members acknowledge writes that the third misses. Then one of the two goes down, and
+    /// the other comes back with an old disk. If that one votes, the writes are gone.
+    fn amnesia(&mut self, role: Role) -> Result<()> {
+        let [absent, forgetful, witness] = self.shuffled(role)[..] else {
+            unreachable!("three vote")
+        };
+        self.remark = format!("{} is absent, {} forgets", absent.name, forgetful.name);
+        self.snapshot(forgetful)?;
+        self.begin();
+        self.lab.kill(&[absent])?;
+        self.await_service()?;
+        self.lab.kill(&[forgetful, witness])?;
+        forgetful.disk.roll_back()?;
+        self.lab.begin_start(&[absent, forgetful], &[])?;
+        sleep(LASTING / 2);
+        Ok(())
+    }
+
+    fn shuffled(&mut self, role: Role) -> Vec<&'a Machine> {
+        let mut machines = self.lab.with_role(role);
+        machines.shuffle(&mut self.random);
+        machines
+    }
+}

@@ -1,0 +1,146 @@
+//! A campaign: a cluster on this machine, under load, struck by one fault after another.
+//!
+//! Each fault is lifted, and the cluster is whole and serving again, before the next one strikes.
+//! So every fault is a single failure unless it says otherwise, and its cost is its own.
+
+mod aim;
+mod disasters;
+mod plan;
+mod single;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rand::{SeedableRng, rngs::StdRng};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
+
+pub use plan::{Disaster, Kind, Strike, Target};
+
+use crate::corpus::Corpus;
+use crate::fault_log::{self, Fault};
+use crate::history::{self, Seconds};
+pub use crate::lab::Shape;
+use crate::lab::{self, Lab};
+use crate::load::{self, Crowd, Scene};
+
+/// The cluster's folder, inside the trial's.
+const LAB_FOLDER: &str = "cluster";
+/// A time with no fault at the start, against which the costs can be read.
+const CALM: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Campaign {
+    #[command(flatten)]
+    pub shape: Shape,
+    #[command(flatten)]
+    pub crowd: Crowd,
+    /// How many faults to draw. SIGTERM ends the campaign after the present one.
+    #[arg(long, default_value_t = 300)]
+    pub faults: usize,
+    /// These faults in place of random ones, such as `kill:coordinator,blackout`.
+    #[arg(long, value_delimiter = ',', conflicts_with = "faults")]
+    pub strikes: Vec<Strike>,
+    /// Decides the faults and their order.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+#[derive(Debug)]
+struct Nemesis<'a> {
+    lab: &'a Lab,
+    scene: &'a Scene,
+    trial: PathBuf,
+    random: StdRng,
+    /// Of the present fault.
+    began: Option<Seconds>,
+    remark: String,
+}
+
+/// Fails if the cluster does not heal or does not serve again. The history is worth checking even then.
+pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
+    let Campaign { shape, crowd, faults, mut strikes, seed } = campaign;
+    let scene = Arc::new(Scene::new(Corpus::read(trial)?));
+    let mut random = StdRng::seed_from_u64(seed);
+    if strikes.is_empty() {
+        strikes = plan::shuffled(&mut random, faults, shape.isolated);
+    }
+    let (mut interruption, mut termination) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let lab = Arc::new(Lab::start(&crowd.contrail, &trial.join(LAB_FOLDER), shape)?);
+    let striking = spawn_blocking({
+        let (lab, scene, trial) = (lab.clone(), scene.clone(), trial.to_owned());
+        move || {
+            let _stopping = scene.stop.clone().drop_guard();
+            Nemesis { lab: &lab, scene: &scene, trial, random, began: None, remark: String::new() }
+                .run(&strikes)
+        }
+    });
+    let ending = scene.ending.clone();
+    tokio::spawn(async move {
+        tokio::select! { _ = interruption.recv() => {}, _ = termination.recv() => {} }
+        ending.cancel();
+    });
+    let loaded = load::run(trial, &lab.client_file(), &crowd, &scene).await;
+    scene.ending.cancel();
+    let struck = striking.await?;
+    loaded?;
+    load::audit(trial, &lab.client_file()).await?;
+    struck
+}
+
+impl Nemesis<'_> {
+    fn run(&mut self, strikes: &[Strike]) -> Result<()> {
+        self.await_service()?;
+        sleep(CALM);
+        for (index, &strike) in
+            strikes.iter().enumerate().take_while(|_| !self.scene.ending.is_cancelled())
+        {
+            eprintln!("fault {} of {}: {strike}", index + 1, strikes.len());
+            self.inflict(strike).with_context(|| format!("at the fault {strike}"))?;
+        }
+        Ok(())
+    }
+
+    fn inflict(&mut self, strike: Strike) -> Result<()> {
+        let struck = match strike {
+            Strike::One(kind, target) => self.strike_one(kind, target),
+            Strike::Several(disaster) => self.strike_several(disaster),
+        };
+        let lifted = history::now();
+        let healed = struck.and_then(|()| self.lab.heal());
+        let (began, (kind, target)) = (self.began.take().unwrap_or(lifted), strike.names());
+        let fault =
+            Fault { began, lifted, kind, target, recovered: healed.is_ok().then(history::now) };
+        fault_log::append(&self.trial, &fault, &std::mem::take(&mut self.remark))?;
+        healed.and_then(|()| self.await_service())
+    }
+
+    fn begin(&mut self) {
+        self.began.get_or_insert_with(history::now);
+    }
+
+    /// Waits until the queries that are running have ended, and a new query and upload too.
+    fn await_service(&self) -> Result<()> {
+        let (since, view) = (history::now(), self.scene.view());
+        let (running, uploads): (Vec<_>, _) =
+            (view.running.keys().cloned().collect(), view.uploads_ended);
+        drop(view);
+        lab::wait_until("the cluster to serve again", || {
+            let view = self.scene.view();
+            let is_drained = !running.iter().any(|query| view.running.contains_key(query));
+            Ok(is_drained && view.newest_answered > since && view.uploads_ended > uploads)
+        })
+    }
+
+    /// Returns as soon as a recording has been acknowledged. With machines down, none may be.
+    fn await_upload_within(&self, limit: Duration) {
+        let (deadline, uploads) = (Instant::now() + limit, self.scene.view().uploads_ended);
+        while self.scene.view().uploads_ended == uploads && Instant::now() < deadline {
+            sleep(Duration::from_millis(1));
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The kinds of fault, their targets, and the order in which they strike.
+
+use std::fmt;
+use std::str::FromStr;
+
+use clap::ValueEnum;
+use rand::{rngs::StdRng, seq::SliceRandom};
+
+use crate::fault_log::SEVERAL;
+
+/// Written `KIND:TARGET`, or as the name of a disaster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strike {
+    One(Kind, Target),
+    Several(Disaster),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Kind {
+    Kill,
+    /// Asked to end, and started again at once.
+    Restart,
+    Pause,
+    PausePastLease,
+    /// Runs a tenth of the time.
+    Slow,
+    EmptyDisk,
+    OldDisk,
+    DamagedDisk,
+    /// By an hour, forwards or backwards, and back again.
+    ClockJump,
+    /// Cut off from everything.
+    Isolate,
+    /// Cut off from the cluster, while clients still reach it.
+    Partition,
+    /// Cut off from the others of its own role alone.
+    PartitionPeers,
+    PartitionIncoming,
+    PartitionOutgoing,
+    FullDisk,
+    PowerLoss,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Target {
+    /// A node other than the coordinator, while a query has epochs left to replay.
+    WorkerReplay,
+    /// The same, when all of a query's epochs are sealed and it has no result yet.
+    WorkerPasses,
+    /// The same, when some of a query's results are out.
+    WorkerResults,
+    Coordinator,
+    /// The node from which a client is reading an answer.
+    Streamer,
+    EtcdLeader,
+    Monitor,
+    Storage,
+    Gateway,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Disaster {
+    /// Every machine loses power at once.
+    Blackout,
+    /// Two storage machines are destroyed right after an acknowledgement.
+    DestroyTwo,
+    /// The same, when only three were there to take the recording.
+    DestroyTwoOfThree,
+    /// Three of the five storage machines are down.
+    TooFewStorage,
+    /// The only members that are up are one that missed some writes and one that has forgotten them.
+    EtcdAmnesia,
+    MonitorAmnesia,
+}
+
+/// Each strike that the machines allow comes once, in random order, before any comes again.
+pub(crate) fn shuffled(random: &mut StdRng, count: usize, isolated: bool) -> Vec<Strike> {
+    let targets =
+        |&kind| Target::value_variants().iter().map(move |&target| Strike::One(kind, target));
+    let disasters = Disaster::value_variants().iter().copied().map(Strike::Several);
+    let mut deck: Vec<_> =
+        Kind::value_variants().iter().flat_map(targets).chain(disasters).collect();
+    deck.retain(|strike| strike.is_possible(isolated));
+    let mut strikes = Vec::new();
+    while strikes.len() < count {
+        deck.shuffle(random);
+        strikes.extend(deck.iter().take(count - strikes.len()));
+    }
+    strikes
+}
+
+impl Strike {
+    /// The words for its kind and its target.
+    pub(crate) fn names(self) -> (String, String) {
+        match self {
+            Strike::One(kind, target) => (name(&kind), name(&target)),
+            Strike::Several(disaster) => (name(&disaster), SEVERAL.into()),
+        }
+    }
+
+    fn is_possible(self, isolated: bool) -> bool {
+        use Kind::*;
+        match self {
+            // etcd reads the clock without the C library, so libfaketime cannot fool it.
+            Strike::One(ClockJump, Target::EtcdLeader) => false,
+            // Gateways do not talk to each other.
+            Strike::One(PartitionPeers, Target::Gateway) => false,
+            Strike::One(
+                Isolate | Partition | PartitionPeers | PartitionIncoming | PartitionOutgoing
+                | FullDisk | PowerLoss,
+                _,
+            ) => isolated,
+            _ => true,
+        }
+    }
+}
+
+impl FromStr for Strike {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Strike, String> {
+        match text.split_once(':') {
+            Some((kind, target)) => Ok(Strike::One(parse(kind)?, parse(target)?)),
+            None => parse(text).map(Strike::Several),
+        }
+    }
+}
+
+impl fmt::Display for Strike {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (kind, target) = self.names();
+        write!(formatter, "{kind}:{target}")
+    }
+}
+
+fn name(value: &impl ValueEnum) -> String {
+    value.to_possible_value().expect("no value is hidden").get_name().to_owned()
+}
+
+fn parse<T: ValueEnum>(word: &str) -> Result<T, String> {
+    T::from_str(word, false).map_err(|_| {
+        let names: Vec<_> = T::value_variants().iter().map(name).collect();
+        format!("`{word}` is none of {}", names.join(", "))
+    })
+}

@@ -1,0 +1,263 @@
+//! What clients sent and got back, one line of JSON for each exchange.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::sync::{LazyLock, Mutex};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+const FILE_NAME: &str = "history.jsonl";
+/// The client that reads everything back once the faults are over.
+pub(crate) const AUDITOR: &str = "auditor";
+
+/// Since 1970.
+pub(crate) type Seconds = f64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Exchange {
+    pub client: String,
+    /// A URL, or the program that chose one.
+    pub node: String,
+    pub began: Seconds,
+    pub ended: Seconds,
+    pub request: Request,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Request {
+    IssueToken,
+    BeginUpload {
+        recording: String,
+    },
+    PutChunk {
+        recording: String,
+        chunk: String,
+    },
+    /// Its success acknowledges the recording.
+    Save {
+        recording: String,
+        run: usize,
+        chunks: Vec<String>,
+    },
+    /// `hash` names a chunk, or the manifest if it is the recording's own ID.
+    Fetch {
+        recording: String,
+        hash: String,
+    },
+    Delete {
+        recording: String,
+    },
+    Submit(Submission),
+    Status {
+        query: String,
+    },
+    Cancel {
+        query: String,
+    },
+    Results {
+        query: String,
+        after: Option<u64>,
+    },
+    ListQueries,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Submission {
+    pub mark: Mark,
+    pub recording: String,
+    pub run: usize,
+    pub question: usize,
+}
+
+/// A submission's idempotency key. It is also written into the query, as a sink that lies far past
+/// the end of any run, so that a saved query shows which submission made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Mark(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Reply {
+    /// Nothing came back, so the request may or may not have taken effect.
+    Lost(String),
+    /// Something came back that the API does not describe.
+    Garbled(String),
+    Refused(Refusal),
+    Done,
+    Saved {
+        recording: String,
+    },
+    Object {
+        blake3: String,
+    },
+    Query(Status),
+    Queries(Vec<Status>),
+    Rows(Rows),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Refusal {
+    pub code: String,
+    pub message: String,
+    pub retry_after_seconds: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub id: String,
+    pub state: State,
+    pub mark: Option<Mark>,
+    #[serde(default)]
+    pub coordinator: String,
+    #[serde(default)]
+    pub attempts: u32,
+    pub progress: Option<Progress>,
+    pub answer: Option<Digest>,
+    pub error: Option<Refusal>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum State {
+    #[default]
+    Running,
+    Done,
+    Failed,
+    Cancelled,
+}
+
+/// The parts of a query's progress that change only when it moves.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub epochs: u32,
+    pub epochs_done: u32,
+    pub epochs_reused: u32,
+    pub instructions_done: String,
+    pub forward_position: Option<String>,
+    pub backward_position: Option<String>,
+    pub answer_bytes: String,
+}
+
+/// Stands for some canonical text. The numbers are strings, as the API writes them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Digest {
+    pub rows: String,
+    pub bytes: String,
+    pub sha256: String,
+}
+
+/// What one connection to a query's results delivered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Rows {
+    pub text: Digest,
+    pub last_sink: Option<u64>,
+    pub ending: Ending,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Ending {
+    /// The end marker, which describes the whole answer.
+    End(Digest),
+    /// A command exited with success.
+    Exited,
+    Error(Refusal),
+    /// The connection failed or fell silent, or the client hung up.
+    Broken(String),
+}
+
+#[derive(Debug)]
+pub(crate) struct Writer(Mutex<File>);
+
+impl Writer {
+    pub(crate) fn append_to(folder: &Path) -> Result<Writer> {
+        let path = folder.join(FILE_NAME);
+        let file = File::options().create(true).append(true).open(&path);
+        Ok(Writer(Mutex::new(file.with_context(|| format!("cannot write {}", path.display()))?)))
+    }
+
+    pub(crate) fn write(&self, exchange: &Exchange) {
+        let mut line = serde_json::to_vec(exchange).expect("an exchange is JSON");
+        line.push(b'\n');
+        // A history with a hole proves nothing, so there is no use in going on.
+        self.0.lock().unwrap().write_all(&line).expect("the history can be written");
+    }
+}
+
+/// In the order in which the exchanges ended.
+pub(crate) fn read(folder: &Path) -> Result<Vec<Exchange>> {
+    let path = folder.join(FILE_NAME);
+    let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut exchanges: Vec<Exchange> = Vec::new();
+    for (index, line) in BufReader::new(file).lines().enumerate() {
+        let place = || format!("{}, line {}", path.display(), index + 1);
+        exchanges.push(serde_json::from_str(&line?).with_context(place)?);
+    }
+    exchanges.sort_by(|one, other| one.ended.total_cmp(&other.ended));
+    Ok(exchanges)
+}
+
+/// Never jumps, even if this machine's clock is set meanwhile.
+pub(crate) fn now() -> Seconds {
+    static START: LazyLock<(SystemTime, Instant)> =
+        LazyLock::new(|| (SystemTime::now(), Instant::now()));
+    (START.0.duration_since(UNIX_EPOCH).unwrap_or_default() + START.1.elapsed()).as_secs_f64()
+}
+
+impl Mark {
+    pub(crate) const LEAST: u64 = 1 << 62;
+
+    pub(crate) fn fresh() -> Mark {
+        Mark(rand::random_range(Mark::LEAST..u64::MAX))
+    }
+}
+
+impl Digest {
+    pub(crate) fn of(text: &[u8]) -> Digest {
+        Digest {
+            rows: text.iter().filter(|&&byte| byte == b'\n').count().to_string(),
+            bytes: text.len().to_string(),
+            sha256: hex::encode(<sha2::Sha256 as sha2::Digest>::digest(text)),
+        }
+    }
+}
+
+impl Rows {
+    /// Of `text`, only whole lines count.
+    pub(crate) fn new(text: &[u8], ending: Ending) -> Rows {
+        let whole = text.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+        let text = if ending == Ending::Exited { text } else { &text[..whole] };
+        let last_sink = String::from_utf8_lossy(text).lines().next_back().and_then(sink_of);
+        Rows { text: Digest::of(text), last_sink, ending }
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        matches!(self.ending, Ending::End(_) | Ending::Exited)
+    }
+}
+
+impl Reply {
+    /// The code of an error, whether it came in place of a stream or at the end of one.
+    pub(crate) fn code(&self) -> Option<&str> {
+        match self {
+            Reply::Refused(refusal) | Reply::Rows(Rows { ending: Ending::Error(refusal), .. }) => {
+                Some(&refusal.code)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether it leaves open what happened, so that a client should ask again.
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self, Reply::Lost(_) | Reply::Rows(Rows { ending: Ending::Broken(_), .. }))
+            || matches!(self.code(), Some("unavailable" | "internal"))
+    }
+}
+
+pub(crate) fn sink_of(line: &str) -> Option<u64> {
+    line.split_once('\t')?.0.parse().ok()
+}

@@ -1,0 +1,263 @@
+//! A cluster on this machine for faults to strike, made as an operator would make one.
+
+mod disk;
+mod network;
+
+use std::fmt::Write;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+
+pub(crate) use disk::Disk;
+pub(crate) use network::Cut;
+use network::Network;
+
+use crate::load::SETTLE_LIMIT;
+
+const POLL: Duration = Duration::from_millis(100);
+/// How far from a host's first port an etcd member serves clients.
+const ETCD_CLIENT_PORT: u16 = 3;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Shape {
+    #[arg(long, default_value_t = 5)]
+    pub nodes: usize,
+    #[arg(long, default_value_t = 2)]
+    pub cores_per_node: u32,
+    /// Give each process a network namespace and a file system of its own. It needs root.
+    /// Without it there are no partitions, full disks or lost writes.
+    #[arg(long)]
+    pub isolated: bool,
+}
+
+/// Dropping it stops every process, and removes all but the logs.
+#[derive(Debug)]
+pub(crate) struct Lab {
+    contrail: PathBuf,
+    folder: PathBuf,
+    network: Network,
+    pub machines: Vec<Machine>,
+}
+
+/// A host that runs one process.
+#[derive(Debug)]
+pub(crate) struct Machine {
+    pub name: String,
+    pub role: Role,
+    pub address: String,
+    pub disk: Disk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Etcd,
+    Monitor,
+    Storage,
+    Gateway,
+    Node,
+}
+
+/// An entry of `contrail cluster status --json`.
+#[derive(Debug, Deserialize)]
+struct Process {
+    name: String,
+    pid: Option<i32>,
+    state: String,
+    detail: String,
+}
+
+impl Lab {
+    pub(crate) fn start(contrail: &Path, folder: &Path, shape: Shape) -> Result<Lab> {
+        fs::create_dir(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+        let (contrail, folder) = (contrail.canonicalize()?, folder.canonicalize()?);
+        let mut lab =
+            Lab { contrail, folder, network: Network::new(shape.isolated)?, machines: Vec::new() };
+        let mut text = format!(
+            "[defaults]\nfirst_port = {}\ncores = {}\nmemory = '{}GiB'\nstorage_size = '6GiB'\n\
+             summary_cache = '128MiB'\nchunk_cache = '64MiB'\nlogs = {:?}\n",
+            lab.network.first_port,
+            shape.cores_per_node,
+            shape.cores_per_node * 2,
+            lab.folder.join("logs"),
+        );
+        let counts = [
+            (Role::Etcd, 3),
+            (Role::Monitor, 3),
+            (Role::Storage, 5),
+            (Role::Gateway, 2),
+            (Role::Node, shape.nodes),
+        ];
+        for (role, index) in
+            counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
+        {
+            let word = format!("{role:?}").to_lowercase();
+            let name = format!("{word}-{index}");
+            let address = lab.network.add_host(&name)?;
+            let disk = Disk::new(lab.folder.join("disks").join(&name), shape.isolated)?;
+            writeln!(text, "[[host]]\nname = '{name}'\naddress = '{address}'\nroles = ['{word}']")?;
+            writeln!(text, "resources.data = {:?}", disk.folder)?;
+            if let Some(namespace) = lab.network.namespace(&name) {
+                writeln!(text, "namespace = '{namespace}'")?;
+            }
+            lab.machines.push(Machine { name, role, address, disk });
+        }
+        let file = lab.folder.join("hosts.toml");
+        fs::write(&file, text)?;
+        run(lab.command("init").arg(file))?;
+        run(&mut lab.command("up"))?;
+        Ok(lab)
+    }
+
+    pub(crate) fn client_file(&self) -> PathBuf {
+        self.folder.join("client.toml")
+    }
+
+    pub(crate) fn with_role(&self, role: Role) -> Vec<&Machine> {
+        self.machines.iter().filter(|machine| machine.role == role).collect()
+    }
+
+    /// The machine's daemon, then the keeper that is its parent; or none, if it is down.
+    pub(crate) fn pids(&self, machine: &Machine) -> Result<Vec<Pid>> {
+        let process = self.processes()?.into_iter().find(|process| process.name == machine.name);
+        let Some(daemon) = process.and_then(|process| process.pid) else { return Ok(Vec::new()) };
+        let status = fs::read_to_string(format!("/proc/{daemon}/status")).unwrap_or_default();
+        let parent =
+            status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok());
+        // An orphan's parent is not ours to signal.
+        let is_keeper = |pid: &i32| {
+            let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+            command.contains(&*self.folder.to_string_lossy())
+        };
+        Ok([daemon].into_iter().chain(parent.filter(is_keeper)).filter_map(Pid::from_raw).collect())
+    }
+
+    /// Kills the machines together, and returns when they are gone.
+    pub(crate) fn kill(&self, machines: &[&Machine]) -> Result<()> {
+        let pids = machines.iter().map(|machine| self.pids(machine)).collect::<Result<Vec<_>>>()?;
+        end(&pids.concat(), Signal::KILL)
+    }
+
+    /// Starts them together, and does not wait until they are ready.
+    pub(crate) fn begin_start(
+        &self,
+        machines: &[&Machine],
+        environment: &[(&str, String)],
+    ) -> Result<()> {
+        let start = |machine: &&Machine| {
+            let mut command = self.command("start");
+            command.arg(&machine.name).envs(environment.iter().cloned());
+            command.stderr(std::process::Stdio::null()).spawn()
+        };
+        // A start that fails shows when the cluster does not heal.
+        for mut child in machines.iter().map(start).collect::<Result<Vec<_>, _>>()? {
+            child.wait()?;
+        }
+        Ok(())
+    }
+
+    /// Starts whatever is down, as a supervisor would, until all are ready and have no remark,
+    /// which for a storage daemon means that it has been filled.
+    pub(crate) fn heal(&self) -> Result<()> {
+        let deadline = Instant::now() + SETTLE_LIMIT;
+        loop {
+            let mut unready = self.processes()?;
+            unready.retain(|process| process.state != "ready" || !process.detail.is_empty());
+            if unready.is_empty() {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "the cluster does not heal: {unready:?}");
+            let is_down = |machine: &&Machine| {
+                unready.iter().any(|each| each.name == machine.name && each.state == "down")
+            };
+            self.begin_start(&self.machines.iter().filter(is_down).collect::<Vec<_>>(), &[])?;
+            sleep(POLL);
+        }
+    }
+
+    /// Cuts the machine off from `others`, or lifts all its cuts if there are none.
+    pub(crate) fn cut(&self, machine: &Machine, cut: Cut, others: &[String]) -> Result<()> {
+        self.network.cut(&machine.name, cut, others)
+    }
+
+    pub(crate) fn client_address(&self) -> String {
+        self.network.address(1)
+    }
+
+    /// Asks the member itself, with its own certificate.
+    pub(crate) fn is_etcd_leader(&self, machine: &Machine) -> Result<bool> {
+        let read = |name| fs::read(self.folder.join("hosts").join(&machine.name).join(name));
+        let identity =
+            reqwest::Identity::from_pem(&[read("certificate.pem")?, read("key.pem")?].concat())?;
+        let authority = reqwest::Certificate::from_pem(&read("ca.pem")?)?;
+        let http = reqwest::Client::builder().identity(identity).tls_certs_only([authority]);
+        let http = http.no_proxy().http1_only().timeout(SETTLE_LIMIT).build()?;
+        let url = format!(
+            "https://{}:{}/metrics",
+            machine.address,
+            self.network.first_port + ETCD_CLIENT_PORT
+        );
+        let metrics = tokio::runtime::Handle::current()
+            .block_on(async { http.get(url).send().await?.text().await });
+        Ok(metrics?.lines().any(|line| line == "etcd_server_is_leader 1"))
+    }
+
+    fn processes(&self) -> Result<Vec<Process>> {
+        let status: serde_json::Value =
+            serde_json::from_str(&run(self.command("status").arg("--json"))?)?;
+        Ok(Vec::deserialize(&status["processes"])?)
+    }
+
+    fn command(&self, action: &str) -> Command {
+        let mut command = Command::new(&self.contrail);
+        command.args(["cluster", action, "--dir"]).arg(&self.folder);
+        command
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        if let Err(error) = run(&mut self.command("down")) {
+            eprintln!("cannot stop the cluster: {error:#}");
+        }
+    }
+}
+
+/// A process may end by itself at any moment, so one that is gone is no error.
+pub(crate) fn signal(pids: &[Pid], signal: Signal) {
+    pids.iter().for_each(|&pid| _ = kill_process(pid, signal));
+}
+
+/// Sends the signal, and waits until the processes have let go of their files.
+pub(crate) fn end(pids: &[Pid], how: Signal) -> Result<()> {
+    signal(pids, how);
+    let is_gone = |pid: &Pid| {
+        let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
+        let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+        threads.map_or(0, Iterator::count) <= 1
+            && status.ok().is_none_or(|text| text.contains("State:\tZ"))
+    };
+    wait_until("the end of a process", || Ok(pids.iter().all(is_gone)))
+}
+
+pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + SETTLE_LIMIT;
+    while !holds()? {
+        ensure!(Instant::now() < deadline, "waited {SETTLE_LIMIT:?} in vain for {what}");
+        sleep(POLL / 5);
+    }
+    Ok(())
+}
+
+fn run(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    if !output.status.success() {
+        bail!("{command:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    }
+    Ok(String::from_utf8(output.stdout)?)
+}

@@ -1,0 +1,88 @@
+//! A user who submits one query after another, watches each, and reads its answer.
+
+use std::time::Duration;
+
+use contrail_query::{Range, Term};
+use futures::{StreamExt, stream};
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::http::{self, Body, Call, Client};
+use super::{Scene, results};
+use crate::corpus::Corpus;
+use crate::history::{self, Reply, Request, State, Submission};
+
+/// How often a running query's status is asked for. Stalls are measured to about this.
+const WATCH_INTERVAL: Duration = Duration::from_millis(150);
+/// Requests to a silent node pile up, and must not keep the next from going to another.
+const WATCHES_AT_ONCE: usize = 64;
+const WATCH_DOUBLINGS: u32 = 3;
+/// Far less than the cluster asks for, to keep it full.
+pub(super) const BUSY_PAUSE: Duration = Duration::from_millis(200);
+/// One query in this many is cancelled, within the time that follows.
+const CANCEL_ONE_IN: u32 = 10;
+const CANCEL_MILLISECONDS_MAX: u64 = 1500;
+/// One submission in this many goes to two nodes at once, and as many are repeated at the end.
+const REPEAT_ONE_IN: u32 = 5;
+
+pub(super) async fn run(client: Client, scene: &Scene) {
+    while let Some(submission) = scene.next_submission().await {
+        let (call, submitted) = (submit_call(&scene.corpus, &submission), history::now());
+        let twin = async {
+            if rand::random_ratio(1, REPEAT_ONE_IN) {
+                client.attempt(&call, http::patience(0)).await;
+            }
+        };
+        let ((reply, _), ()) = tokio::join!(client.insist(&call), twin);
+        let Reply::Query(status) = reply else {
+            sleep(BUSY_PAUSE).await;
+            continue;
+        };
+        let query = &status.id;
+        let reading = results::follow(&client, query, |node| scene.streams_from(query, node));
+        if tokio::join!(reading, watch(&client, query, scene), maybe_cancel(&client, query)).0 {
+            scene.answered(submitted);
+        }
+        scene.query_ended(query);
+        if rand::random_ratio(1, REPEAT_ONE_IN) {
+            client.attempt(&call, http::patience(0)).await;
+        }
+    }
+}
+
+pub(super) fn submit_call(corpus: &Corpus, submission: &Submission) -> Call {
+    let body = json!({ "recording": submission.recording, "query": spec(corpus, submission) });
+    let request = Request::Submit(submission.clone());
+    Call::new(request, Method::POST, "/v1/queries".into(), Body::Json(body))
+}
+
+pub(super) fn spec(corpus: &Corpus, submission: &Submission) -> Value {
+    let mut query = corpus.runs[submission.run].questions[submission.question].query.clone();
+    query.sinks.terms.push(Term { events: Range::only(submission.mark.0), ..Term::EVERYTHING });
+    serde_json::from_str(&query.to_json()).expect("a query is JSON")
+}
+
+/// Returns once the query is no longer running, or no longer known.
+pub(super) async fn watch(client: &Client, query: &str, scene: &Scene) {
+    let call = Call::status(query);
+    let ticks = stream::repeat(()).then(|()| sleep(WATCH_INTERVAL));
+    let attempts = ticks.map(|()| client.attempt(&call, http::patience(WATCH_DOUBLINGS)));
+    let mut replies = std::pin::pin!(attempts.buffer_unordered(WATCHES_AT_ONCE));
+    while let Some((reply, _)) = replies.next().await {
+        match reply {
+            Reply::Query(status) if status.state == State::Running => scene.query_runs(status),
+            reply if reply.is_open() => {}
+            _ => return,
+        }
+    }
+}
+
+async fn maybe_cancel(client: &Client, query: &str) {
+    if rand::random_ratio(1, CANCEL_ONE_IN) {
+        sleep(Duration::from_millis(rand::random_range(0..CANCEL_MILLISECONDS_MAX))).await;
+        let (request, path) =
+            (Request::Cancel { query: query.into() }, format!("/v1/queries/{query}/cancel"));
+        client.insist(&Call::new(request, Method::POST, path, Body::None)).await;
+    }
+}

@@ -1,0 +1,144 @@
+//! Reading an answer, over as many connections and nodes as it takes.
+
+use std::time::Duration;
+
+use contrail_query::{Range, Row};
+use serde::Deserialize;
+use tokio::time::{sleep, timeout};
+
+use super::http::{self, Call, Client, RETRY_PAUSE, SILENCE};
+use crate::history::{Digest, Ending, Refusal, Reply, Request, Rows};
+
+/// A client that hangs up on purpose does so after at most this many bytes of rows.
+const HANG_UP_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug)]
+enum Format {
+    Canonical,
+    Ndjson,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Note {
+    Progress(serde::de::IgnoredAny),
+    End(Digest),
+    Error(Refusal),
+}
+
+#[derive(Debug, Deserialize)]
+struct JsonRow {
+    sink: String,
+    sources: Vec<[String; 2]>,
+}
+
+/// One connection's settings, and the rows that it has delivered.
+#[derive(Debug)]
+struct Connection {
+    format: Format,
+    patience: Duration,
+    hang_up_bytes: usize,
+    text: Vec<u8>,
+}
+
+/// Reads until the answer's end or an error that is final, and says whether it was the end. Half of the connections are dropped
+/// midway, and the cursor then resumes on any node. `connected` is told each node in turn.
+pub(super) async fn follow(client: &Client, query: &str, connected: impl Fn(&str)) -> bool {
+    let (mut after, mut silences) = (None, 0);
+    loop {
+        let node = client.any_node();
+        connected(node);
+        let scale = HANG_UP_BYTES_MAX >> rand::random_range(0..HANG_UP_BYTES_MAX.ilog2());
+        let connection = Connection {
+            format: if rand::random() { Format::Canonical } else { Format::Ndjson },
+            patience: http::patience(silences),
+            hang_up_bytes: if rand::random() { rand::random_range(1..=scale) } else { usize::MAX },
+            text: Vec::new(),
+        };
+        let mut pending = client.begin(node, Request::Results { query: query.into(), after });
+        pending.reply = connection.read(client, node, query, after).await;
+        match &pending.reply {
+            reply if !reply.is_open() => {
+                return matches!(reply, Reply::Rows(rows) if rows.is_complete());
+            }
+            Reply::Rows(Rows { last_sink: Some(sink), .. }) => (after, silences) = (Some(*sink), 0),
+            reply => {
+                let silent = Ending::Broken(SILENCE.into());
+                silences += u32::from(matches!(reply, Reply::Rows(rows) if rows.ending == silent));
+                drop(pending);
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+}
+
+impl Connection {
+    async fn read(mut self, client: &Client, node: &str, query: &str, after: Option<u64>) -> Reply {
+        let format = format!("{:?}", self.format).to_lowercase();
+        let cursor = after.map(|sink| format!("&after={sink}")).unwrap_or_default();
+        let path = format!("/v1/queries/{query}/results?format={format}{cursor}");
+        let call = Call::get(Request::Results { query: query.into(), after }, path);
+        let opening = async { http::accept(client.build(node, &call).send().await).await };
+        let mut response = match timeout(self.patience, opening).await {
+            Ok(Ok(response)) => response,
+            Ok(Err(reply)) => return reply,
+            Err(_) => return self.broken(SILENCE),
+        };
+        let mut unread = Vec::new();
+        loop {
+            match timeout(self.patience, response.chunk()).await {
+                Ok(Ok(Some(bytes))) => unread.extend(bytes),
+                Ok(Ok(None)) => return self.broken("it stopped with no marker"),
+                Ok(Err(error)) => return self.broken(&error.to_string()),
+                Err(_) => return self.broken(SILENCE),
+            }
+            let whole = unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+            for line in unread[..whole].split_inclusive(|&byte| byte == b'\n') {
+                match self.take(line) {
+                    Some(None) if self.text.len() < self.hang_up_bytes => {}
+                    Some(None) => return self.broken("the client hung up"),
+                    Some(Some(ending)) => return Reply::Rows(Rows::new(&self.text, ending)),
+                    None => return Reply::Garbled(String::from_utf8_lossy(line).into()),
+                }
+            }
+            unread.drain(..whole);
+        }
+    }
+
+    /// Gives nothing for a line that makes no sense, and otherwise the ending, if it is one.
+    fn take(&mut self, line: &[u8]) -> Option<Option<Ending>> {
+        let note = match (self.format, line) {
+            (Format::Canonical, [b'#', note @ ..]) => note,
+            (Format::Canonical, row) => {
+                self.text.extend(row);
+                return Some(None);
+            }
+            (Format::Ndjson, line) => match serde_json::from_slice::<JsonRow>(line) {
+                Ok(row) => {
+                    row.parse()?.write_canonical(&mut self.text);
+                    return Some(None);
+                }
+                Err(_) => line,
+            },
+        };
+        Some(match serde_json::from_slice(note).ok()? {
+            Note::Progress(_) => None,
+            Note::End(digest) => Some(Ending::End(digest)),
+            Note::Error(refusal) => Some(Ending::Error(refusal)),
+        })
+    }
+
+    fn broken(&self, reason: &str) -> Reply {
+        Reply::Rows(Rows::new(&self.text, Ending::Broken(reason.into())))
+    }
+}
+
+impl JsonRow {
+    fn parse(&self) -> Option<Row> {
+        let run = |[first, last]: &[String; 2]| {
+            Some(Range { first: first.parse().ok()?, last: last.parse().ok()? })
+        };
+        let sources = self.sources.iter().map(run).collect::<Option<_>>()?;
+        Some(Row { sink: self.sink.parse().ok()?, sources })
+    }
+}

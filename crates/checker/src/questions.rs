@@ -1,0 +1,42 @@
+//! Questions of each class that the design expects, with spans that cross many epochs.
+
+use anyhow::{Context, Result};
+use contrail_machine::EventNumber;
+use contrail_query::{Grain, Policy, Query, Range, Selector, Term};
+use contrail_recording::{Recording, Side};
+use rand::{Rng, rngs::StdRng};
+
+/// Blocking.
+pub(crate) fn draw(random: &mut StdRng, recording: &Recording) -> Result<Query> {
+    let (inputs, outputs) = (recording.facts().inputs, recording.facts().outputs);
+    let early_input = random.random_range(0..=inputs / 4);
+    let late_output = outputs - 1 - random.random_range(0..=outputs / 10);
+    let events = |first, last| select(Term { events: Range { first, last }, ..Term::EVERYTHING });
+    let everything = Selector::everything;
+    let mut policy = if random.random_ratio(1, 4) { Policy::Copy } else { Policy::Data };
+    let mut grain = if random.random_ratio(1, 3) { Grain::Event } else { Grain::Byte };
+    let (sources, sinks) = match random.random_range(0..8) {
+        0 | 1 => (everything(), events(late_output, late_output)),
+        2 => (events(early_input, early_input), everything()),
+        3 => {
+            // With many sources, the oracle takes far too long under this policy.
+            policy = Policy::Index;
+            (events(early_input, early_input), events(late_output, outputs))
+        }
+        4 | 5 => (events(early_input, early_input + inputs / 20), events(outputs / 2, late_output)),
+        6 => {
+            let event = recording.event(Side::Outputs, EventNumber(late_output))?;
+            let channel = event.context("the run has no such output")?.channel.0.into();
+            (everything(), select(Term { channels: Range::only(channel), ..Term::EVERYTHING }))
+        }
+        _ => {
+            grain = Grain::Event;
+            (everything(), everything())
+        }
+    };
+    Ok(Query { sources, sinks, policy, grain })
+}
+
+fn select(term: Term) -> Selector {
+    Selector { terms: vec![term] }
+}
