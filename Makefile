@@ -1,11 +1,15 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: bundle build test lint simulate
+.PHONY: bundle build demo test lint simulate
 
 # Leaves the program at target/release/contrail.
 build:
 	@scripts/set-up build
 	cargo build --release --locked --bin contrail
+
+# Records the routing server, and answers a backward and a forward query with no server.
+demo: build
+	@scripts/demo target/release/contrail target/demo
 
 test:
 	@scripts/set-up build cluster test

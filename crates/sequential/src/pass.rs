@@ -13,6 +13,8 @@ use crate::{
 
 /// The least garbage that is worth a collection.
 const GARBAGE_BYTES_MIN: u64 = 16 << 20;
+/// Waiting for garbage in proportion to what is live keeps the total cost of collecting linear.
+const GARBAGE_PER_LIVE_BYTE: u64 = 2;
 /// The budget is spent once a collection leaves less than this share of it free, since going on
 /// would mean doing little but collect.
 const FREE_SHARE_MIN: u64 = 8;
@@ -26,14 +28,13 @@ pub struct Pass<'a> {
     report: &'a mut dyn FnMut(Row) -> ControlFlow<()>,
     budget_bytes: u64,
     collect_at_bytes: u64,
+    list_at_bytes: u64,
     stop: Option<Stop>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the sequential pass needs more than {} MiB for its sets", budget_bytes >> 20)]
-pub struct OverBudget {
-    pub budget_bytes: u64,
-}
+#[error("the sequential pass does not fit in the memory allowed")]
+pub struct OverBudget;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stop {
@@ -56,7 +57,7 @@ impl<'a> Pass<'a> {
         };
         let budget_bytes = budget_bytes.min(Sets::USED_BYTES_MAX);
         let collect_at_bytes = GARBAGE_BYTES_MIN.min(budget_bytes);
-        Pass { query, taint, report, budget_bytes, collect_at_bytes, stop: None }
+        Pass { query, taint, report, budget_bytes, collect_at_bytes, list_at_bytes: 0, stop: None }
     }
 
     pub fn has_stopped(&self) -> bool {
@@ -66,7 +67,7 @@ impl<'a> Pass<'a> {
     /// Fails if rows are missing for want of memory.
     pub fn finish(self) -> Result<(), OverBudget> {
         match self.stop {
-            Some(Stop::OverBudget) => Err(OverBudget { budget_bytes: self.budget_bytes }),
+            Some(Stop::OverBudget) => Err(OverBudget),
             Some(Stop::Asked) | None => Ok(()),
         }
     }
@@ -86,14 +87,23 @@ impl<'a> Pass<'a> {
         self.taint.sets.used_bytes() + self.taint.memory.size_bytes()
     }
 
-    /// Lets the size double before the next time, which keeps the total cost linear.
+    /// Listing costs several collections, so it waits until what is live has doubled.
     #[cold]
     fn collect(&mut self) {
+        let full = self.budget_bytes - self.budget_bytes / FREE_SHARE_MIN;
         let Taint { sets, registers, memory, .. } = &mut self.taint;
-        sets.collect(registers.as_flattened().iter().copied().chain(memory.sets()));
-        let live = self.used_bytes();
-        self.collect_at_bytes = (live + live.max(GARBAGE_BYTES_MIN)).min(self.budget_bytes);
-        if live > self.budget_bytes - self.budget_bytes / FREE_SHARE_MIN {
+        let roots = registers.as_flattened().iter().copied().chain(memory.sets());
+        let roots = roots.filter(|&root| root != Set::EMPTY);
+        sets.collect(roots.clone());
+        if sets.used_bytes() > self.list_at_bytes.min(full.saturating_sub(memory.size_bytes())) {
+            sets.list_large(roots.clone());
+            sets.collect(roots);
+            self.list_at_bytes = 2 * sets.used_bytes();
+        }
+        let live = sets.used_bytes() + memory.size_bytes();
+        let garbage = GARBAGE_BYTES_MIN.max(GARBAGE_PER_LIVE_BYTE * live);
+        self.collect_at_bytes = self.budget_bytes.min(live + garbage);
+        if live > full {
             self.stop = Some(Stop::OverBudget);
         }
     }

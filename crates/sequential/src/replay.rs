@@ -55,10 +55,8 @@ impl<'a> Plan<'a> {
         if self.span.is_empty() {
             return Ok(());
         }
-        let budget_bytes = memory_bytes.saturating_sub(self.recording.memory_needed());
-        if budget_bytes == 0 {
-            return Err(OverBudget { budget_bytes }.into());
-        }
+        let budget_bytes =
+            memory_bytes.checked_sub(self.recording.memory_needed()).ok_or(OverBudget)?;
         let batch = RefCell::new(Batch { rows: Vec::new(), runs: 0, done: 0, report });
         let mut add = |row| batch.borrow_mut().add(row);
         let mut pass = Pass::new(self.query, budget_bytes, &mut add);

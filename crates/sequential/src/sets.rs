@@ -14,7 +14,7 @@ use contrail_query::Range;
 const FEW_SOURCES: u64 = 2048;
 /// A graph of fewer nodes than this is never worth replacing with a list.
 const GRAPH_NODES_MIN: usize = 32;
-/// How much work a collection may spend on listing a set, for each node that this may free.
+/// How much work may go into listing a large set, for each node that this may free.
 const WORK_PER_NODE_MAX: usize = 4;
 /// What the allocator needs for a list, beyond its members.
 const LIST_OVERHEAD_BYTES: usize = 48;
@@ -114,19 +114,22 @@ impl Sets {
         members
     }
 
-    /// Frees every node that no root needs. First it lists each root that alone keeps a large
-    /// graph alive, or a loop that adds the same sources for ever would fill memory.
-    pub(crate) fn collect(&mut self, roots: impl Iterator<Item = Set> + Clone) {
-        let roots = roots.filter(|&root| root != Set::EMPTY);
-        let large: Vec<_> = (roots.clone().map(|root| (root, self.mark(root))))
+    /// Lists each root that alone keeps a large graph alive, so that a collection can free it.
+    /// Without this, a loop that adds the same sources for ever would fill memory.
+    pub(crate) fn list_large(&mut self, roots: impl Iterator<Item = Set>) {
+        let large: Vec<_> = (roots.map(|root| (root, self.mark(root))))
             .filter(|&(_, nodes)| nodes >= GRAPH_NODES_MIN)
             .collect();
         self.places.fill(UNREACHED);
         for (root, nodes) in large {
             self.list(root, nodes * WORK_PER_NODE_MAX);
         }
+    }
 
+    /// Frees every node that no root needs.
+    pub(crate) fn collect(&mut self, roots: impl Iterator<Item = Set>) {
         roots.for_each(|root| _ = self.mark(root));
+        self.places[Set::EMPTY.index()] = UNREACHED;
         self.used_bytes = 0;
         for (node, place) in self.nodes.iter_mut().zip(&mut self.places).skip(1) {
             if std::mem::replace(place, UNREACHED) != UNREACHED {
@@ -305,7 +308,8 @@ mod tests {
                 let [a, b, to] = [(); 3].map(|()| random.random_range(0..held.len()));
                 match random.random_range(0..200) {
                     0 => sets.collect(held.iter().map(|(set, _)| *set)),
-                    1..4 => {
+                    1 => sets.list_large(held.iter().map(|(set, _)| *set)),
+                    2..4 => {
                         let runs = sets.members(&[held[b].0, held[a].0]).of(1);
                         assert!(runs.is_sorted_by(|left, right| left.last + 1 < right.first));
                         let members = runs.iter().flat_map(|run| run.first..=run.last);
@@ -326,6 +330,7 @@ mod tests {
         let (mut sum, mut sizes) = (Set::EMPTY, Vec::new());
         for _ in 0..50 {
             sum = table.iter().fold(sum, |sum, &entry| sets.union(sum, entry));
+            sets.list_large([sum].into_iter());
             sets.collect(table.iter().copied().chain([sum]));
             sizes.push(sets.used_bytes());
         }

@@ -51,7 +51,7 @@ fn a_small_budget_gives_the_same_answer_or_an_error_after_a_true_beginning() {
         assert!(answer_within(&guest, 1 << 19) == (whole.clone(), Ok(())), "seed {seed}");
 
         let (beginning, outcome) = answer_within(&guest, 1 << 15);
-        assert_eq!(outcome, Err(OverBudget { budget_bytes: 1 << 15 }), "seed {seed}");
+        assert_eq!(outcome, Err(OverBudget), "seed {seed}");
         assert!(whole.starts_with(&beginning), "seed {seed}");
     }
 }
