@@ -4,6 +4,7 @@
 //! All decisions are made by a `pipeline::Peer`. This crate gives it threads, ticks, memory, a
 //! disk and messages.
 
+mod allocator;
 mod driver;
 mod meter;
 mod run;
@@ -65,6 +66,7 @@ impl Engine {
         library: Arc<dyn Library>,
         transport: Arc<dyn Transport>,
     ) -> io::Result<Engine> {
+        allocator::return_large_blocks_at_once();
         Driver::start(id, config, library, transport).map(Engine)
     }
 

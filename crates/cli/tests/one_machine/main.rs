@@ -5,3 +5,4 @@ mod commands;
 mod conformance;
 mod guests;
 mod harness;
+mod resources;

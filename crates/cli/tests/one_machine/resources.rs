@@ -1,0 +1,75 @@
+//! `--memory`, `--cache` and `--jobs` change what a query costs and never its answer, as
+//! `contrail bench` shows.
+
+use serde_json::Value;
+
+use crate::harness::Folder;
+
+/// The ten seconds from 11:55.
+const LATE_OUTPUTS_UNDER_INDEX: &str =
+    r#"{"sinks": [{"time": [1772452500000000000, 1772452510000000000]}], "policy": "index"}"#;
+
+fn generated(guest: &str, instructions: &str) -> Folder {
+    let folder = Folder::new();
+    folder.ok(&format!("contrail generate {guest} --instructions {instructions} --out rec"));
+    folder
+}
+
+fn bench(folder: &Folder, options: &str) -> Value {
+    folder.json(&format!("contrail bench rec --json {options}"))["runs"][0].take()
+}
+
+fn peak_mebibytes(run: &Value) -> u64 {
+    run["peak_memory_bytes"].as_u64().unwrap().div_ceil(1 << 20)
+}
+
+fn has_phase(run: &Value, name: &str) -> bool {
+    run["phases"].as_array().unwrap().iter().any(|phase| phase["name"] == name)
+}
+
+#[test]
+fn bench_times_every_way_and_each_phase() {
+    let table = generated("routing", "1e7").ok("contrail bench rec --jobs 2");
+    for row in ["\nreplay ", "\noracle ", "\nengine ", "\n  log ", "\n  carry ", "\nengine: "] {
+        assert!(table.contains(row), "{table}");
+    }
+}
+
+#[test]
+fn memory_bounds_the_engines_whole_process() {
+    const LIMIT_MEBIBYTES: u64 = 192;
+    for guest in ["routing", "blowup"] {
+        let folder = generated(guest, "2e8");
+        folder.write("q.json", LATE_OUTPUTS_UNDER_INDEX);
+        let options = "--only engine --spec q.json --jobs 4";
+        let free = bench(&folder, &format!("{options} --memory 16GiB"));
+        let bound = bench(&folder, &format!("{options} --memory {LIMIT_MEBIBYTES}MiB"));
+        assert!(peak_mebibytes(&free) > LIMIT_MEBIBYTES, "the limit must bite: {guest}: {free}");
+        assert!(peak_mebibytes(&bound) <= LIMIT_MEBIBYTES, "{guest}: {bound}");
+        assert_eq!(bound["answer"], free["answer"], "{guest}");
+    }
+}
+
+/// The oracle does not spill, and this guest's graph would take gigabytes.
+#[test]
+fn the_oracle_gives_up_before_it_passes_its_memory() {
+    let folder = generated("blowup", "2e8");
+    folder.write("q.json", LATE_OUTPUTS_UNDER_INDEX);
+    let script = "python3 -c 'import resource, subprocess, sys
+status = subprocess.call(sys.argv[1:])
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10, end=\"\")
+sys.exit(status)' \"$PROGRAM\" query rec --spec q.json --sequential --memory 128MiB";
+    let peak_mebibytes: u64 = folder.fails(script, 1, &["--memory"]).parse().unwrap();
+    assert!(peak_mebibytes <= 128, "{peak_mebibytes}");
+}
+
+#[test]
+fn a_cache_spares_the_next_process_its_replay() {
+    let folder = generated("routing", "1e7");
+    let cold = bench(&folder, "--only engine --cache cache --jobs 3");
+    let warm = bench(&folder, "--only engine --cache cache --jobs 1");
+    let uncached = bench(&folder, "--only engine --cache none --epoch-instructions 123457");
+    assert_eq!([&cold, &warm, &uncached].map(|run| has_phase(run, "log")), [true, false, true]);
+    assert_eq!([&warm["answer"], &uncached["answer"]], [&cold["answer"]; 2]);
+    assert!(!folder.path("none").exists());
+}

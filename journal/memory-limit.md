@@ -1,0 +1,21 @@
+# Making `--memory` true
+
+**Problem.** The engine kept its own accounts within budget, yet the process passed `--memory` and queries failed that
+should have fitted. Emptying the caches did not lower resident memory. The cause was glibc: it raises its threshold for
+mapping a block as large ones are freed, and then keeps the freed memory in the arena of the thread that had it.
+
+**Options.** Backward queries over 1e9 instructions on 4 cores, on a busy shared machine; outcome and peak in MiB.
+
+| query and limit | as it was | one arena | threshold fixed at 128 KiB |
+|---|---|---|---|
+| `routing`, `data`, 256 | failed at 263 and at 328 | answered in 159 | answered in 152 |
+| `routing`, `index`, 256 | failed at 289 and at 443 | answered in 208 | answered in 197 |
+| `blowup`, `index`, 1024 | failed at 965 and at 1,115 | answered in 780 | answered in 604 |
+
+**Choice.** The fixed threshold, because one arena would put every core behind one lock. We expected the page faults to
+cost much. With ample memory on 16 cores they rose by 15 to 17%, CPU time did not rise (15.1 to 14.4 s for `data`, 35.6
+to 34.1 s for `index`), and the peak fell by 16 to 27%. Under a tight limit they do cost: `blowup` spent a third of its
+CPU time in the kernel.
+
+**What remains.** Findings are not spilled, so all-to-all on that `routing` run ends with an error under 512 MiB, at a peak
+of 493. `blowup` under 64 MiB kept to the limit but had not finished after 100 s.
