@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: bundle build demo test lint simulate
+.PHONY: bundle build cluster demo test lint simulate
 
 # Leaves the program at target/release/contrail.
 build:
@@ -14,6 +14,11 @@ demo: build
 test:
 	@scripts/set-up build cluster test
 	cargo test --workspace --locked
+
+# Starts a cluster on this machine, in cluster/, and asks it a question.
+cluster: build
+	@scripts/set-up cluster
+	@scripts/cluster-demo target/release/contrail cluster
 
 # Leaves in bundle/ a folder that runs a cluster on machines with nothing installed.
 bundle: build

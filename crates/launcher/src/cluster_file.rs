@@ -180,12 +180,16 @@ impl Host {
         SocketAddr::new(address, self.port(port))
     }
 
+    /// Ceph knows its daemons by number, and every host must find the same one for a name.
     pub(crate) fn resolve(&self, port: Port) -> Result<SocketAddr> {
-        let found = self.endpoint(port).to_socket_addrs();
+        let name = self.address();
+        let may_be_loopback = name == "localhost" || name.parse::<Ipv4Addr>().is_ok();
+        let mut found = self.endpoint(port).to_socket_addrs().into_iter().flatten();
         found
-            .ok()
-            .and_then(|mut addresses| addresses.find(SocketAddr::is_ipv4))
-            .with_context(|| format!("`{}` does not resolve to an IPv4 address", self.address()))
+            .find(|found| found.is_ipv4() && (may_be_loopback || !found.ip().is_loopback()))
+            .with_context(|| {
+                format!("`{name}` does not resolve to an IPv4 address beyond loopback")
+            })
     }
 
     fn check(&self) -> Result<()> {

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal};
 
 use crate::cluster_file::Role;
 use crate::process::{Order, Process, Progress, State};
@@ -66,6 +66,9 @@ impl Keeper {
         if !(0..LOCK_TRIES).any(|_| lock.try_lock().inspect_err(|_| thread::sleep(POLL)).is_ok()) {
             bail!("{} is running already", process.name);
         }
+        // Daemons inherit this. The usual soft limit is less than a large cluster has nodes.
+        let files = rustix::process::getrlimit(Resource::Nofile);
+        rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
         let progress = Progress { keeper: std::process::id(), ..Progress::default() };
         let log = process.open_log()?;
         let keeper = Keeper { process, progress: Mutex::new(progress), log, _lock: lock };
@@ -75,16 +78,20 @@ impl Keeper {
 
     /// Returns when the daemon is gone. `contrail` is the program that serves as a node.
     pub(crate) fn run(self, contrail: &Path, guarding: Guarding) {
-        let ended =
-            create_private_folder(&self.process.data()).and_then(|()| match self.process.role {
-                Role::Etcd => guard::keep(&self, &etcd::Member::new(&self.process)?, guarding),
-                Role::Monitor => ceph::keep_monitor(&self, guarding),
-                Role::Storage => ceph::keep_storage(&self),
-                Role::Gateway => ceph::keep_gateway(&self),
-                Role::Node => node::keep(&self, contrail),
-            });
-        let Err(reason) = ended;
+        let Err(reason) = self.keep(contrail, guarding);
         self.report(State::Down, &format!("{reason:#}"));
+    }
+
+    fn keep(&self, contrail: &Path, guarding: Guarding) -> Ended {
+        check_installed(self.process.role)?;
+        create_private_folder(&self.process.data())?;
+        match self.process.role {
+            Role::Etcd => guard::keep(self, &etcd::Member::new(&self.process)?, guarding),
+            Role::Monitor => ceph::keep_monitor(self, guarding),
+            Role::Storage => ceph::keep_storage(self),
+            Role::Gateway => ceph::keep_gateway(self),
+            Role::Node => node::keep(self, contrail),
+        }
     }
 
     /// Tells `status` and the log how the process is doing.
@@ -158,10 +165,8 @@ impl Keeper {
     fn spawn_with_output(&self, mut command: Command, output: File) -> Result<Child> {
         command.current_dir(self.process.run_folder());
         command.stdin(Stdio::null()).stdout(output).stderr(self.log.try_clone()?);
-        die_with_this_thread(&mut command).spawn().with_context(|| {
-            let program = command.get_program().display();
-            format!("cannot run {program}: use the bundle, or run `scripts/set-up cluster`")
-        })
+        let child = die_with_this_thread(&mut command).spawn();
+        child.with_context(|| format!("cannot run {}", command.get_program().display()))
     }
 
     fn rotate_log(&self) -> std::io::Result<()> {
@@ -259,6 +264,26 @@ pub(crate) fn die_with_this_thread(command: &mut Command) -> &mut Command {
 /// The folder of the bundle that we run from, as its start script announces it.
 pub(crate) fn bundle() -> Option<PathBuf> {
     std::env::var_os("CONTRAIL_BUNDLE").map(PathBuf::from)
+}
+
+/// A missing program must end the keeper, rather than pass for a fault that waiting may mend.
+fn check_installed(role: Role) -> Result<()> {
+    let needed: &[&str] = match role {
+        Role::Etcd => &["etcd"],
+        Role::Monitor => &["ceph-mon", "ceph-kvstore-tool", "monmaptool", "radosgw-admin"],
+        Role::Storage => &["ceph-osd"],
+        Role::Gateway => &["radosgw"],
+        Role::Node => &[],
+    };
+    let search = std::env::var_os("PATH").unwrap_or_default();
+    for name in needed {
+        let command = program(name);
+        let is_in = |folder: PathBuf| folder.join(command.get_program()).is_file();
+        if !std::env::split_paths(&search).any(is_in) {
+            bail!("{name} is not installed: use the bundle, or run `scripts/set-up cluster`");
+        }
+    }
+    Ok(())
 }
 
 /// A command for one of etcd's or Ceph's programs.

@@ -9,6 +9,7 @@ use contrail_settings::{ClientSettings, Secret, TlsFiles, write, write_private};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_file::{ClusterFile, FILE_NAME, Host, Port, Role};
+use crate::site::Misuse;
 use crate::{ceph, tls};
 
 pub(crate) const HOSTS_FOLDER: &str = "hosts";
@@ -116,8 +117,10 @@ fn check_voters_unchanged(old: &ClusterFile, new: &ClusterFile) -> Result<()> {
         };
         ensure!(
             voters(old) == voters(new),
-            "the hosts with the role {role} cannot change: replace a lost one under the same \
-             name and address"
+            Misuse(format!(
+                "the hosts with the role {role} cannot change: replace a lost one under the same \
+                 name and address"
+            ))
         );
     }
     Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
-use super::{BUCKET, GATEWAY, REGION, STORE_USER, Setup, rados};
+use super::{BUCKET, GATEWAY, REGION, STORE_USER, Setup};
 use crate::cluster_file::Port;
 use crate::keeper::{Ended, Keeper};
 use crate::process::Process;
@@ -15,7 +15,6 @@ const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(600);
 
 pub(crate) fn keep(keeper: &Keeper) -> Ended {
-    rados::check_installed()?;
     let process = &keeper.process;
     let setup = keeper.wait_for("the monitors' addresses", || Setup::write(process))?;
     keeper.wait_for("the store to be prepared", || setup.connect(GATEWAY).map(drop))?;

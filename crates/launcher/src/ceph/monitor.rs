@@ -12,7 +12,7 @@ use std::sync::mpsc;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
-use super::{ADMINISTRATOR, Setup, keyring, needed, pools, rados};
+use super::{ADMINISTRATOR, Setup, keyring, needed, pools};
 use crate::cluster_file::{Port, Role};
 use crate::guard::{self, Position, Reports, Voter};
 use crate::keeper::{self, Ended, Guarding, Keeper};
@@ -26,7 +26,6 @@ struct Monitor<'a> {
 }
 
 pub(crate) fn keep(keeper: &Keeper, guarding: Guarding) -> Ended {
-    rados::check_installed()?;
     let setup = &keeper.wait_for("the monitors' addresses", || Setup::write(&keeper.process))?;
     std::thread::scope(|scope| {
         let (_running, ended) = mpsc::channel();

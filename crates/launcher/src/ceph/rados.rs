@@ -87,20 +87,9 @@ pub(super) struct Session {
     handle: Handle,
 }
 
-/// Fails if the library is missing, which no waiting will mend.
-pub(super) fn check_installed() -> Result<()> {
-    calls().map(drop)
-}
-
-fn calls() -> Result<&'static Calls> {
-    CALLS
-        .as_ref()
-        .map_err(|error| anyhow!("{error}: use the bundle, or run `scripts/set-up cluster`"))
-}
-
 impl Session {
     pub(super) fn open(configuration: &Path, user: &str) -> Result<Session> {
-        let calls = calls()?;
+        let calls = CALLS.as_ref().map_err(|error| anyhow!("Ceph is not installed: {error}"))?;
         let path = CString::new(configuration.as_os_str().as_bytes())?;
         let user = CString::new(user)?;
         let mut handle = null_mut();

@@ -15,7 +15,7 @@ use contrail_settings::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, pools, rados};
+use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, pools};
 use crate::cluster_file::{PORTS_PER_HOST, Port};
 use crate::keeper::{Crashed, Daemon, Ended, Keeper};
 use crate::process::State;
@@ -54,7 +54,6 @@ struct TreeNode {
 }
 
 pub(crate) fn keep(keeper: &Keeper) -> Ended {
-    rados::check_installed()?;
     let setup = keeper.wait_for("the monitors' addresses", || Setup::write(&keeper.process))?;
     let store = keeper.process.data().join(STORE_FOLDER);
     let (mut crashes, mut is_new) = (0, false);

@@ -30,12 +30,14 @@ use self::disk::Disk;
 use self::report::Exchange;
 pub(crate) use self::report::{Phase, Position, Reports};
 use self::rules::Step;
-use crate::keeper::{Crashed, Daemon, Ended, Guarding, Keeper, Stopped};
+use crate::keeper::{Crashed, Daemon, Ended, Guarding, Keeper, POLL, Stopped};
 use crate::process::{Order, State};
 
-/// How long the first attempt to start may take. Each failure doubles it, for large stores.
+/// How long the first attempt to start may take. Running out doubles it, for large stores.
 const PATIENCE_FIRST: Duration = Duration::from_secs(20);
 const PATIENCE_MAX: Duration = Duration::from_secs(1280);
+/// The pause after a failed attempt doubles up to this, since each attempt disturbs the others.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(4);
 /// A store on which the daemon crashes this often counts as damaged.
 const CRASHES_MAX: u32 = 2;
 const ELECTORATE_SETTLING: Duration = Duration::from_millis(500);
@@ -85,27 +87,35 @@ pub(crate) fn keep(keeper: &Keeper, voter: &impl Voter, guarding: Guarding) -> E
         daemon.wait_until(|| voter.has_quorum()?.then_some(()).context("no quorum"))?;
         return daemon.serve();
     }
+    let mut pause = Duration::ZERO;
     loop {
-        match guard.wait_and_start() {
-            Ok(daemon) => guard.serve(daemon)?,
+        pause = match guard.wait_and_start(pause) {
+            Ok(daemon) => guard.serve(daemon).map(|()| Duration::ZERO)?,
             Err(error) if error.is::<Stopped>() => return Err(error),
-            Err(error) => keeper.report(State::Waiting, &format!("to try again: {error:#}")),
-        }
-        keeper.pause()?;
+            Err(error) => {
+                keeper.report(State::Waiting, &format!("to try again: {error:#}"));
+                (pause * 2).clamp(POLL, RETRY_PAUSE_MAX)
+            }
+        };
     }
 }
 
 impl<'a, V: Voter> Guard<'a, V> {
-    fn wait_and_start(&mut self) -> Result<Daemon<'a>> {
+    fn wait_and_start(&mut self, pause: Duration) -> Result<Daemon<'a>> {
         let (process, voter) = (&self.keeper.process, self.voter);
         let holding = self.disk.holding(|store| {
             ensure!(self.crashes < CRASHES_MAX, "the daemon keeps crashing on it");
             self.voter.position(store)
         });
         self.keeper.note(&format!("the disk holds: {holding:?}"));
+        let not_before = Instant::now() + pause;
         loop {
             let accepts_loss = process.has(Order::AcceptLoss);
             self.exchange.publish(Phase::Waiting { holding: holding.clone(), accepts_loss });
+            if Instant::now() < not_before {
+                self.keeper.pause()?;
+                continue;
+            }
             let reports = self.exchange.gather();
             match rules::next_step(&process.name, &reports) {
                 Step::Rejoin { generation } if self.voter.others_have_quorum(&reports) => {

@@ -24,6 +24,6 @@ fn eventually<T, E: std::fmt::Debug>(what: &str, mut attempt: impl FnMut() -> Re
 fn await_detail(cluster: &contrail_launcher::testing::TestCluster, name: &str, words: &str) {
     eventually(words, || {
         let status = cluster.status(name).unwrap();
-        if status.detail.contains(words) { Ok(()) } else { Err(status) }
+        if status.detail.contains(words) { Ok(()) } else { Err(status.detail) }
     });
 }

@@ -66,7 +66,11 @@ impl Store {
         for name in names {
             eventually("filling", || {
                 let status = self.cluster.status(name).unwrap();
-                if status.pid.is_some() && status.detail.is_empty() { Ok(()) } else { Err(status) }
+                if status.pid.is_some() && status.detail.is_empty() {
+                    Ok(())
+                } else {
+                    Err(status.detail)
+                }
             });
         }
     }

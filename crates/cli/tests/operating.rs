@@ -1,0 +1,213 @@
+//! `contrail cluster`, used as docs/operating.md describes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use contrail_launcher::testing::TestCluster;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Only a test that is going to fail waits this long.
+const PATIENCE: Duration = Duration::from_secs(240);
+
+/// A folder for `--dir`. Whatever runs from it is stopped when the test ends.
+struct Folder(PathBuf);
+
+impl Folder {
+    fn command(&self, words: &str) -> Command {
+        let mut command = contrail();
+        command.arg("cluster").args(words.split(' ')).arg("--dir").arg(&self.0);
+        command
+    }
+
+    fn must(&self, words: &str) -> String {
+        succeed(&mut self.command(words))
+    }
+
+    fn processes(&self) -> Vec<Value> {
+        let mut status: Value = serde_json::from_str(&self.must("status --json")).unwrap();
+        serde_json::from_value(status["processes"].take()).unwrap()
+    }
+
+    fn pid(&self, name: &str) -> Option<u64> {
+        self.processes().iter().find(|process| process["name"] == name).unwrap()["pid"].as_u64()
+    }
+
+    fn supervise(&self) -> Child {
+        self.command("run").stderr(Stdio::null()).spawn().unwrap()
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        self.command("down").output().unwrap();
+    }
+}
+
+fn contrail() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_contrail"))
+}
+
+fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn as_user(cluster: &Path, words: &str) -> String {
+    succeed(contrail().args(words.split(' ')).env("CONTRAIL_CLUSTER", cluster.join("client.toml")))
+}
+
+fn upload(cluster: &Path) -> String {
+    as_user(cluster, "generate routing --instructions 1e6 --upload day").trim().to_owned()
+}
+
+fn kill(pid: u64) {
+    succeed(Command::new("sh").args(["-c", &format!("kill -KILL {pid}")]));
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "never saw {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Hosts named `h0` onwards, on loopback addresses that no other test has.
+fn hosts(block: u8, roles: &[&str]) -> String {
+    let [high, low] = (std::process::id() as u16).to_be_bytes();
+    let host = |(index, roles): (usize, &&str)| {
+        let address = format!("127.{}.{low}.{}", high.max(1), usize::from(block) * 16 + index + 1);
+        let roles: Vec<_> = roles.split(' ').collect();
+        format!("[[host]]\nname = 'h{index}'\naddress = '{address}'\nroles = {roles:?}\n")
+    };
+    let defaults = "[defaults]\nfirst_port = 6400\ncores = 1\nmemory = '2 GiB'\n";
+    defaults.to_owned() + &String::from_iter(roles.iter().enumerate().map(host))
+}
+
+fn init(scratch: &TempDir, cluster_file: &str) -> Output {
+    fs::write(scratch.path().join("plan.toml"), cluster_file).unwrap();
+    contrail().args(["cluster", "init", "plan.toml"]).current_dir(scratch).output().unwrap()
+}
+
+#[test]
+fn a_local_cluster_keeps_a_killed_process_down_until_it_is_started() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Folder(scratch.path().join("a folder"));
+    cluster.must("up --nodes 2 --cores-per-node 1");
+    let processes = cluster.processes();
+    let count = |role| processes.iter().filter(|process| process["role"] == role).count();
+    assert_eq!(["etcd", "monitor", "storage", "gateway", "node"].map(count), [3, 3, 5, 2, 2]);
+    assert!(processes.iter().all(|process| Path::new(process["data"].as_str().unwrap()).is_dir()));
+
+    let victims = ["etcd-0", "monitor-0", "storage-0", "gateway-0", "node-0"];
+    victims.iter().for_each(|name| kill(cluster.pid(name).unwrap()));
+    let recording = upload(&cluster.0);
+    for name in victims {
+        assert_eq!(cluster.pid(name), None);
+        cluster.must(&format!("start {name}"));
+    }
+    cluster.must("status --wait");
+    assert_eq!(cluster.command("start etcd-9").output().unwrap().status.code(), Some(2));
+
+    let pids = Vec::from_iter(cluster.processes().iter().map(|each| each["pid"].as_u64().unwrap()));
+    cluster.must("down");
+    assert!(pids.iter().all(|pid| !Path::new(&format!("/proc/{pid}")).exists()));
+    cluster.must("up");
+    as_user(&cluster.0, &format!("replay {recording}"));
+}
+
+#[test]
+fn many_hosts_restart_what_ends_survive_a_power_cut_and_take_a_new_node() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = scratch.path().join("cluster");
+    let core = "etcd monitor storage";
+    let mut roles = vec![core, core, core, "storage gateway node", "gateway node"];
+    assert!(init(&scratch, &hosts(0, &roles)).status.success());
+    let share = |index: usize| Folder(cluster.join(format!("hosts/h{index}")));
+    let shares = Vec::from_iter((0..roles.len()).map(share));
+    let start_all = || {
+        let supervisors = Vec::from_iter(shares.iter().map(Folder::supervise));
+        shares.iter().for_each(|share| drop(share.must("status --wait")));
+        supervisors
+    };
+    let supervisors = start_all();
+    let recording = upload(&cluster);
+
+    let first = shares[0].pid("etcd-h0").unwrap();
+    kill(first);
+    eventually("a restart", || shares[0].pid("etcd-h0").is_some_and(|pid| pid != first));
+
+    for mut supervisor in supervisors {
+        supervisor.kill().unwrap();
+        supervisor.wait().unwrap();
+    }
+    let is_off = |share: &Folder| share.processes().iter().all(|each| each["state"] == "down");
+    eventually("everything end with its supervisor", || shares.iter().all(is_off));
+    fs::remove_dir_all(shares[1].0.join("data")).unwrap();
+    let supervisors = start_all();
+    as_user(&cluster, &format!("replay {recording}"));
+
+    roles.push("node");
+    assert!(init(&scratch, &hosts(0, &roles)).status.success());
+    let newcomer = share(5);
+    let mut supervisor = newcomer.supervise();
+    eventually("the new node", || as_user(&cluster, "nodes").contains("node-h5"));
+    newcomer.must("down");
+    assert!(supervisor.wait().unwrap().success());
+    eventually("the node leave", || !as_user(&cluster, "nodes").contains("node-h5"));
+
+    roles.push("etcd");
+    assert_eq!(init(&scratch, &hosts(0, &roles)).status.code(), Some(2));
+    drop(shares);
+    supervisors.into_iter().for_each(|mut each| assert!(each.wait().unwrap().success()));
+}
+
+#[test]
+fn nodes_run_on_the_users_own_etcd_and_store() {
+    let foreign = TestCluster::etcd_and_store(1).unwrap();
+    let mut settings = foreign.node_settings(0).unwrap();
+    settings.etcd.tls = Some(settings.tls);
+    let etcd = toml::to_string(&settings.etcd).unwrap().replace("[tls]", "[etcd.tls]");
+    let store = toml::to_string(&settings.store).unwrap();
+    let file = format!("[etcd]\n{etcd}[store]\n{store}{}", hosts(1, &["node"]));
+
+    let scratch = tempfile::tempdir().unwrap();
+    assert!(String::from_utf8_lossy(&init(&scratch, &file).stderr).contains("vouched"));
+    assert!(init(&scratch, &file.replace("\"checked\"", "\"vouched\"")).status.success());
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.must("up");
+    as_user(&cluster.0, &format!("replay {}", upload(&cluster.0)));
+}
+
+#[test]
+fn a_mistake_in_a_cluster_file_is_named() {
+    let example = include_str!("../../../deploy/cluster.toml");
+    assert!(init(&tempfile::tempdir().unwrap(), example).status.success());
+    for (right, wrong, named) in [
+        ("\"etcd\", ", "", "the role etcd needs at least 3 hosts, and has 0"),
+        ("\"storage\"", "\"disk\"", "unknown variant `disk`"),
+        ("bravo", "alpha", "two hosts are named `alpha`"),
+        ("bravo", "../bravo", "host `../bravo`: a name has only"),
+        ("storage_size", "size", "unknown field `size`"),
+    ] {
+        let scratch = tempfile::tempdir().unwrap();
+        let output = init(&scratch, &example.replace(right, wrong));
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains(named) && message.contains("plan.toml"), "{message}");
+        assert_eq!(output.status.code(), Some(2));
+        assert!(!scratch.path().join("cluster").exists());
+    }
+}
+
+#[test]
+fn a_missing_package_is_named_and_nothing_is_left_running() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Folder(scratch.path().to_owned());
+    let output = cluster.command("up").env("PATH", "/nowhere").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is not installed"), "{output:?}");
+    assert!(cluster.processes().iter().all(|process| process["state"] == "down"));
+}
