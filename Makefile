@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: bundle build cluster demo test lint simulate
+.PHONY: bundle build cluster demo test lint simulate fuzz audit
 
 # Leaves the program at target/release/contrail.
 build:
@@ -37,3 +37,13 @@ simulate:
 	cargo run --locked --bin simulate -- storm --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- worker-crash --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- coordinator-crash --seeds $(SEEDS)
+
+# Needs a nightly compiler.
+fuzz:
+	scripts/fuzz
+
+# The libraries' licences and sources, and then their known flaws, which takes a download.
+audit:
+	@command -v cargo-deny >/dev/null || cargo install --locked cargo-deny
+	cargo deny --locked check licenses bans sources
+	cargo deny --locked check advisories

@@ -184,6 +184,15 @@ impl Message {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Message> {
-        postcard::from_bytes(bytes).ok()
+        postcard::from_bytes(bytes).ok().filter(|Message(body)| body.is_well_formed())
+    }
+}
+
+impl Body {
+    /// What a peer relies on, so that a faulty node cannot make it hang or panic.
+    fn is_well_formed(&self) -> bool {
+        let Body::Orders(Orders { epochs, .. }) = self else { return true };
+        epochs.iter().all(|order| !order.span.is_empty())
+            && epochs.is_sorted_by(|earlier, later| earlier.span.end <= later.span.start)
     }
 }

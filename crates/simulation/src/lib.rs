@@ -7,9 +7,10 @@
 //!
 //! A [`Cluster`] checks itself as it runs, and panics at the first broken promise. Each message
 //! starts with the kind of promise: `exactness`, `progress`, `failure`, `leak` or `limit`.
-//! [`storm`] and [`recovery`] drive one at random, and the tests drive one by hand.
+//! [`storm`], [`recovery`] and [`crowd`] drive one at random, and the tests drive one by hand.
 
 mod cluster;
+mod crowd;
 mod network;
 mod recovery;
 mod seeds;
@@ -19,6 +20,7 @@ mod tally;
 mod workshop;
 
 pub use cluster::{Cluster, Ending, Fault, Pace};
+pub use crowd::crowd;
 pub use network::{Cut, Weather};
 pub use recovery::{Victim, recovery};
 pub use seeds::{Broken, run_seeds};

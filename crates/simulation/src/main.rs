@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
-use contrail_simulation::{Broken, Victim, recovery, run_seeds, storm};
+use contrail_simulation::{Broken, Victim, crowd, recovery, run_seeds, storm};
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
 /// event.
@@ -27,6 +27,8 @@ enum Scenario {
     WorkerCrash,
     /// The cost of losing a coordinator.
     CoordinatorCrash,
+    /// 50 queries on 5,000 nodes, with a crash every 3.6 s.
+    Crowd,
 }
 
 fn main() -> ExitCode {
@@ -38,6 +40,7 @@ fn main() -> ExitCode {
         Scenario::Storm => storm(seed),
         Scenario::WorkerCrash => recovery(seed, Victim::Worker),
         Scenario::CoordinatorCrash => recovery(seed, Victim::Coordinator),
+        Scenario::Crowd => crowd(seed, 5000),
     });
     print!("{tally}");
     for Broken { seed, promise } in &broken {

@@ -24,6 +24,7 @@ pub fn recovery(seed: u64, victim: Victim) -> Tally {
     cluster.pace.step = Duration::from_millis(cluster.random.random_range(5..300));
     // A node that came back with its summaries would make a replay of them look needless.
     cluster.pace.downtime = Duration::MAX / 2;
+    cluster.replays = Some(Vec::new());
     let random = &mut cluster.random;
     let question = Subject::new(random, 2000, None).random_question(random, Policy::Data);
     let limits = Limits::new(random.random_range(1..=4), 800, u64::MAX);
@@ -40,7 +41,7 @@ pub fn recovery(seed: u64, victim: Victim) -> Tally {
         Victim::Worker => nodes[1..].iter().copied().filter(is_working).collect(),
     };
     if let (Some(&target), None) = (targets.choose(&mut cluster.random), cluster.ending(query)) {
-        let (crashed_at, replays_before) = (cluster.now(), cluster.replays.len());
+        let crashed_at = cluster.now();
         cluster.strike(Fault::Crash(target));
         cluster.run_until(DEADLINE, |cluster| {
             let has_reacted = cluster.progress(query).is_some_and(|progress| match victim {
@@ -53,15 +54,17 @@ pub fn recovery(seed: u64, victim: Victim) -> Tally {
             cluster.tally.time("from the crash to new orders", cluster.now() - crashed_at);
         }
         cluster.await_endings(DEADLINE);
-        judge_replays(&mut cluster, target, crashed_at, replays_before);
+        judge_replays(&mut cluster, target, crashed_at);
     }
     cluster.await_endings(DEADLINE);
     assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: after a single crash");
     cluster.finish(DEADLINE)
 }
 
-fn judge_replays(cluster: &mut Cluster, dead: NodeId, crashed_at: Duration, replays_before: usize) {
-    let (before, after) = cluster.replays.split_at(replays_before);
+fn judge_replays(cluster: &mut Cluster, dead: NodeId, crashed_at: Duration) {
+    let replays = cluster.replays.take().expect("they were noted");
+    let (before, after) =
+        replays.split_at(replays.partition_point(|replay| replay.at < crashed_at));
     let needless = after.iter().find(|replay| replay.is_needless);
     assert!(needless.is_none(), "progress: a sealed epoch is replayed again: {needless:?}");
     let lost = || before.iter().filter(|replay| replay.node == dead);

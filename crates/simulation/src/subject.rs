@@ -1,12 +1,14 @@
 //! What the cluster is asked about, and the oracle's answers.
 
-use std::rc::Rc;
+use std::{rc::Rc, sync::Arc};
 
 use contrail_machine::{Event, InstructionCount, Span};
-use contrail_pipeline::{Extent, Job, Layout};
+use contrail_pipeline::{Extent, Job, Layout, Sealed, Series};
 use contrail_query::{Policy, Query, Row, Selector};
 use contrail_testkit::{Guest, History, random_query};
 use rand::{Rng, rngs::StdRng};
+
+use crate::workshop::Stored;
 
 /// A random guest, standing in for a recording.
 #[derive(Debug)]
@@ -20,7 +22,7 @@ pub struct Subject {
 #[derive(Clone, Debug)]
 pub struct Question {
     pub(crate) subject: Rc<Subject>,
-    pub(crate) job: Job,
+    pub job: Job,
     pub(crate) answer: Rc<[Row]>,
 }
 
@@ -91,7 +93,14 @@ impl Subject {
             .1
     }
 
-    pub(crate) fn layout(&self) -> Layout {
+    /// As a node would, for those who drive a peer without a [`Cluster`](crate::Cluster). `None` if
+    /// `span` is not a part of the run.
+    pub fn seal(&self, series: Series, span: Span, random: &mut StdRng) -> Option<Arc<dyn Sealed>> {
+        let is_within = !span.is_empty() && span.end <= self.history.instructions;
+        is_within.then(|| Arc::new(Stored::seal(&self.guest, series, span, random)) as _)
+    }
+
+    pub fn layout(&self) -> Layout {
         self.layout.clone()
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_simulation::{Victim, recovery, run_seeds, storm};
+use contrail_simulation::{Victim, crowd, recovery, run_seeds, storm};
 
 #[test]
 fn every_promise_holds_in_a_storm() {
@@ -38,4 +38,9 @@ fn a_crash_is_made_good_within_three_seconds_and_nothing_sealed_is_replayed() {
         let longest = tally.longest("from the crash to new orders").unwrap();
         assert!(longest < Duration::from_secs(3), "{victim:?}\n{tally}");
     }
+}
+
+#[test]
+fn hundreds_of_nodes_answer_while_they_crash() {
+    assert_eq!(crowd(0, 300).count("queries answered"), 3);
 }

@@ -12,6 +12,7 @@ use crate::Question;
 #[derive(Debug)]
 pub(super) struct Client {
     question: Question,
+    submitted_at: Duration,
     is_acknowledged: bool,
     /// Of the rightful coordinator.
     fence: Fence,
@@ -48,6 +49,7 @@ impl Cluster {
         let query = QueryId(self.clients.len() as u128);
         self.clients.push(Client {
             question: question.clone(),
+            submitted_at: self.now,
             is_acknowledged: false,
             fence: Fence(0),
             readers: BTreeMap::new(),
@@ -127,7 +129,7 @@ impl Cluster {
         reader.is_waiting = true;
         if !client.is_acknowledged {
             match self.nodes[&node].peer.is_admitted(owner) {
-                Ok(true) => self.client(owner.query).is_acknowledged = true,
+                Ok(true) => self.acknowledge(owner.query),
                 Ok(false) => return,
                 Err(failure) => return self.take_failure(node, owner, failure),
             }
@@ -150,6 +152,12 @@ impl Cluster {
         let (job, layout) = (client.question.job.clone(), client.question.subject.layout());
         self.wake(node, owner);
         self.with_peer(node, |peer| peer.coordinate(owner, job, layout, admission));
+    }
+
+    fn acknowledge(&mut self, query: QueryId) {
+        self.client(query).is_acknowledged = true;
+        let wait = self.now - self.client(query).submitted_at;
+        self.tally.time("from submission to acknowledgement", wait);
     }
 
     /// Each row must be the oracle's next, and whole. So none is early, revised, repeated or
@@ -209,6 +217,10 @@ impl Cluster {
             Ending::Failed(_) => "queries failed by failing tasks",
         };
         self.tally.add(name, 1);
+        if ending == Ending::Answered {
+            let wait = self.now - self.client(query).submitted_at;
+            self.tally.time("from submission to the answer", wait);
+        }
         let client = self.client(query);
         client.ending = Some(ending);
         for (fence, reader) in std::mem::take(&mut client.readers) {

@@ -37,8 +37,8 @@ pub struct Cluster {
     network: Network,
     clients: Vec<Client>,
     subjects: Vec<Rc<Subject>>,
-    /// Every replay that has begun.
-    pub(crate) replays: Vec<tasks::Begun>,
+    /// The replays that have begun, if a scenario wants them noted.
+    pub(crate) replays: Option<Vec<tasks::Begun>>,
     poison: Option<([u8; 32], u64)>,
     /// How many more effects are carried out before the node that asks for the next one dies.
     fuse: Option<u64>,
@@ -89,8 +89,8 @@ enum Event {
 
 /// The transport's limit.
 const MOST_MESSAGE_BYTES: usize = 2 << 20;
-/// A run that needs more has run away. The busiest take a tenth of this.
-const MOST_EVENTS: u64 = 20_000_000;
+/// A run with more than this for each node has run away.
+const MOST_EVENTS: u64 = 2_000_000;
 /// Longer than anything in a peer may linger, or a message be held up.
 const LINGERING: Duration = Duration::from_secs(30);
 const SILENCE: Duration = Duration::from_secs(3);
@@ -124,7 +124,7 @@ impl Cluster {
             network: Network::default(),
             clients: Vec::new(),
             subjects: Vec::new(),
-            replays: Vec::new(),
+            replays: None,
             poison: None,
             fuse: None,
             course: DefaultHasher::new(),
@@ -135,6 +135,7 @@ impl Cluster {
     /// Starts nodes, and waits until all know of each other.
     pub fn start(&mut self, nodes: impl IntoIterator<Item = Limits>) -> Vec<NodeId> {
         let ids = nodes.into_iter().map(|limits| self.start_node(limits, Vec::new())).collect();
+        self.announce_members();
         self.run_for(self.pace.news);
         ids
     }
@@ -203,7 +204,6 @@ impl Cluster {
         let node = Node { peer, limits, paused_until: self.now, slowness: 1, replays: 0, stored };
         self.nodes.insert(id, node);
         self.roster.push(Member { id, cores: limits.cores });
-        self.announce_members();
         self.schedule_within(TICK, id, Event::Tick);
         id
     }
@@ -218,7 +218,10 @@ impl Cluster {
         let paused_for = self.nodes.get(&id).map(|node| node.paused_until.saturating_sub(self.now));
         match event {
             Event::LeaseEnd => self.end_lease(id),
-            Event::Restart(limits, saved) => _ = self.start_node(limits, saved),
+            Event::Restart(limits, saved) => {
+                self.start_node(limits, saved);
+                self.announce_members();
+            }
             _ if paused_for.is_none() => {}
             _ if let Some(wait) = paused_for.filter(|wait| !wait.is_zero()) => {
                 let wait = wait + self.draw(TICK / 10);
@@ -273,6 +276,7 @@ impl Cluster {
         (self.now, from, to, &bytes).hash(&mut self.course);
         let delays = self.network.delays((from, to), message.lane(), self.now, &mut self.random);
         self.tally.add("messages", 1);
+        self.tally.add("bytes of messages", bytes.len());
         self.tally.add("messages lost", usize::from(delays.is_empty()));
         self.tally.add("messages repeated", usize::from(delays.len() > 1));
         for delay in delays {
@@ -282,7 +286,8 @@ impl Cluster {
 
     fn schedule(&mut self, after: Duration, node: NodeId, event: Event) {
         self.scheduled += 1;
-        assert!(self.scheduled < MOST_EVENTS, "progress: the events never end");
+        let most = MOST_EVENTS * (self.nodes.len() as u64 + 1);
+        assert!(self.scheduled < most, "progress: the events never end");
         self.queue.insert((self.now + after, self.scheduled), (node, event));
     }
 

@@ -33,10 +33,12 @@ impl Cluster {
     pub(super) fn start_replay(&mut self, id: NodeId, build: Build) {
         let Build { series, span, .. } = build;
         self.trace(format_args!("{id} replays {span} of {:02x}", series.recording[0]));
-        let stored = self.nodes.values().flat_map(|node| &node.stored);
-        let is_needless = (stored.filter_map(|stored| stored.upgrade()))
-            .any(|stored| stored.series == series && stored.span.overlaps(span));
-        self.replays.push(Begun { at: self.now, node: id, series, span, is_needless });
+        if let Some(replays) = &mut self.replays {
+            let stored = self.nodes.values().flat_map(|node| &node.stored);
+            let is_needless = (stored.filter_map(|stored| stored.upgrade()))
+                .any(|stored| stored.series == series && stored.span.overlaps(span));
+            replays.push(Begun { at: self.now, node: id, series, span, is_needless });
+        }
         self.tally.add("tasks", 1);
 
         let part = span.len() as f64 / self.subject(series).instructions() as f64;

@@ -1,0 +1,44 @@
+//! A packed frontier is refused, or else can cross a summary and be packed again. The input is
+//! what lies under the compression, since few mutations would get through that.
+
+use std::sync::{Arc, LazyLock};
+
+use contrail_epoch::Summary;
+use contrail_machine::Program;
+use contrail_passes::{Cursor, Frontier, Pass};
+use contrail_query::{Policy, Query};
+use contrail_testkit::Guest;
+
+use crate::small_run::{SmallRun, cross};
+
+static HALVES: LazyLock<[Summary; 2]> = LazyLock::new(|| {
+    let program = Program::load(&Guest::random(1, 600).elf).expect("a random guest is well-formed");
+    SmallRun(Arc::new(program)).halves(Policy::Index)
+});
+
+/// Each with the half that it starts in.
+const PASSES: [(Pass, usize); 2] = [(Pass::Forward, 0), (Pass::Backward, 1)];
+
+pub(crate) fn run(plain: &[u8]) -> bool {
+    _ = Frontier::unpack(plain);
+    let packed = zstd::bulk::compress(plain, 1).expect("writing to memory");
+    let Ok(frontier) = Frontier::unpack(&packed) else { return false };
+    let again = Frontier::unpack(&frontier.pack()).expect("it was just packed");
+    for (pass, first) in PASSES {
+        let [rows, rows_again] = [&frontier, &again].map(|frontier| {
+            let (outgoing, findings) = cross(&HALVES[1 - first], &Query::default(), pass, frontier);
+            Frontier::unpack(&outgoing.pack()).expect("it was just packed");
+            findings.page(Cursor::default(), 1000).rows
+        });
+        assert_eq!(rows, rows_again);
+    }
+    true
+}
+
+pub(crate) fn samples() -> Vec<Vec<u8>> {
+    let sample = |(pass, first): (Pass, usize)| {
+        let (frontier, _) = cross(&HALVES[first], &Query::default(), pass, &Frontier::default());
+        zstd::decode_all(&frontier.pack()[..]).expect("it was just packed")
+    };
+    PASSES.map(sample).into()
+}

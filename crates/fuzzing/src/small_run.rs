@@ -1,0 +1,115 @@
+//! The beginning of any program's run, cut off before it can take long.
+
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+};
+
+use contrail_epoch::{Logger, Summary};
+use contrail_machine::{
+    CLOCK_CHANNEL, Channel, Cpu, InputCall, InstructionCount, Machine, Memory, Observer, Program,
+    RANDOM_CHANNEL, Received, Span, Time, World,
+};
+use contrail_passes::{Cursor, Findings, Frontier, Hop, Pass};
+use contrail_query::{Policy, Query, Row};
+
+pub(crate) struct SmallRun(pub(crate) Arc<Program>);
+
+/// Answers every call, but ends the run at one that would move many bytes.
+struct SmallWorld;
+
+const MOST_INSTRUCTIONS: u64 = 600;
+const CALL_BYTES: [u8; 128] = [7; 128];
+
+thread_local! {
+    // Fresh ones cost more than a small run does.
+    static LOGGER: RefCell<Logger> = RefCell::default();
+    static MEMORY: Cell<Option<Memory>> = const { Cell::new(None) };
+}
+
+impl SmallRun {
+    /// Checks both passes, across a cut in the middle, against the oracle.
+    pub(crate) fn check(&self, query: &Query) {
+        let expected = contrail_sequential::rows(query, |pass| {
+            self.with_machine(|machine| advance(machine, MOST_INSTRUCTIONS, pass));
+        });
+        let [early, late] = self.halves(query.policy);
+        for (pass, [first, second]) in
+            [(Pass::Forward, [&early, &late]), (Pass::Backward, [&late, &early])]
+        {
+            let (frontier, near) = cross(first, query, pass, &Frontier::default());
+            let frontier = Frontier::unpack(&frontier.pack()).expect("it was just packed");
+            let (_, far) = cross(second, query, pass, &frontier);
+            let parts = if pass.is_forward() { vec![near, far] } else { vec![far, near] };
+            let rows: Vec<Row> = Findings::join(parts).page(Cursor::default(), usize::MAX).rows;
+            assert_eq!(rows, expected, "{pass:?}");
+        }
+    }
+
+    pub(crate) fn halves(&self, policy: Policy) -> [Summary; 2] {
+        let end = self.with_machine(|machine| advance(machine, MOST_INSTRUCTIONS, &mut ()));
+        self.with_machine(|machine| {
+            LOGGER.with_borrow_mut(|logger| {
+                [end.0 / 2, end.0].map(|until| {
+                    logger.begin(machine, policy, usize::MAX);
+                    let end = advance(machine, until, logger);
+                    logger.seal(end)
+                })
+            })
+        })
+    }
+
+    fn with_machine<T>(&self, act: impl FnOnce(&mut Machine) -> T) -> T {
+        let mut machine = Machine::new(self.0.clone(), take_memory());
+        let result = act(&mut machine);
+        keep_memory(machine.memory);
+        result
+    }
+}
+
+/// The frontier that leaves a summary, and what is found in it.
+pub(crate) fn cross(
+    summary: &Summary,
+    query: &Query,
+    pass: Pass,
+    incoming: &Frontier,
+) -> (Frontier, Findings) {
+    let seeds = Span::new(0, u64::MAX);
+    let hop = Hop { summary, query, pass, seeds, pruning: None, should_stop: &|| false };
+    let outcome = hop.launch().and_then(|launched| {
+        let (outgoing, arrivals) = hop.carry(incoming, launched)?;
+        Ok((outgoing, hop.harvest(&arrivals)?))
+    });
+    outcome.expect("nothing interrupts it")
+}
+
+pub(crate) fn take_memory() -> Memory {
+    MEMORY.take().unwrap_or_else(|| Memory::new().expect("the host has address space to spare"))
+}
+
+pub(crate) fn keep_memory(memory: Memory) {
+    MEMORY.set(Some(memory));
+}
+
+fn advance(machine: &mut Machine, until: u64, observer: &mut impl Observer) -> InstructionCount {
+    _ = machine.run(InstructionCount(until), &mut SmallWorld, observer);
+    machine.cpu.instructions
+}
+
+impl World for SmallWorld {
+    type Error = ();
+
+    fn input(&mut self, cpu: &Cpu, call: InputCall, capacity: u32) -> Result<Received<'_>, ()> {
+        let (len, channel) = match call {
+            InputCall::Recv => (capacity.min(11), Channel(cpu.next_input.0 as u32 % 4)),
+            InputCall::Clock => (capacity, CLOCK_CHANNEL),
+            InputCall::Random => (capacity, RANDOM_CHANNEL),
+        };
+        let bytes = CALL_BYTES.get(..len as usize).ok_or(())?;
+        Ok(Received { bytes, channel, time: Time(cpu.instructions.0) })
+    }
+
+    fn output(&mut self, cpu: &Cpu, _channel: Channel, bytes: &[u8]) -> Result<Time, ()> {
+        (bytes.len() <= CALL_BYTES.len()).then_some(Time(cpu.instructions.0)).ok_or(())
+    }
+}
