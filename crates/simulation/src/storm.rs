@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use contrail_pipeline::{Limits, NodeId};
+use contrail_pipeline::{Failure, Limits, NodeId, QueryId};
 use contrail_query::Policy;
 use rand::{
     Rng,
@@ -13,7 +13,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 
-use crate::{Cluster, Cut, Fault, Pace, Question, Subject, Tally, Weather};
+use crate::{Cluster, Cut, Ending, Fault, Pace, Question, Subject, Tally, Weather};
 
 #[derive(Clone, Copy, Debug)]
 enum Upset {
@@ -80,7 +80,13 @@ pub fn storm(seed: u64) -> Tally {
     let calm_at = cluster.now();
     cluster.await_endings(DEADLINE);
     cluster.tally.time("from the calm to the last answer", cluster.now() - calm_at);
-    ask(&mut cluster, &last_question);
+
+    // Earlier faults are no excuse for this one, though a dead coordinator's work may fill the room.
+    let query = ask(&mut cluster, &last_question);
+    cluster.await_endings(DEADLINE);
+    let ending = cluster.ending(query);
+    let is_fine = matches!(ending, Some(Ending::Answered | Ending::Failed(Failure::Busy)));
+    assert!(is_fine, "failure: a query after the calm ends as {ending:?}");
     cluster.finish(DEADLINE)
 }
 
@@ -129,10 +135,10 @@ fn nodes(random: &mut StdRng, questions: &[Question]) -> Vec<Limits> {
         .collect()
 }
 
-fn ask(cluster: &mut Cluster, question: &Question) {
+fn ask(cluster: &mut Cluster, question: &Question) -> QueryId {
     cluster.run_until(DEADLINE, |cluster| !cluster.living().is_empty());
     let node = *cluster.living().choose(&mut cluster.random).expect("the dead come back");
-    cluster.submit(node, question);
+    cluster.submit(node, question)
 }
 
 fn cause(cluster: &mut Cluster, upset: Upset) {
