@@ -19,7 +19,8 @@ counts, which touch memory at every move and cannot tell which location keeps a 
 | one walk for 64 sink bytes | 22 s, 257 MB | 11 s | 138 s, 1.8 GB |
 | and list only when the live graph has doubled | 13 s, 339 MB | 4.0 s | 43 s, 2.3 GB |
 
-A forward query from four inputs took 5 to 7 s for 1e9 on `routing`, `chains` and `blowup`, in at most 70 MB.
+A forward query from four inputs took 5 to 7 s for 1e9 on `routing`, `chains` and `blowup`, in at most 70 MB. At 1e10, under
+`data`, the sources of the last eight outputs took 151 s of CPU and 2.8 GiB, and equalled the engine's. Longer runs are untried.
 
 **A wrong guess.** We blamed the slow `index` query on walking the graph once for each byte, and fixed that first. It
 showed no gain. The profile had already put 39% in marking: each collection walked the live graph three times.
