@@ -12,7 +12,8 @@ enum {
     PAGE_BYTES = 1024,
     PAGE_WORDS = PAGE_BYTES / 4,
     PAGE_COUNT = 32768,
-    /* Each repair page is the exclusive or of this many pages, as in RAID. */
+    /* A stripe of this many pages has two repair pages: their exclusive or, and the same with each
+     * page's words shifted by a different amount. */
     STRIPE_PAGES = 8,
     STRIPE_COUNT = PAGE_COUNT / STRIPE_PAGES,
     MATCHES_LIMIT = 3,
@@ -24,7 +25,7 @@ union page {
     uint32_t words[PAGE_WORDS];
 };
 
-static union page pages[PAGE_COUNT], repair_pages[STRIPE_COUNT];
+static union page pages[PAGE_COUNT], parity_pages[STRIPE_COUNT], shifted_pages[STRIPE_COUNT];
 
 static bool take_range(struct slice *line, unsigned limit, unsigned *first, unsigned *end) {
     unsigned count;
@@ -68,11 +69,14 @@ static bool rebuild(struct slice arguments, struct text *reply) {
     for (unsigned stripe = first; stripe < end; stripe++) {
         const union page *members = &pages[stripe * STRIPE_PAGES];
         for (unsigned i = 0; i < PAGE_WORDS; i++) {
-            uint32_t parity = 0;
+            uint32_t parity = 0, shifted = 0;
 #pragma GCC unroll 8
-            for (unsigned member = 0; member < STRIPE_PAGES; member++)
+            for (unsigned member = 0; member < STRIPE_PAGES; member++) {
                 parity ^= members[member].words[i];
-            repair_pages[stripe].words[i] = parity;
+                shifted = shifted << 1 ^ members[member].words[i];
+            }
+            parity_pages[stripe].words[i] = parity;
+            shifted_pages[stripe].words[i] = shifted;
         }
     }
     text_print(reply, "OK\n");
@@ -83,7 +87,8 @@ static bool check(struct slice arguments, struct text *reply) {
     unsigned stripe, word;
     if (!take_number(&arguments, &stripe) || !take_number(&arguments, &word)) return false;
     if (stripe >= STRIPE_COUNT || word >= PAGE_WORDS) return false;
-    text_print(reply, "PARITY %08x\n", (unsigned)repair_pages[stripe].words[word]);
+    text_print(reply, "PARITY %08x %08x\n", (unsigned)parity_pages[stripe].words[word],
+               (unsigned)shifted_pages[stripe].words[word]);
     return true;
 }
 

@@ -110,5 +110,5 @@ fn the_skew_guest_has_one_phase_dense_in_unions() {
     // By the load of the day, 09:00 comes after 51.8% of the instructions.
     let (usual, _) = unions_per_instruction(Guest::Skew, 50_000_000, 20_000_000, 1_000_000);
     let (dense, _) = unions_per_instruction(Guest::Skew, 50_000_000, 26_100_000, 1_000_000);
-    assert!(dense > 1.0 && dense > 100.0 * usual, "{dense} against {usual}");
+    assert!(dense > 1.8 && dense > 100.0 * usual, "{dense} against {usual}");
 }

@@ -19,12 +19,16 @@ const PAGE_WORDS: u32 = 256;
 const STRIPE_PAGES: u32 = 8;
 const STRIPE_COUNT: u32 = 4096;
 
+/// This sets how much of the dear phase's graph stays live, and so its cost:
+/// `journal/guests-hard-cases.md` has the measurements.
+const REPAIRED_STRIPES_LIMIT: u32 = 2048;
 const LONGEST_ENTRY: usize = 80;
 
 #[derive(Debug)]
 pub(super) struct Archivists {
     dice: Dice,
     stripes: u32,
+    repaired_stripes: u32,
     pages_per_search: u32,
     next_page: u32,
     next_stripe: u32,
@@ -36,6 +40,7 @@ impl Archivists {
             dice: Dice::new(seed),
             // Few enough that all have been written when the rebuilding starts.
             stripes: scaled(instructions, 2_000_000, 2, STRIPE_COUNT),
+            repaired_stripes: scaled(instructions, 4_000_000, 2, REPAIRED_STRIPES_LIMIT),
             pages_per_search: scaled(instructions, 500_000, 2, 16),
             next_page: 0,
             next_stripe: 0,
@@ -48,9 +53,9 @@ impl Clients for Archivists {
         let (dice, pages) = (&mut self.dice, self.stripes * STRIPE_PAGES);
         if REBUILDING.contains(&now.time) {
             say!(outbox, "REBUILD", self.next_stripe, 1);
-            self.next_stripe = (self.next_stripe + 1) % self.stripes;
+            self.next_stripe = (self.next_stripe + 1) % self.repaired_stripes;
         } else if dice.one_in(10) {
-            say!(outbox, "CHECK", dice.below(self.stripes), dice.below(PAGE_WORDS));
+            say!(outbox, "CHECK", dice.below(self.repaired_stripes), dice.below(PAGE_WORDS));
         } else if dice.one_in(2) {
             let first = dice.below(pages - self.pages_per_search + 1);
             say!(outbox, "FIND", first, self.pages_per_search, words::person(dice));

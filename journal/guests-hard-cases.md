@@ -1,0 +1,27 @@
+# Making the guests as hard as they claim
+
+All times were taken on a busy machine, with the interpreting logger.
+
+**Skew.** The aim is a phase that costs ten times more to analyse. It was measured by logging and
+sealing 3e8 instructions of a 1e10 run, inside the phase and outside it (1.4 to 2.6 s), in 3 GiB.
+
+| the rebuilding | unions an instruction | seconds |
+|---|---|---|
+| one parity page, 4,096 stripes | 1.22 | 9.6, 11.6 |
+| two parity pages, 4,096 stripes | 1.98 | 60.9, 61.8; it passed the budget and became 8 epochs |
+| two parity pages, 1,024 stripes | 1.98 | 9.3, 9.6 |
+| **two parity pages, 2,048 stripes** | 1.98 | **14.6, 17.7** |
+
+I expected the rate of unions to set the cost. How many stay live matters more. The ordinary phase
+makes 0.001 unions an instruction, so the ratio should grow as replay gets faster.
+
+**Blow-up.** A running sum would leave every union live, but a graph that contracts chains or merges
+equal sets could fold it away. The guest averages neighbours instead, in rows of 64 to 4,096 cells:
+sets soon become equal in short rows and stay different in long ones. GCC's unrolling of the first
+loop added two moves to every cell; a loop over two cells needs none. A plain mark-and-sweep count
+(`crates/workload/tests/hard_cases.rs`) finds 0.332 live unions an instruction.
+
+**The routing server's heap.** Guest memory in use was 65 MB after 1e10 instructions, 189 MB after
+5e10 and 216 MB after 1e11; a run of 4e11 ended with 227 MB. The traffic keeps at most 900,000
+parcels, which levels it off. No run of 3e12 has been made; at 81 instructions a byte it would read 37 GB.
+picolibc's `malloc` searches one sorted list, so the kit has its own, with size classes.
