@@ -175,6 +175,22 @@ fn a_query_ends_though_one_node_stays_cut_off_in_any_way() {
 }
 
 #[test]
+fn a_coordinator_that_is_cut_off_for_a_few_seconds_keeps_its_workers() {
+    check(30, |seed| {
+        let (mut cluster, mut others) = cluster(seed, 10, 1);
+        cluster.pace.replay = Duration::from_secs(100);
+        let question = question(&subject(&mut cluster, 10), seed);
+        let query = admit(&mut cluster, others[0], &question);
+        let (from, lasting) = (vec![others.remove(0)], Duration::from_millis(1500 + 100 * seed));
+        cluster.strike(Fault::Cut { from, to: others, cut: Cut::BothLanes, lasting });
+        cluster.await_endings(DEADLINE);
+        let wait = cluster.now();
+        assert!(wait < Duration::from_secs(15), "ten epochs of at most 10 s took {wait:?}");
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
 fn a_reader_that_is_slower_than_every_time_limit_moves_no_work() {
     check(9, |seed| {
         let mut cluster = Cluster::new(seed);

@@ -141,9 +141,10 @@ impl Crew {
     }
 
     pub(super) fn tick(&mut self, context: &mut Context) -> Result<(), Failure> {
+        let patience = if self.seems_cut_off(context) { MOST_PATIENCE } else { self.patience };
         let is_silent = |(&node, link): (&NodeId, &Link)| {
             let silence = context.now.since(link.heard_at);
-            let is_lost = silence >= self.patience
+            let is_lost = silence >= patience
                 || (silence >= PATIENCE_WITH_LEAVERS && !context.is_member(node));
             (node != context.id && is_lost).then_some(node)
         };
@@ -266,6 +267,15 @@ impl Crew {
             }
         }
         Ok(())
+    }
+
+    /// When most workers fall quiet together the fault is probably here, and giving up on them
+    /// would leave the whole query to this one node.
+    fn seems_cut_off(&self, context: &Context) -> bool {
+        let others = || self.workers.iter().filter(|(node, _)| **node != context.id);
+        let quiet =
+            others().filter(|(_, link)| context.now.since(link.heard_at) > 2 * HEARTBEAT).count();
+        quiet > 1 && 2 * quiet > others().count()
     }
 
     /// Spreads the epochs of lost workers, one at a time, over whoever has least to do.
