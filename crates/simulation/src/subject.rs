@@ -70,7 +70,7 @@ impl Subject {
         Rc::new(Subject { recording: random.random(), guest, history, layout })
     }
 
-    pub fn instructions(&self) -> u64 {
+    pub(crate) fn instructions(&self) -> u64 {
         self.history.instructions.0
     }
 
@@ -140,6 +140,13 @@ impl Subject {
 }
 
 impl Question {
+    /// The call that sent the sink of the answer's middle row, which must be at byte grain.
+    pub(crate) fn middle_sink_call(&self) -> InstructionCount {
+        let (sink, outputs) =
+            (self.answer[self.answer.len() / 2].sink, &self.subject.history.outputs);
+        outputs[outputs.partition_point(|output| output.position.0 <= sink) - 1].instruction
+    }
+
     pub(crate) fn runs(&self) -> usize {
         self.answer.iter().map(|row| row.sources.len()).sum()
     }

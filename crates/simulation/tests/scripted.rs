@@ -124,10 +124,10 @@ fn simultaneous_and_later_queries_share_one_replay() {
 fn a_poison_epoch_fails_only_its_own_query_and_kills_only_a_few_nodes() {
     check(100, |seed| {
         let (mut cluster, nodes) = cluster(seed, 12, 2);
-        let [poisoned, innocent] = [(); 2].map(|()| subject(&mut cluster, 24));
-        cluster.poison(&poisoned, poisoned.instructions() / 2);
-        let doomed = admit(&mut cluster, nodes[0], &question(&poisoned, seed));
-        let bystander = admit(&mut cluster, nodes[1], &question(&innocent, seed));
+        let [poisoned, innocent] = [(); 2].map(|()| question(&subject(&mut cluster, 24), seed));
+        cluster.poison(&poisoned);
+        let doomed = admit(&mut cluster, nodes[0], &poisoned);
+        let bystander = admit(&mut cluster, nodes[1], &innocent);
         cluster.await_endings(DEADLINE);
         let ending = cluster.ending(doomed);
         assert!(matches!(ending, Some(Ending::Failed(Failure::Crashed(_)))), "{ending:?}");

@@ -6,7 +6,7 @@ use contrail_pipeline::NodeId;
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Cluster, Event};
-use crate::{Cut, Subject, Weather};
+use crate::{Cut, Question, Weather};
 
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -61,9 +61,9 @@ impl Cluster {
         }
     }
 
-    /// From now on, replaying this instruction kills the node.
-    pub fn poison(&mut self, subject: &Subject, instruction: u64) {
-        self.poison = Some((subject.recording, instruction));
+    /// From now on, a node dies if it replays an instruction that this answer cannot do without.
+    pub fn poison(&mut self, question: &Question) {
+        self.poison = Some((question.subject.recording, question.middle_sink_call().0));
     }
 
     /// Ends every fault. Messages that are late stay late, and lost summaries stay lost.
