@@ -49,7 +49,7 @@ fn stalled_folder() -> Folder {
 #[tokio::test]
 async fn a_large_answer_resumes_at_any_cursor_in_bounded_memory() {
     let (folder, rows) = (Folder::new(Arc::new(InMemory::new()), "query"), large_rows());
-    let writer = write(&folder, &rows).await;
+    let mut writer = write(&folder, &rows).await;
     let growing = writer.answer();
     assert!(growing.bytes() as usize > (PARTS_HELD_MAX + 2) * PART_BYTES);
     assert!(growing.bytes_in_memory() <= (PARTS_HELD_MAX + 2) * PART_BYTES);
@@ -59,6 +59,9 @@ async fn a_large_answer_resumes_at_any_cursor_in_bounded_memory() {
         assert!(read(&growing, after).await.unwrap() == expected, "growing, after {after:?}");
         assert!(read(&stored, after).await.unwrap() == expected, "stored, after {after:?}");
     }
+    drop(writer);
+    assert_eq!(growing.bytes_in_memory(), 0);
+    assert!(read(&growing, None).await.unwrap() == canonical_text(&rows));
 }
 
 #[tokio::test]
@@ -85,7 +88,7 @@ async fn a_stalled_store_holds_back_only_a_large_answer() {
     assert_eq!(read(&stored, None).await.unwrap(), canonical_text(&small));
 
     let medium = rows([1000; 1000]);
-    let writer = timeout(hour, write(&folder, &medium)).await.unwrap();
+    let mut writer = timeout(hour, write(&folder, &medium)).await.unwrap();
     assert!(read(&writer.answer(), None).await.unwrap() == canonical_text(&medium));
     assert!(timeout(hour, writer.store()).await.is_err(), "it must not count as stored");
     assert!(timeout(hour, write(&folder, &large_rows())).await.is_err());

@@ -14,6 +14,8 @@ use crate::{Answer, Error, Folder, INLINE_BYTES_MAX, Landmark, PART_BYTES, Text}
 /// An answer of up to this many parts reaches its readers even while the store is stalled.
 pub(crate) const PARTS_HELD_MAX: usize = 8;
 
+/// Dropping it frees the text in memory, even under a stalled reader. Readers then go on from the
+/// store if the answer was stored, and fail otherwise.
 #[derive(Debug)]
 pub struct Writer {
     folder: Folder,
@@ -24,12 +26,13 @@ pub struct Writer {
     rows: u64,
     last_sink: Option<u64>,
     digest: Sha256,
+    is_stored: bool,
 }
 
 impl Writer {
     pub fn new(folder: Folder, bytes_max: u64) -> Writer {
         let (text, puts, digest) = Default::default();
-        Writer { folder, text, puts, bytes_max, rows: 0, last_sink: None, digest }
+        Writer { folder, text, puts, bytes_max, rows: 0, last_sink: None, digest, is_stored: false }
     }
 
     pub fn answer(&self) -> Answer {
@@ -83,7 +86,7 @@ impl Writer {
     }
 
     /// Waits until the store has every part of a closed answer, and returns its index.
-    pub async fn store(mut self) -> Result<Vec<u8>, Error> {
+    pub async fn store(&mut self) -> Result<Vec<u8>, Error> {
         assert!(self.text.borrow().whole, "a short part may only come last");
         if self.text.borrow().index.bytes() > INLINE_BYTES_MAX as u64 {
             self.seal().await?;
@@ -91,6 +94,7 @@ impl Writer {
         while !self.puts.is_empty() {
             self.finish_oldest_put().await?;
         }
+        self.is_stored = true;
         Ok(self.text.borrow().index.encode())
     }
 
@@ -115,5 +119,14 @@ impl Writer {
     async fn finish_oldest_put(&mut self) -> Result<(), Error> {
         let put = self.puts.pop_front().expect("a put is under way");
         put.await.map_err(|error| Error::Store(error.to_string()))?
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.text.send_modify(|text| match self.is_stored {
+            true => text.held.clear(),
+            false => *text = Text::default(),
+        });
     }
 }

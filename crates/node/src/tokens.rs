@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::stored::{decode, encode, unavailable};
 
-const PREFIX: &str = "tokens/";
+const PREFIX: &str = "/contrail/tokens/";
 /// A token is named by this many hex digits of its hash.
 const ID_LENGTH: usize = 16;
 const USER_LENGTH_MAX: usize = 64;

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Peer, PeerId};
 
-const PREFIX: &str = "members/";
+const PREFIX: &str = "/contrail/members/";
 const LEASE_LIFE: Duration = Duration::from_secs(10);
 /// A node that etcd has not answered for this long is not ready.
 const READY_SILENCE_MAX: Duration = Duration::from_secs(6);

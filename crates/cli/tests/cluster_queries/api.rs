@@ -7,14 +7,18 @@ use contrail_api::{ApiError, ErrorCode, NewToken, QueryFilter, QueryState, Warmt
 use contrail_client::{Client, Error, Method, Node};
 use contrail_launcher::testing::TestCluster;
 use contrail_query::{Policy, Query};
+use contrail_recording::MANIFEST_NAME;
 use contrail_settings::Limits;
 use contrail_store::Gateways;
 use contrail_workload::Guest;
 use futures::{TryStreamExt, future::join_all};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use serde_json::{Value, json};
 
 use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
+
+/// The magic number and the version.
+const MANIFEST_HEADER_BYTES: usize = 12;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_api_keeps_its_rules() {
@@ -24,6 +28,7 @@ async fn the_api_keeps_its_rules() {
     one_key_makes_one_query(&site, &recording).await;
     bad_requests_get_specific_errors(&site, &recording).await;
     an_answer_over_the_limit_fails(&site, &recording).await;
+    a_replay_that_diverges_fails_its_query(&site, &recording).await;
     json_has_no_number_that_javascript_would_round(&site, &recording).await;
     a_user_has_a_share_and_may_cancel(&site, &recording).await;
     a_full_cluster_is_busy(&site).await;
@@ -74,6 +79,25 @@ async fn an_answer_over_the_limit_fails(site: &Site, recording: &str) {
     assert_eq!(code(site.client.answer(&id).await), ErrorCode::AnswerTooLarge);
     let status = ended(&site.client, &id).await;
     assert_eq!((status.state, status.answer), (QueryState::Failed, None));
+}
+
+/// The forged manifest is well-formed, but says that the run used one page fewer than it does.
+async fn a_replay_that_diverges_fails_its_query(site: &Site, honest: &str) {
+    let (honest, store) = (honest.parse().unwrap(), InMemory::new());
+    site.client.download(honest, &store, &|_, _| ()).await.unwrap();
+    let digest = site.client.recording(honest).await.unwrap().facts.output_sha256;
+    let (name, digest) = (MANIFEST_NAME.into(), hex::decode(digest).unwrap());
+    let mut manifest = store.get(&name).await.unwrap().bytes().await.unwrap().to_vec();
+    let pages = memchr::memmem::find(&manifest, &digest).unwrap() + digest.len();
+    manifest[pages] -= 1;
+    let (front, checksum) = manifest.split_last_chunk_mut().unwrap();
+    *checksum = blake3::hash(&front[MANIFEST_HEADER_BYTES..]).into();
+    store.put(&name, manifest.into()).await.unwrap();
+
+    let id = site.client.submit(&site.upload(&store).await, &echo(1).0).await.unwrap().id;
+    let error = ended(&site.client, &id).await.error.unwrap();
+    assert!(error.code == ErrorCode::BadRecording && error.message.contains("diverged"), "{error}");
+    assert_eq!(site.run(&format!("results {id}"), "").await.status.code(), Some(2));
 }
 
 async fn json_has_no_number_that_javascript_would_round(site: &Site, recording: &str) {

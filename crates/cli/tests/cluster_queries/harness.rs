@@ -112,7 +112,7 @@ impl Site {
         generated.unwrap()
     }
 
-    async fn upload(&self, store: &dyn ObjectStore) -> String {
+    pub(crate) async fn upload(&self, store: &dyn ObjectStore) -> String {
         self.client.upload(store, "test", &|_, _| ()).await.unwrap().to_string()
     }
 

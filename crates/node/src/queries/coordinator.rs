@@ -113,10 +113,10 @@ impl Queries {
 }
 
 impl Coordinator {
-    async fn run(self, run: Option<Run>, writer: Writer) {
+    async fn run(self, run: Option<Run>, mut writer: Writer) {
         let leave = &self.queries.parts.leave;
         let stop = tokio::select! {
-            stop = AssertUnwindSafe(self.produce(run, writer)).catch_unwind() => match stop {
+            stop = AssertUnwindSafe(self.produce(run, &mut writer)).catch_unwind() => match stop {
                 Ok(Ok(stop) | Err(stop)) => stop,
                 Err(_) => Stop::Failed(ApiError::new(ErrorCode::Crashed, "its coordinator panicked")),
             },
@@ -141,9 +141,10 @@ impl Coordinator {
         if attempts.get(&claim.id).is_some_and(|listed| Arc::ptr_eq(listed, &attempt)) {
             attempts.remove(&claim.id);
         }
+        drop(writer);
     }
 
-    async fn produce(&self, run: Option<Run>, mut writer: Writer) -> Result<Stop, Stop> {
+    async fn produce(&self, run: Option<Run>, writer: &mut Writer) -> Result<Stop, Stop> {
         let Claim { id, record, revision, .. } = &self.claim;
         let mut run = match run {
             Some(run) => run,

@@ -1,6 +1,6 @@
 //! What etcd holds about queries, and every change to it.
 //!
-//! | key | exists | value |
+//! | key, below `/contrail/` | exists | value |
 //! |---|---|---|
 //! | `queries/ID` | until the query expires | its [`Record`] |
 //! | `keys/HASH` | likewise | the ID that a user's idempotency key made |
@@ -27,11 +27,11 @@ use serde::{Deserialize, Serialize};
 use super::record::{Record, Share};
 use crate::stored::{decode, encode, unavailable};
 
-const QUERIES: &str = "queries/";
-const RUNNING: &str = "running/";
-const OWNERS: &str = "owners/";
-const ENDED: &str = "ended/";
-const ANSWERS: &str = "answers/";
+const QUERIES: &str = "/contrail/queries/";
+const RUNNING: &str = "/contrail/running/";
+const OWNERS: &str = "/contrail/owners/";
+const ENDED: &str = "/contrail/ended/";
+const ANSWERS: &str = "/contrail/answers/";
 
 #[derive(Clone)]
 pub(super) struct Ledger {
@@ -281,7 +281,7 @@ impl Standing {
 
 /// The key under which a user's idempotency key is kept.
 pub(super) fn idempotency_key(user: &str, key: &[u8]) -> String {
-    format!("keys/{}", blake3::hash(&[user.as_bytes(), b"/", key].concat()))
+    format!("/contrail/keys/{}", blake3::hash(&[user.as_bytes(), b"/", key].concat()))
 }
 
 pub(crate) fn unknown_query(id: impl std::fmt::Display) -> ApiError {

@@ -8,6 +8,8 @@ mod attempt;
 mod coordinator;
 mod leases;
 mod ledger;
+#[cfg(test)]
+mod ledger_tests;
 mod record;
 mod results;
 mod steward;

@@ -26,7 +26,7 @@ const EXPIRIES_PER_ROUND_MAX: usize = 5000;
 const EXPIRIES_AT_ONCE: usize = 4;
 
 /// Holds the revisions that etcd had reached at the last few steps of time, the newest first.
-const CALENDAR_KEY: &str = "expiry/calendar";
+const CALENDAR_KEY: &str = "/contrail/expiry/calendar";
 const STEPS_PER_RETENTION: usize = 168;
 
 /// Tells age without a wall clock, so that a clock that jumps cannot make answers vanish. A step

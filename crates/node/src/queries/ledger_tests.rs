@@ -1,0 +1,111 @@
+//! The ledger's writes against a real etcd, in the orders that faults produce only by luck.
+
+use std::time::Duration;
+
+use contrail_api::{AnswerSummary, ApiError, ErrorCode, QueryState};
+use contrail_etcd::{Etcd, Lease, Txn, TxnOp};
+use contrail_launcher::testing::TestCluster;
+use contrail_peers::{Peer, PeerId};
+use contrail_query::Query;
+use contrail_recording::RecordingId;
+
+use super::ledger::{Claim, Ledger, idempotency_key};
+use super::record::{Record, new_id};
+
+const RECORDING: RecordingId = RecordingId([7; 32]);
+
+struct Bench {
+    _cluster: TestCluster,
+    etcd: Etcd,
+    ledger: Ledger,
+    peer: Peer,
+}
+
+impl Bench {
+    async fn start() -> Bench {
+        let cluster = tokio::task::block_in_place(|| TestCluster::etcd(1)).unwrap();
+        let settings = cluster.node_settings(0).unwrap();
+        let credentials = crate::tls::read(settings.etcd_tls()).unwrap();
+        let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap();
+        let entry = TxnOp::put(format!("/contrail/catalog/recordings/{RECORDING}"), "", None);
+        etcd.txn(Txn::new().and_then([entry])).await.unwrap();
+        let peer = Peer { id: PeerId(1), address: "alpha:7401".into() };
+        Bench { _cluster: cluster, ledger: Ledger::new(etcd.clone()), etcd, peer }
+    }
+
+    async fn lease(&self) -> Lease {
+        Lease::hold(&self.etcd, Duration::from_secs(600)).await.unwrap()
+    }
+
+    async fn create(&self, key: &str) -> Option<Claim> {
+        let key = idempotency_key("ann", key.as_bytes());
+        let record = Record::new("ann".into(), key, RECORDING, Query::default());
+        let (id, lease) = (new_id(), self.lease().await);
+        let revision =
+            self.ledger.create(id, &record, (&self.peer, &lease), None).await.unwrap()?;
+        Some(Claim { id, record, revision, lease })
+    }
+
+    /// What a paused member of etcd does when it wakes.
+    async fn create_again(&self, claim: &Claim) -> Option<i64> {
+        self.ledger.create(claim.id, &claim.record, (&self.peer, &claim.lease), None).await.unwrap()
+    }
+
+    async fn finish(&self, claim: &Claim) -> bool {
+        let summary = AnswerSummary { rows: 0.into(), bytes: 0.into(), sha256: String::new() };
+        let record = claim.record.clone().ended(Ok(summary), None);
+        self.ledger.finish(claim, &record, Some(b"index")).await.unwrap()
+    }
+
+    async fn state(&self, claim: &Claim) -> QueryState {
+        self.ledger.read(claim.id).await.unwrap().record.state()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_save_is_recognised_and_revives_nothing() {
+    let bench = Bench::start().await;
+    let claim = bench.create("key").await.unwrap();
+    assert_eq!(bench.create_again(&claim).await, Some(claim.revision));
+    assert!(bench.create("key").await.is_none());
+    assert!(bench.finish(&claim).await);
+    assert_eq!(bench.create_again(&claim).await, None);
+    assert_eq!(bench.state(&claim).await, QueryState::Done);
+    assert_eq!(bench.ledger.running().await.unwrap(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_successor_wins_and_the_old_owner_is_fenced_though_its_lease_lives() {
+    let bench = Bench::start().await;
+    let (ledger, old) = (&bench.ledger, bench.create("key").await.unwrap());
+    let (seen, lease, rival) =
+        (ledger.read(old.id).await.unwrap(), bench.lease().await, bench.lease().await);
+    let revision = ledger.claim(&seen, &old.record, (&bench.peer, &lease)).await.unwrap().unwrap();
+    assert_eq!(ledger.claim(&seen, &old.record, (&bench.peer, &rival)).await.unwrap(), None);
+    let new = Claim { id: old.id, record: old.record.clone(), revision, lease };
+
+    ledger.release(&old, &old.record).await.unwrap();
+    assert!(!bench.finish(&old).await && !ledger.still_holds(&old).await.unwrap());
+    assert_eq!(bench.state(&new).await, QueryState::Running);
+    assert_eq!(ledger.orphans().await.unwrap(), []);
+    bench.etcd.revoke(new.lease.id()).await.unwrap();
+    assert_eq!(ledger.orphans().await.unwrap(), [new.id]);
+    assert!(!bench.finish(&new).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_cancelling_and_finishing_only_the_first_counts() {
+    let bench = Bench::start().await;
+    for (key, expected) in [("cancel", QueryState::Cancelled), ("finish", QueryState::Done)] {
+        let claim = bench.create(key).await.unwrap();
+        let seen = bench.ledger.read(claim.id).await.unwrap();
+        let cancelled =
+            seen.record.clone().ended(Err(ApiError::new(ErrorCode::Cancelled, "")), None);
+        if expected == QueryState::Done {
+            assert!(bench.finish(&claim).await);
+        }
+        bench.ledger.end(&seen, &cancelled).await.unwrap();
+        assert!(!bench.finish(&claim).await);
+        assert_eq!(bench.state(&claim).await, expected);
+    }
+}

@@ -1,0 +1,37 @@
+# From the engine's rows to the client's last byte
+
+**Problem.** An answer has between no bytes and 10 GB. A warm query takes the engine milliseconds, and one lost storage
+machine stalls Ceph for over 10 s. The reader may be slow, absent, or on another node, and the coordinator may change.
+
+**Choice.** The canonical text is a pure function of the query, so it is cut at fixed offsets into parts of 4 MiB, and every
+attempt writes the same bytes under the same names. Overlapping coordinators, late writes and repairs then need no rules.
+
+- Up to 32 KiB, the answer goes into etcd with the write that marks it done, and the store is not touched.
+- The coordinator holds the last eight parts and the tail. An answer of up to 36 MiB reaches its reader while the store is stalled.
+- A reader that falls behind reads from the store. Letting it slow the query was rejected, as it would hold reserved cores.
+  So was a spool on local disk, which a full disk would break.
+- The node that serves a client passes on whole rows only and remembers the last sink, so any source can replace any other.
+- The end marker waits up to 25 ms for the write that marks the query done. Never waiting would let a script read an
+  answer and then be refused the deletion of its recording. Always waiting would put Ceph's stalls on the path.
+
+**Measured** with four nodes of two cores on one machine, at a load of 40 to 90 from other work; test profile. One warm
+narrow query, repeated, from submission to the end marker:
+
+| | queries | median | p99 |
+|---|---|---|---|
+| read from its coordinator | 500 | 13.9 ms | 28.8 ms |
+| of which until it is acknowledged | 500 | 10.9 ms | 22.9 ms |
+| read through another node | 500 | 16.2 ms | 36.9 ms |
+| 32 clients at once (248 a second) | 1,600 | 121 ms | 263 ms |
+
+An answer of 338 MB took 6.0 s while it was being computed, and 0.7 s from the store.
+
+**A surprise.** The same kind of query took 73 ms from the command line. I suspected a delayed acknowledgement, or the 50 ms
+stagger in the client's choice of node. It was AWS-LC timing the CPU to seed its generator. Seeded by the kernel, the
+command takes 34 ms.
+
+**A mistake.** At first a stalled reader kept its query's last parts in memory for as long as it stayed connected, up to
+36 MiB for each. The writer now frees them when it goes, and the reader continues from the store.
+
+**Not done.** While the store is stalled, a finished answer above 32 KiB that has left memory is waited for, though it could
+be computed again. A row is held whole by the node that serves it, however long it is.
