@@ -104,6 +104,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Ok(writeln!(std::io::stdout(), "{}", answer.trim_end())?)
         }
         Action::Keep { name } => {
+            // The end of the terminal or shell that started it must not reach its daemon.
+            rustix::process::setsid()?;
             let keeper = Keeper::new(Site::open(folder)?.find(&name)?.clone())?;
             keeper.run(&site::this_program()?, GUARDING);
             Ok(())

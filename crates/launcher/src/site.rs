@@ -1,6 +1,5 @@
 //! The processes that one folder stands for on this machine: a host's share, or a whole cluster.
 
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread;
@@ -115,7 +114,7 @@ pub(crate) fn start_detached(processes: &[Process]) -> Result<()> {
     let mut started = Vec::new();
     for process in processes {
         if needs_keeper(process)? {
-            started.push((process, keeper_command(process)?.process_group(0).spawn()?));
+            started.push((process, keeper_command(process)?.spawn()?));
         }
     }
     for (process, mut child) in started {

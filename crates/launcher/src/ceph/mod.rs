@@ -33,6 +33,7 @@ pub(crate) const REGION: &str = "default";
 pub(crate) const STORE_USER: &str = "contrail";
 const ADMINISTRATOR: &str = "client.admin";
 const GATEWAY: &str = "client.gateway";
+const OPTIONS_FILE: &str = "ceph.conf";
 /// In the run folder, where daemons start. A socket's whole path might be too long.
 const DAEMON_SOCKET: &str = "daemon.socket";
 const DAEMON_ANSWER_LIMIT: Duration = Duration::from_secs(2);
@@ -76,7 +77,7 @@ impl Setup {
         ];
         let keyring = keys.iter().filter_map(|(name, key)| Some(keyring(name, key.as_ref()?, &[])));
         write_private(&folder.join("keyring"), String::from_iter(keyring).as_bytes())?;
-        let file = folder.join("ceph.conf");
+        let file = folder.join(OPTIONS_FILE);
         write_private(&file, text.as_bytes())?;
         Ok(Setup { process: process.clone(), file })
     }
@@ -154,5 +155,9 @@ fn connect_as_operator(site: &Site) -> Result<Session> {
     let process = site.processes.iter().find(has_key).with_context(|| {
         Misuse("only the share of a monitor or storage host can command Ceph".to_owned())
     })?;
-    Setup::write(process)?.connect(ADMINISTRATOR)
+    // A running keeper's files must stay as it wrote them.
+    match process.run_folder().join(OPTIONS_FILE) {
+        file if file.exists() => Session::open(&file, ADMINISTRATOR),
+        _ => Setup::write(process)?.connect(ADMINISTRATOR),
+    }
 }

@@ -97,10 +97,13 @@ pub(super) fn tend(keeper: &Keeper, setup: &Setup, ended: &Receiver<()>) {
     }
 }
 
+pub(super) fn daemons_up(session: &Session) -> Result<usize> {
+    Ok(session.query::<Map>("osd dump")?.osds.iter().filter(|daemon| daemon.up == 1).count())
+}
+
 fn create_pools(keeper: &Keeper, session: &Session) -> Result<()> {
     // Groups that are made on few daemons would have to move as soon as the rest appear.
-    let map: Map = session.query("osd dump")?;
-    let up = map.osds.iter().filter(|daemon| daemon.up == 1).count();
+    let up = daemons_up(session)?;
     ensure!(up >= COPIES_KEPT, "fewer than {COPIES_KEPT} storage daemons are up");
     let daemons = keeper.process.share.cluster.hosts_with(Role::Storage).count();
     let groups = (daemons * GROUPS_PER_DAEMON / COPIES_KEPT).next_power_of_two();
@@ -121,7 +124,10 @@ fn admit_gateways(keeper: &Keeper, setup: &Setup, session: &Session) -> Result<(
     let mut create = setup.program("radosgw-admin");
     create.args(["user", "create", "--uid", STORE_USER, "--display-name", STORE_USER]);
     create.args(["--access-key", STORE_USER, "--secret-key", identity.store_key.reveal()]);
-    keeper.run_tool(create)?;
+    // An earlier attempt may have been cut short right after it had made the user.
+    let mut find = setup.program("radosgw-admin");
+    find.args(["user", "info", "--uid", STORE_USER]);
+    keeper.run_tool(create).or_else(|_| keeper.run_tool(find))?;
     let permissions = [("mon", "allow r"), ("osd", "allow rwx")];
     let entry = keyring(GATEWAY, needed(&identity.gateway_key)?, &permissions);
     session.command(&json!({ "prefix": "auth import" }), &entry).map(drop)

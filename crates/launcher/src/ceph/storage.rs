@@ -26,6 +26,9 @@ const DEFAULT_SIZE: ByteSize = ByteSize::gib(100);
 const CRASHES_MAX: u32 = 3;
 const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
 const STORE_FOLDER: &str = "store";
+const UNTRIED_MARK: &str = "untried";
+/// A store is put aside only while this many other daemons run.
+const WITNESSES: usize = 2;
 /// Written last, so that a store which lacks it was never finished.
 const IDENTITY_FILE: &str = "identity.toml";
 
@@ -56,13 +59,16 @@ struct TreeNode {
 pub(crate) fn keep(keeper: &Keeper) -> Ended {
     let setup = keeper.wait_for("the monitors' addresses", || Setup::write(&keeper.process))?;
     let store = keeper.process.data().join(STORE_FOLDER);
-    let (mut crashes, mut is_new) = (0, false);
+    let mut crashes = 0;
     loop {
         let found = contrail_settings::read::<Identity>(&store.join(IDENTITY_FILE)).ok();
         let identity = match found.filter(|_| crashes < CRASHES_MAX) {
             Some(identity) => identity,
             None => {
-                (crashes, is_new) = (0, true);
+                if store.exists() {
+                    check_disk_is_to_blame(keeper, &setup)?;
+                }
+                crashes = 0;
                 create(keeper, &setup, &store)?
             }
         };
@@ -83,9 +89,15 @@ pub(crate) fn keep(keeper: &Keeper) -> Ended {
             Ok(())
         });
         match started {
-            Ok(()) => return serve(keeper, &setup, daemon),
-            // A crash on a new store is no fault of the disk's.
-            Err(error) if error.is::<Crashed>() && !is_new => crashes += 1,
+            Ok(()) => {
+                // On a full disk the mark stays, which only makes the next start more careful.
+                let _ = fs::remove_file(store.join(UNTRIED_MARK));
+                return serve(keeper, &setup, daemon);
+            }
+            // A crash on a store that has never worked would only repeat on another new one.
+            Err(error) if error.is::<Crashed>() && !store.join(UNTRIED_MARK).exists() => {
+                crashes += 1
+            }
             Err(error) => return Err(error),
         }
     }
@@ -105,6 +117,14 @@ fn serve(keeper: &Keeper, setup: &Setup, mut daemon: Daemon<'_>) -> Ended {
             checked = Instant::now();
         }
     }
+}
+
+/// Where hardly any daemon starts, the cause is likelier a setting than every disk at once.
+fn check_disk_is_to_blame(keeper: &Keeper, setup: &Setup) -> Result<()> {
+    let up =
+        keeper.wait_for("the monitors", || pools::daemons_up(&setup.connect(ADMINISTRATOR)?))?;
+    ensure!(up >= WITNESSES, "it cannot start on its store, which is kept while so few others run");
+    Ok(())
 }
 
 fn create(keeper: &Keeper, setup: &Setup, store: &Path) -> Result<Identity> {
@@ -129,6 +149,7 @@ fn create(keeper: &Keeper, setup: &Setup, store: &Path) -> Result<Identity> {
     format.args(["--mkfs", "--osd-uuid", &identity.uuid]);
     format.arg(format!("--bluestore-block-size={}", size.as_u64()));
     keeper.run_tool(format)?;
+    fs::write(draft.join(UNTRIED_MARK), "")?;
     contrail_settings::write(&draft.join(IDENTITY_FILE), &identity)?;
     if store.exists() {
         let aside = store.with_file_name(format!("damaged-before-{id}"));

@@ -27,7 +27,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rand::seq::SliceRandom;
 
 use self::disk::Disk;
-use self::report::Exchange;
+use self::report::{Exchange, Holding};
 pub(crate) use self::report::{Phase, Position, Reports};
 use self::rules::Step;
 use crate::keeper::{Crashed, Daemon, Ended, Guarding, Keeper, POLL, Stopped};
@@ -40,6 +40,7 @@ const PATIENCE_MAX: Duration = Duration::from_secs(1280);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(4);
 /// A store on which the daemon crashes this often counts as damaged.
 const CRASHES_MAX: u32 = 2;
+const LOST_REREAD_PERIOD: Duration = Duration::from_secs(5);
 const ELECTORATE_SETTLING: Duration = Duration::from_millis(500);
 /// How often a serving member looks whether it still has a quorum.
 const QUORUM_CHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -103,10 +104,7 @@ pub(crate) fn keep(keeper: &Keeper, voter: &impl Voter, guarding: Guarding) -> E
 impl<'a, V: Voter> Guard<'a, V> {
     fn wait_and_start(&mut self, pause: Duration) -> Result<Daemon<'a>> {
         let (process, voter) = (&self.keeper.process, self.voter);
-        let holding = self.disk.holding(|store| {
-            ensure!(self.crashes < CRASHES_MAX, "the daemon keeps crashing on it");
-            self.voter.position(store)
-        });
+        let (mut holding, mut read) = (self.holding(), Instant::now());
         self.keeper.note(&format!("the disk holds: {holding:?}"));
         let not_before = Instant::now() + pause;
         loop {
@@ -125,11 +123,25 @@ impl<'a, V: Voter> Guard<'a, V> {
                 Step::Second { leader, generation } => {
                     return self.join(generation, |store| voter.second(store, &leader));
                 }
-                Step::Lead { generation } => return self.lead(generation, &reports),
+                Step::Lead { generation } => return self.lead(generation, &holding, &reports),
                 Step::Wait(obstacle) => self.explain(&obstacle),
+            }
+            // A store that could not be read or run may only have been on a full disk.
+            if matches!(holding, Holding::Lost { .. }) && read.elapsed() > LOST_REREAD_PERIOD {
+                if matches!(rules::obstacle(&reports), rules::Obstacle::Lost(_)) {
+                    self.crashes = 0;
+                }
+                (holding, read) = (self.holding(), Instant::now());
             }
             self.keeper.pause()?;
         }
+    }
+
+    fn holding(&self) -> Holding {
+        self.disk.holding(|store| {
+            ensure!(self.crashes < CRASHES_MAX, "the daemon keeps crashing on it");
+            self.voter.position(store)
+        })
     }
 
     fn explain(&self, obstacle: &rules::Obstacle) {
@@ -160,15 +172,16 @@ impl<'a, V: Voter> Guard<'a, V> {
         Ok(daemon)
     }
 
-    fn lead(&mut self, generation: u32, seen: &Reports) -> Result<Daemon<'a>> {
+    fn lead(&mut self, generation: u32, shown: &Holding, seen: &Reports) -> Result<Daemon<'a>> {
         // Of two that both think themselves furthest, at least one sees the other's claim.
         let name = &self.keeper.process.name;
         self.exchange.publish(Phase::Leading { seconds: Vec::new(), generation });
         let unchanged = |(other, phase)| other == name || seen.get(other) == Some(phase);
         ensure!(self.exchange.gather().iter().all(unchanged), "another member has moved");
+        // The wait may have been long, and an operator may have been at the disk meanwhile.
+        ensure!(self.holding() == *shown, "the disk has changed");
 
-        let is_new =
-            !matches!(&seen[name], Some(Phase::Waiting { holding, .. }) if holding.is_log());
+        let is_new = !matches!(shown, Holding::Log { .. });
         let (store, command) = if is_new {
             let store = self.disk.create_empty(generation)?;
             let command = self.voter.found(&store.folder)?;

@@ -76,12 +76,6 @@ struct Shared {
     closed: AtomicBool,
 }
 
-impl Holding {
-    pub(super) fn is_log(&self) -> bool {
-        matches!(self, Holding::Log { .. })
-    }
-}
-
 impl Exchange {
     pub(super) fn open(process: &Process) -> Result<Exchange> {
         let port = if process.role == Role::Etcd { Port::EtcdGuard } else { Port::MonitorGuard };

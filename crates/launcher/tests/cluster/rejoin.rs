@@ -1,5 +1,7 @@
 //! The rejoin guard. Every scenario runs on etcd's members and on Ceph's monitors.
 
+use std::fs;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use contrail_launcher::testing::TestCluster;
@@ -27,8 +29,10 @@ for_both!(
     an_old_disk_waits_for_the_member_that_has_the_writes,
     an_empty_disk_waits_for_the_member_that_has_the_writes,
     a_member_that_never_stopped_gives_way_to_a_later_log,
+    a_disk_that_is_swapped_during_the_wait_does_not_lead,
     only_an_operator_gives_up_a_member,
     only_an_operator_goes_on_after_most_disks_are_lost,
+    disks_that_turn_up_again_need_no_decision,
     nothing_acknowledged_is_lost_under_load_and_random_faults,
 );
 
@@ -142,6 +146,17 @@ fn a_member_that_never_stopped_gives_way_to_a_later_log(trio: &Trio) {
     assert_eq!(trio.count(0..WRITES), WRITES);
 }
 
+fn a_disk_that_is_swapped_during_the_wait_does_not_lead(trio: &Trio) {
+    let [first, second, third] = &trio.names;
+    let old = Snapshot::take(&trio.cluster, first);
+    trio.write_on_two_and_kill_them();
+    trio.cluster.begin_start(first).unwrap();
+    await_detail(&trio.cluster, first, &format!("for {second} and {third}"));
+    old.restore(&trio.cluster, first);
+    trio.start_all();
+    assert_eq!(trio.count(0..WRITES), WRITES);
+}
+
 fn only_an_operator_gives_up_a_member(trio: &Trio) {
     let [_, second, third] = &trio.names;
     trio.write_on_two_and_kill_them().restore(&trio.cluster, second);
@@ -169,6 +184,19 @@ fn only_an_operator_goes_on_after_most_disks_are_lost(trio: &Trio) {
     await_detail(&trio.cluster, third, &format!("the disks of {first} and {second}"));
     trio.cluster.accept_loss(first).unwrap();
     trio.start_all();
+    assert_eq!(trio.count(0..1), 1);
+}
+
+fn disks_that_turn_up_again_need_no_decision(trio: &Trio) {
+    let [first, second, third] = &trio.names;
+    trio.write(0..1);
+    trio.cluster.kill_all().unwrap();
+    let folders = [first, second].map(|name| trio.cluster.status(name).unwrap().data);
+    let away = |folder: &PathBuf| folder.with_extension("unmounted");
+    folders.iter().for_each(|folder| fs::rename(folder, away(folder)).unwrap());
+    trio.names.iter().for_each(|name| trio.cluster.begin_start(name).unwrap());
+    await_detail(&trio.cluster, third, "for an operator");
+    folders.iter().for_each(|folder| fs::rename(away(folder), folder).unwrap());
     assert_eq!(trio.count(0..1), 1);
 }
 
