@@ -27,6 +27,7 @@ enum Command {
         recipe: Recipe,
     },
     /// Start a cluster on this machine, load it, strike it with faults, and check the history.
+    #[group(skip)]
     Campaign {
         trial: PathBuf,
         #[command(flatten)]
@@ -103,4 +104,12 @@ fn check(trials: &[PathBuf]) -> Result<ExitCode> {
     trials.iter().try_for_each(|trial| report.add_trial(trial))?;
     print!("{report}");
     Ok(if report.verdict.broken().is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_options_do_not_clash() {
+        <super::Command as clap::CommandFactory>::command().debug_assert();
+    }
 }

@@ -80,7 +80,9 @@ impl<'a> Ledger<'a> {
             Request::Submit(submission) => Some(submission.mark),
             _ => None,
         };
-        let attempts = submitted.or(status.mark).and_then(|mark| self.submissions.get(&mark));
+        let known = self.queries.get(status.id.as_str()).map(|life| life.submission.mark);
+        let attempts =
+            known.or(submitted).or(status.mark).and_then(|mark| self.submissions.get(&mark));
         // A listing also shows other people's queries.
         let Some(attempts) = attempts else { return };
         let Request::Submit(submission) = &attempts[0].request else { return };

@@ -5,6 +5,8 @@ mod ledger;
 mod overload;
 mod queries;
 mod recordings;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::fmt;

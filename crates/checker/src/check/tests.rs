@@ -1,0 +1,239 @@
+//! A sound history passes, and each way of spoiling it breaks the promise that it should.
+
+use super::Promise::*;
+use super::*;
+use crate::corpus::{Question, Run};
+use crate::fault_log::{Fault, SEVERAL, TOO_FEW_STORAGE};
+use crate::history::{AUDITOR, Digest, Ending, Mark, Progress, Refusal, Rows, Status, Submission};
+use crate::load::overload::{FULL_LOAD, TRIPLE_LOAD};
+
+const ANSWER: &str = "3\t1-2\n5\t7\n9\t1,4\n";
+/// Places in the sound history, which are also the times at which the exchanges begin.
+const SAVE: usize = 0;
+const SUBMIT: usize = 1;
+const WATCH: usize = 2;
+const FIRST_ROWS: usize = 3;
+const LAST_ROWS: usize = 4;
+const BUSY: usize = 5;
+const AUDIT_STATUS: usize = 6;
+const AUDIT_ROWS: usize = 7;
+const AUDIT_CHUNK: usize = 9;
+
+#[derive(Debug)]
+struct Trial {
+    history: Vec<Exchange>,
+    faults: Vec<Fault>,
+}
+
+impl Trial {
+    fn sound() -> Trial {
+        let mut trial = Trial { history: Vec::new(), faults: Vec::new() };
+        let save = Request::Save { recording: "r".into(), run: 0, chunks: vec!["c".into()] };
+        trial.push("user", save, Reply::Saved { recording: "r".into() });
+        trial.push("user", submit(1), Reply::Query(status("q", State::Running)));
+        trial.push("user", watch("q"), Reply::Query(status("q", State::Running)));
+        trial.push("user", results("q", None), rows("3\t1-2\n", Ending::Broken("reset".into())));
+        trial.push("user", results("q", Some(3)), rows("5\t7\n9\t1,4\n", end()));
+        trial.push("user", submit(2), Reply::Refused(refusal("busy")));
+        trial.audit("q");
+        for hash in ["r", "c"] {
+            trial.push(AUDITOR, fetch(hash), Reply::Object { blake3: hash.into() });
+        }
+        trial
+    }
+
+    fn push(&mut self, client: &str, request: Request, reply: Reply) {
+        let began = self.history.last().map_or(0.0, |last| last.ended + 0.5);
+        let (client, node) = (client.into(), "node".into());
+        self.history.push(Exchange { client, node, began, ended: began + 0.5, request, reply });
+    }
+
+    fn audit(&mut self, query: &str) {
+        self.push(AUDITOR, watch(query), Reply::Query(status(query, State::Done)));
+        self.push(AUDITOR, results(query, None), rows(ANSWER, end()));
+    }
+
+    fn with(mut self, place: usize, reply: Reply) -> Trial {
+        self.history[place].reply = reply;
+        self
+    }
+
+    fn then(mut self, request: Request, reply: Reply) -> Trial {
+        self.push("user", request, reply);
+        self
+    }
+
+    fn under(mut self, kind: &str, target: &str, began: Seconds, lifted: Seconds) -> Trial {
+        let (kind, target) = (kind.into(), target.into());
+        self.faults.push(Fault { began, lifted, kind, target, recovered: None });
+        self
+    }
+
+    /// The query ends with this error in place of its answer.
+    fn ending(self, state: State, code: &str) -> Trial {
+        let error = || rows("", Ending::Error(refusal(code)));
+        let ended = Status { error: Some(refusal(code)), ..status("q", state) };
+        self.with(LAST_ROWS, error())
+            .with(AUDIT_ROWS, error())
+            .with(AUDIT_STATUS, Reply::Query(ended))
+    }
+
+    fn report(&self) -> Report {
+        let questions = vec![Question { query: Default::default(), answer: ANSWER.into() }];
+        let corpus = Corpus { runs: vec![Run { questions, ..Run::default() }] };
+        let mut report = Report::default();
+        report.add(&Ledger::new(&corpus, &self.history, &self.faults));
+        report
+    }
+
+    #[track_caller]
+    fn breaks(&self, promises: &[Promise]) {
+        let report = self.report();
+        assert_eq!(report.verdict.broken(), promises, "{report}");
+    }
+}
+
+fn submit(mark: u64) -> Request {
+    Request::Submit(Submission { mark: Mark(mark), recording: "r".into(), run: 0, question: 0 })
+}
+
+fn watch(query: &str) -> Request {
+    Request::Status { query: query.into() }
+}
+
+fn results(query: &str, after: Option<u64>) -> Request {
+    Request::Results { query: query.into(), after }
+}
+
+fn fetch(hash: &str) -> Request {
+    Request::Fetch { recording: "r".into(), hash: hash.into() }
+}
+
+fn status(id: &str, state: State) -> Status {
+    let answer = (state == State::Done).then(|| Digest::of(ANSWER.as_bytes()));
+    Status { id: id.into(), state, answer, attempts: 1, ..Status::default() }
+}
+
+fn rows(text: &str, ending: Ending) -> Reply {
+    Reply::Rows(Rows::new(text.as_bytes(), ending))
+}
+
+fn end() -> Ending {
+    Ending::End(Digest::of(ANSWER.as_bytes()))
+}
+
+fn refusal(code: &str) -> Refusal {
+    Refusal { code: code.into(), message: String::new(), retry_after_seconds: Some(1) }
+}
+
+fn refused(code: &str) -> Reply {
+    Reply::Refused(refusal(code))
+}
+
+#[test]
+fn a_row_that_is_missing_repeated_changed_or_later_revised_is_found() {
+    Trial::sound().breaks(&[]);
+    for text in ["9\t1,4\n", "5\t7\n", ANSWER, "5\t7\n9\t1\n", "5\t7\n9\t1,4\n10\t1\n"] {
+        Trial::sound().with(LAST_ROWS, rows(text, end())).breaks(&[ExactAnswer]);
+    }
+    let early = rows("3\t1\n", Ending::Broken("reset".into()));
+    Trial::sound().with(FIRST_ROWS, early).breaks(&[ExactAnswer]);
+    let wrong_marker = rows(ANSWER, Ending::End(Digest::of(b"")));
+    Trial::sound().with(AUDIT_ROWS, wrong_marker).breaks(&[ExactAnswer]);
+    Trial::sound().with(AUDIT_ROWS, rows("3\t1-2\n", Ending::Exited)).breaks(&[ExactAnswer]);
+}
+
+#[test]
+fn a_query_that_is_forgotten_stuck_or_revived_is_found() {
+    let running = || Reply::Query(status("q", State::Running));
+    Trial::sound().with(WATCH, refused("unknown_query")).breaks(&[QuerySaved]);
+    Trial::sound().with(AUDIT_STATUS, running()).breaks(&[QueryEnds]);
+    Trial::sound().with(AUDIT_ROWS, refused("unavailable")).breaks(&[QueryEnds]);
+    Trial::sound().then(watch("q"), running()).breaks(&[EndIsFinal]);
+    Trial::sound().with(LAST_ROWS, refused("crashed")).breaks(&[EndIsFinal, ServiceResumes]);
+    Trial::sound().with(WATCH, refused("unauthenticated")).breaks(&[HonestErrors]);
+}
+
+#[test]
+fn only_several_faults_at_once_excuse_a_failure_and_only_a_request_a_cancellation() {
+    let is_excused =
+        |trial: Trial| !trial.report().verdict.broken().contains(&AnsweredDespiteOneFault);
+    let failed = || Trial::sound().ending(State::Failed, "crashed");
+    assert!(!is_excused(failed()));
+    assert!(!is_excused(failed().under("kill", "a", 2.0, 3.0).under("kill", "b", 3.5, 4.0)));
+    assert!(!is_excused(failed().under("blackout", SEVERAL, 0.1, 0.2)));
+    assert!(is_excused(failed().under("kill", "a", 2.0, 3.0).under("kill", "b", 2.5, 4.0)));
+    assert!(is_excused(failed().under("blackout", SEVERAL, 2.0, 3.0)));
+
+    let cancelled = || Trial::sound().ending(State::Cancelled, "cancelled");
+    assert!(!is_excused(cancelled()));
+    let mut asked = cancelled().with(WATCH, Reply::Lost("reset".into()));
+    asked.history[WATCH].request = Request::Cancel { query: "q".into() };
+    assert!(is_excused(asked));
+}
+
+#[test]
+fn a_second_query_for_one_key_or_a_query_for_a_refused_one_is_found() {
+    let listing = |mark| {
+        Reply::Queries(vec![Status { mark: Some(Mark(mark)), ..status("other", State::Done) }])
+    };
+    for (mark, promise) in [(1, OneQueryPerKey), (2, BusySavesNothing)] {
+        let mut trial = Trial::sound().then(Request::ListQueries, listing(mark));
+        trial.audit("other");
+        trial.breaks(&[promise]);
+    }
+    Trial::sound().then(Request::ListQueries, listing(3)).breaks(&[]);
+    Trial::sound().then(submit(1), refused("busy")).breaks(&[OneQueryPerKey]);
+    let vague = Refusal { retry_after_seconds: None, ..refusal("busy") };
+    Trial::sound().with(BUSY, Reply::Refused(vague)).breaks(&[BusySavesNothing]);
+}
+
+#[test]
+fn a_recording_that_is_lost_changed_or_acknowledged_too_soon_is_found() {
+    for reply in
+        [refused("unknown_chunk"), refused("unavailable"), Reply::Object { blake3: "x".into() }]
+    {
+        Trial::sound().with(AUDIT_CHUNK, reply).breaks(&[RecordingSaved]);
+    }
+    Trial::sound().with(BUSY, refused("unknown_recording")).breaks(&[RecordingSaved]);
+    let deleted = || Trial::sound().then(Request::Delete { recording: "r".into() }, Reply::Done);
+    deleted().then(fetch("r"), refused("unknown_recording")).breaks(&[]);
+    deleted().then(fetch("r"), Reply::Object { blake3: "r".into() }).breaks(&[DeletedStaysDeleted]);
+    let began = SAVE as Seconds;
+    Trial::sound().under(TOO_FEW_STORAGE, SEVERAL, began, began + 0.4).breaks(&[]);
+    let too_soon = Trial::sound().under(TOO_FEW_STORAGE, SEVERAL, began, began + 0.6);
+    too_soon.breaks(&[ThreeCopies, ServiceResumes]);
+}
+
+#[test]
+fn overload_must_be_refused_and_must_not_slow_the_accepted() {
+    for (wait, is_refused, broken) in [
+        (11.0, true, &[][..]),
+        (13.0, true, &[OverloadIsRefused]),
+        (10.0, false, &[OverloadIsRefused]),
+    ] {
+        let mut trial = Trial::sound();
+        for (client, mark, wait) in [(FULL_LOAD, 3, 10.0), (TRIPLE_LOAD, 4, wait)] {
+            trial.push(client, submit(mark), Reply::Query(status(client, State::Running)));
+            let submitted = trial.history.last().unwrap().began;
+            trial.push(client, results(client, None), rows(ANSWER, end()));
+            trial.history.last_mut().unwrap().ended = submitted + wait;
+            trial.audit(client);
+        }
+        trial.history[BUSY].client = if is_refused { TRIPLE_LOAD } else { "user" }.into();
+        trial.breaks(broken);
+    }
+}
+
+#[test]
+fn a_stall_is_counted_from_the_fault_until_the_query_moves() {
+    let moving = Status { progress: Some(Progress::default()), ..status("q", State::Running) };
+    let mut trial = Trial::sound()
+        .with(SUBMIT, Reply::Query(moving.clone()))
+        .with(WATCH, Reply::Query(moving.clone()));
+    trial.history[BUSY].request = watch("q");
+    let trial = trial.with(BUSY, Reply::Query(Status { attempts: 2, ..moving }));
+    let report = trial.under("kill", "coordinator", 2.0, 3.0).report().to_string();
+    assert!(report.contains("| kill | 3.5 / 3.5 (1) |"), "the stall: {report}");
+    assert!(report.contains("| kill | 3.0 / 3.0 (1) |"), "the takeover: {report}");
+}

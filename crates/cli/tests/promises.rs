@@ -1,0 +1,47 @@
+//! A short campaign of the fault checker against a real cluster: see `docs/promises.md`.
+
+use contrail_checker::check::{Promise, Report};
+use contrail_checker::corpus::{self, Recipe};
+use contrail_checker::faults::{self, Campaign, Shape};
+use contrail_checker::load::Crowd;
+
+/// One for each promise that a fault can endanger. None of them needs root.
+const STRIKES: [&str; 8] = [
+    "kill:worker-replay",
+    "kill:coordinator",
+    "pause:streamer",
+    "damaged-disk:worker-passes",
+    "kill:gateway",
+    "etcd-amnesia",
+    "too-few-storage",
+    "destroy-two",
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_under_load_and_faults() {
+    let mut folder =
+        tempfile::Builder::new().prefix("contrail-trial-").disable_cleanup(true).tempdir().unwrap();
+    let trial = folder.path();
+    eprintln!("if this fails, the history and the logs stay in {}", trial.display());
+    corpus::prepare(trial, Recipe { instructions: 40_000_000, questions: 8, seed: 1 })
+        .await
+        .unwrap();
+    let campaign = Campaign {
+        shape: Shape { nodes: 4, cores_per_node: 1, isolated: false },
+        crowd: Crowd { clients: 3, contrail: env!("CARGO_BIN_EXE_contrail").into() },
+        faults: STRIKES.len(),
+        strikes: STRIKES.map(|strike| strike.parse().unwrap()).into(),
+        seed: 1,
+    };
+    let outcome = faults::campaign(trial, campaign).await;
+
+    let mut report = Report::default();
+    report.add_trial(trial).unwrap();
+    println!("{report}");
+    outcome.unwrap();
+    assert_eq!(report.verdict.broken(), []);
+    for promise in [Promise::ExactAnswer, Promise::QuerySaved, Promise::RecordingSaved] {
+        assert!(report.verdict.checks(promise) >= STRIKES.len(), "{promise:?} was hardly tried");
+    }
+    folder.disable_cleanup(false);
+}
