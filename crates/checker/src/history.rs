@@ -1,13 +1,14 @@
 //! What clients sent and got back, one line of JSON for each exchange.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
 use std::sync::{LazyLock, Mutex};
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
 
 const FILE_NAME: &str = "history.jsonl";
 /// The client that reads everything back once the faults are over.
@@ -171,20 +172,34 @@ pub(crate) enum Ending {
 }
 
 #[derive(Debug)]
-pub(crate) struct Writer(Mutex<File>);
+pub(crate) struct Writer {
+    file: Mutex<File>,
+    failure: SetOnce<io::Error>,
+}
 
 impl Writer {
     pub(crate) fn append_to(folder: &Path) -> Result<Writer> {
         let path = folder.join(FILE_NAME);
         let file = File::options().create(true).append(true).open(&path);
-        Ok(Writer(Mutex::new(file.with_context(|| format!("cannot write {}", path.display()))?)))
+        let file = file.with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Writer { file: Mutex::new(file), failure: SetOnce::new() })
     }
 
     pub(crate) fn write(&self, exchange: &Exchange) {
         let mut line = serde_json::to_vec(exchange).expect("an exchange is JSON");
         line.push(b'\n');
-        // A history with a hole proves nothing, so there is no use in going on.
-        self.0.lock().unwrap().write_all(&line).expect("the history can be written");
+        if let Err(error) = self.file.lock().unwrap().write_all(&line) {
+            _ = self.failure.set(error);
+        }
+    }
+
+    /// Does the work, unless a write fails first: a history with a hole proves nothing.
+    pub(crate) async fn while_whole(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        tokio::select! {
+            biased;
+            error = self.failure.wait() => bail!("cannot write the history: {error}"),
+            outcome = work => outcome,
+        }
     }
 }
 

@@ -211,3 +211,48 @@ fn a_missing_package_is_named_and_nothing_is_left_running() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("is not installed"), "{output:?}");
     assert!(cluster.processes().iter().all(|process| process["state"] == "down"));
 }
+
+#[test]
+fn a_storage_host_hands_over_its_copies_and_leaves() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.must("up --nodes 1 --cores-per-node 1");
+    let recording = upload(&cluster.0);
+    let ceph = |words: &[&str]| succeed(cluster.command("ceph").args(words));
+    let tree: Value = serde_json::from_str(&ceph(&["osd tree", "format=json"])).unwrap();
+    let host = tree["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "storage-0");
+    ceph(&["osd out", &format!("ids={}", host.unwrap()["children"][0])]);
+    let is_whole = || cluster.command("check-copies").output().unwrap().status.success();
+    eventually("all copies in place", is_whole);
+
+    // Had an object kept only three other copies, it could not be read without a second host.
+    ceph(&["osd set", "key=noout"]);
+    ["storage-0", "storage-1"].iter().for_each(|name| kill(cluster.pid(name).unwrap()));
+    as_user(
+        &cluster.0,
+        &format!("download {recording} --out {}", scratch.path().join("copy").display()),
+    );
+}
+
+#[test]
+fn a_share_holds_only_the_secrets_of_its_roles() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage";
+    let file = hosts(2, &[core, core, core, "storage gateway", "gateway", "node"]);
+    assert!(init(&scratch, &file).status.success());
+    let cluster = scratch.path().join("cluster");
+    let secrets: toml::Table =
+        fs::read_to_string(cluster.join("secrets.toml")).unwrap().parse().unwrap();
+    let holders = |secret: &toml::Value| {
+        let holds = |file: fs::DirEntry| {
+            fs::read_to_string(file.path()).unwrap().contains(secret.as_str().unwrap().trim())
+        };
+        let files = |host| fs::read_dir(cluster.join(format!("hosts/h{host}"))).unwrap();
+        Vec::from_iter((0..6).filter(|&host| files(host).flatten().any(holds)))
+    };
+    assert_eq!(holders(&secrets["authority"]["key"]), [0; 0]);
+    assert_eq!(holders(&secrets["administrator_token"]), [0; 0]);
+    assert_eq!(holders(&secrets["monitor_key"]), [0, 1, 2]);
+    assert_eq!(holders(&secrets["ceph_administrator_key"]), [0, 1, 2, 3]);
+    assert_eq!(holders(&secrets["gateway_key"]), [0, 1, 2, 3, 4]);
+}

@@ -7,7 +7,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Nemesis, Target};
 use crate::history::Status;
-use crate::lab::{self, Machine, Role};
+use crate::lab::{self, Machine};
 
 /// A phase may be too short to be seen. After this long, any node will do.
 const PHASE_PATIENCE: Duration = Duration::from_secs(5);
@@ -15,14 +15,10 @@ const PHASE_PATIENCE: Duration = Duration::from_secs(5);
 impl<'a> Nemesis<'a> {
     /// Any machine that could play the target's part.
     pub(super) fn draw(&mut self, target: Target) -> &'a Machine {
-        let role = match target {
-            Target::EtcdLeader => Role::Etcd,
-            Target::Monitor => Role::Monitor,
-            Target::Storage => Role::Storage,
-            Target::Gateway => Role::Gateway,
-            _ => Role::Node,
-        };
-        self.lab.with_role(role).choose(&mut self.random).expect("every role has a machine")
+        self.lab
+            .with_role(target.role())
+            .choose(&mut self.random)
+            .expect("every role has a machine")
     }
 
     /// Waits until one of the `candidates` plays the part, if it is one that comes and goes.

@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use rand::{rngs::StdRng, seq::SliceRandom};
 
 use crate::fault_log::SEVERAL;
+use crate::lab::Role;
 
 /// Written `KIND:TARGET`, or as the name of a disaster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +36,10 @@ pub enum Kind {
     Partition,
     /// Cut off from the others of its own role alone.
     PartitionPeers,
+    /// A node is cut off from etcd alone.
+    PartitionEtcd,
+    /// A node is cut off from the gateways alone.
+    PartitionStore,
     PartitionIncoming,
     PartitionOutgoing,
     FullDisk,
@@ -103,6 +108,9 @@ impl Strike {
         match self {
             // etcd reads the clock without the C library, so libfaketime cannot fool it.
             Strike::One(ClockJump, Target::EtcdLeader) => false,
+            Strike::One(PartitionEtcd | PartitionStore, target) => {
+                isolated && target.role() == Role::Node
+            }
             // Gateways do not talk to each other.
             Strike::One(PartitionPeers, Target::Gateway) => false,
             Strike::One(
@@ -111,6 +119,18 @@ impl Strike {
                 _,
             ) => isolated,
             _ => true,
+        }
+    }
+}
+
+impl Target {
+    pub(crate) fn role(self) -> Role {
+        match self {
+            Target::EtcdLeader => Role::Etcd,
+            Target::Monitor => Role::Monitor,
+            Target::Storage => Role::Storage,
+            Target::Gateway => Role::Gateway,
+            _ => Role::Node,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -49,6 +49,8 @@ impl<'a> Nemesis<'a> {
             Kind::Isolate
             | Kind::Partition
             | Kind::PartitionPeers
+            | Kind::PartitionEtcd
+            | Kind::PartitionStore
             | Kind::PartitionIncoming
             | Kind::PartitionOutgoing => self.partition(kind, machine),
         }
@@ -73,8 +75,8 @@ impl<'a> Nemesis<'a> {
         self.begin();
         let outcome = machines.iter().try_for_each(|machine| machine.disk.cut_power());
         lab::end(&pids, Signal::KILL).and(outcome)?;
-        sleep(BRIEF);
-        machines.iter().try_for_each(|machine| machine.disk.restore_power())
+        let held = if machines.len() == 1 { self.hold(BRIEF) } else { Ok(()) };
+        machines.iter().try_for_each(|machine| machine.disk.restore_power()).and(held)
     }
 
     fn prepare(&mut self, kind: Kind, machine: &Machine) -> Result<()> {
@@ -103,23 +105,35 @@ impl<'a> Nemesis<'a> {
         let daemon = &pids[..pids.len().min(1)];
         self.begin();
         match kind {
-            Kind::Kill => lab::end(daemon, Signal::KILL).map(|()| sleep(BRIEF * 2))?,
-            Kind::Restart => lab::end(daemon, Signal::TERM)?,
-            _ => {
-                let (lasts, stopped, running) = match kind {
-                    Kind::Slow => (LASTING, SLOW_STOPPED, SLOW_RUNNING),
-                    Kind::Pause => (BRIEF, BRIEF, Duration::ZERO),
-                    _ => (LASTING, LASTING, Duration::ZERO),
-                };
-                let began = Instant::now();
-                while began.elapsed() < lasts {
+            Kind::Kill => lab::end(daemon, Signal::KILL).and_then(|()| self.hold(BRIEF)),
+            Kind::Restart => lab::end(daemon, Signal::TERM),
+            Kind::Slow => thread::scope(|scope| {
+                let holding = scope.spawn(|| self.hold(LASTING));
+                while !holding.is_finished() {
                     lab::signal(&pids, Signal::STOP);
-                    sleep(stopped);
+                    sleep(SLOW_STOPPED);
                     lab::signal(&pids, Signal::CONT);
-                    sleep(running);
+                    sleep(SLOW_RUNNING);
                 }
+                holding.join().expect("holding does not panic")
+            }),
+            _ => {
+                lab::signal(&pids, Signal::STOP);
+                sleep(BRIEF);
+                let held = if kind == Kind::Pause { Ok(()) } else { self.hold(LASTING - BRIEF) };
+                lab::signal(&pids, Signal::CONT);
+                held
             }
         }
+    }
+
+    /// A fault stays until the cluster has shown that it can do without the machine. Otherwise a
+    /// cluster that merely waited for the machine to return would pass.
+    fn hold(&self, least: Duration) -> Result<()> {
+        let until = Instant::now() + least;
+        sleep(BRIEF.min(least));
+        self.await_service().context("while the fault lasted")?;
+        sleep(until.saturating_duration_since(Instant::now()));
         Ok(())
     }
 
@@ -127,8 +141,7 @@ impl<'a> Nemesis<'a> {
         self.begin();
         if kind == Kind::FullDisk {
             machine.disk.fill()?;
-            sleep(LASTING);
-            return machine.disk.make_room();
+            return self.hold(LASTING).and(machine.disk.make_room());
         }
         self.lab.kill(&[machine])?;
         match kind {
@@ -155,15 +168,20 @@ impl<'a> Nemesis<'a> {
             let draft = self.trial.join(CLOCK_FILE).with_extension("draft");
             fs::write(&draft, offset)?;
             fs::rename(draft, self.trial.join(CLOCK_FILE))?;
-            sleep(lasts);
+            self.hold(lasts)?;
         }
         self.lab.kill(&[machine])
     }
 
     fn partition(&mut self, kind: Kind, machine: &Machine) -> Result<()> {
+        let role = match kind {
+            Kind::PartitionPeers => Some(machine.role),
+            Kind::PartitionEtcd => Some(Role::Etcd),
+            Kind::PartitionStore => Some(Role::Gateway),
+            _ => None,
+        };
         let is_cut = |other: &&Machine| {
-            other.name != machine.name
-                && (kind != Kind::PartitionPeers || other.role == machine.role)
+            other.name != machine.name && role.is_none_or(|role| other.role == role)
         };
         let mut others: Vec<_> =
             self.lab.machines.iter().filter(is_cut).map(|other| other.address.clone()).collect();
@@ -175,8 +193,7 @@ impl<'a> Nemesis<'a> {
         };
         self.lab.cut(machine, cut, &others)?;
         self.begin();
-        sleep(LASTING);
-        self.lab.cut(machine, cut, &[])
+        self.hold(LASTING).and(self.lab.cut(machine, cut, &[]))
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::join, stream};
 use tokio::time::sleep;
 
 use super::http::{self, Call, Client, RETRY_PAUSE};
@@ -43,6 +43,7 @@ pub async fn audit(folder: &Path, client_file: &Path) -> Result<()> {
     };
     let readings = stream::iter(&recordings).map(|(id, chunks)| read_recording(client, id, chunks));
     let reading_recordings = readings.buffer_unordered(REQUESTS_AT_ONCE).for_each(count);
+    let reading = join(reading_queries, reading_recordings).map(|_| Ok(()));
     let stalling = async {
         while {
             sleep(SETTLE_LIMIT).await;
@@ -50,7 +51,7 @@ pub async fn audit(folder: &Path, client_file: &Path) -> Result<()> {
         } {}
     };
     tokio::select! {
-        _ = futures::future::join(reading_queries, reading_recordings) => {}
+        outcome = client.history.while_whole(reading) => outcome?,
         () = stalling => eprintln!("nothing more was read back in {SETTLE_LIMIT:?}"),
     }
     Ok(())

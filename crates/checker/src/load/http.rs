@@ -28,7 +28,7 @@ pub(super) struct Client {
     pub settings: Arc<ClientSettings>,
     token: String,
     http: reqwest::Client,
-    history: Arc<Writer>,
+    pub history: Arc<Writer>,
 }
 
 /// A request, and how to send it.

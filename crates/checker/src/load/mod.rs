@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::future::{FutureExt, LocalBoxFuture, try_join_all};
+use futures::future::{FutureExt, LocalBoxFuture, TryFutureExt, try_join_all};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
@@ -88,7 +88,7 @@ pub(crate) async fn run(
     clients.push(async move { shell.run().await }.boxed_local());
     let giving_up = scene.stop.cancelled().then(|()| sleep(SETTLE_LIMIT));
     tokio::select! {
-        outcome = try_join_all(clients) => drop(outcome?),
+        outcome = administrator.history.while_whole(try_join_all(clients).map_ok(drop)) => outcome?,
         () = giving_up => eprintln!("some clients were still waiting after {SETTLE_LIMIT:?}"),
     }
     Ok(())

@@ -2,6 +2,7 @@
 //!
 //! Starting a cluster takes seconds, so each test runs several steps on one.
 
+mod aftermath;
 mod api;
 mod exactness;
 mod faults;
