@@ -133,7 +133,7 @@ impl Catalog {
     }
 
     /// Catches up with a deletion that only the store remembers.
-    async fn condemn(&self, folder: &Seen<Folder>) -> Result<(), Error> {
+    pub(crate) async fn condemn(&self, folder: &Seen<Folder>) -> Result<(), Error> {
         let mut changes = vec![folder.at(Stage::Doomed)];
         if let (Stage::Saved, Some(id)) = (folder.value.stage, folder.value.recording) {
             changes.push(TxnOp::delete(entry_key(id), None));

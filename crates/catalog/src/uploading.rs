@@ -144,6 +144,9 @@ impl Catalog {
     async fn seal(&self, name: UploadId, label: &Label, contents: &Contents) -> Result<(), Error> {
         self.check_durability().await?;
         if self.size(&name.tombstone()).await?.is_some() {
+            if let Some(folder) = self.folder(name).await? {
+                self.condemn(&folder).await?;
+            }
             return Err(Error::UnknownUpload(name));
         }
         // A listing would be cheaper, but it reads only the bucket's index. Ceph does not answer

@@ -3,7 +3,6 @@
 use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use contrail_catalog::{Catalog, Entry, Error, UploadId, User};
@@ -17,8 +16,9 @@ use contrail_testkit::Guest;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
+
+use crate::hesitant::Hesitant;
 
 const CATALOG_KEYS: &str = "/contrail/catalog/";
 
@@ -88,18 +88,8 @@ impl Fixture {
     }
 }
 
-/// Every request to the store waits first, so that an operation can be paused just before it.
 fn empty_catalog(etcd: &Etcd) -> (Catalog, Arc<dyn ObjectStore>) {
-    let wait = Duration::from_millis(1);
-    let config = ThrottleConfig {
-        wait_delete_per_call: wait,
-        wait_get_per_call: wait,
-        wait_list_per_call: wait,
-        wait_list_with_delimiter_per_call: wait,
-        wait_put_per_call: wait,
-        ..ThrottleConfig::default()
-    };
-    let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
+    let store = Arc::new(Hesitant::default());
     (Catalog::new(etcd.clone(), store.clone(), Durability::Vouched), store)
 }
 

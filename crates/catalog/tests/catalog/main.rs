@@ -2,6 +2,7 @@
 //! it; the program's own tests use Ceph.
 
 mod fixture;
+mod hesitant;
 mod races;
 
 use std::time::Duration;
@@ -153,6 +154,21 @@ async fn a_rebuild_finds_what_was_saved_but_nothing_partial_or_deleted() {
         // What is left of the maimed one cannot be replaced, so it stays.
         assert_eq!(fixture.objects().await.len(), kept.chunks.len() + maimed.chunks.len() + 3);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_catalog_saves_nothing_into_a_folder_that_is_being_removed() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    let first = sample.upload(catalog).await.unwrap();
+    let backup = fixture.back_up().await;
+    catalog.delete(sample.id, &ada).await.unwrap();
+    catalog.clean(9).await.unwrap();
+    fixture.restore(backup).await;
+    assert!(matches!(sample.upload(catalog).await, Err(Error::UnknownUpload(_))));
+    assert_ne!(sample.upload(catalog).await.unwrap().folder, first.folder);
+    catalog.clean(0).await.unwrap();
+    sample.assert_whole(catalog).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

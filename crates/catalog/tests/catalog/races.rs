@@ -1,6 +1,7 @@
 //! Pauses one operation at each of its steps in turn, runs a rival to its end, and then resumes
 //! the first. That is what a frozen node does, for a pause of any length.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
@@ -8,26 +9,47 @@ use std::task::Poll;
 use contrail_catalog::Error;
 
 use crate::fixture::{Fixture, Sample, user};
+use crate::hesitant::HESITATIONS;
 
-/// Says also whether `paused` was finished before its pause, so that no later step is left to try.
-async fn interleave<A: Future, B: Future>(
-    steps: usize,
-    paused: A,
-    rival: B,
-) -> (A::Output, B::Output, bool) {
-    let (mut paused, mut left) = (pin!(paused), steps);
-    let early = poll_fn(|context| match paused.as_mut().poll(context) {
-        Poll::Ready(output) => Poll::Ready(Some(output)),
-        Poll::Pending if left == 0 => Poll::Ready(None),
-        Poll::Pending => {
-            left -= 1;
-            Poll::Pending
+/// Where to pause next. A call to etcd takes a varying number of polls, so counting only those
+/// would now and then skip a step.
+#[derive(Default)]
+struct Pause {
+    hesitations: usize,
+    further_polls: usize,
+    is_past_end: bool,
+}
+
+impl Pause {
+    /// Runs the two, and moves on to the next step.
+    async fn interleave<A: Future, B: Future>(
+        &mut self,
+        paused: A,
+        rival: B,
+    ) -> (A::Output, B::Output) {
+        let (mut paused, mut polls_left) = (pin!(paused), self.further_polls);
+        let early = poll_fn(|context| match paused.as_mut().poll(context) {
+            Poll::Ready(output) => Poll::Ready(Some(output)),
+            Poll::Pending if HESITATIONS.with(Cell::get) < self.hesitations => Poll::Pending,
+            Poll::Pending if polls_left == 0 => Poll::Ready(None),
+            Poll::Pending => {
+                polls_left -= 1;
+                Poll::Pending
+            }
+        });
+        let counted = async { (early.await, HESITATIONS.with(Cell::get)) };
+        let (early, hesitations) = HESITATIONS.scope(Cell::new(0), counted).await;
+        if hesitations > self.hesitations {
+            (self.hesitations, self.further_polls) = (self.hesitations + 1, 0);
+        } else {
+            self.further_polls += 1;
         }
-    });
-    let (early, rival) = (early.await, rival.await);
-    match early {
-        Some(output) => (output, rival, true),
-        None => (paused.await, rival, false),
+        self.is_past_end = early.is_some();
+        let rival = rival.await;
+        match early {
+            Some(output) => (output, rival),
+            None => (paused.await, rival),
+        }
     }
 }
 
@@ -46,17 +68,15 @@ async fn an_impatient_cleaner_never_harms_an_acknowledged_recording() {
     let (mut fixture, sample) = (Fixture::start().await, Sample::new(1));
     for cleaner_pauses in [true, false] {
         let mut outcomes = Vec::new();
-        for steps in 0.. {
+        let mut pause = Pause::default();
+        while !pause.is_past_end {
             fixture.reset().await;
             let catalog = &fixture.catalog;
             let upload = sample.stage(catalog).await;
             let (clean, finish) = (catalog.clean(0), sample.finish(catalog, upload));
-            let (saved, was_last) = if cleaner_pauses {
-                let (_, saved, was_last) = interleave(steps, clean, finish).await;
-                (saved, was_last)
-            } else {
-                let (saved, _, was_last) = interleave(steps, finish, clean).await;
-                (saved, was_last)
+            let saved = match cleaner_pauses {
+                true => pause.interleave(clean, finish).await.1,
+                false => pause.interleave(finish, clean).await.0,
             };
             outcomes.push(saved.is_ok());
             if let Err(error) = saved {
@@ -65,9 +85,6 @@ async fn an_impatient_cleaner_never_harms_an_acknowledged_recording() {
                 sample.upload(catalog).await.unwrap();
             }
             assert_lasts(&fixture, &sample).await;
-            if was_last {
-                break;
-            }
         }
         assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
     }
@@ -76,7 +93,8 @@ async fn an_impatient_cleaner_never_harms_an_acknowledged_recording() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_paused_removal_never_harms_a_new_upload_of_the_same_recording() {
     let (mut fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
-    for steps in 0.. {
+    let mut pause = Pause::default();
+    while !pause.is_past_end {
         fixture.reset().await;
         let catalog = &fixture.catalog;
         let first = sample.upload(catalog).await.unwrap();
@@ -85,15 +103,12 @@ async fn a_paused_removal_never_harms_a_new_upload_of_the_same_recording() {
             catalog.clean(9).await.unwrap();
         };
         let upload = async { sample.finish(catalog, sample.stage(catalog).await).await.unwrap() };
-        let ((), second, was_last) = interleave(steps, remove, upload).await;
+        let ((), second) = pause.interleave(remove, upload).await;
         // If the upload found the first copy still there, then the deletion came after it.
         if second.folder == first.folder {
             assert_eq!(catalog.list().await.unwrap(), []);
         } else {
             assert_lasts(&fixture, &sample).await;
-        }
-        if was_last {
-            break;
         }
     }
 }
@@ -101,7 +116,8 @@ async fn a_paused_removal_never_harms_a_new_upload_of_the_same_recording() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_paused_rebuild_never_revives_a_deleted_recording() {
     let (mut fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
-    for steps in 0.. {
+    let mut pause = Pause::default();
+    while !pause.is_past_end {
         fixture.reset().await;
         let catalog = &fixture.catalog;
         sample.upload(catalog).await.unwrap();
@@ -111,13 +127,11 @@ async fn a_paused_rebuild_never_revives_a_deleted_recording() {
             catalog.delete(sample.id, &ada).await.unwrap();
             catalog.clean(9).await.unwrap();
         };
-        let (_, (), was_last) = interleave(steps, catalog.rebuild(), delete).await;
+        // The rebuild may run into its deadline while it is paused.
+        _ = pause.interleave(catalog.rebuild(), delete).await;
         assert_eq!(catalog.list().await.unwrap(), []);
         catalog.clean(9).await.unwrap();
         assert_eq!(catalog.list().await.unwrap(), []);
         assert_eq!(fixture.objects().await, []);
-        if was_last {
-            break;
-        }
     }
 }
