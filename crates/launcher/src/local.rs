@@ -6,6 +6,8 @@
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::process::Command;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use contrail_settings::ByteSize;
@@ -87,11 +89,14 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
 
 /// Draws a block of addresses, and finds ports on which no other program listens for all.
 fn free_block(shape: &Shape) -> Result<([u8; 3], u16)> {
+    // Nothing listens until later, so clusters that one process starts at once take turns here.
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random()));
     let mut candidates = (0..BLOCK_TRIES).map(|attempt| {
+        let [high, low] = NEXT.fetch_add(1, Ordering::Relaxed).to_be_bytes();
         // 198.18.0.0/15 is set aside for test networks.
         let block = match shape.namespaces {
-            true => [198, rand::random_range(18..=19), rand::random()],
-            false => [127, rand::random_range(1..=254), rand::random()],
+            true => [198, 18 + high % 2, low],
+            false => [127, 1 + high % 254, low],
         };
         (block, DEFAULT_FIRST_PORT + attempt * PORTS_PER_HOST)
     });
