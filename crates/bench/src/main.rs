@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use clap::Parser;
 use contrail_client::Client;
 use contrail_machine::InstructionCount;
@@ -33,6 +34,8 @@ use crate::report::Report;
 use crate::usage::Meter;
 
 const REPEATS: usize = 3;
+/// A run stops before it fills the disk, which would spoil its figures and harm other programs.
+const FREE_DISK_MIN: ByteSize = ByteSize::gib(6);
 
 /// Everything that is made before the clock starts.
 struct Preparation {
@@ -50,12 +53,26 @@ fn main() -> Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
             outcome = run(&options, scratch.path()) => outcome,
+            outcome = watch_disk(scratch.path()) => outcome,
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
             _ = terminate.recv() => bail!("terminated"),
         }
     });
     runtime.shutdown_background();
     outcome
+}
+
+/// Returns only with an error.
+async fn watch_disk(scratch: &Path) -> Result<()> {
+    loop {
+        let disk = rustix::fs::statvfs(scratch)?;
+        let (free, place) = (ByteSize(disk.f_bavail * disk.f_frsize), scratch.display());
+        ensure!(
+            free >= FREE_DISK_MIN,
+            "only {free} is left for {place}; set TMPDIR to a larger disk"
+        );
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 async fn run(options: &Options, scratch: &Path) -> Result<()> {
