@@ -17,5 +17,10 @@ cost much. With ample memory on 16 cores they rose by 15 to 17%, CPU time did no
 to 34.1 s for `index`), and the peak fell by 16 to 27%. Under a tight limit they do cost: `blowup` spent a third of its
 CPU time in the kernel.
 
+**Huge events.** An event cannot be cut, and only inputs were checked against the budget, at 4 bytes a byte. Echoing one
+message of 64 MiB really took 1,743 MiB, and one `send` of nearly all memory passed 8,700 MiB under a limit of 256. Now
+either kind of event is charged 24 bytes a byte. A replay that cannot afford one starts again with other cores' shares,
+and the query fails only if all of them together are too little.
+
 **What remains.** Findings are not spilled, so all-to-all on that `routing` run ends with an error under 512 MiB, at a peak
 of 493. `blowup` under 64 MiB kept to the limit but had not finished after 100 s.

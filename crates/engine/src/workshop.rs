@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Condvar, Mutex};
 
-use contrail_epoch::Logger;
+use contrail_epoch::{EventTooLarge, Logger};
 use contrail_machine::{InstructionCount, Memory};
 use contrail_pipeline::{Build, Failure, Mishap, Sealed, TICK};
 use contrail_recording::{Recording, Replay};
@@ -39,6 +39,13 @@ struct Bench {
 struct Loan<'a> {
     workshop: &'a Workshop,
     bytes: u64,
+}
+
+/// Why a replay gave no summary.
+enum Setback {
+    Mishap(Mishap),
+    /// A larger loan may do.
+    Cramped(EventTooLarge),
 }
 
 /// With less than this, or than the guest's own size, epochs would end too often to be of use.
@@ -81,11 +88,34 @@ impl Workshop {
             )));
         }
         let fair_share = self.budget_bytes / u64::from(self.cores);
-        let bytes = fair_share.max(least + guest_bytes).min(self.budget_bytes);
+        let mut bytes = fair_share.max(least + guest_bytes).min(self.budget_bytes);
+        loop {
+            let refusal = match self.replay(recording, build, bytes) {
+                Ok(sealed) => return Ok(sealed),
+                Err(Setback::Mishap(mishap)) => return Err(mishap),
+                Err(Setback::Cramped(refusal)) => refusal,
+            };
+            let needed = refusal.budget_needed().map(|graph_bytes| guest_bytes + graph_bytes);
+            let Some(needed) = needed.filter(|&needed| needed <= self.budget_bytes) else {
+                return Err(over_budget(refusal.to_string()));
+            };
+            // Doubling keeps the attempts few when each event is a little larger than the last.
+            bytes = needed.max(2 * bytes).min(self.budget_bytes);
+        }
+    }
+
+    /// One attempt, on a loan of `bytes`.
+    fn replay(
+        &self,
+        recording: &Recording,
+        build: &Build,
+        bytes: u64,
+    ) -> Result<Arc<dyn Sealed>, Setback> {
+        let graph_bytes = (bytes - recording.memory_needed()) as usize;
         let (loan, Bench { memory, mut logger, .. }) = self.borrow(bytes, build)?;
 
         let mut replay = self.meter.time("restore", || restore(recording, memory, build))?;
-        let sealed = self.seal(&mut replay, &mut logger, (bytes - guest_bytes) as usize, build);
+        let sealed = self.seal(&mut replay, &mut logger, graph_bytes, build);
         lock(&self.benches).idle.push(Bench { memory: replay.into_memory(), logger, bytes });
         drop(loan);
         sealed
@@ -103,7 +133,7 @@ impl Workshop {
         logger: &mut Logger,
         graph_bytes: usize,
         build: &Build,
-    ) -> Result<Arc<dyn Sealed>, Mishap> {
+    ) -> Result<Arc<dyn Sealed>, Setback> {
         let mut epoch = self.shelf.begin(build.series, build.span);
         while replay.machine().cpu.instructions < build.span.end {
             logger.begin(replay.machine(), build.series.policy, graph_bytes);
@@ -140,6 +170,12 @@ impl Workshop {
     }
 }
 
+impl From<Mishap> for Setback {
+    fn from(mishap: Mishap) -> Setback {
+        Setback::Mishap(mishap)
+    }
+}
+
 impl Drop for Loan<'_> {
     fn drop(&mut self) {
         lock(&self.workshop.benches).lent_bytes -= self.bytes;
@@ -163,12 +199,12 @@ fn log(
     replay: &mut Replay,
     logger: &mut Logger,
     build: &Build,
-) -> Result<InstructionCount, Mishap> {
+) -> Result<InstructionCount, Setback> {
     loop {
         replay.run(next_stop(replay, build)?.min(build.span.end), logger).map_err(failed)?;
         let now = replay.machine().cpu.instructions;
         build.control.set_replayed(now.0 - build.span.start.0);
-        let has_room = logger.tidy().map_err(|error| over_budget(error.to_string()))?;
+        let has_room = logger.tidy().map_err(Setback::Cramped)?;
         if now == build.span.end || !has_room {
             return Ok(now);
         }

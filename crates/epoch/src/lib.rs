@@ -19,6 +19,6 @@ mod unions;
 
 pub use adjacency::Adjacency;
 pub use events::Events;
-pub use logger::{InputTooLarge, Logger};
+pub use logger::{EventTooLarge, Logger};
 pub use ports::{BLOCK, Port, Ports};
 pub use summary::{Reach, Stretch, Summary, Vertex};

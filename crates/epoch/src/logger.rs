@@ -30,21 +30,26 @@ pub struct Logger {
     sent: Vec<Port>,
     /// The length of the log at which it is next collected.
     collect_at: usize,
-    refused: Option<InputTooLarge>,
+    refused: Option<EventTooLarge>,
 }
 
-/// One input cannot be cut in two, so it must fit in the budget by itself.
+/// One event cannot be cut in two, so it must fit in the budget by itself.
 #[derive(Clone, Copy, Debug)]
-pub struct InputTooLarge(Event);
+pub struct EventTooLarge {
+    side: &'static str,
+    event: Event,
+}
 
 /// A log this short is not worth a scan of the shadow.
 const LEAST_UNIONS_TO_COLLECT: usize = 1 << 20;
 /// These three keep tags and offsets within their ranges, whatever the budget.
 const MOST_UNIONS: usize = 1 << 27;
 const MOST_EVENT_BYTES: u32 = 1 << 28;
-const LARGEST_INPUT: u32 = (1 << 30) - MOST_EVENT_BYTES;
-/// An input of this size is taken even under a budget that it passes.
-const ALWAYS_ALLOWED_INPUT: u32 = 1 << 22;
+const LARGEST_EVENT: u32 = (1 << 30) - MOST_EVENT_BYTES;
+/// An event of this size is taken even under a budget that it passes.
+const ALWAYS_ALLOWED_EVENT: u32 = 1 << 20;
+/// Each byte of an event may become a vertex, with its tag, its ports and its places in the edges.
+const BYTES_PER_EVENT_BYTE: u64 = 24;
 /// Sealing holds the log, an owner for each union and the edges in both directions all at once.
 const BYTES_PER_SEALED_UNION: usize = 40;
 
@@ -87,7 +92,7 @@ impl Logger {
     }
 
     /// Collects the log if that is due. Returns whether there is room for the epoch to go on.
-    pub fn tidy(&mut self) -> Result<bool, InputTooLarge> {
+    pub fn tidy(&mut self) -> Result<bool, EventTooLarge> {
         if let Some(refused) = self.refused {
             return Err(refused);
         }
@@ -104,10 +109,21 @@ impl Logger {
     }
 
     pub fn seal(&mut self, end: InstructionCount) -> Summary {
-        assert!(self.refused.is_none(), "an epoch that refused an input has no true summary");
+        assert!(self.refused.is_none(), "an epoch that refused an event has no true summary");
         self.collect();
         let events = [&mut self.inputs, &mut self.outputs].map(std::mem::take);
         seal(Span { start: self.start, end }, &self.tracker, &self.sent, events)
+    }
+
+    /// Whether the event can be logged. If not, the epoch is lost.
+    fn accepts(&mut self, side: &'static str, event: &Event) -> bool {
+        let refusal = EventTooLarge { side, event: *event };
+        let fits = event.len <= ALWAYS_ALLOWED_EVENT
+            || refusal.budget_needed().is_some_and(|needed| needed <= self.budget_bytes as u64);
+        if !fits {
+            self.refused = Some(refusal);
+        }
+        fits
     }
 
     fn collect(&mut self) {
@@ -142,11 +158,7 @@ impl Observer for Logger {
     }
 
     fn input(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
-        let affordable = self.budget_bytes / size_of::<Tag>();
-        if event.len > LARGEST_INPUT
-            || (event.len > ALWAYS_ALLOWED_INPUT && event.len as usize > affordable)
-        {
-            self.refused = Some(InputTooLarge(*event));
+        if !self.accepts("input", event) {
             return;
         }
         let first = self.inputs.push(event);
@@ -154,6 +166,9 @@ impl Observer for Logger {
     }
 
     fn output(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
+        if !self.accepts("output", event) {
+            return;
+        }
         let mut place = self.outputs.push(event);
         self.tracker.shadow.read(buffer, event.len, |tag| {
             if tag != Tag::CLEAN {
@@ -204,11 +219,24 @@ impl fmt::Debug for Logger {
     }
 }
 
-impl fmt::Display for InputTooLarge {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Event { number, len, .. } = self.0;
-        write!(formatter, "input {number} has {len} bytes, too many to track in one epoch's memory")
+impl EventTooLarge {
+    /// The least budget that takes the event, or `None` if none does.
+    pub fn budget_needed(&self) -> Option<u64> {
+        (self.event.len <= LARGEST_EVENT).then(|| u64::from(self.event.len) * BYTES_PER_EVENT_BYTE)
     }
 }
 
-impl error::Error for InputTooLarge {}
+impl fmt::Display for EventTooLarge {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let EventTooLarge { side, event: Event { number, len, .. } } = self;
+        write!(formatter, "{side} {number} has {len} bytes, ")?;
+        match self.budget_needed() {
+            Some(bytes) => {
+                write!(formatter, "and tracking them takes {} MiB", bytes.div_ceil(1 << 20))
+            }
+            None => write!(formatter, "and no more than {LARGEST_EVENT} can be tracked"),
+        }
+    }
+}
+
+impl error::Error for EventTooLarge {}

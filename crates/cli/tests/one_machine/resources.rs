@@ -73,3 +73,18 @@ fn a_cache_spares_the_next_process_its_replay() {
     assert_eq!([&warm["answer"], &uncached["answer"]], [&cold["answer"]; 2]);
     assert!(!folder.path("none").exists());
 }
+
+/// It is echoed, so it is an input and an output, each beyond one core's share of the memory.
+#[test]
+fn a_huge_event_borrows_the_memory_of_other_cores_or_is_refused() {
+    const LEN: u32 = 6 << 20;
+    let header = [&1_u64.to_le_bytes()[..], &7_u32.to_le_bytes(), &LEN.to_le_bytes()].concat();
+    let folder = Folder::new();
+    folder.write("guest.elf", contrail_testkit::echo_elf(LEN));
+    folder.write("traffic.bin", [&b"TRAFFIC1"[..], &header, &vec![b'x'; LEN as usize]].concat());
+    folder.write("q.json", r#"{"sinks": [{"bytes": [5000000, 5000000]}]}"#);
+    folder.ok("contrail record guest.elf --traffic traffic.bin --out rec");
+    let query = "contrail query rec --spec q.json --jobs 32 --memory";
+    assert_eq!(folder.ok(&format!("{query} 1GiB")), "5000000\t5000000\n");
+    folder.fails(&format!("{query} 256MiB"), 1, &["input 0 has 6291456 bytes", "--memory"]);
+}
