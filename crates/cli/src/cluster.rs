@@ -7,7 +7,7 @@ use contrail_client::Client;
 use contrail_recording::RecordingId;
 use contrail_settings::ClientSettings;
 
-use crate::exit::bad_input;
+use crate::{exit::bad_input, values};
 
 /// A shorter start of an ID might be a slip of the hand.
 const ID_DIGITS_MIN: usize = 6;
@@ -16,18 +16,23 @@ const ID_DIGITS_MIN: usize = 6;
 pub(crate) struct Cluster {
     /// The cluster's client.toml, with its addresses and your token
     #[arg(long = "cluster", env = "CONTRAIL_CLUSTER", value_name = "FILE", global = true)]
+    #[arg(value_parser = values::path_or_nothing())]
     settings: Option<PathBuf>,
 }
 
 impl Cluster {
     pub(crate) fn is_named(&self) -> bool {
-        self.settings.is_some()
+        self.path().is_some()
+    }
+
+    fn path(&self) -> Option<&PathBuf> {
+        self.settings.as_ref().filter(|&path| path != "")
     }
 
     pub(crate) fn client(&self) -> anyhow::Result<Client> {
         let missing =
             || anyhow!("set CONTRAIL_CLUSTER, or --cluster, to the path of a client.toml");
-        let path = self.settings.as_ref().ok_or_else(missing).map_err(bad_input)?;
+        let path = self.path().ok_or_else(missing).map_err(bad_input)?;
         Client::new(&ClientSettings::load(path).map_err(bad_input)?).map_err(bad_input)
     }
 }

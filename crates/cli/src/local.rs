@@ -14,6 +14,8 @@ use crate::{exit::bad_input, progress, target::Deliver, values};
 
 /// What `--memory` sets aside, beside the sequential pass, for code, threads and output.
 const PROGRAM_BYTES: u64 = 32 << 20;
+/// `--jobs` may pass the machine's cores up to this. Many more would only make work of scheduling.
+const JOBS_ALWAYS_ALLOWED: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "On this machine")]
@@ -34,6 +36,7 @@ pub(crate) struct Resources {
     memory: Option<ByteSize>,
     /// A folder for summaries, which spare later queries a replay
     #[arg(long, env = "CONTRAIL_CACHE", value_name = "DIR|none", default_value = "none")]
+    #[arg(value_parser = values::path_or_nothing())]
     cache: PathBuf,
     /// The most that the cache may hold
     #[arg(long, value_name = "SIZE", default_value = "20GiB")]
@@ -121,7 +124,7 @@ impl Resources {
             cores,
             cores_per_query: cores,
             memory_bytes: self.memory_bytes(),
-            cache: Some(self.cache.clone()).filter(|folder| folder != "none"),
+            cache: Some(self.cache.clone()).filter(|folder| folder != "none" && folder != ""),
             cache_bytes: self.cache_size.as_u64(),
             epoch_instructions: self.epoch_instructions,
         }
@@ -134,7 +137,8 @@ impl Resources {
 
 impl Jobs {
     pub(crate) fn count(&self) -> NonZeroUsize {
-        self.jobs.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN)
+        let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        self.jobs.map_or(cores, |jobs| jobs.min(cores.max(JOBS_ALWAYS_ALLOWED)))
     }
 }
 

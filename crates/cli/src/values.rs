@@ -1,7 +1,8 @@
 //! Reading the values of options.
 
-use std::num::NonZeroU64;
+use std::{num::NonZeroU64, path::PathBuf};
 
+use clap::builder::{OsStringValueParser, TypedValueParser};
 use contrail_machine::Time;
 use contrail_query::{Policy, Range};
 use contrail_recording::Cadence;
@@ -53,6 +54,11 @@ pub(crate) fn cadence(text: &str) -> Result<Cadence, String> {
     let span = text.parse::<jiff::SignedDuration>().ok().filter(|span| span.is_positive());
     (instructions.or(span.map(|span| Cadence::time(span.unsigned_abs()))))
         .ok_or_else(|| "expected a positive number of instructions, or a span such as 30s".into())
+}
+
+/// A path that may be empty, since `NAME= contrail ...` is how a shell turns a variable off.
+pub(crate) fn path_or_nothing() -> impl TypedValueParser<Value = PathBuf> {
+    OsStringValueParser::new().map(PathBuf::from)
 }
 
 pub(crate) fn policy(text: &str) -> Result<Policy, String> {

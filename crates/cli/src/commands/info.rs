@@ -2,8 +2,9 @@
 
 use bytesize::ByteSize;
 use contrail_api::Big;
-use contrail_machine::End;
-use contrail_recording::{Facts, Recording};
+use contrail_machine::{End, RANDOM_CHANNEL, Time};
+use contrail_query::{Range, Selector, Term};
+use contrail_recording::{Facts, Recording, Side};
 use indicatif::HumanCount;
 use serde::Serialize;
 
@@ -35,7 +36,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let recording = arguments.target.open().await?;
     match arguments.json {
         true => output::json(&Description::of(&recording)),
-        false => output::line(text(&recording)),
+        false => output::line(text(&recording)?),
     }
 }
 
@@ -60,10 +61,10 @@ impl Description<'_> {
     }
 }
 
-pub(super) fn text(recording: &Recording) -> String {
+pub(super) fn text(recording: &Recording) -> anyhow::Result<String> {
     let facts = recording.facts();
     let events = |count, bytes| format!("{} ({})", HumanCount(count), ByteSize(bytes));
-    let times = recording.times().map_or("no events".into(), |(first, last)| {
+    let times = times_of_traffic(recording)?.map_or("no events".into(), |(first, last)| {
         format!("{} to {} UTC", words::time(first), words::time(last))
     });
     let end = match recording.end() {
@@ -83,5 +84,14 @@ pub(super) fn text(recording: &Recording) -> String {
             format!("{}, with {checkpoints}", ByteSize(recording.manifest().stored_bytes())),
         ),
     ];
-    lines.map(|(name, value)| format!("{name:14}{value}")).join("\n")
+    Ok(lines.map(|(name, value)| format!("{name:14}{value}")).join("\n"))
+}
+
+/// The run's clock stands at 0 until the first message, which says nothing of when it ran.
+fn times_of_traffic(recording: &Recording) -> anyhow::Result<Option<(Time, Time)>> {
+    let Some((Time(0), last)) = recording.times() else { return Ok(recording.times()) };
+    let channels = Range { first: 0, last: u64::from(RANDOM_CHANNEL.0) - 1 };
+    let messages = Selector { terms: vec![Term { channels, ..Term::EVERYTHING }] };
+    let first = recording.events(Side::Inputs, &messages).next().transpose()?;
+    Ok(Some((first.map_or(Time(0), |message| message.time), last)))
 }

@@ -16,6 +16,9 @@ pub(crate) struct Submit {
     /// Any text; submitting again with the same one prints the same query's ID
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
+    /// Print the query's status as one JSON object, in place of its ID
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -69,7 +72,7 @@ pub(crate) async fn submit(arguments: Submit) -> anyhow::Result<()> {
         Some(key) => client.submit_once(&recording, &query, key).await?,
         None => client.submit(&recording, &query).await?,
     };
-    output::line(status.id)
+    if arguments.json { output::json(&status) } else { output::line(status.id) }
 }
 
 pub(crate) async fn status(OneQuery { query, json, cluster }: OneQuery) -> anyhow::Result<()> {

@@ -105,7 +105,7 @@ impl Destination {
         })?;
         match (self.json, &self.out) {
             (true, _) => output::json(&info::Description::of(&recording)),
-            (false, Some(_)) => output::line(info::text(&recording)),
+            (false, Some(_)) => output::line(info::text(&recording)?),
             (false, None) => output::line(recording.id()),
         }
     }

@@ -17,6 +17,9 @@ pub(crate) struct Upload {
     /// What to call it on the cluster [default: the folder's name]
     #[arg(long)]
     name: Option<String>,
+    /// Print the ID in a JSON object
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -32,7 +35,7 @@ pub(crate) struct Download {
     cluster: Cluster,
 }
 
-pub(crate) async fn upload(Upload { folder, name, cluster }: Upload) -> anyhow::Result<()> {
+pub(crate) async fn upload(Upload { folder, name, json, cluster }: Upload) -> anyhow::Result<()> {
     let client = cluster.client()?;
     let failed = || format!("cannot upload {}", folder.display());
     let source = contrail_recording::existing_folder(&folder).with_context(failed)?;
@@ -41,7 +44,8 @@ pub(crate) async fn upload(Upload { folder, name, cluster }: Upload) -> anyhow::
     let bar = progress::bar("uploading", Some(0));
     let id = client.upload(&*source, &name, &|done, total| show(&bar, done, total)).await;
     drop(bar);
-    output::line(id.with_context(failed)?)
+    let id = id.with_context(failed)?.to_string();
+    if json { output::json(&serde_json::json!({ "id": id })) } else { output::line(id) }
 }
 
 pub(crate) async fn download(Download { recording, out, cluster }: Download) -> anyhow::Result<()> {

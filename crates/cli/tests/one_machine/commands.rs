@@ -115,3 +115,20 @@ fn a_shell_learns_the_commands() {
                   _contrail contrail sour contrail; echo ${COMPREPLY[@]}";
     assert_eq!(Folder::new().ok(script), "sources\n");
 }
+
+#[test]
+fn an_empty_variable_is_as_good_as_none() {
+    let folder = Folder::with_recording();
+    let query = "contrail query rec --spec all.json";
+    assert_eq!(folder.ok(&format!("CONTRAIL_CLUSTER= CONTRAIL_CACHE= {query}")), folder.ok(query));
+}
+
+#[test]
+fn a_run_is_dated_from_its_first_message() {
+    let case = contrail_testkit::conformance::cases().into_iter().find(|case| case.name == "calls");
+    let folder = Folder::with_guest(&case.unwrap().guest);
+    folder.ok("contrail record guest.elf --traffic traffic.bin --out rec");
+    assert_eq!(folder.json("contrail info rec --json")["first_time"], "0");
+    let shown = folder.ok("contrail info rec");
+    assert!(shown.contains("time          2023-11-14"), "{shown}");
+}
