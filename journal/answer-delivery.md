@@ -13,6 +13,7 @@ attempt writes the same bytes under the same names. Overlapping coordinators, la
 - The node that serves a client passes on whole rows only and remembers the last sink, so any source can replace any other.
 - The end marker waits up to 25 ms for the write that marks the query done. Never waiting would let a script read an
   answer and then be refused the deletion of its recording. Always waiting would put Ceph's stalls on the path.
+  After those 25 ms the coordinator *vouches* for the answer with one fenced write, and the marker follows that.
 
 **Measured** with four nodes of two cores on one machine, at a load of 40 to 90 from other work; test profile. One warm
 narrow query, repeated, from submission to the end marker:
@@ -32,6 +33,9 @@ command takes 34 ms.
 
 **A mistake.** At first a stalled reader kept its query's last parts in memory for as long as it stayed connected, up to
 36 MiB for each. The writer now frees them when it goes, and the reader continues from the store.
+
+**A bug.** At first the end marker simply went out after the 25 ms. On twelve machines the checker found 3 of 2,174 queries
+whose stream had ended well and which a racing cancellation then ended as `cancelled`. A vouched query now ends only as done.
 
 **Not done.** While the store is stalled, a finished answer above 32 KiB that has left memory is waited for, though it could
 be computed again. A row is held whole by the node that serves it, however long it is.

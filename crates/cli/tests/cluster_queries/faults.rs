@@ -149,7 +149,21 @@ async fn queries_change_hands_while_nobody_watches() {
     assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
     assert_answer(&site.client, &id, &expected).await;
 
+    a_query_whose_stream_has_ended_cannot_be_cancelled(&site, &recording).await;
     a_query_that_only_ever_loses_coordinators_fails(&site, &recording, &large).await;
+}
+
+async fn a_query_whose_stream_has_ended_cannot_be_cancelled(site: &Site, recording: &str) {
+    let (large, expected) = echo(100);
+    for node in 0..3 {
+        ended(&site.client, &site.through(node).submit(recording, &large).await.unwrap().id).await;
+    }
+    site.on(GATEWAYS, TestCluster::pause);
+    let id = site.client.submit(recording, &large).await.unwrap().id;
+    assert_answer(&site.client, &id, &expected).await;
+    assert_eq!(site.client.cancel(&id).await.unwrap().state, QueryState::Done);
+    site.on(GATEWAYS, TestCluster::resume);
+    assert_answer(&site.through(1), &id, &expected).await;
 }
 
 async fn a_query_that_only_ever_loses_coordinators_fails(

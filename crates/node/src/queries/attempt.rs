@@ -7,16 +7,17 @@ use contrail_answers::{Answer, Reader};
 use contrail_api::{AnswerSummary, ApiError, Note, Progress, Warmth};
 use contrail_etcd::Lease;
 use contrail_peers::Piece;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::stored::unavailable;
 
 /// Progress goes out this often, which also tells a relaying node that we are alive.
 pub(super) const HEARTBEAT: Duration = Duration::from_millis(250);
-/// The end marker waits this long for the query to be marked done. That is time for a healthy
-/// etcd, and keeps a stalled etcd or store from holding back an answer that is complete.
+/// A reader that has all the text waits this long for the query to be marked done. Then it asks
+/// for the answer to be vouched for, so that a stalled store does not hold back the end marker.
 const SAVING_GRACE: Duration = Duration::from_millis(25);
+const VOUCHING_LIMIT: Duration = HEARTBEAT.saturating_mul(2);
 
 pub(super) struct Attempt {
     answer: Answer,
@@ -24,6 +25,7 @@ pub(super) struct Attempt {
     /// Set once the engine has taken the query.
     gauge: OnceLock<watch::Receiver<contrail_engine::Progress>>,
     started_at: Instant,
+    impatience: Notify,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -33,7 +35,9 @@ pub(super) enum Phase {
     Doubtful,
     /// The whole text is there, and is being saved.
     Complete(AnswerSummary),
-    /// etcd says so too.
+    /// It is still being saved, but etcd holds that the query can end in no other way.
+    Vouched(AnswerSummary),
+    /// etcd says that it has ended.
     Ended(Result<AnswerSummary, ApiError>),
     /// Readers must ask etcd what has become of the query.
     Abandoned,
@@ -51,7 +55,8 @@ pub(super) struct Feed {
 impl Attempt {
     pub(super) fn new(answer: Answer) -> Attempt {
         let phase = watch::Sender::new(Phase::Running);
-        Attempt { answer, phase, gauge: OnceLock::new(), started_at: Instant::now() }
+        let (gauge, impatience) = (OnceLock::new(), Notify::new());
+        Attempt { answer, phase, gauge, started_at: Instant::now(), impatience }
     }
 
     pub(super) fn attach(&self, gauge: watch::Receiver<contrail_engine::Progress>) {
@@ -81,6 +86,15 @@ impl Attempt {
 
     pub(super) async fn abandoned(&self) {
         self.phase_that(|phase| *phase == Phase::Abandoned).await;
+    }
+
+    /// Waits until a reader lacks only the end marker, and returns what that would say.
+    pub(super) async fn end_is_overdue(&self) -> AnswerSummary {
+        self.impatience.notified().await;
+        match self.phase_that(|phase| matches!(phase, Phase::Complete(_))).await {
+            Phase::Complete(summary) => summary,
+            _ => unreachable!("it waited for this phase"),
+        }
     }
 
     pub(super) fn is_abandoned(&self) -> bool {
@@ -124,7 +138,7 @@ impl Attempt {
 
     /// Waits while a complete answer is being saved.
     pub(super) async fn settled_progress(&self) -> Progress {
-        self.phase_that(|phase| !matches!(phase, Phase::Complete(_))).await;
+        self.phase_that(|phase| !matches!(phase, Phase::Complete(_) | Phase::Vouched(_))).await;
         self.progress()
     }
 
@@ -180,20 +194,25 @@ impl Feed {
                 Err(error) => return Some(Piece::Note(Note::Error(unavailable(error)))),
             }
         }
-        let is_saved = |phase: &Phase| matches!(phase, Phase::Ended(_) | Phase::Abandoned);
-        _ = timeout(SAVING_GRACE, attempt.phase_that(is_saved)).await;
-        last_note(
-            attempt.phase_that(|phase| !matches!(phase, Phase::Running | Phase::Doubtful)).await,
-        )
+        let is_certain =
+            |phase: &Phase| matches!(phase, Phase::Vouched(_) | Phase::Ended(_) | Phase::Abandoned);
+        if timeout(SAVING_GRACE, attempt.phase_that(is_certain)).await.is_err() {
+            attempt.impatience.notify_one();
+        }
+        // Without word from etcd in this time, the reader had better look for a successor.
+        match timeout(VOUCHING_LIMIT, attempt.phase_that(is_certain)).await {
+            Ok(phase) => last_note(phase),
+            Err(_) => Some(Piece::Note(Note::Error(unavailable("the answer is not saved yet")))),
+        }
     }
 }
 
 fn last_note(phase: Phase) -> Option<Piece> {
     match phase {
-        Phase::Complete(summary) | Phase::Ended(Ok(summary)) => {
+        Phase::Vouched(summary) | Phase::Ended(Ok(summary)) => {
             Some(Piece::Note(Note::End(summary)))
         }
         Phase::Ended(Err(error)) => Some(Piece::Note(Note::Error(error))),
-        Phase::Running | Phase::Doubtful | Phase::Abandoned => None,
+        Phase::Running | Phase::Doubtful | Phase::Complete(_) | Phase::Abandoned => None,
     }
 }

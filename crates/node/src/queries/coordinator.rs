@@ -160,7 +160,9 @@ impl Coordinator {
         // The workers are free from here on, however long the store takes.
         drop(run);
         let summary = writer.close();
-        if record.ending.as_ref().is_some_and(|first| first.outcome.as_ref() != Ok(&summary)) {
+        if record.ending.as_ref().is_some_and(|first| first.outcome.as_ref() != Ok(&summary))
+            || record.vouched.as_ref().is_some_and(|first| *first != summary)
+        {
             let problem = "the answer was lost, and computing it again gave a different one";
             return Err(Stop::Failed(ApiError::new(ErrorCode::Internal, problem)));
         }
@@ -173,14 +175,18 @@ impl Coordinator {
         let ledger = &self.queries.ledger;
         let checks = async {
             loop {
-                sleep(CLAIM_CHECK_INTERVAL).await;
+                if let Ok(summary) =
+                    timeout(CLAIM_CHECK_INTERVAL, self.attempt.end_is_overdue()).await
+                {
+                    self.vouch_for(summary).await;
+                }
                 if ledger.still_holds(&self.claim).await == Ok(false) {
                     return;
                 }
-                let mut record = self.record();
+                let (before, mut record) = (self.record(), self.record());
                 if !record.troubles.is_clear()
                     && record.troubles.forgive(&self.attempt.progress())
-                    && ledger.amend(&self.claim, &record).await.is_ok()
+                    && ledger.amend(&self.claim, &before, &record).await.is_ok()
                 {
                     *self.record.lock().unwrap() = record;
                     self.suspect_slot.lock().unwrap().take();
@@ -197,6 +203,14 @@ impl Coordinator {
         tokio::select! {
             () = checks => {}
             () = doubts => {}
+        }
+    }
+
+    /// If the write fails, the reader asks again.
+    async fn vouch_for(&self, summary: AnswerSummary) {
+        self.record.lock().unwrap().vouched = Some(summary.clone());
+        if self.queries.ledger.vouch(&self.claim, &self.record()).await == Ok(true) {
+            self.attempt.enter(Phase::Vouched(summary));
         }
     }
 

@@ -192,9 +192,23 @@ impl Ledger {
         Ok(self.owner(claim.id).await?.is_some_and(|owner| owner.revision == claim.revision))
     }
 
-    pub(super) async fn amend(&self, claim: &Claim, record: &Record) -> Result<(), ApiError> {
+    /// Does nothing unless the record is still `before`, so a late copy cannot undo a vouching.
+    pub(super) async fn amend(
+        &self,
+        claim: &Claim,
+        before: &Record,
+        record: &Record,
+    ) -> Result<(), ApiError> {
+        let unchanged = Compare::value(key(QUERIES, claim.id), CompareOp::Equal, encode(before));
         let put = TxnOp::put(key(QUERIES, claim.id), encode(record), None);
-        self.fenced(claim, vec![put]).await.map(drop)
+        self.fenced(claim, vec![TxnOp::txn(Txn::new().when([unchanged]).and_then([put]))])
+            .await
+            .map(drop)
+    }
+
+    /// Saves a record that vouches for its answer. False if the claim was over.
+    pub(super) async fn vouch(&self, claim: &Claim, record: &Record) -> Result<bool, ApiError> {
+        self.fenced(claim, vec![TxnOp::put(key(QUERIES, claim.id), encode(record), None)]).await
     }
 
     /// Leaves the query for another coordinator.

@@ -118,7 +118,7 @@ impl Queries {
             let record = record.ended(Err(ApiError::new(ErrorCode::Cancelled, reason)), progress);
             if self.ledger.end(&standing, &record).await? {
                 tracing::info!(query = %id, user = token.user, "cancelled");
-                self.metrics.count_ending(QueryState::Cancelled);
+                self.metrics.count_ending(record.state());
                 // A coordinator elsewhere finds out when it next checks its claim.
                 self.attempt(id).inspect(|attempt| attempt.abandon());
                 return Ok(record.status(id));

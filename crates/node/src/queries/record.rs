@@ -29,6 +29,9 @@ pub(super) struct Record {
     pub(super) coordinator: String,
     pub(super) attempts: u32,
     pub(super) troubles: Troubles,
+    /// A reader may have been told that this is the whole answer, before it was stored.
+    #[serde(default)]
+    pub(super) vouched: Option<AnswerSummary>,
     /// Never changes once it is there.
     pub(super) ending: Option<Ending>,
     /// It is done, but its stored answer was lost and is being computed again.
@@ -86,6 +89,7 @@ impl Record {
             coordinator: String::new(),
             attempts: 0,
             troubles: Troubles::default(),
+            vouched: None,
             ending: None,
             repairing: false,
         }
@@ -105,14 +109,15 @@ impl Record {
         self
     }
 
-    /// A repair leaves the first ending as it was.
+    /// A repair leaves the first ending as it was. A query whose answer was vouched for is done
+    /// whatever stops it, and if that answer was never stored, it counts as lost.
     pub(super) fn ended(
         mut self,
         outcome: Result<AnswerSummary, ApiError>,
         progress: Option<Progress>,
     ) -> Record {
         self.ending.get_or_insert(Ending {
-            outcome,
+            outcome: self.vouched.clone().map_or(outcome, Ok),
             progress,
             unix_milliseconds: unix_milliseconds(),
         });
