@@ -21,9 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use contrail_answers::Folder;
-use contrail_api::{
-    ApiError, ErrorCode, Progress, QueryFilter, QueryPage, QueryState, QueryStatus, Token,
-};
+use contrail_api::{ApiError, ErrorCode, Progress, QueryFilter, QueryPage, QueryStatus, Token};
 use contrail_engine::{Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
