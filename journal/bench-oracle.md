@@ -26,5 +26,9 @@ so cold work is measured, but its passes are spared the widest sets.
 
 **Shares are dealt, not drawn.** With 60 independent draws, three seeds in ten would have no all-to-all query.
 
+**Whether it fits is not yet shown.** With a load of 60 to 190 on 32 cores, making the recordings and the digests took
+351 s and 383 s, for 33 and 37 minutes of CPU; with the digests kept, 61 s. The three minutes of arrivals come on top, and
+then the wait for the last `index` queries, which was 224 s under a load of up to 250. No run has had the machine to itself.
+
 **What went wrong.** The first run at 1e10 filled a disk that other programs were using: 1.6 GiB of recordings became
-31 GB, with four copies in the store and the nodes' caches. A run now stops when the disk is low.
+31 GB. In a second run the free space fell fastest while the cold `index` queries were running. A run now stops when the disk is low.
