@@ -8,7 +8,8 @@ use std::ffi::{CString, c_char, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::ptr::null_mut;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock, mpsc};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use libloading::Library;
@@ -22,6 +23,8 @@ const OPTIONS: [(&std::ffi::CStr, &std::ffi::CStr); 5] = [
     (c"log_to_stderr", c"false"),
     (c"err_to_stderr", c"false"),
 ];
+
+const CALL_LIMIT: Duration = Duration::from_secs(10);
 
 type Handle = *mut c_void;
 type Text = *const c_char;
@@ -82,29 +85,14 @@ static CALLS: LazyLock<Result<Calls, libloading::Error>> = LazyLock::new(|| {
     }
 });
 
-pub(super) struct Session {
-    calls: &'static Calls,
-    handle: Handle,
-}
+/// A connection to the cluster, on which no call takes longer than [`CALL_LIMIT`].
+pub(super) struct Session(Option<Arc<Connection>>);
 
 impl Session {
     pub(super) fn open(configuration: &Path, user: &str) -> Result<Session> {
-        let calls = CALLS.as_ref().map_err(|error| anyhow!("Ceph is not installed: {error}"))?;
-        let path = CString::new(configuration.as_os_str().as_bytes())?;
-        let user = CString::new(user)?;
-        let mut handle = null_mut();
-        // SAFETY: the strings end in NUL and outlive the calls, which copy them. The handle is
-        // used only once it has been created, and only `drop` releases it.
-        unsafe {
-            check((calls.create)(&mut handle, c"ceph".as_ptr(), user.as_ptr(), 0))?;
-            let session = Session { calls, handle };
-            check((calls.read_file)(handle, path.as_ptr())).context("bad Ceph options")?;
-            for (name, value) in OPTIONS {
-                check((calls.set)(handle, name.as_ptr(), value.as_ptr()))?;
-            }
-            check((calls.connect)(handle)).context("no monitor lets us in")?;
-            Ok(session)
-        }
+        let (configuration, user) = (configuration.to_owned(), user.to_owned());
+        let connection = bounded(move || Connection::open(&configuration, &user))?;
+        Ok(Session(Some(Arc::new(connection))))
     }
 
     /// Sends a command to the monitors. Returns its output, or its remark if it has none.
@@ -119,6 +107,68 @@ impl Session {
         let answer = answer.with_context(|| format!("placement group {group} does not answer"))?;
         let answer: Value = serde_json::from_str(&answer)?;
         Ok(answer["state"].as_str().context("the group gives no state")?.to_owned())
+    }
+
+    /// Runs a command that takes no arguments and answers in JSON.
+    pub(super) fn query<T: serde::de::DeserializeOwned>(&self, command: &str) -> Result<T> {
+        let answer = self.command(&json!({ "prefix": command, "format": "json" }), "")?;
+        serde_json::from_str(&answer).with_context(|| format!("cannot read the `{command}`"))
+    }
+
+    fn send(&self, group: Option<CString>, request: &Value, input: &str) -> Result<String> {
+        let connection = self.0.clone().context("the session is closed")?;
+        let (request, input) = (request.clone(), input.to_owned());
+        bounded(move || connection.send(group, &request, &input))
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        let connection = self.0.take();
+        // Nothing more can be done about a connection that will not close.
+        let _ = bounded(move || {
+            drop(connection);
+            Ok(())
+        });
+    }
+}
+
+/// The library's own timeouts do not always fire: a command has been seen to wait for ever when
+/// the monitors were killed under it. Such a call is left behind, with its thread.
+fn bounded<T: Send + 'static>(call: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || drop(sender.send(call())));
+    receiver.recv_timeout(CALL_LIMIT).ok().context("Ceph does not answer")?
+}
+
+struct Connection {
+    calls: &'static Calls,
+    handle: Handle,
+}
+
+// SAFETY: librados lets any thread use a handle, and several at once.
+unsafe impl Send for Connection {}
+// SAFETY: as above.
+unsafe impl Sync for Connection {}
+
+impl Connection {
+    fn open(configuration: &Path, user: &str) -> Result<Connection> {
+        let calls = CALLS.as_ref().map_err(|error| anyhow!("Ceph is not installed: {error}"))?;
+        let path = CString::new(configuration.as_os_str().as_bytes())?;
+        let user = CString::new(user)?;
+        let mut handle = null_mut();
+        // SAFETY: the strings end in NUL and outlive the calls, which copy them. The handle is
+        // used only once it has been created, and only `drop` releases it.
+        unsafe {
+            check((calls.create)(&mut handle, c"ceph".as_ptr(), user.as_ptr(), 0))?;
+            let connection = Connection { calls, handle };
+            check((calls.read_file)(handle, path.as_ptr())).context("bad Ceph options")?;
+            for (name, value) in OPTIONS {
+                check((calls.set)(handle, name.as_ptr(), value.as_ptr()))?;
+            }
+            check((calls.connect)(handle)).context("no monitor lets us in")?;
+            Ok(connection)
+        }
     }
 
     fn send(&self, group: Option<CString>, request: &Value, input: &str) -> Result<String> {
@@ -151,15 +201,9 @@ impl Session {
         check(code).with_context(|| format!("{} failed: {remark}", request["prefix"]))?;
         Ok(if output.is_empty() { remark } else { output })
     }
-
-    /// Runs a command that takes no arguments and answers in JSON.
-    pub(super) fn query<T: serde::de::DeserializeOwned>(&self, command: &str) -> Result<T> {
-        let answer = self.command(&json!({ "prefix": command, "format": "json" }), "")?;
-        serde_json::from_str(&answer).with_context(|| format!("cannot read the `{command}`"))
-    }
 }
 
-impl Drop for Session {
+impl Drop for Connection {
     fn drop(&mut self) {
         // SAFETY: the handle came from `create`, and is not used again.
         unsafe { (self.calls.shutdown)(self.handle) }
