@@ -80,6 +80,10 @@ impl Engine {
         self.0.with_peer(|peer| peer.set_members(members));
     }
 
+    pub fn set_store_in_reach(&self, in_reach: bool) {
+        self.0.with_peer(|peer| peer.set_store_in_reach(in_reach));
+    }
+
     pub fn deliver(&self, from: NodeId, message: Bytes) {
         match Message::decode(&message) {
             Some(message) => self.0.with_peer(|peer| peer.receive(from, message)),

@@ -54,6 +54,7 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
         outcome = peers => outcome.context("cannot serve other nodes")?,
         () = roster.attend(|members| engine::set_members(engine, &members)) => {}
         () = queries.act_as_steward() => {}
+        () = node.storage.gateways.watch_reach(|in_reach| engine.set_store_in_reach(in_reach)) => {}
     }
     let farewell = async { tokio::join!(roster.leave(), queries.handed_over()).0 };
     match tokio::time::timeout(FAREWELL_TIMEOUT, farewell).await {

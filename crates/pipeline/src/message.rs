@@ -124,6 +124,7 @@ pub(crate) struct Status {
     pub(crate) epochs: Vec<(Span, EpochStatus)>,
     /// A node that this one cannot exchange data with.
     pub(crate) unreachable: Option<NodeId>,
+    pub(crate) store_in_reach: bool,
     pub(crate) cpu: Duration,
 }
 

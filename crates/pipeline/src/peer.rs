@@ -70,6 +70,7 @@ pub(crate) struct Context {
     /// Members that some query found silent, and that have not answered since. Other queries
     /// still ask them, but do not wait for them.
     pub(crate) doubted: BTreeSet<NodeId>,
+    pub(crate) store_in_reach: bool,
     pub(crate) effects: Vec<Effect>,
     to_self: VecDeque<Body>,
     counter: u64,
@@ -90,6 +91,7 @@ impl Peer {
             now: Tick::default(),
             members: vec![Member { id, cores: limits.cores }],
             doubted: BTreeSet::new(),
+            store_in_reach: true,
             effects: Vec::new(),
             to_self: VecDeque::new(),
             counter: 0,
@@ -105,6 +107,11 @@ impl Peer {
         members.push(Member { id: *id, cores: limits.cores });
         doubted.retain(|node| members.iter().any(|member| member.id == *node));
         self.context.members = members;
+    }
+
+    /// While this node cannot read the store, coordinators give the epochs that it lacks to others.
+    pub fn set_store_in_reach(&mut self, in_reach: bool) {
+        self.context.store_in_reach = in_reach;
     }
 
     /// Offers an epoch that was sealed before this peer began.

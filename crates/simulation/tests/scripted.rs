@@ -175,6 +175,18 @@ fn a_query_ends_though_one_node_stays_cut_off_in_any_way() {
 }
 
 #[test]
+fn queries_end_though_one_node_cannot_read_the_store() {
+    check(60, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2 + seed as usize % 5, 2);
+        let [earlier, later] = [(); 2].map(|()| question(&subject(&mut cluster, 12), seed));
+        let earlier = admit(&mut cluster, nodes[0], &earlier);
+        cluster.deny_store(nodes[seed as usize % 2]);
+        let later = admit(&mut cluster, nodes[0], &later);
+        finish_with_answers(cluster, &[earlier, later])
+    });
+}
+
+#[test]
 fn a_coordinator_that_is_cut_off_for_a_few_seconds_keeps_its_workers() {
     check(30, |seed| {
         let (mut cluster, mut others) = cluster(seed, 10, 1);

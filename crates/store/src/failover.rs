@@ -34,6 +34,8 @@ pub(crate) struct Failover {
     pub(crate) reads: Patience,
     pub(crate) writes: Patience,
     failovers: AtomicU64,
+    /// When the first request began that no gateway has answered, or any since.
+    unanswered_since: Mutex<Option<Instant>>,
 }
 
 #[derive(Debug)]
@@ -76,11 +78,17 @@ impl Failover {
             // A write shows no progress, and waits for several disks.
             writes: Patience::at_least(Duration::from_millis(750)),
             failovers: AtomicU64::new(0),
+            unanswered_since: Mutex::new(None),
         }
     }
 
     pub(crate) fn failovers(&self) -> u64 {
         self.failovers.load(Ordering::Relaxed)
+    }
+
+    /// For how long requests have been made, and none answered.
+    pub(crate) fn silence(&self) -> Duration {
+        lock(&self.unanswered_since).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// `request` may run several times at once, and must be harmless to repeat.
@@ -90,6 +98,7 @@ impl Failover {
         request: impl Fn(Arc<dyn ObjectStore>, Pulse) -> F,
     ) -> Result<T> {
         let start = Instant::now();
+        lock(&self.unanswered_since).get_or_insert(start);
         let line = self.line(start);
         let mut attempts: Vec<Attempt> = line.iter().map(|_| Attempt::DueAt(start)).collect();
         let mut running = FuturesUnordered::new();
@@ -129,6 +138,7 @@ impl Failover {
                     attempts[place] = Attempt::DueAt(Instant::now() + RETRY_PAUSE);
                 }
                 answer => {
+                    *lock(&self.unanswered_since) = None;
                     self.learn(patience, &line, &attempts, place);
                     return answer;
                 }

@@ -2,11 +2,12 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::BytesMut;
 use contrail_settings::StoreSettings;
-use futures::stream::{self, BoxStream};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
@@ -18,6 +19,11 @@ use object_store::{
 
 use crate::failover::{Failover, Pulse};
 
+/// How often [`Gateways::watch_reach`] looks, and how long a silence must be for it to probe.
+const REACH_PERIOD: Duration = Duration::from_millis(500);
+/// Probes fall on different storage daemons, so one that is frozen does not silence them all.
+const PROBES_AT_ONCE: usize = 4;
+const PROBE_PATIENCE: Duration = Duration::from_millis(1500);
 const DELETES_AT_ONCE: usize = 16;
 /// A damaged header must not make us reserve more than this ahead of the bytes.
 const RESERVATION_BYTES_MAX: u64 = 64 << 20;
@@ -68,6 +74,25 @@ impl Gateways {
     /// How often a gateway has failed a request, or been overtaken by another.
     pub fn failovers(&self) -> u64 {
         self.0.failovers()
+    }
+
+    /// Never returns. Reports each time that the whole store goes out of this node's reach or
+    /// comes back, far sooner than a request gives up. It sends nothing while requests succeed.
+    pub async fn watch_reach(&self, report: impl Fn(bool)) {
+        let (mut was_in_reach, mut names) = (true, 0u64..);
+        loop {
+            tokio::time::sleep(REACH_PERIOD).await;
+            let probe = |name| async move { self.head(&format!("probe/{name}").into()).await };
+            let mut probes: FuturesUnordered<_> =
+                names.by_ref().take(PROBES_AT_ONCE).map(probe).collect();
+            // A probe ends this soon only with an answer, which is that there is no such object.
+            let in_reach = self.0.silence() < REACH_PERIOD
+                || tokio::time::timeout(PROBE_PATIENCE, probes.next()).await.is_ok();
+            if std::mem::replace(&mut was_in_reach, in_reach) != in_reach {
+                tracing::warn!(in_reach, "the store's reach from this node has changed");
+                report(in_reach);
+            }
+        }
     }
 }
 

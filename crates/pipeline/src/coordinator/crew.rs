@@ -31,6 +31,8 @@ pub(super) struct Crew {
     shunned: BTreeMap<NodeId, (Tick, u64)>,
     /// Those of them that fell silent, and have not been heard since.
     missing: BTreeSet<NodeId>,
+    /// Workers whose latest word was that they cannot read the store.
+    storeless: BTreeSet<NodeId>,
     /// How many ticks of silence lose a worker.
     patience: u64,
     cpu: BTreeMap<NodeId, Duration>,
@@ -106,6 +108,7 @@ impl Crew {
             spares,
             shunned: BTreeMap::new(),
             missing: BTreeSet::new(),
+            storeless: BTreeSet::new(),
             patience: FIRST_PATIENCE,
             cpu: BTreeMap::new(),
             moves: 0,
@@ -239,6 +242,13 @@ impl Crew {
         context: &mut Context,
     ) -> Result<(), Failure> {
         self.cpu.insert(from, status.cpu);
+        match status.store_in_reach {
+            true => self.storeless.remove(&from),
+            false => self.storeless.insert(from),
+        };
+        // When most cannot read the store, the fault is the store's and no move would help.
+        let must_hand_over =
+            !status.store_in_reach && 2 * self.storeless.len() <= self.spares.len();
         for (span, status) in status.epochs {
             let Some(index) =
                 self.index_of(span).filter(|&index| self.epochs[index].worker == from)
@@ -247,6 +257,7 @@ impl Crew {
             };
             let epoch = &mut self.epochs[index];
             epoch.reused.get_or_insert(status.sealed);
+            let is_stuck = status.replayed == epoch.status.replayed && status.replayed < span.len();
             epoch.status = status;
             if let Some((_, failure)) =
                 epoch.status.failure.take().filter(|failed| failed.0 == epoch.attempt)
@@ -254,6 +265,11 @@ impl Crew {
                 epoch.count(failure)?;
                 let worker = self.least_loaded(Some(from), &self.backlogs(), context);
                 self.give(index, worker, context);
+            } else if must_hand_over && is_stuck {
+                let worker = self.least_loaded(Some(from), &self.backlogs(), context);
+                if !self.storeless.contains(&worker) {
+                    self.give(index, worker, context);
+                }
             }
         }
         // Two workers that cannot talk must not stay neighbours. The coordinator's own node stays.
@@ -337,8 +353,10 @@ impl Crew {
                     .get(&member.id)
                     .is_none_or(|&(at, ticks)| context.now.since(at) >= ticks)
         };
-        let load =
-            |member: &&Member| backlogs.get(&member.id).unwrap_or(&0) / u64::from(member.cores);
+        let load = |member: &&Member| {
+            let backlog = backlogs.get(&member.id).unwrap_or(&0) / u64::from(member.cores);
+            (self.storeless.contains(&member.id), backlog)
+        };
         let is_member = |spare: &&Member| context.members.contains(spare);
         let known = self.spares.iter().filter(is_member).filter(is_trusted).min_by_key(load);
         let anyone = || context.members.iter().filter(is_trusted).min_by_key(load);

@@ -218,6 +218,7 @@ impl Assignment {
         let standing = Standing::Working(Status {
             epochs: self.epochs.iter().map(status).collect(),
             unreachable: unreachable.or(pages_are_lost.then_some(self.coordinator)),
+            store_in_reach: context.store_in_reach,
             cpu: self.cpu,
         });
         let report = Report { owner: self.owner, sequence: self.sequence, standing };

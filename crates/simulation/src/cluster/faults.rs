@@ -66,11 +66,20 @@ impl Cluster {
         self.poison = Some((question.subject.recording, question.middle_sink_call().0));
     }
 
+    /// The node cannot read the store, and knows it, until the calm.
+    pub fn deny_store(&mut self, id: NodeId) {
+        self.storeless.push(id);
+        self.with_peer(id, |peer| peer.set_store_in_reach(false));
+    }
+
     /// Ends every fault. Messages that are late stay late, and lost summaries stay lost.
     pub fn calm(&mut self) {
         self.trace(format_args!("calm"));
         self.network.heal();
         self.fuse = None;
+        for id in std::mem::take(&mut self.storeless) {
+            self.with_peer(id, |peer| peer.set_store_in_reach(true));
+        }
         self.nodes.values_mut().for_each(|node| node.slowness = 1);
         self.announce_members();
     }

@@ -40,6 +40,8 @@ pub struct Cluster {
     /// The replays that have begun, if a scenario wants them noted.
     pub(crate) replays: Option<Vec<tasks::Begun>>,
     poison: Option<([u8; 32], u64)>,
+    /// Nodes whose replays hang, waiting for the store.
+    storeless: Vec<NodeId>,
     /// How many more effects are carried out before the node that asks for the next one dies.
     fuse: Option<u64>,
     /// Of every message and its moment. Two runs that agree on this took the same course.
@@ -126,6 +128,7 @@ impl Cluster {
             subjects: Vec::new(),
             replays: None,
             poison: None,
+            storeless: Vec::new(),
             fuse: None,
             course: DefaultHasher::new(),
             is_traced: std::env::var_os("CONTRAIL_TRACE").is_some(),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use contrail_machine::Span;
-use contrail_pipeline::{Build, Failure, Finished, Mishap, NodeId, Sealed, Series, Step};
+use contrail_pipeline::{Build, Failure, Finished, Mishap, NodeId, Sealed, Series, Step, TICK};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Cluster, Event, Fault};
@@ -52,6 +52,9 @@ impl Cluster {
 
     pub(super) fn continue_replay(&mut self, id: NodeId, replay: Replay) {
         let Replay { ref build, slice, slices_done } = replay;
+        if self.storeless.contains(&id) {
+            return self.schedule(slice.max(TICK), id, Event::Replay(replay));
+        }
         let replayed = build.span.len() * u64::from(slices_done) / u64::from(SLICES);
         let meets_poison = self.poison.is_some_and(|(recording, at)| {
             let start = build.span.start.0;
