@@ -15,6 +15,8 @@ const FILE_NAME: &str = "faults.log";
 /// The kind of a fault that leaves fewer than three storage machines from its beginning until it
 /// is lifted.
 pub(crate) const TOO_FEW_STORAGE: &str = "too-few-storage";
+/// The same for a fault that leaves etcd without a majority.
+pub(crate) const NO_QUORUM: &str = "no-quorum";
 /// The target of a fault that strikes more than one machine.
 pub(crate) const SEVERAL: &str = "several";
 
@@ -31,6 +33,11 @@ pub(crate) struct Fault {
 impl Fault {
     pub(crate) fn ended(&self) -> Seconds {
         self.recovered.unwrap_or(self.lifted)
+    }
+
+    /// Whether all of something happened while the fault was in force.
+    pub(crate) fn covers(&self, began: Seconds, ended: Seconds) -> bool {
+        self.began <= began && ended <= self.lifted
     }
 
     pub(crate) fn overlaps(&self, began: Seconds, ended: Seconds) -> bool {

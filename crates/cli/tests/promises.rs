@@ -6,12 +6,13 @@ use contrail_checker::faults::{self, Campaign, Shape};
 use contrail_checker::load::Crowd;
 
 /// One for each promise that a fault can endanger. None of them needs root.
-const STRIKES: [&str; 8] = [
+const STRIKES: [&str; 9] = [
     "kill:worker-replay",
     "kill:coordinator",
     "pause:streamer",
     "damaged-disk:worker-passes",
     "kill:gateway",
+    "no-quorum",
     "etcd-amnesia",
     "too-few-storage",
     "destroy-two",

@@ -182,6 +182,9 @@ fn queries_end_though_one_node_cannot_read_the_store() {
         let earlier = admit(&mut cluster, nodes[0], &earlier);
         cluster.deny_store(nodes[seed as usize % 2]);
         let later = admit(&mut cluster, nodes[0], &later);
+        cluster.await_endings(DEADLINE);
+        // Only then can the replays that hang see that they are no longer wanted.
+        cluster.calm();
         finish_with_answers(cluster, &[earlier, later])
     });
 }

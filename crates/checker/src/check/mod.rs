@@ -17,6 +17,7 @@ use anyhow::Result;
 use crate::corpus::Corpus;
 use crate::fault_log;
 use crate::history::{self, Exchange, Reply, Request, Seconds, State};
+use crate::load::KNOCKER;
 use costs::Costs;
 use ledger::Ledger;
 
@@ -99,7 +100,9 @@ impl Report {
             }
         }
         for life in ledger.queries.values() {
+            let is_knock = life.acknowledged.is_some_and(|each| each.client.starts_with(KNOCKER));
             count("queries", 1);
+            count("queries that were tiny, and read only in the audit", is_knock.into());
             count(
                 "queries taken over",
                 life.statuses.iter().any(|(_, status)| status.attempts > 1).into(),

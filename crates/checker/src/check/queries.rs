@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::ledger::{Ledger, QueryLife};
 use super::{Promise, Verdict};
-use crate::fault_log::{Fault, SEVERAL};
+use crate::fault_log::{Fault, NO_QUORUM, SEVERAL};
 use crate::history::{AUDITOR, Digest, Ending, Exchange, Reply, Request, Rows, State, sink_of};
 use crate::load::COMMAND;
 
@@ -30,7 +30,7 @@ pub(super) fn check(ledger: &Ledger<'_>, verdict: &mut Verdict) {
                 require(is_exact, "its digest is not the oracle's", exchange),
             );
         }
-        judge(Promise::QuerySaved, stays_known(life));
+        judge(Promise::QuerySaved, stays_known(life).and(had_a_quorum(life, ledger.faults)));
         judge(Promise::QueryEnds, ends(life));
         judge(Promise::AnsweredDespiteOneFault, is_answered(life, ledger.faults));
         judge(Promise::EndIsFinal, end_is_final(life));
@@ -73,6 +73,15 @@ fn stays_known(life: &QueryLife<'_>) -> Result<(), String> {
     life.exchanges.iter().try_for_each(|exchange| {
         require(exchange.reply.code() != Some("unknown_query"), "it was forgotten", exchange)
     })
+}
+
+/// A query that is acknowledged early is mostly saved a moment later, and then no client is the
+/// wiser. But nothing at all can be saved while etcd has no majority.
+fn had_a_quorum(life: &QueryLife<'_>, faults: &[Fault]) -> Result<(), String> {
+    let Some(acknowledged) = life.acknowledged else { return Ok(()) };
+    let excludes =
+        |fault: &Fault| fault.kind == NO_QUORUM && fault.covers(life.submitted, acknowledged.ended);
+    require(!faults.iter().any(excludes), "it was acknowledged without a quorum", acknowledged)
 }
 
 /// The auditor must find it ended, and if it is done must get the answer again.

@@ -3,7 +3,7 @@
 use super::Promise::*;
 use super::*;
 use crate::corpus::{Question, Run};
-use crate::fault_log::{Fault, SEVERAL, TOO_FEW_STORAGE};
+use crate::fault_log::{Fault, NO_QUORUM, SEVERAL, TOO_FEW_STORAGE};
 use crate::history::{AUDITOR, Digest, Ending, Mark, Progress, Refusal, Rows, Status, Submission};
 use crate::load::overload::{FULL_LOAD, TRIPLE_LOAD};
 
@@ -147,6 +147,7 @@ fn a_row_that_is_missing_repeated_changed_or_later_revised_is_found() {
 fn a_query_that_is_forgotten_stuck_or_revived_is_found() {
     let running = || Reply::Query(status("q", State::Running));
     Trial::sound().with(WATCH, refused("unknown_query")).breaks(&[QuerySaved]);
+    Trial::sound().under(NO_QUORUM, SEVERAL, 0.9, 1.6).breaks(&[QuerySaved, ServiceResumes]);
     Trial::sound().with(AUDIT_STATUS, running()).breaks(&[QueryEnds]);
     Trial::sound().with(AUDIT_ROWS, refused("unavailable")).breaks(&[QueryEnds]);
     Trial::sound().then(watch("q"), running()).breaks(&[EndIsFinal]);

@@ -4,10 +4,12 @@ use std::thread::sleep;
 
 use anyhow::Result;
 use rand::seq::SliceRandom;
+use rustix::process::Signal;
 
 use super::single::LASTING;
 use super::{Disaster, Nemesis};
-use crate::lab::{Machine, Role};
+use crate::history;
+use crate::lab::{self, Machine, Role};
 
 impl<'a> Nemesis<'a> {
     pub(super) fn strike_several(&mut self, disaster: Disaster) -> Result<()> {
@@ -26,6 +28,16 @@ impl<'a> Nemesis<'a> {
                 self.lab.kill(&storage[..3])?;
                 self.begin();
                 sleep(LASTING);
+                Ok(())
+            }
+            Disaster::NoQuorum => {
+                let members = self.shuffled(Role::Etcd);
+                let pids = [self.lab.pids(members[0])?, self.lab.pids(members[1])?].concat();
+                lab::signal(&pids, Signal::STOP);
+                self.begin();
+                sleep(LASTING / 2);
+                self.lifted = Some(history::now());
+                lab::signal(&pids, Signal::CONT);
                 Ok(())
             }
             Disaster::EtcdAmnesia => self.amnesia(Role::Etcd),

@@ -57,6 +57,7 @@ struct Nemesis<'a> {
     random: StdRng,
     /// Of the present fault.
     began: Option<Seconds>,
+    lifted: Option<Seconds>,
     remark: String,
 }
 
@@ -75,8 +76,16 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
         let (lab, scene, trial) = (lab.clone(), scene.clone(), trial.to_owned());
         move || {
             let _stopping = scene.stop.clone().drop_guard();
-            Nemesis { lab: &lab, scene: &scene, trial, random, began: None, remark: String::new() }
-                .run(&strikes)
+            Nemesis {
+                lab: &lab,
+                scene: &scene,
+                trial,
+                random,
+                began: None,
+                lifted: None,
+                remark: String::new(),
+            }
+            .run(&strikes)
         }
     });
     let ending = scene.ending.clone();
@@ -110,7 +119,7 @@ impl Nemesis<'_> {
             Strike::One(kind, target) => self.strike_one(kind, target),
             Strike::Several(disaster) => self.strike_several(disaster),
         };
-        let lifted = history::now();
+        let lifted = self.lifted.take().unwrap_or_else(history::now);
         let healed = struck.and_then(|()| self.lab.heal());
         let (began, (kind, target)) = (self.began.take().unwrap_or(lifted), strike.names());
         let fault =

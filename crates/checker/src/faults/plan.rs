@@ -73,6 +73,8 @@ pub enum Disaster {
     DestroyTwoOfThree,
     /// Three of the five storage machines are down.
     TooFewStorage,
+    /// Two of the three etcd members are paused.
+    NoQuorum,
     /// The only members that are up are one that missed some writes and one that has forgotten them.
     EtcdAmnesia,
     MonitorAmnesia,

@@ -80,7 +80,8 @@ impl Lab {
             Lab { contrail, folder, network: Network::new(shape.isolated)?, machines: Vec::new() };
         let mut text = format!(
             "[defaults]\nfirst_port = {}\ncores = {}\nmemory = '{}GiB'\nstorage_size = '6GiB'\n\
-             summary_cache = '128MiB'\nchunk_cache = '64MiB'\nlogs = {:?}\n",
+             summary_cache = '128MiB'\nchunk_cache = '64MiB'\nlogs = {:?}\n\
+             [limits]\nqueries_kept = 1000000\n",
             lab.network.first_port,
             shape.cores_per_node,
             shape.cores_per_node * 2,

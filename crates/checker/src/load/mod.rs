@@ -30,6 +30,7 @@ use crate::corpus::Corpus;
 pub(crate) const SETTLE_LIMIT: Duration = Duration::from_secs(240);
 /// Stands for the node in the history when the `contrail` program chose it.
 pub(crate) const COMMAND: &str = "contrail";
+pub(crate) const KNOCKER: &str = "knocker";
 const SUPPLIERS: usize = 2;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -83,6 +84,7 @@ pub(crate) async fn run(
         clients.push(uploader::supply(client, scene).boxed_local());
     }
     clients.push(uploader::trickle(user("trickler", 0).await?, scene).boxed_local());
+    clients.push(querier::knock(user(KNOCKER, 0).await?, scene).boxed_local());
     let client = administrator.renamed("shell".into());
     let shell = commands::Shell { client, contrail: &crowd.contrail, client_file, scene };
     clients.push(async move { shell.run().await }.boxed_local());

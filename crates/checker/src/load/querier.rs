@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::{Context, Result};
 use contrail_query::{Range, Term};
 use futures::{StreamExt, stream};
 use reqwest::Method;
@@ -9,15 +10,16 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::http::{self, Body, Call, Client};
-use super::{Scene, results};
+use super::{Saved, Scene, results, uploader};
 use crate::corpus::Corpus;
-use crate::history::{self, Reply, Request, State, Submission};
+use crate::history::{self, Mark, Reply, Request, State, Submission};
 
 /// How often a running query's status is asked for. Stalls are measured to about this.
 const WATCH_INTERVAL: Duration = Duration::from_millis(150);
 /// Requests to a silent node pile up, and must not keep the next from going to another.
 const WATCHES_AT_ONCE: usize = 64;
 const WATCH_DOUBLINGS: u32 = 3;
+const KNOCK_INTERVAL: Duration = Duration::from_millis(400);
 /// Far less than the cluster asks for, to keep it full.
 pub(super) const BUSY_PAUSE: Duration = Duration::from_millis(200);
 /// One query in this many is cancelled, within the time that follows.
@@ -49,6 +51,21 @@ pub(super) async fn run(client: Client, scene: &Scene) {
             client.attempt(&call, http::patience(0)).await;
         }
     }
+}
+
+/// Submits a tiny query at a steady rate, and waits for nothing. The other clients are all held up
+/// when the cluster is, which is just when a false acknowledgement would come.
+pub(super) async fn knock(client: Client, scene: &Scene) -> Result<()> {
+    let saved = uploader::upload(&client, scene, scene.corpus.runs.len() - 1).await?;
+    let Saved { recording, run } = saved.context("the first upload was refused")?;
+    let ticks = stream::repeat(()).then(|()| sleep(KNOCK_INTERVAL));
+    let knock = async |()| {
+        let submission =
+            Submission { mark: Mark::fresh(), recording: recording.clone(), run, question: 0 };
+        client.attempt(&submit_call(&scene.corpus, &submission), http::patience(0)).await;
+    };
+    ticks.take_until(scene.stop.cancelled()).for_each_concurrent(None, knock).await;
+    Ok(())
 }
 
 pub(super) fn submit_call(corpus: &Corpus, submission: &Submission) -> Call {
