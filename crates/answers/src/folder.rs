@@ -1,19 +1,13 @@
 //! One answer's place in the store.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::time::{Instant, sleep};
 
 use crate::Error;
-
-/// The store recovers from a lost machine within seconds, and giving up fails the query.
-const PUT_PATIENCE: Duration = Duration::from_secs(600);
-const PUT_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct Folder {
@@ -34,15 +28,8 @@ impl Folder {
     }
 
     pub(crate) async fn put(self, part: usize, text: Bytes) -> Result<(), Error> {
-        let deadline = Instant::now() + PUT_PATIENCE;
-        while let Err(error) = self.store.put(&self.name(part), text.clone().into()).await {
-            if Instant::now() >= deadline {
-                return Err(Error::Store(error.to_string()));
-            }
-            tracing::warn!(%error, path = %self.name(part), "cannot store a part of an answer yet");
-            sleep(PUT_PAUSE).await;
-        }
-        Ok(())
+        let outcome = self.store.put(&self.name(part), text.into()).await;
+        outcome.map(drop).map_err(|error| Error::Store(error.to_string()))
     }
 
     pub(crate) async fn get(self, part: usize, hash: [u8; 32]) -> Result<Bytes, Error> {

@@ -138,8 +138,10 @@ pub(crate) struct Progress {
     pub epochs_done: u32,
     pub epochs_reused: u32,
     pub instructions_done: String,
-    pub forward_position: Option<String>,
-    pub backward_position: Option<String>,
+    #[serde(default)]
+    pub epochs_moved: u32,
+    pub forward_epochs: Option<u32>,
+    pub backward_epochs: Option<u32>,
     pub answer_bytes: String,
 }
 

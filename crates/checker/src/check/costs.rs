@@ -19,6 +19,7 @@ pub(super) struct Costs(BTreeMap<Measure, BTreeMap<(String, String), Sample>>);
 enum Measure {
     QueryStall,
     Takeover,
+    Reassignment,
     SubmissionGap,
     UploadGap,
     Recovery,
@@ -43,6 +44,7 @@ impl Costs {
         let measures = [
             (Measure::QueryStall, lives().flat_map(|life| gaps(&movements(life))).collect()),
             (Measure::Takeover, lives().flat_map(takeovers).collect()),
+            (Measure::Reassignment, lives().filter_map(reassignment).collect()),
             (Measure::SubmissionGap, gaps(&acknowledgements)),
             (Measure::UploadGap, gaps(&uploads)),
         ];
@@ -116,12 +118,22 @@ fn takeovers(life: &QueryLife<'_>) -> Vec<Gap> {
     found
 }
 
+/// From its submission until its first coordinator first moved an epoch.
+fn reassignment(life: &QueryLife<'_>) -> Option<Gap> {
+    let (exchange, _) = life.statuses.iter().find(|(exchange, status)| {
+        let has_moved = status.progress.as_ref().is_some_and(|progress| progress.epochs_moved > 0);
+        has_moved && status.attempts == 1 && exchange.client != AUDITOR
+    })?;
+    Some(Gap { from: life.submitted, to: exchange.ended })
+}
+
 impl fmt::Display for Costs {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (measure, cells) in &self.0 {
             let title = match measure {
                 Measure::QueryStall => "The longest that any running query did not move",
                 Measure::Takeover => "Until a query moved again under a new coordinator",
+                Measure::Reassignment => "Until a query's epochs were given to other workers",
                 Measure::SubmissionGap => "The longest that no query was acknowledged",
                 Measure::UploadGap => "The longest that no recording was acknowledged",
                 Measure::Recovery => "From the fault's lifting until every process was ready",

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use contrail_settings::ClientSettings;
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use reqwest::{Certificate, Method, RequestBuilder, Response, header::RETRY_AFTER};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -75,24 +75,34 @@ impl Client {
     }
 
     pub(super) fn any_node(&self) -> &str {
-        self.settings.nodes.choose(&mut rand::rng()).expect("settings list a node")
+        self.node_other_than("")
+    }
+
+    /// Unless there is no other.
+    pub(super) fn node_other_than(&self, failed: &str) -> &str {
+        let others = self.settings.nodes.iter().filter(|node| *node != failed);
+        others.choose(&mut rand::rng()).unwrap_or(&self.settings.nodes[0])
     }
 
     /// Asks one node after another until the outcome is known. The caller bounds the time.
     pub(super) async fn insist(&self, call: &Call) -> (Reply, Bytes) {
-        let mut failures = 0;
+        let (mut failures, mut node) = (0, self.any_node());
         loop {
-            let (reply, body) = self.attempt(call, patience(failures)).await;
+            let (reply, body) = self.attempt_at(node, call, patience(failures)).await;
             if !reply.is_open() {
                 return (reply, body);
             }
             failures += u32::from(matches!(&reply, Reply::Lost(reason) if reason == SILENCE));
+            node = self.node_other_than(node);
             sleep(RETRY_PAUSE).await;
         }
     }
 
     pub(super) async fn attempt(&self, call: &Call, patience: Duration) -> (Reply, Bytes) {
-        let node = self.any_node();
+        self.attempt_at(self.any_node(), call, patience).await
+    }
+
+    async fn attempt_at(&self, node: &str, call: &Call, patience: Duration) -> (Reply, Bytes) {
         let mut pending = self.begin(node, call.request.clone());
         let exchange = async {
             let body = accept(self.build(node, call).send().await).await?.bytes().await;

@@ -66,6 +66,12 @@ impl Queries {
         if self.parts.leave.is_cancelled() {
             return Err(unavailable("this node is leaving"));
         }
+        if standing.record.troubles.setbacks > 0
+            && standing.record.coordinator == roster.me().view.name
+        {
+            // Any other node that wants the query gets there first, and may reach the store.
+            sleep(SETBACK_PAUSE).await;
+        }
         let record = standing.record.clone().taken_by(roster.me());
         let deaths = record.troubles.deaths(|node| roster.contains(node));
         if deaths >= DEATHS_TO_FAIL {
@@ -289,11 +295,13 @@ impl From<Failure> for Stop {
 
 impl From<contrail_answers::Error> for Stop {
     fn from(error: contrail_answers::Error) -> Stop {
-        let code = match error {
-            contrail_answers::Error::TooLarge(_) => ErrorCode::AnswerTooLarge,
-            _ => ErrorCode::StoreFailed,
-        };
-        Stop::Failed(ApiError::new(code, error))
+        match error {
+            contrail_answers::Error::TooLarge(_) => {
+                Stop::Failed(ApiError::new(ErrorCode::AnswerTooLarge, error))
+            }
+            // The fault may be this node's alone, so another gets a turn.
+            _ => Stop::Setback(unavailable(error)),
+        }
     }
 }
 
