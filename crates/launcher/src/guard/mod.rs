@@ -80,9 +80,9 @@ pub(crate) fn keep(keeper: &Keeper, voter: &impl Voter, guarding: Guarding) -> E
     let (disk, exchange) = (Disk::new(&keeper.process), Exchange::open(&keeper.process)?);
     let mut guard = Guard { keeper, voter, disk, exchange, patience: PATIENCE_FIRST, crashes: 0 };
     keeper.process.withdraw(Order::AcceptLoss);
-    if guarding == Guarding::Off {
+    // A member with no store cannot start by itself, so even then the guard must make one.
+    if let Some(store) = guard.disk.current().filter(|_| guarding == Guarding::Off) {
         keeper.note("THE REJOIN GUARD IS OFF: acknowledged writes can be lost");
-        let store = guard.disk.current().context("there is no store to start on")?;
         let mut daemon = keeper.spawn(voter.resume(&store.folder)?)?;
         guard.exchange.publish(Phase::Serving { generation: store.generation });
         daemon.wait_until(|| voter.has_quorum()?.then_some(()).context("no quorum"))?;
