@@ -1,0 +1,45 @@
+# The fault checker
+
+**The problem.** The simulation has no etcd, store, sockets or disks, and each crate's tests were written by its author.
+Something had to judge the whole cluster from outside, by its promises alone.
+
+## Choices
+
+- **Compare each connection with the oracle,** not clients with each other. A connection must deliver a beginning of the
+  oracle's rows past its cursor. That one rule finds wrong, missing, repeated and revised rows, and lets the history keep a
+  digest in place of the text. A general checker of linearizability had nothing to add: an answer has one right value.
+- **Cold queries without the oracle's cost.** The oracle took 170 core-seconds for a corpus of 3e8 instructions, and after a
+  few queries on a recording the workers have nothing left to replay. Recording the same run with other checkpoints gives a
+  new ID and the same answers, so the checker makes a new recording for every six queries.
+- **A mark in each query.** The API does not show which key made a query, so the key is also a sink past the end of the
+  run. A listing then shows a second query for one key, or a query for a refusal. The price: no two queries are identical.
+- **One fault at a time,** so that "one failure never costs the answer" can be demanded of nearly every query. Overlaps are
+  left to named disasters and to the simulation.
+- **Real lost writes on one machine.** Each process has an ext4 image, and a power loss shuts it down without a flush.
+- **One-way cuts go by who opened the connection.** Dropping one direction's packets stalls TCP both ways.
+
+## Wrong guesses
+
+- **That twelve seconds is long enough for a fault.** The first 49 faults were lifted after a fixed time, and broke no
+  promise. But under a clock jump, queries stood still for 10 to 12 s: the cluster was waiting for the fault to end. Once
+  faults lasted until the cluster served without the machine, the first two found both bugs of `docs/reliability.md`.
+- **That a forgotten query is how an early acknowledgement shows.** The planted one was missed in 108 queries, since the
+  write landed a moment later. The checker now pauses two etcd members and allows no acknowledgement meanwhile. That needed a
+  client that waits for nothing, because all the others were stuck on their running queries by then.
+- **That a cancelled query's stream must end in `cancelled`.** Two of 930 ended with the whole, exact answer, which
+  `docs/api.md` allows while the end is being saved. The check now allows that for a stream that began before anyone saw
+  the cancellation, and for no other.
+- **That any node will do for a retry.** With patience doubling, one client drew the same paused node time after time and
+  waited over a minute. That was charged to the cluster. A retry now goes elsewhere.
+
+## A worker that cannot read the store
+
+Its heartbeats are fine, so nothing took its epochs. Three ways were weighed; only the last was built.
+
+1. Move any epoch that shows no progress for some seconds. Restoring from a far checkpoint and sealing show none either.
+2. Let the node leave the cluster. When the store itself is down all would leave, and warm queries need no store.
+3. Let the node find out, and say so. When no request has been answered for half a second it sends four probes, which fall on
+   different storage daemons. If none is answered in 1.5 s, its reports say so, and coordinators move its stuck epochs,
+   unless most workers say the same.
+
+A coordinator in that state still needs 25 s, the store's deadline, to give up a query whose answer is too large for etcd.
