@@ -64,4 +64,7 @@ old would mean declaring it lost, and three hosts that booted with their disks u
 two or all members, spoils one disk (recent copy, oldest copy, empty, damaged), and in half of the rounds kills again during the recovery.
 `CONTRAIL_SEED` and `CONTRAIL_ROUNDS` make it longer.
 
+After the fixes above, seeds 1 to 3 ran 36 rounds each on both programs: 216 rounds, 7,298 writes acknowledged by etcd and 1,706 by the
+monitors, none lost, and no round needed an operator. The faults of a seed repeat, but their timing does not.
+
 Killing a process loses no unsynced write, so these runs say nothing about `fsync`. Five members are covered only by the table test of the rules.

@@ -133,8 +133,8 @@ impl Drop for Session {
     }
 }
 
-/// The library's own timeouts do not always fire: a command has been seen to wait for ever when
-/// the monitors were killed under it. Such a call is left behind, with its thread.
+/// The library's own timeouts do not always fire: a command has been seen to wait for minutes
+/// after the monitors were restarted. Such a call is left behind, with its thread.
 fn bounded<T: Send + 'static>(call: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     let (sender, receiver) = mpsc::channel();
     std::thread::spawn(move || drop(sender.send(call())));
