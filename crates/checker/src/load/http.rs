@@ -102,7 +102,12 @@ impl Client {
         self.attempt_at(self.any_node(), call, patience).await
     }
 
-    async fn attempt_at(&self, node: &str, call: &Call, patience: Duration) -> (Reply, Bytes) {
+    pub(super) async fn attempt_at(
+        &self,
+        node: &str,
+        call: &Call,
+        patience: Duration,
+    ) -> (Reply, Bytes) {
         let mut pending = self.begin(node, call.request.clone());
         let exchange = async {
             let body = accept(self.build(node, call).send().await).await?.bytes().await;

@@ -1,5 +1,6 @@
 //! A user who submits one query after another, watches each, and reads its answer.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -59,10 +60,17 @@ pub(super) async fn knock(client: Client, scene: &Scene) -> Result<()> {
     let saved = uploader::upload(&client, scene, scene.corpus.runs.len() - 1).await?;
     let Saved { recording, run } = saved.context("the first upload was refused")?;
     let ticks = stream::repeat(()).then(|()| sleep(KNOCK_INTERVAL));
+    // It keeps to one node, which then still trusts its token for a moment after losing etcd.
+    let node = Cell::new(client.any_node());
     let knock = async |()| {
         let submission =
             Submission { mark: Mark::fresh(), recording: recording.clone(), run, question: 0 };
-        client.attempt(&submit_call(&scene.corpus, &submission), http::patience(0)).await;
+        let (call, asked) = (submit_call(&scene.corpus, &submission), node.get());
+        if client.attempt_at(asked, &call, http::patience(0)).await.0.is_open()
+            && node.get() == asked
+        {
+            node.set(client.node_other_than(asked));
+        }
     };
     ticks.take_until(scene.stop.cancelled()).for_each_concurrent(None, knock).await;
     Ok(())
