@@ -57,10 +57,15 @@ impl Queries {
             return Err(unavailable("this node cannot coordinate another query now"));
         }
         let admission = self.parts.engine.admit(id, record.recording, record.query.clone());
-        let run = admission.await.map_err(|failure| match failure {
-            Failure::Busy => busy("the cluster is busy"),
-            failure => explain(failure),
-        })?;
+        let run = match admission.await {
+            Ok(run) => run,
+            Err(Failure::Busy) => return Err(busy("the cluster is busy")),
+            // A recording that was deleted meanwhile looks damaged to the engine.
+            Err(failure) => {
+                let earlier = self.judge(&self.ledger.outlook(&record).await?, token, &record)?;
+                return self.repeat(earlier.ok_or_else(|| explain(failure))?, &record).await;
+            }
+        };
         record.share = Share(run.share());
         let lease = self.leases.take().await?;
         for _ in 0..CONFLICTS_MAX {
