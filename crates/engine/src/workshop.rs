@@ -3,6 +3,7 @@
 use std::sync::{Arc, Condvar, Mutex};
 
 use contrail_epoch::{EventTooLarge, Logger};
+use contrail_jit::Native;
 use contrail_machine::{InstructionCount, Memory};
 use contrail_pipeline::{Build, Failure, Mishap, Sealed, TICK};
 use contrail_recording::{Recording, Replay};
@@ -189,7 +190,7 @@ fn restore(recording: &Recording, memory: Memory, build: &Build) -> Result<Repla
     let checkpoint = recording.checkpoints().into_iter().rfind(|&checkpoint| checkpoint <= start);
     let mut replay = recording.replay_from(checkpoint.unwrap_or(start), memory).map_err(failed)?;
     while replay.machine().cpu.instructions < start {
-        replay.run(next_stop(&replay, build)?.min(start), &mut ()).map_err(failed)?;
+        replay.run_plainly(next_stop(&replay, build)?.min(start), &mut ()).map_err(failed)?;
     }
     Ok(replay)
 }
@@ -200,8 +201,10 @@ fn log(
     logger: &mut Logger,
     build: &Build,
 ) -> Result<InstructionCount, Setback> {
+    let native = Native::of(replay.machine().program());
     loop {
-        replay.run(next_stop(replay, build)?.min(build.span.end), logger).map_err(failed)?;
+        let until = next_stop(replay, build)?.min(build.span.end);
+        replay.run(until, &mut native.logging(logger)).map_err(failed)?;
         let now = replay.machine().cpu.instructions;
         build.control.set_replayed(now.0 - build.span.start.0);
         let has_room = logger.tidy().map_err(Setback::Cramped)?;

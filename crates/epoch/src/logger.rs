@@ -8,7 +8,7 @@ use contrail_machine::{
 use contrail_query::Policy;
 
 use crate::{
-    Events, Port, Summary, Vertex,
+    Events, Port, RawTracker, Summary, Vertex,
     rules::Tracker,
     seal::seal,
     shadow::Shadow,
@@ -106,6 +106,10 @@ impl Logger {
         }
         self.collect_at = self.collect_at.min(self.room_for_unions());
         Ok(!self.wants_pause())
+    }
+
+    pub fn raw(&mut self) -> RawTracker<'_> {
+        RawTracker(&mut self.tracker)
     }
 
     pub fn seal(&mut self, end: InstructionCount) -> Summary {

@@ -7,12 +7,15 @@ use std::sync::Arc;
 
 use contrail_machine::{Address, MEMORY_END, Program};
 
-use crate::tag::{CLEAN_LANES, Lanes, Tag};
+use crate::{
+    RawShadow,
+    tag::{CLEAN_LANES, Lanes, Tag},
+};
 
 pub(crate) const LINE: usize = 64;
 
 pub(crate) struct Shadow {
-    /// For each line of memory, 1 more than its index in `lines`, or 0 if it is untouched.
+    /// For each line of memory, what [`RawShadow::directory`] describes.
     directory: Vec<u32>,
     lines: Vec<[Tag; LINE]>,
     /// Where each of `lines` starts.
@@ -75,7 +78,7 @@ impl Shadow {
             let start = next & !(LINE as u32 - 1);
             let line = match self.directory[next as usize / LINE] {
                 0 => &self.untouched_line(start),
-                slot => &self.lines[slot as usize - 1],
+                entry => &self.lines[line_index(entry, next)],
             };
             let stop = end.min(start + LINE as u32);
             line[(next - start) as usize..(stop - start) as usize]
@@ -98,22 +101,34 @@ impl Shadow {
         lines
     }
 
+    pub(crate) fn raw(&mut self) -> RawShadow {
+        let tags = self.lines.as_mut_ptr().cast::<Tag>().wrapping_sub(1);
+        RawShadow { directory: self.directory.as_ptr(), tags }
+    }
+
+    /// The directory's entry for an address, whose line is added if it was untouched.
+    #[inline(always)]
+    pub(crate) fn entry(&mut self, address: u32) -> u32 {
+        match self.directory[address as usize / LINE] {
+            0 => self.add_line(address & !(LINE as u32 - 1)),
+            entry => entry,
+        }
+    }
+
     /// The tags from `address` to the end of its line.
     #[inline(always)]
     fn touch(&mut self, address: u32) -> &mut [Tag] {
-        let mut slot = self.directory[address as usize / LINE];
-        if slot == 0 {
-            slot = self.add_line(address & !(LINE as u32 - 1));
-        }
-        &mut self.lines[slot as usize - 1][address as usize % LINE..]
+        let entry = self.entry(address);
+        &mut self.lines[line_index(entry, address)][address as usize % LINE..]
     }
 
     #[cold]
     fn add_line(&mut self, start: u32) -> u32 {
+        let entry = ((self.lines.len() * LINE) as u32 + 1).wrapping_sub(start);
         self.lines.push(self.untouched_line(start));
         self.addresses.push(start);
-        self.directory[start as usize / LINE] = self.lines.len() as u32;
-        self.lines.len() as u32
+        self.directory[start as usize / LINE] = entry;
+        entry
     }
 
     /// No input can ever have reached a read-only page, so its constants are known to be clean.
@@ -134,4 +149,9 @@ impl Shadow {
             if lane < len { self.touch(address + lane as u32)[0] } else { Tag::CLEAN }
         })
     }
+}
+
+#[inline(always)]
+fn line_index(entry: u32, address: u32) -> usize {
+    (entry.wrapping_add(address) - 1) as usize / LINE
 }

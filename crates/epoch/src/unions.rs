@@ -1,14 +1,11 @@
 //! The log of unions. Parents precede their children, so it is always in topological order, and
 //! collecting it takes one sweep each way with no stack.
 
-use crate::tag::{Lanes, Tag};
-
-/// Small enough to stay in the processor's cache. Repeats come close together or not at all.
-const RECENT_UNIONS: usize = 4096;
+use crate::{Lanes, RecentUnion, Tag};
 
 pub(crate) struct Unions {
     pub(crate) parents: Vec<[Tag; 2]>,
-    recent: Box<[([Tag; 2], Tag); RECENT_UNIONS]>,
+    pub(crate) recent: Box<[RecentUnion; RecentUnion::COUNT]>,
 }
 
 /// Something that holds tags, and so keeps unions alive.
@@ -18,7 +15,7 @@ pub(crate) trait Roots {
 
 impl Unions {
     pub(crate) fn new() -> Unions {
-        let recent = Box::new([([Tag::CLEAN; 2], Tag::CLEAN); RECENT_UNIONS]);
+        let recent = Box::new([RecentUnion::NONE; RecentUnion::COUNT]);
         Unions { parents: Vec::new(), recent }
     }
 
@@ -98,7 +95,8 @@ impl Unions {
             return newer;
         }
         let hash = (older.0 ^ newer.0.rotate_left(15)).wrapping_mul(0x9E37_79B1);
-        let (parents, tag) = &mut self.recent[(hash >> (32 - RECENT_UNIONS.ilog2())) as usize];
+        let RecentUnion { parents, tag } =
+            &mut self.recent[(hash >> (32 - RecentUnion::COUNT.ilog2())) as usize];
         if *parents != [older, newer] {
             (*parents, *tag) = ([older, newer], Tag::union(self.parents.len()));
             self.parents.push([older, newer]);
@@ -107,6 +105,6 @@ impl Unions {
     }
 
     fn forget_recent(&mut self) {
-        self.recent.fill(([Tag::CLEAN; 2], Tag::CLEAN));
+        self.recent.fill(RecentUnion::NONE);
     }
 }

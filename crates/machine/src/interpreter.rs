@@ -44,6 +44,13 @@ pub trait Observer {
     /// A call wrote this register.
     fn call_result(&mut self, _register: Register) {}
 
+    /// May run some instructions by other means, up to `until` and never a call or a fault, doing
+    /// for them whatever it would have done when told of them. Returns how many the interpreter
+    /// should run before asking again, which is at least 1.
+    fn run_ahead(&mut self, _cpu: &mut Cpu, _memory: &mut Memory, _until: InstructionCount) -> u64 {
+        u64::MAX
+    }
+
     /// Asked after each call, since one call can move more data than a million instructions.
     fn wants_pause(&self) -> bool {
         false
@@ -105,7 +112,10 @@ impl Machine {
         observer: &mut impl Observer,
     ) -> Result<Option<End>, W::Error> {
         loop {
-            match self.run_between_calls(until, observer) {
+            let turn = observer.run_ahead(&mut self.cpu, &mut self.memory, until);
+            let turn_end = InstructionCount(self.cpu.instructions.0.saturating_add(turn));
+            match self.run_between_calls(until.min(turn_end), observer) {
+                Ok(()) if turn_end < until => {}
                 Ok(()) => return Ok(None),
                 Err(Trap::Fault(fault)) => return Ok(Some(End::Fault(fault))),
                 Err(Trap::Call) => {

@@ -16,6 +16,7 @@ const PAGE_COUNT: usize = MEMORY_END as usize / PAGE_SIZE;
 /// cost the host seconds for each GiB.
 pub struct Memory {
     bytes: MmapMut,
+    /// For every 32-bit address, so that generated code needs no check of its bounds.
     states: Box<[PageState]>,
     /// Every page that is not known to be zero, in the order of first use.
     used: Vec<Page>,
@@ -60,11 +61,26 @@ impl Page {
     }
 }
 
+/// Memory as generated code sees it. The pointers last until the memory is next used.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct RawMemory {
+    /// Address 0, followed by [`MEMORY_END`] bytes.
+    pub bytes: *mut u8,
+    /// A byte for each page of the 32-bit address space.
+    pub states: *const u8,
+}
+
+impl RawMemory {
+    /// The state of a page that lies in memory and may be written with no more ado.
+    pub const FREELY_WRITABLE: u8 = PageState::Changed as u8;
+}
+
 impl Memory {
     pub fn new() -> io::Result<Memory> {
         Ok(Memory {
             bytes: MmapOptions::new().len(MEMORY_END as usize).no_reserve_swap().map_anon()?,
-            states: vec![PageState::Zero; PAGE_COUNT].into(),
+            states: vec![PageState::Zero; 1 << (32 - PAGE_SIZE.ilog2())].into(),
             used: Vec::new(),
             changed: Vec::new(),
             protected: Vec::new(),
@@ -94,6 +110,10 @@ impl Memory {
             let below = self.protected.partition_point(|run| run.end <= pages.start);
             self.protected.get(below).is_none_or(|run| run.start >= pages.end)
         })
+    }
+
+    pub fn raw(&mut self) -> RawMemory {
+        RawMemory { bytes: self.bytes.as_mut_ptr(), states: self.states.as_ptr().cast() }
     }
 
     pub fn page(&self, page: Page) -> &[u8] {
@@ -146,7 +166,7 @@ impl Memory {
         for page in self.used.drain(..) {
             self.bytes[page.bytes()].fill(0);
         }
-        self.states.fill(PageState::Zero);
+        self.states[..PAGE_COUNT].fill(PageState::Zero);
         self.changed.clear();
         self.protected.clear();
     }

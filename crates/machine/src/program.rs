@@ -91,6 +91,21 @@ impl Program {
         self.entry
     }
 
+    /// Each executable segment's instructions, with the address of the first, in ascending order.
+    pub fn code(&self) -> impl Iterator<Item = (Address, &[Instruction])> {
+        let with_code = self.segments.iter().filter(|segment| !segment.code.is_empty());
+        with_code.map(|segment| (Address(segment.address.next_multiple_of(4)), &segment.code[..]))
+    }
+
+    /// Every aligned word that the file loads, among which are any pointers to its code.
+    pub fn words(&self) -> impl Iterator<Item = u32> {
+        self.segments.iter().flat_map(|segment| {
+            let padding = segment.address.wrapping_neg() as usize % 4;
+            let (words, _) = segment.contents.get(padding..).unwrap_or_default().as_chunks();
+            words.iter().copied().map(u32::from_le_bytes)
+        })
+    }
+
     /// Whether the address shares a page with code, and so can never be written.
     pub fn is_read_only(&self, address: Address) -> bool {
         let page = |address: u32| address as usize / PAGE_SIZE;

@@ -13,6 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use contrail_jit::Native;
 use contrail_machine::{End, InstructionCount, Machine, Memory, Program, Time};
 use object_store::{ObjectStore, memory::InMemory};
 use sha2::{Digest, Sha256};
@@ -114,9 +115,11 @@ pub fn record_in_memory(
 impl Recorder<'_> {
     fn run(&mut self, progress: &mut dyn FnMut(Progress) -> ControlFlow<()>) -> Result<End, Error> {
         let Recorder { machine, world, checkpoints, schedule } = self;
+        let native = Native::of(machine.program());
         let mut slice_end = InstructionCount(SLICE_INSTRUCTIONS);
         loop {
-            if let Some(end) = machine.run(slice_end.min(schedule.latest()), world, schedule)? {
+            let until = slice_end.min(schedule.latest());
+            if let Some(end) = machine.run(until, world, &mut native.plain(schedule))? {
                 return Ok(end);
             }
             let instructions = machine.cpu.instructions;

@@ -1,5 +1,6 @@
 //! Running a stretch of a recording again, and checking it as it goes.
 
+use contrail_jit::Native;
 use contrail_machine::{
     CLOCK_CHANNEL, Channel, Cpu, End, Event, InputCall, InstructionCount, Machine, Memory,
     Observer, RANDOM_CHANNEL, Received, Time, World,
@@ -17,6 +18,7 @@ use crate::{
 pub struct Replay {
     recording: Recording,
     machine: Machine,
+    native: Native,
     world: RecordedWorld,
     hasher: StateHasher,
     /// The place in the manifest of the first checkpoint not yet reached.
@@ -83,12 +85,13 @@ impl Recording {
         let mut replay = Replay {
             recording: self.clone(),
             machine,
+            native: Native::of(self.program()),
             world,
             hasher,
             next_checkpoint: passed,
             outcome: None,
         };
-        replay.run(at, &mut ())?;
+        replay.run_plainly(at, &mut ())?;
         Ok(replay)
     }
 }
@@ -105,6 +108,16 @@ impl Replay {
             return outcome.clone();
         }
         self.advance(until, observer).inspect_err(|error| self.outcome = Some(Err(error.clone())))
+    }
+
+    /// Like [`Replay::run`] but several times faster, for an observer of calls alone.
+    pub fn run_plainly(
+        &mut self,
+        until: InstructionCount,
+        observer: &mut impl Observer,
+    ) -> Result<(), Error> {
+        let native = self.native.clone();
+        self.run(until, &mut native.plain(observer))
     }
 
     pub fn machine(&self) -> &Machine {

@@ -111,7 +111,7 @@ impl Verification<'_> {
         let mut replay = self.recording.replay_from(span.start, memory)?;
         for start in (span.start.0..span.end.0).step_by(SLICE_INSTRUCTIONS as usize) {
             let slice = SLICE_INSTRUCTIONS.min(span.end.0 - start);
-            replay.run(InstructionCount(start + slice), &mut outputs)?;
+            replay.run_plainly(InstructionCount(start + slice), &mut outputs)?;
             outputs.outcome.clone()?;
             self.check()?;
             let before = self.replayed.fetch_add(slice, Ordering::Relaxed);

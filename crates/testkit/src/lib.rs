@@ -7,6 +7,7 @@ pub mod conformance;
 mod echo;
 mod program;
 mod queries;
+mod soup;
 mod traffic;
 
 use std::sync::Arc;
@@ -42,6 +43,12 @@ impl Guest {
         let mut random = StdRng::seed_from_u64(seed);
         let (elf, receives) = program::generate(&mut random, instructions);
         Guest { elf, traffic: traffic::generate(&mut random, receives) }
+    }
+
+    /// A program that jumps to every one of its instructions, and may never end.
+    pub fn soup(seed: u64) -> Guest {
+        let mut random = StdRng::seed_from_u64(seed);
+        Guest { elf: soup::generate(&mut random), traffic: traffic::generate(&mut random, 0) }
     }
 
     /// A machine before its first instruction and the world to run it in, with no recording.

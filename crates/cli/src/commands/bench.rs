@@ -143,7 +143,9 @@ async fn measure(
     };
     let started = Instant::now();
     match way {
-        Way::Replay => recording.replay_from(span.start, Memory::new()?)?.run(span.end, &mut ())?,
+        Way::Replay => {
+            recording.replay_from(span.start, Memory::new()?)?.run_plainly(span.end, &mut ())?
+        }
         Way::Oracle => resources.run_sequential(recording, query, &mut digest).await?,
         Way::Engine => phases = resources.run_engine(recording, query, &mut digest).await?.phases,
     }

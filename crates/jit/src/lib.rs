@@ -1,0 +1,170 @@
+//! Native code for plain replay and for logging, compiled once for each program and policy.
+//!
+//! The code has only fast paths. Whatever is rare or needs care, which is a call, a fault, a first
+//! store to a page, a jump to an unexpected place or the last instructions before a cut, makes it
+//! stop just before that instruction and leave it to the interpreter. So the interpreter remains
+//! the one definition of the machine, and is also what runs where there is no native code: on
+//! other processors, for vast programs, and when `CONTRAIL_INTERPRET` is set.
+//!
+//! A guest is confined by explicit checks on every address. There are no signal handlers.
+
+mod analysis;
+mod flow;
+mod listing;
+mod run;
+mod x64;
+
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+
+use contrail_epoch::Logger;
+use contrail_machine::{
+    Address, Cpu, Event, Instruction, InstructionCount, Memory, Observer, Op, Program, Register,
+};
+use contrail_query::Policy;
+
+use crate::{analysis::Analysis, listing::Listing, x64::Code};
+
+/// A program's native code. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Native(Arc<Compilations>);
+
+/// An observer that runs the machine natively, and tells `O` only of calls.
+#[derive(Debug)]
+pub struct Plain<'a, O>(&'a Native, &'a mut O);
+
+/// An observer that runs the machine natively, and logs what a [`Logger`] would, except for values
+/// that can never reach memory.
+#[derive(Debug)]
+pub struct Logging<'a>(&'a Native, &'a mut Logger);
+
+/// Each is made when first needed, and is `None` if it cannot be.
+#[derive(Debug)]
+struct Compilations {
+    program: Weak<Program>,
+    listing: OnceLock<Option<Listing>>,
+    plain: OnceLock<Option<Code>>,
+    /// By policy: the code that assumes shapes for registers, then the code that assumes none.
+    logging: [[OnceLock<Option<Code>>; 2]; 3],
+}
+
+/// How long the interpreter runs where there is no native code, before looking for some again.
+const TURN_OUTSIDE_THE_LISTING: u64 = 64;
+
+impl Native {
+    /// All who hold the same `program` share its code, for as long as it lives.
+    pub fn of(program: &Arc<Program>) -> Native {
+        static KNOWN: Mutex<Vec<Native>> = Mutex::new(Vec::new());
+        let mut known = KNOWN.lock().unwrap_or_else(PoisonError::into_inner);
+        known.retain(|native| native.0.program.strong_count() > 0);
+        let program = Arc::downgrade(program);
+        if let Some(native) = known.iter().find(|native| native.0.program.ptr_eq(&program)) {
+            return native.clone();
+        }
+        let (listing, plain, logging) = Default::default();
+        known.push_mut(Native(Arc::new(Compilations { program, listing, plain, logging }))).clone()
+    }
+
+    /// For a machine that runs this program.
+    pub fn plain<'a, O: Observer>(&'a self, observer: &'a mut O) -> Plain<'a, O> {
+        Plain(self, observer)
+    }
+
+    /// For a machine that runs this program.
+    pub fn logging<'a>(&'a self, logger: &'a mut Logger) -> Logging<'a> {
+        Logging(self, logger)
+    }
+
+    /// Whether this host can run the program natively.
+    pub fn is_available(&self) -> bool {
+        self.listing().is_some()
+    }
+
+    fn listing(&self) -> Option<&Listing> {
+        let make = || {
+            let is_allowed =
+                std::env::var_os("CONTRAIL_INTERPRET").is_none_or(|set| set.is_empty());
+            let program = self.0.program.upgrade().filter(|_| is_allowed && x64::runs_here())?;
+            Listing::new(&program)
+        };
+        self.0.listing.get_or_init(make).as_ref()
+    }
+
+    /// Runs natively from one way in to the next, for as long as `enter` gets somewhere.
+    fn run_ahead(
+        &self,
+        cpu: &mut Cpu,
+        mut enter: impl FnMut(&Listing, usize, &mut Cpu) -> run::Exit,
+    ) -> u64 {
+        let Some(listing) = self.listing() else { return u64::MAX };
+        loop {
+            let Some(index) = listing.index_of(cpu.pc.0) else { return TURN_OUTSIDE_THE_LISTING };
+            if !listing.starts_block(index) || enter(listing, index, cpu) == run::Exit::Stopped {
+                return listing.index_of(cpu.pc.0).map_or(1, |index| listing.left_in_block(index));
+            }
+        }
+    }
+
+    fn logging_code(&self, listing: &Listing, policy: Policy, shaped: bool) -> Option<&Code> {
+        let compile = || Code::compile(listing, Some(Analysis::new(listing, policy, shaped)));
+        self.0.logging[policy as usize][usize::from(!shaped)].get_or_init(compile).as_ref()
+    }
+}
+
+/// The parts of an observer that are about calls, passed on to the one inside.
+macro_rules! pass_on_calls {
+    () => {
+        fn input(&mut self, event: &Event, buffer: Address, bytes: &[u8]) {
+            self.1.input(event, buffer, bytes);
+        }
+
+        fn output(&mut self, event: &Event, buffer: Address, bytes: &[u8]) {
+            self.1.output(event, buffer, bytes);
+        }
+
+        fn call_result(&mut self, register: Register) {
+            self.1.call_result(register);
+        }
+
+        fn wants_pause(&self) -> bool {
+            self.1.wants_pause()
+        }
+    };
+}
+
+impl<O: Observer> Observer for Plain<'_, O> {
+    pass_on_calls!();
+
+    fn run_ahead(&mut self, cpu: &mut Cpu, memory: &mut Memory, until: InstructionCount) -> u64 {
+        self.0.run_ahead(cpu, |listing, index, cpu| {
+            match self.0.0.plain.get_or_init(|| Code::compile(listing, None)) {
+                Some(code) => run::plainly(code, index, cpu, memory, until),
+                None => run::Exit::Stopped,
+            }
+        })
+    }
+}
+
+impl Observer for Logging<'_> {
+    pass_on_calls!();
+
+    #[inline(always)]
+    fn instruction(&mut self, op: Op, instruction: &Instruction, address: Address) {
+        self.1.instruction(op, instruction, address);
+    }
+
+    /// An epoch that begins inside a loop has registers of no known shape, and may keep them for
+    /// as long as the loop lasts. That is what the second compilation is for.
+    fn run_ahead(&mut self, cpu: &mut Cpu, memory: &mut Memory, until: InstructionCount) -> u64 {
+        let (native, mut tracker) = (self.0, self.1.raw());
+        native.run_ahead(cpu, |listing, index, cpu| {
+            for shaped in [true, false] {
+                if let Some(code) = native.logging_code(listing, tracker.policy(), shaped)
+                    && code.analysis().admits(index, tracker.registers())
+                {
+                    return run::logging(code, listing, index, cpu, memory, until, &mut tracker);
+                }
+            }
+            run::Exit::Stopped
+        })
+    }
+}

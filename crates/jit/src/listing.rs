@@ -1,0 +1,181 @@
+//! A program's instructions, cut into basic blocks.
+//!
+//! Nothing here has to be right about where a guest's indirect jumps go. A guess that misses costs
+//! a short turn in the interpreter.
+
+use std::ops::Range;
+
+use contrail_machine::{Instruction, Op, Program, decode};
+
+/// The instructions at consecutive addresses, named by index. Gaps between segments are illegal.
+#[derive(Debug)]
+pub(crate) struct Listing {
+    pub(crate) start: u32,
+    pub(crate) instructions: Vec<Instruction>,
+    marks: Vec<Mark>,
+    /// For each instruction, the index just past its block.
+    block_ends: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Mark {
+    Inside,
+    /// A block starts here.
+    Start,
+    /// And an indirect jump probably comes here, so nothing may be assumed on the way in.
+    Open,
+}
+
+/// Where control may go after an instruction.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Next {
+    /// To the following instruction.
+    Onward,
+    /// There, or to this address.
+    Branch(u32),
+    Jump(u32),
+    Anywhere,
+    /// The run ends.
+    Nowhere,
+}
+
+/// Compiling takes a few microseconds and up to a hundred bytes for each instruction.
+const MOST_INSTRUCTIONS: u32 = 1 << 21;
+
+impl Listing {
+    /// Takes the segment with the entry point, and as many around it as fit.
+    pub(crate) fn new(program: &Program) -> Option<Listing> {
+        let is_near = |&(address, code): &(contrail_machine::Address, &[Instruction])| {
+            let ends = [address.0, address.0 + 4 * code.len() as u32];
+            ends.iter().all(|end| end.abs_diff(program.entry().0) / 4 <= MOST_INSTRUCTIONS / 2)
+        };
+        let start = program.code().find(is_near)?.0.0;
+        let mut instructions = Vec::new();
+        for (address, code) in program.code().filter(is_near) {
+            instructions.resize((address.0 - start) as usize / 4, decode(0));
+            instructions.extend_from_slice(code);
+        }
+        let marks = vec![Mark::Inside; instructions.len()];
+        let mut listing = Listing { start, instructions, marks, block_ends: Vec::new() };
+        listing.mark_blocks(program);
+        Some(listing)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.instructions.len()
+    }
+
+    pub(crate) fn index_of(&self, address: u32) -> Option<usize> {
+        Some(address.wrapping_sub(self.start).rotate_right(2) as usize)
+            .filter(|&index| index < self.len())
+    }
+
+    pub(crate) fn address_of(&self, index: usize) -> u32 {
+        self.start + 4 * index as u32
+    }
+
+    /// Whether native code starts here. None does at an illegal instruction, which is what most
+    /// data in a code segment is.
+    pub(crate) fn starts_block(&self, index: usize) -> bool {
+        self.marks[index] != Mark::Inside && self.instructions[index].op != Op::Illegal
+    }
+
+    pub(crate) fn is_open(&self, index: usize) -> bool {
+        self.marks[index] == Mark::Open
+    }
+
+    pub(crate) fn left_in_block(&self, index: usize) -> u64 {
+        u64::from(self.block_ends[index]) - index as u64
+    }
+
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = Range<usize>> {
+        let starts = (0..self.len()).filter(|&index| self.starts_block(index));
+        starts.map(|start| start..self.block_ends[start] as usize)
+    }
+
+    /// A far call is an `auipc` and a `jalr`. It counts as direct only if nothing is known to come
+    /// between them. An indirect jump still might, but it brings every register with it.
+    pub(crate) fn next(&self, index: usize) -> Next {
+        let Instruction { op, immediate, .. } = self.instructions[index];
+        let relative = self.address_of(index).wrapping_add(immediate);
+        match op {
+            Op::Beq | Op::Bne | Op::Blt | Op::Bge | Op::Bltu | Op::Bgeu => Next::Branch(relative),
+            Op::Jal => Next::Jump(relative),
+            Op::Jalr if self.marks[index] == Mark::Inside => {
+                self.far_target(index).map_or(Next::Anywhere, Next::Jump)
+            }
+            Op::Jalr => Next::Anywhere,
+            Op::Ebreak | Op::Illegal => Next::Nowhere,
+            _ => Next::Onward,
+        }
+    }
+
+    /// The addresses that may come next, or `None` if any may.
+    pub(crate) fn successors(&self, index: usize) -> Option<impl Iterator<Item = u32> + use<>> {
+        let onward = Some(self.address_of(index + 1));
+        let successors = match self.next(index) {
+            Next::Onward => [onward, None],
+            Next::Branch(target) => [onward, Some(target)],
+            Next::Jump(target) => [Some(target), None],
+            Next::Anywhere => return None,
+            Next::Nowhere => [None, None],
+        };
+        Some(successors.into_iter().flatten())
+    }
+
+    fn far_target(&self, index: usize) -> Option<u32> {
+        let (upper, jump) = (self.instructions[index.checked_sub(1)?], self.instructions[index]);
+        let target =
+            self.address_of(index - 1).wrapping_add(upper.immediate).wrapping_add(jump.immediate);
+        (upper.op == Op::Auipc && upper.rd == jump.rs1 && upper.rd.index() != 0)
+            .then_some(target & !1)
+    }
+
+    fn mark_blocks(&mut self, program: &Program) {
+        let mut starts = vec![(program.entry().0, Mark::Open)];
+        let pointers = program.words().filter(|&word| self.index_of(word).is_some());
+        starts.extend(pointers.map(|address| (address, Mark::Open)));
+        // The last upper half put in each register, which an `addi` may make a pointer to code.
+        let mut uppers = [0_u32; 32];
+        for (index, instruction) in self.instructions.iter().enumerate() {
+            let Instruction { op, rd, rs1, immediate, .. } = *instruction;
+            let onward = self.address_of(index + 1);
+            match op {
+                Op::Lui => uppers[rd.index()] = immediate,
+                Op::Auipc => uppers[rd.index()] = self.address_of(index).wrapping_add(immediate),
+                Op::Addi => starts.push((uppers[rs1.index()].wrapping_add(immediate), Mark::Open)),
+                Op::Ecall => starts.push((onward, Mark::Open)),
+                Op::Jal | Op::Jalr if rd.index() != 0 => starts.push((onward, Mark::Open)),
+                _ => {}
+            }
+            match self.next(index) {
+                Next::Branch(target) => {
+                    starts.extend([(onward, Mark::Start), (target, Mark::Start)])
+                }
+                Next::Jump(target) => starts.push((target, Mark::Start)),
+                Next::Onward | Next::Anywhere | Next::Nowhere => {}
+            }
+        }
+        for (address, mark) in starts {
+            if let Some(index) = self.index_of(address) {
+                self.marks[index] = self.marks[index].max(mark);
+            }
+        }
+        // What nothing is known to lead to can be reached only by an indirect jump.
+        for index in 0..self.len() {
+            let is_fallen_into = index > 0 && matches!(self.next(index - 1), Next::Onward);
+            if self.marks[index] == Mark::Inside && !is_fallen_into {
+                self.marks[index] = Mark::Open;
+            }
+        }
+
+        let mut end = self.len();
+        self.block_ends = vec![0; end];
+        for index in (0..self.len()).rev() {
+            self.block_ends[index] = end as u32;
+            if self.marks[index] != Mark::Inside {
+                end = index;
+            }
+        }
+    }
+}

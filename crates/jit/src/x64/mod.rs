@@ -1,0 +1,298 @@
+//! Compiles a whole listing to x86-64, a block at a time.
+//!
+//! | host | holds |
+//! |---|---|
+//! | `rax`, `rcx`, `rdx`, `xmm0` to `xmm4` | scratch |
+//! | `rbp` | the [`Frame`], just past its guest registers, so that short offsets reach the most |
+//! | `r15` | guest memory |
+//! | `r14` | the allowance of instructions |
+//! | `r13`, `r12` | when logging, the shadow's directory and its tags |
+//! | the rest | the guest's busiest registers |
+//!
+//! Rare paths are gathered after all the blocks, to keep the common ones together.
+
+#![expect(clippy::useless_conversion, reason = "the assembler converts every register number")]
+
+/// Assembles x86-64 at the end of a compiler's code.
+macro_rules! emit {
+    ($compiler:ident $($code:tt)*) => {
+        dynasmrt::dynasm!($compiler.assembler; .arch x64 $($code)*)
+    };
+}
+
+/// A field of the frame, as an offset from `rbp`.
+macro_rules! field {
+    ($($path:tt)*) => {
+        std::mem::offset_of!(crate::run::Frame<'_, '_>, $($path)*) as i32 - crate::x64::FRAME_BIAS
+    };
+}
+
+mod arithmetic;
+mod guards;
+mod routines;
+mod taint;
+
+use std::{collections::BTreeMap, ops::Range};
+
+use contrail_machine::{Instruction, Op, Register};
+use dynasmrt::{AssemblyOffset, DynamicLabel, DynasmApi, DynasmLabelApi, ExecutableBuffer};
+
+use self::guards::Guards;
+use crate::{
+    analysis::{Analysis, State},
+    flow::{Lanes, Shapes},
+    listing::{Listing, Next},
+};
+
+#[derive(Debug)]
+pub(crate) struct Code {
+    buffer: ExecutableBuffer,
+    prologue: AssemblyOffset,
+    /// For each instruction that starts a block, where its code is.
+    blocks: Vec<Option<AssemblyOffset>>,
+    /// For each instruction, where an indirect jump to it goes.
+    jump_table: Vec<usize>,
+    analysis: Option<Analysis>,
+}
+
+struct Compiler<'a> {
+    assembler: dynasmrt::x64::Assembler,
+    listing: &'a Listing,
+    /// `None` for plain replay.
+    analysis: Option<&'a Analysis>,
+    /// The host register of each guest register that has one.
+    pinned: [Option<u8>; 32],
+    block_labels: Vec<Option<DynamicLabel>>,
+    /// The index of the instruction being compiled, and the label that stops before it.
+    index: usize,
+    stop: Option<DynamicLabel>,
+    guards: Guards,
+    rare_paths: Vec<RarePath<'a>>,
+    shuffles: BTreeMap<Lanes, DynamicLabel>,
+}
+
+type RarePath<'a> = Box<dyn FnOnce(&mut Compiler<'a>) + 'a>;
+
+const FRAME_BIAS: i32 = 128;
+const RAX: u8 = 0;
+const RCX: u8 = 1;
+/// `rbx`, `rsi`, `rdi` and `r8` to `r13`. Logging takes the last two for itself.
+const PINNABLE: [u8; 9] = [3, 6, 7, 8, 9, 10, 11, 12, 13];
+
+pub(crate) fn runs_here() -> bool {
+    #[cfg(all(target_arch = "x86_64", unix))]
+    return is_x86_feature_detected!("sse4.1");
+    #[cfg(not(all(target_arch = "x86_64", unix)))]
+    return false;
+}
+
+impl Code {
+    /// `None` if the host will not give executable memory.
+    pub(crate) fn compile(listing: &Listing, analysis: Option<Analysis>) -> Option<Code> {
+        assert!(runs_here());
+        let mut assembler = dynasmrt::x64::Assembler::new().ok()?;
+        let label = |index| listing.starts_block(index).then(|| assembler.new_dynamic_label());
+        let mut compiler = Compiler {
+            block_labels: (0..listing.len()).map(label).collect(),
+            assembler,
+            listing,
+            analysis: analysis.as_ref(),
+            pinned: pin_registers(listing, &PINNABLE[..if analysis.is_some() { 7 } else { 9 }]),
+            index: 0,
+            stop: None,
+            guards: Guards::default(),
+            rare_paths: Vec::new(),
+            shuffles: BTreeMap::new(),
+        };
+        let (prologue, unknown_jump) = compiler.entry_and_exits();
+        let mut blocks = vec![None; listing.len()];
+        for block in listing.blocks() {
+            blocks[block.start] = Some(compiler.assembler.offset());
+            compiler.block(block);
+        }
+        let buffer = compiler.finish()?;
+        let destination = |(index, block): (usize, &Option<AssemblyOffset>)| {
+            let is_open = analysis.is_none() || listing.is_open(index);
+            buffer.ptr(block.filter(|_| is_open).unwrap_or(unknown_jump)) as usize
+        };
+        let jump_table = blocks.iter().enumerate().map(destination).collect();
+        Some(Code { buffer, prologue, blocks, jump_table, analysis })
+    }
+
+    pub(crate) fn logs(&self) -> bool {
+        self.analysis.is_some()
+    }
+
+    pub(crate) fn analysis(&self) -> &Analysis {
+        self.analysis.as_ref().expect("code that logs")
+    }
+
+    pub(crate) fn prologue(&self) -> *const u8 {
+        self.buffer.ptr(self.prologue)
+    }
+
+    pub(crate) fn block(&self, index: usize) -> *const u8 {
+        self.buffer.ptr(self.blocks[index].expect("the start of a block"))
+    }
+
+    pub(crate) fn jump_table(&self) -> &[usize] {
+        &self.jump_table
+    }
+}
+
+impl<'a> Compiler<'a> {
+    fn block(&mut self, block: Range<usize>) {
+        let label = self.block_labels[block.start].expect("the start of a block");
+        self.guards = Guards::default();
+        for index in block.clone() {
+            (self.index, self.stop) = (index, None);
+            if index == block.start {
+                let stop = self.stop();
+                emit!(self; =>label; sub r14, block.len() as i32; jb =>stop);
+            }
+            let instruction = self.listing.instructions[index];
+            if matches!(instruction.op, Op::Ecall | Op::Ebreak | Op::Illegal) {
+                let stop = self.stop();
+                return emit!(self; jmp =>stop);
+            }
+            // Whatever can stop the code comes first, while the instruction has had no effect.
+            self.guard(&instruction, block.end);
+            let shapes = self.track(&instruction);
+            self.execute(&instruction);
+            self.guards.forget(instruction.rd);
+            if index + 1 == block.end {
+                self.leave_block(&instruction, &shapes);
+            }
+        }
+    }
+
+    fn leave_block(&mut self, instruction: &Instruction, shapes: &Shapes) {
+        let onward = self.listing.address_of(self.index + 1);
+        match self.listing.next(self.index) {
+            Next::Branch(target) => {
+                let taken = self.edge(shapes, target);
+                self.branch(instruction, taken);
+            }
+            Next::Jump(target) => {
+                self.set_constant(instruction.rd, onward);
+                return self.jump(shapes, target);
+            }
+            Next::Anywhere => {
+                self.widen(shapes, &State::ANY);
+                self.address_into(RAX, instruction.rs1, instruction.immediate as i32);
+                self.set_constant(instruction.rd, onward);
+                return emit!(self
+                    ; and eax, -2
+                    ; lea ecx, [rax + self.listing.start.wrapping_neg() as i32]
+                    ; ror ecx, 2
+                    ; cmp ecx, self.listing.len() as i32
+                    ; jae ->unknown_jump
+                    ; mov rdx, [rbp + field!(jump_table)]
+                    ; jmp QWORD [rdx + rcx * 8]
+                );
+            }
+            Next::Onward | Next::Nowhere => {}
+        }
+        match self.block_at(onward) {
+            // That block's code comes next.
+            Some((_, state)) => self.widen(shapes, state),
+            None => self.jump(shapes, onward),
+        }
+    }
+
+    fn jump(&mut self, shapes: &Shapes, target: u32) {
+        let block = self.block_at(target);
+        self.widen(shapes, block.map_or(&State::ANY, |(_, state)| state));
+        match block {
+            Some((label, _)) => emit!(self; jmp =>label),
+            None => emit!(self; mov eax, target as i32; jmp ->unknown_jump),
+        }
+    }
+
+    /// A label for a conditional jump to `target`.
+    fn edge(&mut self, shapes: &Shapes, target: u32) -> DynamicLabel {
+        let shapes = *shapes;
+        match self.block_at(target) {
+            Some((label, state)) if self.narrower(&shapes, state).next().is_none() => label,
+            _ => self.rarely(move |compiler| compiler.jump(&shapes, target)),
+        }
+    }
+
+    fn block_at(&self, address: u32) -> Option<(DynamicLabel, &'a State)> {
+        let index = self.listing.index_of(address)?;
+        let state = self.analysis.map_or(&State::ANY, |analysis| analysis.before(index));
+        Some((self.block_labels[index]?, state))
+    }
+
+    /// A label that hands the present instruction to the interpreter.
+    fn stop(&mut self) -> DynamicLabel {
+        let pc = self.listing.address_of(self.index);
+        let not_run = self.listing.left_in_block(self.index);
+        let label = self.stop.unwrap_or_else(|| {
+            self.rarely(
+                move |this| emit!(this; mov eax, pc as i32; add r14, not_run as i32; jmp ->stop),
+            )
+        });
+        *self.stop.insert(label)
+    }
+
+    fn rarely(&mut self, path: impl FnOnce(&mut Compiler<'a>) + 'a) -> DynamicLabel {
+        let label = self.assembler.new_dynamic_label();
+        self.rare_paths.push(Box::new(move |this| {
+            emit!(this; =>label);
+            path(this);
+        }));
+        label
+    }
+
+    /// A rare path that then goes on from the label that is returned second.
+    fn detour(&mut self, path: impl FnOnce(&mut Compiler<'a>) + 'a) -> [DynamicLabel; 2] {
+        let back = self.assembler.new_dynamic_label();
+        let away = self.rarely(move |this| {
+            path(this);
+            emit!(this; jmp =>back);
+        });
+        [away, back]
+    }
+
+    fn finish(mut self) -> Option<ExecutableBuffer> {
+        while !self.rare_paths.is_empty() {
+            std::mem::take(&mut self.rare_paths).into_iter().for_each(|path| path(&mut self));
+        }
+        if self.analysis.is_some() {
+            self.logging_routines();
+        }
+        self.assembler.commit().ok()?;
+        self.assembler.finalize().ok()
+    }
+}
+
+/// Gives the host registers to the guest's most used, counting a use in a short loop for more.
+fn pin_registers(listing: &Listing, hosts: &[u8]) -> [Option<u8>; 32] {
+    const SHORT_LOOP: usize = 200;
+    let mut uses = [0_u64; 32];
+    let mut count = |instructions: &[Instruction], weight: u64| {
+        for register in instructions.iter().flat_map(|one| [one.rd, one.rs1, one.rs2]) {
+            uses[register.index()] += weight;
+        }
+    };
+    count(&listing.instructions, 1);
+    for index in 0..listing.len() {
+        if let Next::Branch(target) = listing.next(index)
+            && let Some(top) =
+                listing.index_of(target).filter(|&top| top <= index && index - top < SHORT_LOOP)
+        {
+            count(&listing.instructions[top..=index], 4);
+        }
+    }
+    let mut guests: Vec<usize> = (1..32).collect();
+    guests.sort_by_key(|&guest| std::cmp::Reverse(uses[guest]));
+    let mut pinned = [None; 32];
+    guests.into_iter().zip(hosts).for_each(|(guest, &host)| pinned[guest] = Some(host));
+    pinned
+}
+
+/// Where a guest register is kept when it is not pinned, as an offset from `rbp`.
+fn home(register: Register) -> i8 {
+    (4 * register.index() as i32 - FRAME_BIAS) as i8
+}

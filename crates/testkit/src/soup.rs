@@ -1,0 +1,106 @@
+//! Programs with no structure at all, against code generators that assume some. Any instruction
+//! may be jumped to, so the registers that addresses and calls use are valid at every one.
+
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::assembler::{
+    ECALL, Register, Segment, auipc, branch, constant, elf, function::*, immediate, jal, jalr,
+    load, lui, registers, store,
+};
+
+const CODE_START: u32 = 0x1_0000;
+/// A power of two, so that a mask picks one.
+const BODY_WORDS: usize = 128;
+/// Just below a page, so that accesses span lines and pages.
+const DATA_START: u32 = 0x2_0000 - 40;
+const DATA_BYTES: i32 = 80;
+
+const BUFFER: Register = 10;
+const LENGTH: Register = 11;
+const CALL: Register = 17;
+const DATA_OFFSET: Register = 25;
+const POINTER: Register = 26;
+const CODE_OFFSET: Register = 27;
+const DESTINATION: Register = 28;
+const WANDERER: Register = 29;
+const BODY: Register = 30;
+const DATA: Register = 31;
+
+pub(crate) fn generate(random: &mut StdRng) -> Vec<u8> {
+    let free = (0..DATA_OFFSET).filter(|register| ![BUFFER, LENGTH, CALL].contains(register));
+    let count = random.random_range(3..20);
+    let work: Vec<Register> =
+        free.collect::<Vec<_>>().choose_multiple(random, count).copied().collect();
+
+    let body = CODE_START + 0x100;
+    let start = [
+        (BODY, body),
+        (DESTINATION, body),
+        (DATA, DATA_START),
+        (POINTER, DATA_START),
+        (BUFFER, DATA_START),
+        (LENGTH, 80),
+        (CALL, 4),
+    ];
+    let mut words: Vec<u32> =
+        start.into_iter().flat_map(|(rd, value)| constant(rd, value)).collect();
+    words.resize(0x100 / 4, immediate(ADD, 0, 0, 0));
+    // The slack after the body is for branches that overshoot it.
+    while words.len() < 0x100 / 4 + BODY_WORDS {
+        words.extend(phrase(random, &work));
+    }
+    words.extend([immediate(ADD, 0, 0, 0); 8]);
+    words.extend(wild_jump(0));
+    elf(CODE_START, &[Segment { address: CODE_START, words: &words, executable: true }])
+}
+
+fn phrase(random: &mut StdRng, work: &[Register]) -> Vec<u32> {
+    let [rd, a, b] = [(); 3].map(|()| *work.choose(random).expect("not empty"));
+    let mut pick = |choices: &[u32]| *choices.choose(random).expect("not empty");
+    let (function, base) = (
+        pick(&[ADD, SUB, SLL, SLT, SLTU, XOR, XOR, SRL, SRA, OR, OR, AND]),
+        pick(&[DATA, DATA, POINTER]),
+    );
+    let (loaded, stored, compared) =
+        (pick(&[0, 1, 2, 2, 4, 5]), pick(&[0, 1, 2, 2]), pick(&[0, 1, 4, 5, 6, 7]));
+    let (with_value, shift) = (pick(&[ADD, ADD, SLT, SLTU, XOR, OR, AND]), pick(&[SLL, SRL, SRA]));
+    let value = pick(&[0, 0, 1, 255, 0x7FF, u32::MAX, -256_i32 as u32, -2048_i32 as u32]) as i32;
+    let (distance, call) = (pick(&[0, 1, 7, 8, 9, 16, 24, 25, 31]) as i32, pick(&[2, 2, 4]) as i32);
+    let offset =
+        random.random_range(0..DATA_BYTES) & *[!3, !3, !0].choose(random).expect("not empty");
+    let onward = 4 * random.random_range(1..8);
+    match random.random_range(0..100) {
+        0..18 => vec![registers(function, rd, a, b)],
+        18..22 => vec![registers(MUL + random.random_range(0..8), rd, a, b)],
+        22..34 => vec![immediate(with_value, rd, a, value)],
+        34..44 => vec![immediate(shift, rd, a, distance)],
+        44..47 => vec![lui(rd, 0x8000_0000)],
+        47..65 => vec![load(loaded, rd, base, offset)],
+        65..79 => vec![store(stored, a, base, offset)],
+        79..82 => {
+            vec![immediate(AND, DATA_OFFSET, a, 15), registers(ADD, POINTER, DATA, DATA_OFFSET)]
+        }
+        82..90 => vec![branch(compared, a, b, onward)],
+        90..91 => vec![jal(rd, onward)],
+        91..93 => wild_jump(rd),
+        // A far jump whose second half, if it is entered alone, goes somewhere else.
+        93..94 => vec![auipc(DESTINATION, 0), jalr(rd, DESTINATION, 8)],
+        _ => vec![
+            immediate(ADD, CALL, 0, call),
+            immediate(ADD, LENGTH, 0, if call == 2 { DATA_BYTES } else { 1 + offset / 4 }),
+            immediate(ADD, BUFFER, DATA, if call == 2 { 0 } else { offset }),
+            ECALL,
+            immediate(ADD, BUFFER, DATA, 0),
+        ],
+    }
+}
+
+/// To each instruction of the body in turn, in a scattered order.
+fn wild_jump(link: Register) -> Vec<u32> {
+    vec![
+        immediate(ADD, WANDERER, WANDERER, 4 * 37),
+        immediate(AND, CODE_OFFSET, WANDERER, 4 * (BODY_WORDS as i32 - 1)),
+        registers(ADD, DESTINATION, BODY, CODE_OFFSET),
+        jalr(link, DESTINATION, 0),
+    ]
+}
