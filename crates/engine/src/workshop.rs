@@ -136,14 +136,14 @@ impl Workshop {
         build: &Build,
     ) -> Result<Arc<dyn Sealed>, Setback> {
         let mut epoch = self.shelf.begin(build.series, build.span);
-        while replay.machine().cpu.instructions < build.span.end {
+        while !build.control.ends_at(replay.machine().cpu.instructions) {
             logger.begin(replay.machine(), build.series.policy, graph_bytes);
             let end = self.meter.time("log", || log(replay, logger, build))?;
             let summary = self.meter.time("seal", || logger.seal(end));
             self.meter.count_sealed(summary.span.len(), summary.memory_bytes() as u64);
             epoch.push(summary);
         }
-        Ok(self.shelf.finish(epoch))
+        Ok(self.shelf.finish(epoch, replay.machine().cpu.instructions))
     }
 
     fn borrow(&self, bytes: u64, build: &Build) -> Result<(Loan<'_>, Bench), Mishap> {
@@ -203,12 +203,10 @@ fn log(
 ) -> Result<InstructionCount, Setback> {
     let native = Native::of(replay.machine().program());
     loop {
-        let until = next_stop(replay, build)?.min(build.span.end);
-        replay.run(until, &mut native.logging(logger)).map_err(failed)?;
+        replay.run(next_stop(replay, build)?, &mut native.logging(logger)).map_err(failed)?;
         let now = replay.machine().cpu.instructions;
-        build.control.set_replayed(now.0 - build.span.start.0);
         let has_room = logger.tidy().map_err(Setback::Cramped)?;
-        if now == build.span.end || !has_room {
+        if build.control.ends_at(now) || !has_room {
             return Ok(now);
         }
     }
@@ -218,7 +216,8 @@ fn next_stop(replay: &Replay, build: &Build) -> Result<InstructionCount, Mishap>
     if build.control.is_abandoned() {
         return Err(Mishap::Abandoned);
     }
-    Ok(InstructionCount(replay.machine().cpu.instructions.0 + Logger::STRIDE))
+    let now = replay.machine().cpu.instructions;
+    Ok(build.control.claim(now, InstructionCount(now.0 + Logger::STRIDE)))
 }
 
 fn failed(error: contrail_recording::Error) -> Mishap {

@@ -96,8 +96,9 @@ impl Node {
                 Some(Effect::Send(_, message)) => sent.push(message),
                 Some(Effect::Step(step)) => self.peer.finish(step.run(&|| false)),
                 Some(Effect::Build(build)) => {
-                    let sealed = SUBJECT
-                        .with(|subject| subject.seal(build.series, build.span, &mut self.random));
+                    let sealed = SUBJECT.with(|subject| {
+                        subject.seal(build.series, build.control.span(), &mut self.random)
+                    });
                     let failed = Mishap::Failed(Failure::Recording("no such part".into()));
                     self.peer.finish(match sealed {
                         Some(sealed) => Finished::sealed(build.id, sealed),

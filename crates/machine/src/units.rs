@@ -80,6 +80,10 @@ impl Span {
         self.len() == 0
     }
 
+    pub fn includes(self, other: Span) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+
     pub fn overlaps(self, other: Span) -> bool {
         self.start.max(other.start) < self.end.min(other.end)
     }

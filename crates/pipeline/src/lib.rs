@@ -14,7 +14,9 @@
 //! So there is no recovery code as such. An epoch given to a new worker lacks everything, and the
 //! same rules that ran it the first time run it again.
 
+mod build;
 mod coordinator;
+mod forecast;
 mod job;
 mod message;
 mod peer;
@@ -22,10 +24,11 @@ mod task;
 mod units;
 mod worker;
 
+pub use build::{Build, BuildControl};
 pub use coordinator::{Admission, Answer, Layout, Progress};
 pub use job::{Extent, Failure, Job, Series};
 pub use message::{Lane, Message};
 pub use peer::{Effect, Limits, Litter, Member, Peer};
-pub use task::{Build, Control, Finished, Mishap, Sealed, Step, TaskId};
+pub use task::{Finished, Mishap, Sealed, Step, TaskId};
 pub use units::{Fence, NodeId, Owner, QueryId, TICK};
 pub use worker::Load;

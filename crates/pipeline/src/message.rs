@@ -75,6 +75,8 @@ pub(crate) struct Orders {
     pub(crate) sequence: u64,
     /// Left out once the worker is known to have it.
     pub(crate) job: Option<Arc<Job>>,
+    /// Sent with the job. Without any, the epochs are to keep the cuts that they have.
+    pub(crate) checkpoints: Arc<[InstructionCount]>,
     /// A query that has not been acknowledged yet may be refused.
     pub(crate) refusable: bool,
     /// In ascending order.

@@ -37,6 +37,8 @@ pub struct Limits {
     pub cores_per_query: u32,
     /// Beyond this, sealed epochs that no query is using are dropped.
     pub summary_bytes: u64,
+    /// How fast a core is taken to log a recording, until it has been seen to.
+    pub instructions_per_tick: f64,
     /// The most runs in a page of findings, and bytes in a piece of a frontier.
     pub page_runs: u32,
     pub piece_bytes: u32,
@@ -79,7 +81,14 @@ pub(crate) struct Context {
 impl Limits {
     /// With pages and pieces that keep every message well under 2 MiB.
     pub fn new(cores: u32, cores_per_query: u32, summary_bytes: u64) -> Limits {
-        Limits { cores, cores_per_query, summary_bytes, page_runs: 1 << 15, piece_bytes: 1 << 19 }
+        Limits {
+            cores,
+            cores_per_query,
+            summary_bytes,
+            instructions_per_tick: 5e7,
+            page_runs: 1 << 15,
+            piece_bytes: 1 << 19,
+        }
     }
 }
 
@@ -116,7 +125,7 @@ impl Peer {
 
     /// Offers an epoch that was sealed before this peer began.
     pub fn adopt(&mut self, series: Series, span: Span, sealed: Arc<dyn Sealed>) {
-        self.worker.adopt(series, span, sealed, &mut self.context);
+        self.worker.adopt(series, span, sealed);
     }
 
     pub fn receive(&mut self, from: NodeId, message: Message) {
@@ -192,7 +201,7 @@ impl Peer {
         let Peer { context, worker, coordinators } = self;
         match body {
             Body::Survey { owner, series, span, wide } => {
-                let holdings = worker.holdings(series, span, wide);
+                let holdings = worker.survey(series, span, wide);
                 context.send(from, Body::Holdings { owner, holdings });
             }
             Body::Orders(orders) => worker.take_orders(from, orders, context),

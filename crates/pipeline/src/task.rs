@@ -4,29 +4,19 @@ use std::{
     fmt,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use bytes::Bytes;
 use contrail_epoch::Summary;
-use contrail_machine::Span;
 use contrail_passes::{Arrivals, Findings, Frontier, Hop, Interrupted, Pass, Pruning};
 
-use crate::{Failure, Job, Series};
+use crate::{Failure, Job};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TaskId(pub(crate) u64);
-
-/// Replay an epoch and seal it.
-#[derive(Debug)]
-pub struct Build {
-    pub id: TaskId,
-    pub series: Series,
-    pub span: Span,
-    pub control: Arc<Control>,
-}
 
 /// A sealed epoch, wherever it is kept. Dropping the last handle frees it.
 ///
@@ -36,13 +26,16 @@ pub trait Sealed: fmt::Debug + Send + Sync {
     fn bytes(&self) -> u64;
     /// `None` if the copy on disk has gone bad.
     fn summary(&self, index: usize) -> Option<Arc<Summary>>;
+    /// What it was joined from, if it was.
+    fn pieces(&self) -> &[Arc<dyn Sealed>] {
+        &[]
+    }
 }
 
-/// Shared between a running task and the peer that asked for it.
+/// Shared between a running step and the peer that asked for it.
 #[derive(Debug, Default)]
-pub struct Control {
+pub(crate) struct Control {
     abandoned: AtomicBool,
-    replayed: AtomicU64,
 }
 
 /// One step of a pass at one epoch. It is a pure function, so a driver just calls [`Step::run`].
@@ -106,17 +99,8 @@ pub(crate) enum Parcel {
 }
 
 impl Control {
-    pub fn is_abandoned(&self) -> bool {
+    fn is_abandoned(&self) -> bool {
         self.abandoned.load(Relaxed)
-    }
-
-    /// How many of the epoch's instructions have been logged.
-    pub fn set_replayed(&self, instructions: u64) {
-        self.replayed.store(instructions, Relaxed);
-    }
-
-    pub(crate) fn replayed(&self) -> u64 {
-        self.replayed.load(Relaxed)
     }
 
     pub(crate) fn abandon(&self) {

@@ -74,6 +74,13 @@ impl Subject {
         self.history.instructions.0
     }
 
+    /// Where a replay of `span` starts from. Fixed epochs are each taken to have their own.
+    pub(crate) fn checkpoint_for(&self, span: Span) -> InstructionCount {
+        let Layout { checkpoints, fixed_stride, .. } = &self.layout;
+        let before = checkpoints.iter().copied().rfind(|&checkpoint| checkpoint <= span.start);
+        before.filter(|_| fixed_stride.is_none()).unwrap_or(span.start)
+    }
+
     /// Every input against every output.
     pub fn whole_question(self: &Rc<Self>, policy: Policy, strategy: Strategy) -> Question {
         self.question(Query { policy, ..Query::default() }, strategy, [0; 2])

@@ -157,8 +157,10 @@ impl Label {
         Label { series, span, nonce: RandomState::new().hash_one(span) }
     }
 
+    /// It leaves out the end, which is not known until the last part is sealed.
     pub(super) fn part(&self, index: usize) -> String {
-        format!("{}-{index}", self.text())
+        let span = Span { end: self.span.start, ..self.span };
+        format!("{}-{index}", Label { span, ..*self }.text())
     }
 
     fn text(&self) -> String {

@@ -16,7 +16,7 @@ use std::{
 };
 
 use contrail_epoch::Summary;
-use contrail_machine::Span;
+use contrail_machine::{InstructionCount, Span};
 use contrail_pipeline::{Sealed, Series};
 
 use self::folder::{Folder, Label};
@@ -105,7 +105,9 @@ impl Shelf {
         Epoch { shelf: self.clone(), label, slots: Vec::new(), saved: Mutex::default() }
     }
 
-    pub(crate) fn finish(&self, epoch: Epoch) -> Arc<dyn Sealed> {
+    /// `end` may be earlier than the one that it was begun with.
+    pub(crate) fn finish(&self, mut epoch: Epoch, end: InstructionCount) -> Arc<dyn Sealed> {
+        epoch.label.span.end = end;
         let epoch = Arc::new(epoch);
         let mut unsaved = lock(&self.unsaved);
         unsaved.retain(|epoch| epoch.strong_count() > 0);

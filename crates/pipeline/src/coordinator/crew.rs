@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use contrail_machine::Span;
+use contrail_machine::{InstructionCount, Span};
 
 use super::gather::Gather;
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
 pub(super) struct Crew {
     owner: Owner,
     job: Arc<Job>,
+    checkpoints: Arc<[InstructionCount]>,
     admitted: bool,
     epochs: Vec<Epoch>,
     workers: BTreeMap<NodeId, Link>,
@@ -83,6 +84,7 @@ impl Crew {
     pub(super) fn new(
         owner: Owner,
         job: Arc<Job>,
+        checkpoints: Arc<[InstructionCount]>,
         admission: Admission,
         epochs: Vec<(Span, NodeId)>,
         spares: Vec<Member>,
@@ -102,6 +104,7 @@ impl Crew {
         Crew {
             owner,
             job,
+            checkpoints,
             admitted: admission == Admission::Granted,
             workers: epochs.iter().map(|&(_, worker)| (worker, Link::new(context))).collect(),
             epochs: epochs.iter().map(epoch).collect(),
@@ -384,6 +387,7 @@ impl Crew {
                 owner: self.owner,
                 sequence: context.next_number(),
                 job: (!link.has_job).then(|| self.job.clone()),
+                checkpoints: if link.has_job { Arc::default() } else { self.checkpoints.clone() },
                 refusable: !self.admitted,
                 epochs,
             };

@@ -257,8 +257,16 @@ impl Coordinator {
         let epochs = joined.unwrap_or_else(|| plan::deal(epochs, &team));
         let forward = self.job.last_pass().is_forward();
         let gather = Gather::new(forward, epochs.len(), cores, context.limits.page_runs);
-        let mut crew =
-            Crew::new(self.owner, self.job.clone(), self.admission, epochs, spares, context);
+        let checkpoints = self.layout.checkpoints_for_workers();
+        let mut crew = Crew::new(
+            self.owner,
+            self.job.clone(),
+            checkpoints,
+            self.admission,
+            epochs,
+            spares,
+            context,
+        );
         crew.set_duties(&gather, context);
         Ok(Phase::Running(Box::new(crew), gather))
     }

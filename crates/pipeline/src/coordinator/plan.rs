@@ -1,6 +1,6 @@
 //! Where to cut a run, and who gets each epoch.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use contrail_machine::{InstructionCount, Span};
 
@@ -31,6 +31,17 @@ const LONGEST_EPOCH: u64 = 6_000_000_000;
 /// Each epoch between two checkpoints replays plainly from the first, so more would add more work
 /// than they share out.
 const MOST_EPOCHS_PER_CHECKPOINT: u64 = 8;
+
+/// Workers only weigh cuts by the checkpoints that they are told of, so some may be left out.
+const MOST_CHECKPOINTS_TOLD: usize = 4096;
+
+impl Layout {
+    pub(super) fn checkpoints_for_workers(&self) -> Arc<[InstructionCount]> {
+        let step = self.checkpoints.len().div_ceil(MOST_CHECKPOINTS_TOLD).max(1);
+        let told = self.checkpoints.iter().copied().step_by(step);
+        told.filter(|_| self.fixed_stride.is_none()).collect()
+    }
+}
 
 /// The members in the order in which a series prefers them. Every coordinator agrees on it, and a
 /// change of membership hardly moves it, so a later query looks where the summaries are.

@@ -16,13 +16,14 @@ use contrail_passes::Pass;
 use super::{
     epoch::{Epoch, Need},
     exchange::{Exchange, Requests},
+    replays::Replays,
     stock::Stock,
 };
 use crate::{
-    Control, Effect, Failure, Finished, Job, Mishap, NodeId, Owner, Step, TaskId,
+    Effect, Failure, Finished, Job, Mishap, NodeId, Owner, Step, TaskId,
     message::{Body, Duty, EpochStatus, Findings, FrontierName, Orders, Report, Standing, Status},
     peer::Context,
-    task::{Parcel, Product, Work},
+    task::{Control, Parcel, Product, Work},
     units::Tick,
 };
 
@@ -146,6 +147,7 @@ impl Assignment {
         &mut self,
         finished: Finished,
         stock: &mut Stock,
+        replays: &Replays,
         context: &mut Context,
     ) {
         let (purpose, _) = self.steps.remove(&finished.id).expect("the caller found it");
@@ -180,7 +182,7 @@ impl Assignment {
             }
             Err(Mishap::Failed(failure)) => {
                 self.fail(span, failure);
-                self.report(stock, context);
+                self.report(stock, replays, context);
             }
         }
     }
@@ -191,22 +193,27 @@ impl Assignment {
         }
     }
 
-    pub(super) fn remind_coordinator(&self, stock: &Stock, context: &mut Context) {
+    pub(super) fn remind_coordinator(
+        &self,
+        stock: &Stock,
+        replays: &Replays,
+        context: &mut Context,
+    ) {
         let silence = context.now.since(self.ordered_at);
         if silence > 0 && silence.is_multiple_of(REMIND_AFTER) {
-            self.report(stock, context);
+            self.report(stock, replays, context);
         }
     }
 
-    pub(super) fn report(&self, stock: &Stock, context: &mut Context) {
+    pub(super) fn report(&self, stock: &Stock, replays: &Replays, context: &mut Context) {
         let status = |epoch: &Epoch| {
             let key @ (_, span) = (self.job.series, epoch.order.span);
-            let (sealed, replayed) =
-                (stock.has(key) || !epoch.crossed.is_empty(), stock.replayed(key));
+            let sealed = stock.has(key) || !epoch.crossed.is_empty();
+            let (replayed, is_replaying) = replays.progress(key, stock);
             let status = EpochStatus {
-                replayed: if sealed { span.len() } else { replayed.unwrap_or(0) },
+                replayed: if sealed { span.len() } else { replayed },
                 sealed,
-                running: epoch.busy || replayed.is_some(),
+                running: epoch.busy || is_replaying,
                 crossings: epoch.crossed.len() as u8,
                 failure: epoch.failure.clone().map(|failure| (epoch.order.attempt, failure)),
             };
@@ -270,7 +277,7 @@ impl Assignment {
                 context.discard(findings);
             }
             if is_needed && epoch.trail.is_none() && epoch.failure.is_none() {
-                match stock.pin((self.job.series, epoch.order.span), context) {
+                match stock.pin((self.job.series, epoch.order.span)) {
                     Some(sealed) => epoch.pin(sealed),
                     None => self.unsealed.push(epoch.order.span),
                 }

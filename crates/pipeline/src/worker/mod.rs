@@ -3,6 +3,7 @@
 mod assignment;
 mod epoch;
 mod exchange;
+mod replays;
 mod stock;
 
 use std::{
@@ -11,8 +12,14 @@ use std::{
 };
 
 use contrail_machine::Span;
+use contrail_query::Policy;
 
-use self::{assignment::Assignment, exchange::Requests, stock::Stock};
+use self::{
+    assignment::Assignment,
+    exchange::Requests,
+    replays::Replays,
+    stock::{Key, Stock},
+};
 use crate::{
     Finished, Mishap, NodeId, Owner, QueryId, Sealed, Series,
     message::{Body, FrontierName, Holdings, Orders, Piece, Report, Resume, Standing},
@@ -23,6 +30,9 @@ use crate::{
 pub(crate) struct Worker {
     assignments: BTreeMap<QueryId, Assignment>,
     stock: Stock,
+    replays: Replays,
+    /// Grows with each replay that there was no room for, and fades with each that is taken on.
+    pressure: f64,
     /// Kept apart from the assignments, because a neighbour may hear of a query first.
     requests: Requests,
 }
@@ -35,9 +45,15 @@ pub struct Load {
     pub summary_bytes: u64,
 }
 
-/// Cores go evenly to the series being replayed, so this guarantees each a quarter of them from
-/// the moment it is admitted. Queries that share a replay count once.
+/// Replays take turns, so this bounds how many a query waits for. Queries that share one count once.
 const MOST_REPLAYS: usize = 4;
+/// A queue is for bursts. Under lasting overload it would only stay full and make everyone wait, so
+/// it is then kept just long enough for the cores to stay busy.
+const MOST_REPLAYS_IN_OVERLOAD: usize = 2;
+/// With this fading, the pressure passes the mark when more replays are refused than are taken on.
+const PRESSURE_FADING: f64 = 0.75;
+const OVERLOAD_PRESSURE: f64 = 3.0;
+const MOST_PRESSURE: f64 = 12.0;
 /// A wide query's passes can keep every core busy, as a replay does.
 const MOST_WIDE_QUERIES: usize = 4;
 /// A warm narrow query costs a node milliseconds, so this bounds memory more than time.
@@ -57,21 +73,27 @@ pub(crate) fn places_for(is_cold: bool, is_wide: bool) -> usize {
 }
 
 impl Worker {
-    pub(crate) fn adopt(
-        &mut self,
-        series: Series,
-        span: Span,
-        sealed: Arc<dyn Sealed>,
-        context: &mut Context,
-    ) {
-        self.stock.add((series, span), sealed, context);
+    pub(crate) fn adopt(&mut self, series: Series, span: Span, sealed: Arc<dyn Sealed>) {
+        self.stock.add((series, span), sealed);
     }
 
     pub(crate) fn load(&self) -> Load {
-        Load { queries: self.assignments.len(), ..self.stock.load() }
+        Load {
+            queries: self.assignments.len(),
+            epochs_replaying: self.replays.count(),
+            ..self.stock.load()
+        }
     }
 
-    pub(crate) fn holdings(&self, series: Series, span: Span, wide: bool) -> Holdings {
+    pub(crate) fn survey(&mut self, series: Series, span: Span, wide: bool) -> Holdings {
+        let holdings = self.holdings(series, span, wide);
+        if !holdings.room_for_replay && holdings.epochs.is_empty() {
+            self.pressure = MOST_PRESSURE.min(self.pressure + 1.0);
+        }
+        holdings
+    }
+
+    fn holdings(&self, series: Series, span: Span, wide: bool) -> Holdings {
         let assignments = || self.assignments.values();
         let replays: BTreeSet<Series> = (assignments().filter(|one| !one.unsealed().is_empty()))
             .map(|assignment| assignment.job.series)
@@ -79,16 +101,23 @@ impl Worker {
         let planned = assignments().filter(|assignment| assignment.job.series == series);
         let epochs: BTreeSet<Span> = (planned.flat_map(|one| one.unsealed().iter().copied()))
             .chain(self.stock.spans(series))
+            .chain(self.replays.spans(series))
             .filter(|epoch| epoch.overlaps(span))
             .collect();
         let wide_queries = assignments().filter(|assignment| assignment.job.is_wide()).count();
-        let rivals = replays.iter().filter(|&&other| other != series).count();
+        // An `index` replay gives way to the others, so it takes no room from them.
+        let is_index = |series: &Series| series.policy == Policy::Index;
+        let is_rival =
+            |other: &&Series| **other != series && (is_index(&series) || !is_index(other));
+        let rivals = replays.iter().filter(is_rival).count();
+        let is_overloaded = self.pressure > OVERLOAD_PRESSURE;
+        let places = if is_overloaded { MOST_REPLAYS_IN_OVERLOAD } else { MOST_REPLAYS };
         Holdings {
             epochs: epochs.into_iter().collect(),
             is_replaying: replays.contains(&series),
             room_for_query: self.assignments.len() < MOST_QUERIES
                 && (!wide || wide_queries < MOST_WIDE_QUERIES),
-            room_for_replay: replays.contains(&series) || rivals < MOST_REPLAYS,
+            room_for_replay: replays.contains(&series) || rivals < places,
             rivals: rivals as u32,
         }
     }
@@ -101,7 +130,7 @@ impl Worker {
         let assignment = self.assignments.get_mut(&owner.query).expect("just accepted");
         if assignment.update(from, orders, context) {
             self.advance(owner.query, context);
-            self.assignments[&owner.query].report(&self.stock, context);
+            self.assignments[&owner.query].report(&self.stock, &self.replays, context);
         }
     }
 
@@ -116,7 +145,7 @@ impl Worker {
         if self.assignments.get(&owner.query).is_some_and(is_from_owner) {
             let assignment = self.assignments.remove(&owner.query).expect("just found");
             if warm {
-                self.stock.seal_when_idle(assignment.job.series, assignment.unsealed());
+                self.replays.seal_when_idle(assignment.job.series, assignment.unsealed());
             }
             assignment.end(context);
             self.schedule_builds(context);
@@ -158,19 +187,21 @@ impl Worker {
         for (_, assignment) in self.assignments.extract_if(.., has_lapsed) {
             assignment.end(context);
         }
-        self.stock.evict(context);
+        self.replays.tick(&self.assignments.values().map(|one| one.job.series).collect());
+        self.evict(context);
         for assignment in self.assignments.values_mut() {
             assignment.advance(&mut self.stock, &mut self.requests, context);
-            assignment.remind_coordinator(&self.stock, context);
+            assignment.remind_coordinator(&self.stock, &self.replays, context);
         }
         self.schedule_builds(context);
     }
 
     pub(crate) fn finish(&mut self, finished: Finished, context: &mut Context) {
-        let Some((series, span)) = self.stock.take_build(finished.id) else {
+        let Some((series, span)) = self.replays.finish(finished.id, finished.outcome.is_ok())
+        else {
             let mut assignments = self.assignments.iter_mut();
             if let Some((&query, assignment)) = assignments.find(|(_, one)| one.runs(finished.id)) {
-                assignment.finish_step(finished, &mut self.stock, context);
+                assignment.finish_step(finished, &mut self.stock, &self.replays, context);
                 self.advance(query, context);
             }
             return;
@@ -178,7 +209,7 @@ impl Worker {
 
         let failure = match finished.outcome {
             Ok(product) => {
-                self.stock.add((series, span), product.into_sealed(), context);
+                self.stock.add((series, span), product.into_sealed());
                 None
             }
             Err(Mishap::Failed(failure)) => Some(failure),
@@ -187,18 +218,18 @@ impl Worker {
         // A shared replay is charged to the first of the queries that waited for it.
         let mut cpu = finished.cpu;
         for assignment in self.assignments.values_mut().filter(|one| one.job.series == series) {
-            if assignment.unsealed().contains(&span) {
+            if let Some(&epoch) = assignment.unsealed().iter().find(|epoch| epoch.overlaps(span)) {
                 assignment.cpu += std::mem::take(&mut cpu);
                 if let Some(failure) = &failure {
-                    assignment.fail(span, failure.clone());
+                    assignment.fail(epoch, failure.clone());
                 }
                 assignment.advance(&mut self.stock, &mut self.requests, context);
             }
         }
         if failure.is_some() {
-            self.stock.forget_idle_work(series);
+            self.replays.forget_idle_work(series);
         }
-        self.stock.evict(context);
+        self.evict(context);
         self.schedule_builds(context);
     }
 
@@ -226,7 +257,11 @@ impl Worker {
             if !holdings.room_for_query || !(is_warm || holdings.room_for_replay) {
                 return Err(Standing::Refused);
             }
+            if !is_warm && !holdings.is_replaying {
+                self.pressure *= PRESSURE_FADING;
+            }
         }
+        self.replays.learn(job.series, orders.checkpoints.clone());
         let assignment = Assignment::new(job.clone(), orders.owner, from, context);
         if let Some(replaced) = self.assignments.insert(orders.owner.query, assignment) {
             replaced.end(context);
@@ -241,11 +276,26 @@ impl Worker {
         }
     }
 
+    fn evict(&mut self, context: &mut Context) {
+        let wanted = self.wanted();
+        let is_awaited =
+            |(series, span): Key| wanted.iter().any(|key| key.0 == series && key.1.includes(span));
+        self.stock.evict(is_awaited, context);
+    }
+
     fn schedule_builds(&mut self, context: &mut Context) {
+        self.replays.schedule(&self.wanted(), &self.stock, context);
+    }
+
+    /// The epochs that queries lack, each once, senior queries and urgent epochs first.
+    fn wanted(&self) -> Vec<Key> {
         let mut waiting: Vec<&Assignment> =
             self.assignments.values().filter(|one| !one.unsealed().is_empty()).collect();
         waiting.sort_by_key(|assignment| assignment.seniority);
-        let wanted: Vec<_> = waiting.iter().map(|one| (one.job.series, one.unsealed())).collect();
-        self.stock.schedule(&wanted, context);
+        let keys = waiting
+            .iter()
+            .flat_map(|one| one.unsealed().iter().map(|&span| (one.job.series, span)));
+        let mut seen = BTreeSet::new();
+        keys.filter(|&key| seen.insert(key)).collect()
     }
 }

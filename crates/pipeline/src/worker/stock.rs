@@ -1,147 +1,167 @@
-//! The sealed epochs that a node holds, and the replays that make more. They belong to no query,
-//! so simultaneous queries share a replay and later ones skip it.
+//! What a node has sealed. It belongs to no query, so later queries skip the replay.
+//!
+//! An epoch may have been sealed in several pieces, because idle cores shared it or because its
+//! replay gave way to another. Whoever asks for it gets them joined, and cannot tell.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
+use contrail_epoch::Summary;
 use contrail_machine::Span;
 
-use crate::{Build, Control, Effect, Load, Sealed, Series, TaskId, peer::Context};
+use crate::{Load, Sealed, Series, peer::Context};
 
 pub(super) type Key = (Series, Span);
 
 #[derive(Debug, Default)]
 pub(super) struct Stock {
-    /// Each with the moment of its last use.
-    sealed: BTreeMap<Key, (Arc<dyn Sealed>, u64)>,
+    pieces: BTreeMap<Key, Piece>,
     bytes: u64,
-    building: BTreeMap<Key, (TaskId, Arc<Control>)>,
-    /// Left over by queries that ended early. Follow-ups usually come, and will want them.
-    idle_work: VecDeque<Key>,
+    /// The worth of the last piece to be evicted. Each use starts from here, so that even a
+    /// valuable piece goes in the end if nobody uses it. This is Cao and Irani's GreedyDual-Size.
+    floor: f64,
 }
 
-/// In epochs. The oldest are forgotten first.
-const MOST_IDLE_WORK: usize = 1024;
+#[derive(Debug)]
+struct Piece {
+    sealed: Arc<dyn Sealed>,
+    /// The floor at its last use, plus the instructions that it covers for each byte.
+    worth: f64,
+}
+
+/// Pieces that follow each other without a gap.
+#[derive(Debug)]
+struct Joined(Vec<Arc<dyn Sealed>>);
+
+/// Pieces of a span that do not overlap, and what lies between them.
+#[derive(Debug)]
+pub(super) struct Cover {
+    pub(super) pieces: Vec<Span>,
+    pub(super) gaps: Vec<Span>,
+}
+
+/// However much the running queries hold, the others' summaries keep this part of the budget, in
+/// percent. Otherwise one huge query would make every recording cold.
+const RESERVE: u64 = 25;
 
 impl Stock {
     pub(super) fn load(&self) -> Load {
-        Load {
-            queries: 0,
-            epochs_replaying: self.building.len(),
-            epochs_sealed: self.sealed.len(),
-            summary_bytes: self.bytes,
-        }
+        Load { epochs_sealed: self.pieces.len(), summary_bytes: self.bytes, ..Load::default() }
     }
 
     pub(super) fn has(&self, key: Key) -> bool {
-        self.sealed.contains_key(&key)
+        self.cover(key).gaps.is_empty()
+    }
+
+    pub(super) fn cover(&self, (series, span): Key) -> Cover {
+        let from = (series, Span { start: span.start, end: span.start });
+        let within = self.pieces.range(from..).map(|(&key, _)| key);
+        let within = within.take_while(|key| key.0 == series && key.1.start < span.end);
+        Cover::new(span, within.map(|key| key.1))
     }
 
     /// The epoch cannot be evicted while the handle lives.
-    pub(super) fn pin(&mut self, key: Key, context: &mut Context) -> Option<Arc<dyn Sealed>> {
-        let (sealed, used) = self.sealed.get_mut(&key)?;
-        *used = context.next_number();
-        Some(sealed.clone())
-    }
-
-    /// How far its replay has come, if one is under way.
-    pub(super) fn replayed(&self, key: Key) -> Option<u64> {
-        self.building.get(&key).map(|(_, control)| control.replayed())
+    pub(super) fn pin(&mut self, key: Key) -> Option<Arc<dyn Sealed>> {
+        let cover = Some(self.cover(key)).filter(|cover| cover.gaps.is_empty())?;
+        let take = |span: Span| {
+            let piece = self.pieces.get_mut(&(key.0, span)).expect("it is in the cover");
+            piece.worth = self.floor + density(span, &*piece.sealed);
+            piece.sealed.clone()
+        };
+        Some(Arc::new(Joined(cover.pieces.into_iter().map(take).collect())))
     }
 
     pub(super) fn spans(&self, series: Series) -> impl Iterator<Item = Span> {
         let all = (series, Span::new(0, 0))..=(series, Span::new(u64::MAX, u64::MAX));
-        let sealed = self.sealed.range(all).map(|(key, _)| key);
-        (sealed.chain(self.building.keys()).chain(&self.idle_work))
-            .filter(move |key| key.0 == series)
-            .map(|key| key.1)
+        self.pieces.range(all).map(|(key, _)| key.1)
     }
 
-    pub(super) fn add(&mut self, key: Key, sealed: Arc<dyn Sealed>, context: &mut Context) {
+    pub(super) fn add(&mut self, key: Key, sealed: Arc<dyn Sealed>) {
         self.remove(key);
         self.bytes += sealed.bytes();
-        self.sealed.insert(key, (sealed, context.next_number()));
-        self.idle_work.retain(|&other| other != key);
+        self.pieces.insert(key, Piece { worth: self.floor + density(key.1, &*sealed), sealed });
     }
 
-    /// Forgets a copy that has gone bad, unless it has been replaced already.
-    pub(super) fn discard(&mut self, key: Key, bad: &Arc<dyn Sealed>) {
-        if self.sealed.get(&key).is_some_and(|(sealed, _)| Arc::ptr_eq(sealed, bad)) {
-            self.remove(key);
-        }
-    }
-
-    pub(super) fn evict(&mut self, context: &mut Context) {
-        while self.bytes > context.limits.summary_bytes {
-            let unpinned =
-                self.sealed.iter().filter(|(_, (sealed, _))| Arc::strong_count(sealed) == 1);
-            let Some((&oldest, _)) = unpinned.min_by_key(|(_, (_, used))| *used) else { return };
-            context.discard(self.remove(oldest));
-        }
-    }
-
-    pub(super) fn seal_when_idle(&mut self, series: Series, spans: &[Span]) {
-        for key in spans.iter().take(MOST_IDLE_WORK).map(|&span| (series, span)) {
-            if !self.idle_work.contains(&key) {
-                self.idle_work.push_front(key);
-            }
-        }
-        self.idle_work.truncate(MOST_IDLE_WORK);
-    }
-
-    pub(super) fn forget_idle_work(&mut self, series: Series) {
-        self.idle_work.retain(|key| key.0 != series);
-    }
-
-    pub(super) fn take_build(&mut self, task: TaskId) -> Option<Key> {
-        let (&key, _) = self.building.iter().find(|(_, (id, _))| *id == task)?;
-        self.building.remove(&key);
-        Some(key)
-    }
-
-    /// `wanted` has the epochs that each query lacks, senior queries and urgent epochs first.
-    pub(super) fn schedule(&mut self, wanted: &[(Series, &[Span])], context: &mut Context) {
-        let has_free_core = |stock: &Stock, cores| stock.building.len() < cores as usize;
-        while has_free_core(self, context.limits.cores) {
-            let idle =
-                || self.idle_work.iter().copied().find(|key| !self.building.contains_key(key));
-            let Some(key) = self.most_deserving(wanted).or_else(idle) else { break };
-            let (id, control) = (context.next_task(), Arc::new(Control::default()));
-            self.building.insert(key, (id, control.clone()));
-            context.effects.push(Effect::Build(Build { id, series: key.0, span: key.1, control }));
-        }
-
-        let a_query_waits = self.most_deserving(wanted).is_some();
-        for (key @ (series, span), (_, control)) in &self.building {
-            let is_wanted =
-                wanted.iter().any(|(other, spans)| other == series && spans.contains(span));
-            let must_yield = a_query_waits && control.replayed() < span.len() / 2;
-            if !is_wanted && (must_yield || !self.idle_work.contains(key)) {
-                control.abandon();
+    /// Forgets the pieces of a copy that has gone bad, unless they have been replaced already.
+    pub(super) fn discard(&mut self, (series, _): Key, bad: &Arc<dyn Sealed>) {
+        for span in self.spans(series).collect::<Vec<_>>() {
+            let sealed = &self.pieces[&(series, span)].sealed;
+            if bad.pieces().iter().any(|piece| Arc::ptr_eq(piece, sealed)) {
+                self.remove((series, span));
             }
         }
     }
 
-    /// The next epoch of the series that has the fewest cores.
-    fn most_deserving(&self, wanted: &[(Series, &[Span])]) -> Option<Key> {
-        let next = wanted.iter().filter_map(|&(series, spans)| {
-            let mut keys = spans.iter().map(|&span| (series, span));
-            keys.find(|key| !self.building.contains_key(key) && !self.has(*key))
-        });
-        next.min_by_key(|key| self.building.keys().filter(|other| other.0 == key.0).count())
+    /// `is_awaited` picks the pieces of epochs that are wanted and not yet whole.
+    pub(super) fn evict(&mut self, is_awaited: impl Fn(Key) -> bool, context: &mut Context) {
+        let budget = context.limits.summary_bytes;
+        if self.bytes <= budget {
+            return;
+        }
+        let mut unused: Vec<(Key, f64, u64)> = (self.pieces.iter())
+            .filter(|(key, piece)| Arc::strong_count(&piece.sealed) == 1 && !is_awaited(**key))
+            .map(|(&key, piece)| (key, piece.worth, piece.sealed.bytes()))
+            .collect();
+        unused.sort_by(|one, other| one.1.total_cmp(&other.1));
+        let mut unused_bytes: u64 = unused.iter().map(|piece| piece.2).sum();
+        for (key, worth, bytes) in unused {
+            if self.bytes <= budget || unused_bytes <= budget / 100 * RESERVE {
+                break;
+            }
+            unused_bytes -= bytes;
+            self.floor = self.floor.max(worth);
+            context.discard(self.remove(key));
+        }
     }
 
     fn remove(&mut self, key: Key) -> Option<Arc<dyn Sealed>> {
-        let (sealed, _) = self.sealed.remove(&key)?;
+        let Piece { sealed, .. } = self.pieces.remove(&key)?;
         self.bytes -= sealed.bytes();
         Some(sealed)
     }
 }
 
-impl Drop for Stock {
-    fn drop(&mut self) {
-        self.building.values().for_each(|(_, control)| control.abandon());
+impl Cover {
+    /// Of the `candidates`, which ascend, takes the longest that starts first, and so on.
+    pub(super) fn new(span: Span, candidates: impl Iterator<Item = Span>) -> Cover {
+        let mut pieces: Vec<Span> = Vec::new();
+        for candidate in candidates.filter(|&candidate| span.includes(candidate)) {
+            match pieces.last_mut() {
+                Some(last) if last.start == candidate.start => *last = candidate,
+                Some(last) if last.end > candidate.start => {}
+                _ => pieces.push(candidate),
+            }
+        }
+        let starts = [span.start].into_iter().chain(pieces.iter().map(|piece| piece.end));
+        let ends = pieces.iter().map(|piece| piece.start).chain([span.end]);
+        let gaps = starts.zip(ends).map(|(start, end)| Span { start, end });
+        Cover { gaps: gaps.filter(|gap| !gap.is_empty()).collect(), pieces }
     }
+}
+
+impl Sealed for Joined {
+    fn summary_count(&self) -> usize {
+        self.0.iter().map(|piece| piece.summary_count()).sum()
+    }
+
+    fn bytes(&self) -> u64 {
+        self.0.iter().map(|piece| piece.bytes()).sum()
+    }
+
+    fn summary(&self, mut index: usize) -> Option<Arc<Summary>> {
+        for piece in &self.0 {
+            match index.checked_sub(piece.summary_count()) {
+                Some(later) => index = later,
+                None => return piece.summary(index),
+            }
+        }
+        None
+    }
+
+    fn pieces(&self) -> &[Arc<dyn Sealed>] {
+        &self.0
+    }
+}
+
+fn density(span: Span, sealed: &dyn Sealed) -> f64 {
+    span.len() as f64 / sealed.bytes().max(1) as f64
 }

@@ -14,7 +14,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use contrail_pipeline::{Effect, Limits, Load, Member, Message, NodeId, Owner, Peer, Step, TICK};
+use contrail_machine::Span;
+use contrail_pipeline::{
+    Effect, Limits, Load, Member, Message, NodeId, Owner, Peer, Series, Step, TICK,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use self::{clients::Client, tasks::Replay};
@@ -42,6 +45,8 @@ pub struct Cluster {
     poison: Option<([u8; 32], u64)>,
     /// Nodes whose replays hang, waiting for the store.
     storeless: Vec<NodeId>,
+    /// Stretches that take this many times as long to log as others.
+    pub(crate) dear: Vec<(Series, Span, f64)>,
     /// How many more effects are carried out before the node that asks for the next one dies.
     fuse: Option<u64>,
     /// Of every message and its moment. Two runs that agree on this took the same course.
@@ -54,6 +59,11 @@ pub struct Cluster {
 pub struct Pace {
     /// For one core to replay a whole subject.
     pub replay: Duration,
+    /// The least part of that which a replay may take.
+    pub best_luck: f64,
+    /// These two are exact.
+    pub restore: Duration,
+    pub seal: Duration,
     pub step: Duration,
     /// For a client to come back for more rows.
     pub read: Duration,
@@ -102,6 +112,9 @@ impl Default for Pace {
         let millis = Duration::from_millis;
         Pace {
             replay: millis(20_000),
+            best_luck: 0.3,
+            restore: Duration::ZERO,
+            seal: Duration::ZERO,
             step: millis(5),
             read: millis(1),
             news: millis(50),
@@ -129,6 +142,7 @@ impl Cluster {
             replays: None,
             poison: None,
             storeless: Vec::new(),
+            dear: Vec::new(),
             fuse: None,
             course: DefaultHasher::new(),
             is_traced: std::env::var_os("CONTRAIL_TRACE").is_some(),

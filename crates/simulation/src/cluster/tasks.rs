@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use contrail_machine::Span;
-use contrail_pipeline::{Build, Failure, Finished, Mishap, NodeId, Sealed, Series, Step, TICK};
+use contrail_machine::{InstructionCount, Span};
+use contrail_pipeline::{Build, Failure, Finished, Mishap, NodeId, Sealed, Series, Step};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Cluster, Event, Fault};
@@ -12,8 +12,16 @@ use crate::{Subject, workshop::Stored};
 #[derive(Debug)]
 pub(super) struct Replay {
     build: Build,
-    slice: Duration,
-    slices_done: u32,
+    /// How long it takes for each instruction, on a healthy node.
+    pace: Duration,
+    stage: Stage,
+}
+
+/// What a replay is doing until its next event.
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    Reaching(InstructionCount),
+    Sealing,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -26,8 +34,11 @@ pub(crate) struct Begun {
     pub(crate) is_needless: bool,
 }
 
-/// How often in its course a replay shows its progress, and sees whether it is still wanted.
-const SLICES: u32 = 8;
+/// How often a replay shows its progress, and sees whether it is still wanted.
+const SLICE: Duration = Duration::from_millis(50);
+const LEAST_SLICES: u64 = 8;
+/// As measured on the routing server.
+const PLAIN_SPEEDUP: f64 = 2.5;
 
 impl Cluster {
     pub(super) fn start_replay(&mut self, id: NodeId, build: Build) {
@@ -41,40 +52,70 @@ impl Cluster {
         }
         self.tally.add("tasks", 1);
 
-        let part = span.len() as f64 / self.subject(series).instructions() as f64;
+        let subject = self.subject(series);
+        let (instructions, checkpoint) = (subject.instructions(), subject.checkpoint_for(span));
         let node = self.nodes.get_mut(&id).expect("it has just asked");
         node.replays += 1;
         assert!(node.replays <= node.limits.cores, "limit: node {id} has more replays than cores");
-        let time = self.pace.replay.mul_f64(part * self.random.random_range(0.3..1.0));
-        let slice = time * node.slowness / SLICES;
-        self.schedule(slice, id, Event::Replay(Replay { build, slice, slices_done: 1 }));
+        let luck = self.random.random_range(self.pace.best_luck..=1.0);
+        let pace = self.pace.replay.mul_f64(luck / instructions as f64);
+        let restore = self.pace.restore * node.slowness;
+        let replay = Replay { build, pace, stage: Stage::Reaching(checkpoint) };
+        self.schedule(restore, id, Event::Replay(replay));
     }
 
     pub(super) fn continue_replay(&mut self, id: NodeId, replay: Replay) {
-        let Replay { ref build, slice, slices_done } = replay;
-        if self.storeless.contains(&id) {
-            return self.schedule(slice.max(TICK), id, Event::Replay(replay));
-        }
-        let replayed = build.span.len() * u64::from(slices_done) / u64::from(SLICES);
-        let meets_poison = self.poison.is_some_and(|(recording, at)| {
-            let start = build.span.start.0;
-            recording == build.series.recording && (start..start + replayed).contains(&at)
-        });
-        if meets_poison {
-            return self.strike(Fault::Crash(id));
-        }
-        // A replay may be abandoned too late to notice.
-        let finished = if slices_done == SLICES {
-            self.conclude_replay(id, build)
-        } else if build.control.is_abandoned() {
-            Finished::with_mishap(build.id, Mishap::Abandoned)
-        } else {
-            build.control.set_replayed(replayed);
-            let replay = Replay { slices_done: slices_done + 1, ..replay };
-            return self.schedule(slice, id, Event::Replay(replay));
+        let Replay { ref build, stage, .. } = replay;
+        let finished = match stage {
+            // A replay may be abandoned too late to notice.
+            Stage::Sealing => self.conclude_replay(id, build),
+            Stage::Reaching(now) if self.meets_poison(build, now) => {
+                return self.strike(Fault::Crash(id));
+            }
+            Stage::Reaching(_) if build.control.is_abandoned() => {
+                Finished::with_mishap(build.id, Mishap::Abandoned)
+            }
+            Stage::Reaching(now) => {
+                let (time, stage) = self.next_stage(&replay, now, self.nodes[&id].slowness);
+                return self.schedule(time, id, Event::Replay(Replay { stage, ..replay }));
+            }
         };
         self.nodes.get_mut(&id).expect("it is running").replays -= 1;
         self.with_peer(id, |peer| peer.finish(finished));
+    }
+
+    fn meets_poison(&self, build: &Build, now: InstructionCount) -> bool {
+        self.poison.is_some_and(|(recording, at)| {
+            recording == build.series.recording && (build.span.start.0..now.0).contains(&at)
+        })
+    }
+
+    fn next_stage(
+        &self,
+        replay: &Replay,
+        now: InstructionCount,
+        slowness: u32,
+    ) -> (Duration, Stage) {
+        let Build { series, span, ref control, .. } = replay.build;
+        if control.ends_at(now) {
+            return (self.pace.seal * slowness, Stage::Sealing);
+        }
+        let (limit, effort) = match now < span.start {
+            true => (span.start, 1.0 / PLAIN_SPEEDUP),
+            false => (span.end, self.effort(series, now)),
+        };
+        let pace = replay.pace.mul_f64(effort) * slowness;
+        let stride =
+            (SLICE.div_duration_f64(pace) as u64).clamp(1, span.len().div_ceil(LEAST_SLICES));
+        let stop = control.claim(now, InstructionCount(now.0 + stride).min(limit));
+        (pace * (stop.0 - now.0) as u32, Stage::Reaching(stop))
+    }
+
+    fn effort(&self, series: Series, at: InstructionCount) -> f64 {
+        let covers = |(dear, span, _): &&(Series, Span, f64)| {
+            *dear == series && (span.start..span.end).contains(&at)
+        };
+        self.dear.iter().find(covers).map_or(1.0, |&(_, _, effort)| effort)
     }
 
     pub(super) fn start_step(&mut self, id: NodeId, step: Step) {
@@ -98,9 +139,11 @@ impl Cluster {
             return Finished::with_mishap(build.id, Mishap::Failed(failure));
         }
         let guest = &self.subject(build.series).guest.clone();
-        let stored = Arc::new(Stored::seal(guest, build.series, build.span, &mut self.random));
-        self.trace(format_args!("{id} seals {}", build.span));
+        let span = build.control.span();
+        let stored = Arc::new(Stored::seal(guest, build.series, span, &mut self.random));
+        self.trace(format_args!("{id} seals {span}"));
         self.tally.add("epochs sealed", 1);
+        self.tally.add("replays cut short", usize::from(span != build.span));
         self.tally.add("epochs sealed in several parts", usize::from(stored.summary_count() > 1));
         let node = self.nodes.get_mut(&id).expect("it is running");
         node.stored.retain(|stored| stored.strong_count() > 0);

@@ -1,0 +1,95 @@
+//! A replay that a peer has asked for, and how it follows and shortens one that is under way.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use contrail_machine::{InstructionCount, Span};
+
+use crate::{Series, TaskId};
+
+/// Replay an epoch, or a part of one, and seal it.
+#[derive(Debug)]
+pub struct Build {
+    pub id: TaskId,
+    pub series: Series,
+    /// As first asked for. The end that counts is the control's.
+    pub span: Span,
+    pub control: Arc<BuildControl>,
+}
+
+/// Shared between a replay and its peer, which may bring the end forward at any time, to give the
+/// rest to an idle core or to free this one. The end never falls below what the replay has claimed,
+/// so both agree on what was sealed.
+#[derive(Debug)]
+pub struct BuildControl(Mutex<Course>);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Course {
+    pub(crate) span: Span,
+    /// `None` until a checkpoint is restored, and before the span while it replays plainly.
+    pub(crate) reached: Option<InstructionCount>,
+    claimed: InstructionCount,
+    pub(crate) is_abandoned: bool,
+}
+
+impl BuildControl {
+    pub(crate) fn new(span: Span) -> BuildControl {
+        let course = Course { span, reached: None, claimed: span.start, is_abandoned: false };
+        BuildControl(Mutex::new(course))
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.lock().is_abandoned
+    }
+
+    pub fn span(&self) -> Span {
+        self.lock().span
+    }
+
+    /// Asks to run from `now` to `until`, and gives the point at which to stop and ask again.
+    pub fn claim(&self, now: InstructionCount, until: InstructionCount) -> InstructionCount {
+        let mut course = self.lock();
+        let stop = until.min(course.span.end);
+        (course.reached, course.claimed) = (Some(now), course.claimed.max(stop));
+        stop
+    }
+
+    /// Says how far the replay has come, and asks whether that is its end.
+    pub fn ends_at(&self, now: InstructionCount) -> bool {
+        let mut course = self.lock();
+        course.reached = Some(now);
+        now == course.span.end
+    }
+
+    pub(crate) fn course(&self) -> Course {
+        *self.lock()
+    }
+
+    /// Ends the replay as near to `at` as it still can, or abandons it if that leaves nothing.
+    /// Returns the instructions that it will no longer cover.
+    pub(crate) fn cut(&self, at: InstructionCount) -> Span {
+        let mut course = self.lock();
+        let rest = Span { start: at.clamp(course.claimed, course.span.end), end: course.span.end };
+        if rest == course.span {
+            course.is_abandoned = true;
+        } else {
+            course.span.end = rest.start;
+        }
+        rest
+    }
+
+    pub(crate) fn abandon(&self) {
+        self.lock().is_abandoned = true;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Course> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Course {
+    /// What it has yet to log.
+    pub(crate) fn rest(&self) -> Span {
+        let Span { start, end } = self.span;
+        Span { start: self.reached.unwrap_or(start).clamp(start, end), end }
+    }
+}

@@ -1,0 +1,140 @@
+//! How long replays will take, judged from how long they have taken, and where to cut one so that
+//! idle cores can share it. All times are in ticks. A wrong forecast costs time and nothing else.
+
+use contrail_machine::{InstructionCount, Span};
+use serde::{Deserialize, Serialize};
+
+/// What replaying one series has cost on one node.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Costs {
+    /// For each replay.
+    pub(crate) restore: Mean,
+    pub(crate) seal: Mean,
+    /// For each instruction.
+    pub(crate) plain: Mean,
+    pub(crate) log: Mean,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Mean {
+    ticks: f64,
+    units: f64,
+}
+
+/// Work that one core is doing, or will do.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stretch {
+    /// What it has yet to log.
+    pub(crate) rest: Span,
+    /// Until it begins to log, and from its last instruction until it is sealed.
+    pub(crate) lead_in: f64,
+    pub(crate) lead_out: f64,
+    /// For each instruction.
+    pub(crate) pace: f64,
+}
+
+/// Idle cores, on this node or on another.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Thief<'a> {
+    pub(crate) cores: u32,
+    pub(crate) costs: Costs,
+    /// How many times faster their machine is than this one.
+    pub(crate) advantage: f64,
+    pub(crate) checkpoints: &'a [InstructionCount],
+}
+
+/// A pace is believed once it has been watched for this long.
+const LEAST_WATCH: f64 = 3.0;
+/// How much faster plain replay is taken to be than logging, until it has been seen.
+const PLAIN_SPEEDUP: f64 = 2.5;
+/// A cut adds a restore and a summary, so it must end the wait at least this much sooner, and by at
+/// least this part of what the thief spends before it logs.
+const LEAST_GAIN: f64 = 3.0;
+const LEAST_GAIN_PER_LEAD_IN: f64 = 0.5;
+/// How many evenly spaced cuts are weighed, besides the checkpoints.
+const TRIAL_CUTS: u64 = 64;
+
+impl Mean {
+    pub(crate) fn add(&mut self, ticks: f64, units: u64) {
+        self.ticks += ticks;
+        self.units += units as f64;
+    }
+
+    /// Lets what is added from now on count for more.
+    pub(crate) fn fade(&mut self, factor: f64) {
+        self.ticks *= factor;
+        self.units *= factor;
+    }
+
+    pub(crate) fn pace(self) -> Option<f64> {
+        self.each().filter(|_| self.ticks >= LEAST_WATCH)
+    }
+
+    fn each(self) -> Option<f64> {
+        (self.units > 0.0).then(|| self.ticks / self.units)
+    }
+}
+
+impl Costs {
+    pub(crate) fn restoring(&self) -> f64 {
+        self.restore.each().unwrap_or(0.0)
+    }
+
+    /// Like a restore, it goes mostly by the size of the guest.
+    pub(crate) fn sealing(&self) -> f64 {
+        self.seal.each().unwrap_or(self.restoring())
+    }
+
+    pub(crate) fn replaying_plainly(&self, instructions: u64) -> f64 {
+        let pace = self.plain.pace().or(self.log.pace().map(|pace| pace / PLAIN_SPEEDUP));
+        pace.unwrap_or(0.0) * instructions as f64
+    }
+
+    /// From the start of a replay until it begins to log at `start`.
+    pub(crate) fn lead_in(&self, start: InstructionCount, checkpoints: &[InstructionCount]) -> f64 {
+        let before = checkpoints.partition_point(|&checkpoint| checkpoint <= start).checked_sub(1);
+        let checkpoint = before.map_or(0, |index| checkpoints[index].0);
+        self.restoring() + self.replaying_plainly(start.0.saturating_sub(checkpoint))
+    }
+}
+
+impl Stretch {
+    pub(crate) fn time(&self) -> f64 {
+        self.time_until(self.rest.end)
+    }
+
+    pub(crate) fn time_until(&self, end: InstructionCount) -> f64 {
+        self.lead_in + (end.0 - self.rest.start.0) as f64 * self.pace + self.lead_out
+    }
+}
+
+impl Thief<'_> {
+    /// For logging `span`, which takes this node `pace` for each instruction.
+    pub(crate) fn time(&self, span: Span, pace: f64) -> f64 {
+        let share = span.len() / u64::from(self.cores.max(1));
+        let last_start = InstructionCount(span.end.0 - share);
+        let lead_in = |start| self.costs.lead_in(start, self.checkpoints);
+        lead_in(span.start).max(lead_in(last_start))
+            + share as f64 * pace / self.advantage
+            + self.costs.sealing()
+    }
+
+    /// Whether it is worth the thief's while to begin at `start`, if that saves `gain`.
+    pub(crate) fn is_worth(&self, start: InstructionCount, gain: f64) -> bool {
+        gain >= LEAST_GAIN.max(LEAST_GAIN_PER_LEAD_IN * self.costs.lead_in(start, self.checkpoints))
+    }
+
+    /// The cut that has both parts sealed soonest, and when, if it is worth making.
+    pub(crate) fn best_cut(&self, stretch: &Stretch) -> Option<(InstructionCount, f64)> {
+        let Span { start, end } = stretch.rest;
+        let step = stretch.rest.len().div_ceil(TRIAL_CUTS);
+        let even = (1..TRIAL_CUTS).map(|number| start.0.saturating_add(number * step));
+        let cuts = even.map(InstructionCount).chain(self.checkpoints.iter().copied());
+        let finish = |cut| {
+            (cut, stretch.time_until(cut).max(self.time(Span { start: cut, end }, stretch.pace)))
+        };
+        let trials = cuts.filter(|&cut| start < cut && cut < end).map(finish);
+        let best = trials.min_by(|one, other| one.1.total_cmp(&other.1));
+        best.filter(|&(cut, time)| self.is_worth(cut, stretch.time() - time))
+    }
+}

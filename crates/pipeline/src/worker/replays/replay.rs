@@ -1,0 +1,95 @@
+//! One replay under way, watched at every tick.
+
+use std::sync::Arc;
+
+use contrail_machine::{InstructionCount, Span};
+
+use crate::{
+    BuildControl, Series,
+    forecast::{Costs, Mean, Stretch},
+};
+
+#[derive(Debug)]
+pub(super) struct Replay {
+    pub(super) series: Series,
+    pub(super) control: Arc<BuildControl>,
+    /// It has been told to end at once, so its core will soon be free.
+    pub(super) is_yielding: bool,
+    /// That of the replay whose tail it took. It stands in until its own is known.
+    inherited_pace: Option<f64>,
+    recent: Mean,
+    /// Where it was at the last tick.
+    seen: Option<InstructionCount>,
+    ticks_restoring: f64,
+    ticks_sealing: f64,
+}
+
+/// The recent pace is that of about the last two seconds, which is longer than a collection.
+const FADING: f64 = 0.95;
+
+impl Replay {
+    pub(super) fn new(series: Series, span: Span, inherited_pace: Option<f64>) -> Replay {
+        Replay {
+            series,
+            control: Arc::new(BuildControl::new(span)),
+            is_yielding: false,
+            inherited_pace,
+            recent: Mean::default(),
+            seen: None,
+            ticks_restoring: 0.0,
+            ticks_sealing: 0.0,
+        }
+    }
+
+    /// `None` once it has been abandoned.
+    pub(super) fn span(&self) -> Option<Span> {
+        let course = self.control.course();
+        (!course.is_abandoned).then_some(course.span)
+    }
+
+    /// Charges the tick to the stage that it was in when the tick began.
+    pub(super) fn watch(&mut self, costs: &mut Costs) {
+        let course = self.control.course();
+        let before = std::mem::replace(&mut self.seen, course.reached);
+        let (Some(before), Some(now)) = (before, course.reached) else {
+            costs.restore.add(1.0, u64::from(self.ticks_restoring == 0.0));
+            self.ticks_restoring += 1.0;
+            return;
+        };
+        if before < course.span.start {
+            costs.plain.add(1.0, now.min(course.span.start).0.saturating_sub(before.0));
+        } else if before < course.span.end {
+            let logged = now.0.saturating_sub(before.0);
+            self.recent.fade(if logged > 0 { FADING } else { 1.0 });
+            self.recent.add(1.0, logged);
+            costs.log.add(1.0, logged);
+        } else {
+            costs.seal.add(1.0, u64::from(self.ticks_sealing == 0.0));
+            self.ticks_sealing += 1.0;
+        }
+    }
+
+    /// `None` while nothing is known of its pace.
+    pub(super) fn forecast(
+        &self,
+        costs: &Costs,
+        checkpoints: &[InstructionCount],
+    ) -> Option<Stretch> {
+        let course = self.control.course();
+        let start = course.span.start;
+        let lead_in = match course.reached {
+            Some(now) => costs.replaying_plainly(start.0.saturating_sub(now.0)),
+            None => costs.lead_in(start, checkpoints) - self.ticks_restoring.min(costs.restoring()),
+        };
+        // A sealing that is overdue is taken to need as long again.
+        let lead_out = (costs.sealing() - self.ticks_sealing).abs();
+        let pace = self.recent.pace().or(self.inherited_pace).or(costs.log.pace())?;
+        Some(Stretch { rest: course.rest(), lead_in, lead_out, pace })
+    }
+}
+
+impl Drop for Replay {
+    fn drop(&mut self) {
+        self.control.abandon();
+    }
+}
