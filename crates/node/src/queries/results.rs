@@ -56,6 +56,12 @@ impl Queries {
     ) -> Result<Results, ApiError> {
         let slot = self.stream_slots.clone().try_acquire_owned();
         let _slot = slot.map_err(|_| unavailable("this node has too many open streams"))?;
+        // Our own coordinator may not have heard yet of a cancellation that the client has.
+        if self.attempt(id).is_some()
+            && let Some(ending) = self.ledger.read(id).await?.record.ending
+        {
+            ending.outcome?;
+        }
         let (queries, cursor) = (self.clone(), Cursor::after(after));
         let mut results =
             Results { queries, id, cursor, source: None, is_lost: false, repairs: 0, _slot };
