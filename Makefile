@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: bundle build cluster demo test lint simulate fuzz audit
+.PHONY: bundle build campaign cluster demo test lint simulate fuzz audit
 
 # Leaves the program at target/release/contrail.
 build:
@@ -47,3 +47,13 @@ audit:
 	@command -v cargo-deny >/dev/null || cargo install --locked cargo-deny
 	cargo deny --locked check licenses bans sources
 	cargo deny --locked check advisories
+
+# The fault checker, on a cluster of its own. It needs root, for namespaces and file systems.
+FAULTS ?= 300
+campaign: build
+	@scripts/set-up cluster campaign
+	cargo build --release --locked --bin contrail-checker
+	rm -rf target/campaign
+	target/release/contrail-checker prepare target/campaign
+	target/release/contrail-checker campaign target/campaign --isolated --faults $(FAULTS) \
+		--contrail target/release/contrail

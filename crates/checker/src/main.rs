@@ -36,6 +36,8 @@ enum Command {
     /// Load a running cluster while something else injects faults, then read everything back.
     ///
     /// Log each fault in TRIAL/faults.log as `BEGAN LIFTED KIND TARGET`, in seconds since 1970.
+    /// TARGET is `several` if it struck more than one machine. KIND is `no-quorum` if it left etcd
+    /// without a majority, `too-few-storage` if it left under three storage machines, or any word.
     /// Lift the last one some time before the load ends.
     Load {
         #[command(flatten)]
