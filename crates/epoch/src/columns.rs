@@ -12,7 +12,7 @@ use crate::{Adjacency, Events, Ports, Summary};
 
 impl Summary {
     /// Must change with the layout, and with any change to what a summary means.
-    pub const FORMAT: u32 = 1;
+    pub const FORMAT: u32 = 2;
 
     pub fn memory_bytes(&self) -> usize {
         self.columns().iter().map(|column| column.len()).sum()
@@ -54,8 +54,9 @@ impl Summary {
     }
 
     fn columns(&self) -> Vec<&[u8]> {
-        fn lists(adjacency: &Adjacency) -> [&[u8]; 2] {
-            [cast_slice(&adjacency.starts), cast_slice(&adjacency.items)]
+        fn lists(adjacency: &Adjacency) -> [&[u8]; 3] {
+            let Adjacency { groups, starts, items } = adjacency;
+            [cast_slice(groups), cast_slice(starts), cast_slice(items)]
         }
         let mut columns = [lists(&self.parents), lists(&self.children)].concat();
         for ports in [&self.entries, &self.exits, &self.inputs, &self.outputs] {
@@ -86,7 +87,7 @@ impl Columns<'_> {
     }
 
     fn adjacency(&mut self) -> io::Result<Adjacency> {
-        Ok(Adjacency { starts: self.column()?, items: self.column()? })
+        Ok(Adjacency { groups: self.column()?, starts: self.column()?, items: self.column()? })
     }
 
     fn ports(&mut self) -> io::Result<Ports> {

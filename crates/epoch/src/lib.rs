@@ -10,6 +10,7 @@ mod columns;
 mod events;
 mod logger;
 mod ports;
+mod prefetch;
 mod raw;
 mod rules;
 mod seal;

@@ -9,8 +9,9 @@ use contrail_query::Policy;
 
 use crate::{
     Events, Port, RawTracker, Summary, Vertex,
+    prefetch::{CACHE_LINE_BYTES, STEPS_AHEAD, prefetch},
     rules::Tracker,
-    seal::seal,
+    seal::Sealer,
     shadow::Shadow,
     tag::{CLEAN_LANES, Lanes, Tag},
     unions::{Roots, Unions},
@@ -22,12 +23,15 @@ use crate::{
 /// at least every [`Logger::STRIDE`] instructions and at every pause, then [`Logger::seal`].
 pub struct Logger {
     tracker: Tracker,
+    sealer: Sealer,
     start: InstructionCount,
     budget_bytes: usize,
     inputs: Events,
     outputs: Events,
     /// The output bytes that are not clean. Until sealing, the "vertex" of each is a tag.
     sent: Vec<Port>,
+    /// How many unions have been through a collection.
+    old_unions: usize,
     /// The length of the log at which it is next collected.
     collect_at: usize,
     refused: Option<EventTooLarge>,
@@ -41,7 +45,7 @@ pub struct EventTooLarge {
 }
 
 /// A log this short is not worth a scan of the shadow.
-const LEAST_UNIONS_TO_COLLECT: usize = 1 << 20;
+const LEAST_UNIONS_TO_COLLECT: usize = 1 << 22;
 /// These three keep tags and offsets within their ranges, whatever the budget.
 const MOST_UNIONS: usize = 1 << 27;
 const MOST_EVENT_BYTES: u32 = 1 << 28;
@@ -50,8 +54,9 @@ const LARGEST_EVENT: u32 = (1 << 30) - MOST_EVENT_BYTES;
 const ALWAYS_ALLOWED_EVENT: u32 = 1 << 20;
 /// Each byte of an event may become a vertex, with its tag, its ports and its places in the edges.
 const BYTES_PER_EVENT_BYTE: u64 = 24;
-/// Sealing holds the log, an owner for each union and the edges in both directions all at once.
-const BYTES_PER_SEALED_UNION: usize = 40;
+/// Sealing holds the log, a user and a cursor for each union, and its edges as a list and indexed
+/// in both directions, all at once.
+const BYTES_PER_SEALED_UNION: usize = 58;
 
 impl Logger {
     pub const STRIDE: u64 = 1 << 16;
@@ -64,11 +69,13 @@ impl Logger {
                 shadow: Shadow::new(),
                 unions: Unions::new(),
             },
+            sealer: Sealer::new(),
             start: InstructionCount(0),
             budget_bytes: 0,
             inputs: Events::default(),
             outputs: Events::default(),
             sent: Vec::new(),
+            old_unions: 0,
             collect_at: 0,
             refused: None,
         }
@@ -82,6 +89,7 @@ impl Logger {
         tracker.registers[0] = CLEAN_LANES;
         tracker.shadow.reset(machine.program().clone());
         tracker.unions.reset();
+        self.old_unions = 0;
         self.start = machine.cpu.instructions;
         self.budget_bytes = budget_bytes;
         self.inputs = Events::starting_at(machine.cpu.next_input, machine.cpu.input_position);
@@ -114,9 +122,8 @@ impl Logger {
 
     pub fn seal(&mut self, end: InstructionCount) -> Summary {
         assert!(self.refused.is_none(), "an epoch that refused an event has no true summary");
-        self.collect();
         let events = [&mut self.inputs, &mut self.outputs].map(std::mem::take);
-        seal(Span { start: self.start, end }, &self.tracker, &self.sent, events)
+        self.sealer.seal(Span { start: self.start, end }, &self.tracker, &self.sent, events)
     }
 
     /// Whether the event can be logged. If not, the epoch is lost.
@@ -132,14 +139,15 @@ impl Logger {
 
     fn collect(&mut self) {
         let Tracker { registers, shadow, unions, .. } = &mut self.tracker;
-        unions.collect(&mut Holders { registers, shadow, sent: &mut self.sent });
+        unions.collect(self.old_unions, &mut Holders { registers, shadow, sent: &mut self.sent });
+        self.old_unions = unions.parents.len();
     }
 
-    /// A collection costs as much as the roots and the survivors, so it waits for as many new
-    /// unions. That bounds its share of the time.
+    /// A collection costs as much as the roots, so it waits for as many new unions. That bounds its
+    /// share of the time.
     fn plan_collection(&mut self) {
         let roots = self.tracker.shadow.bytes() / size_of::<Tag>() + self.sent.len();
-        let due = (2 * self.tracker.unions.parents.len() + roots).max(LEAST_UNIONS_TO_COLLECT);
+        let due = self.old_unions + roots.max(LEAST_UNIONS_TO_COLLECT);
         self.collect_at = due.min(self.room_for_unions());
     }
 
@@ -174,11 +182,9 @@ impl Observer for Logger {
             return;
         }
         let mut place = self.outputs.push(event);
-        self.tracker.shadow.read(buffer, event.len, |tag| {
-            if tag != Tag::CLEAN {
-                Port::append_tag(&mut self.sent, place, tag);
-            }
-            place += 1;
+        self.tracker.shadow.read(buffer, event.len, |tags| {
+            Port::append_tags(&mut self.sent, place, tags);
+            place += tags.len() as u32;
         });
     }
 
@@ -193,6 +199,8 @@ impl Observer for Logger {
     }
 }
 
+const TAGS_PER_CACHE_LINE: usize = CACHE_LINE_BYTES / size_of::<Tag>();
+
 struct Holders<'a> {
     registers: &'a mut [Lanes; 32],
     shadow: &'a mut Shadow,
@@ -200,9 +208,17 @@ struct Holders<'a> {
 }
 
 impl Roots for Holders<'_> {
-    fn for_each(&mut self, mut visit: impl FnMut(&mut Tag)) {
+    fn for_each(&mut self, least: Tag, mut visit: impl FnMut(&mut Tag)) {
         self.registers.as_flattened_mut().iter_mut().for_each(&mut visit);
-        self.shadow.tags_mut().iter_mut().for_each(&mut visit);
+        let (chunks, _) = self.shadow.tags_mut().as_chunks_mut::<TAGS_PER_CACHE_LINE>();
+        for index in 0..chunks.len() {
+            prefetch(chunks, index + 2 * STEPS_AHEAD);
+            let tags = &mut chunks[index];
+            // Without an early exit, the test compiles to a few vector instructions.
+            if tags.iter().fold(false, |any, &tag| any | (tag >= least)) {
+                tags.iter_mut().for_each(&mut visit);
+            }
+        }
         for port in self.sent.iter_mut() {
             let mut tag = Tag(port.vertex.0);
             visit(&mut tag);

@@ -20,7 +20,7 @@ pub struct Ports {
 }
 
 /// Consecutive places that are all tied to one vertex, as the bytes of a sum are, or to
-/// consecutive vertices, as the bytes of a copied string are.
+/// consecutive vertices, as the bytes of a copied string or the words of a table are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Port {
@@ -28,9 +28,14 @@ pub struct Port {
     /// The vertex of the first place.
     pub vertex: Vertex,
     len: u16,
-    /// How much the vertex grows from one place to the next: 0 or 1.
-    step: u16,
+    /// The vertex grows by one for every `1 << shift` places.
+    shift: u16,
 }
+
+const BY_BYTE: u16 = 0;
+const BY_WORD: u16 = 2;
+/// No port is long enough to reach a second vertex.
+const ALL_TOGETHER: u16 = u16::BITS as u16;
 
 impl Ports {
     pub fn by_place(&self) -> &[Port] {
@@ -41,13 +46,10 @@ impl Ports {
         self.by_block.of(block).iter().map(|&index| &self.ports[index as usize])
     }
 
-    pub(crate) fn index(mut ports: Vec<Port>, vertices: usize) -> Ports {
+    pub(crate) fn index(mut ports: Vec<Port>, vertices: usize, cursors: &mut Vec<u32>) -> Ports {
         ports.shrink_to_fit();
-        let by_block = Adjacency::gather(vertices.div_ceil(BLOCK as usize), |emit| {
-            for (index, port) in ports.iter().enumerate() {
-                emit(port.vertex.0 / BLOCK, index as u32);
-            }
-        });
+        let pairs = ports.iter().map(|port| port.vertex.0 / BLOCK).zip(0..);
+        let by_block = Adjacency::gather(vertices.div_ceil(BLOCK as usize), pairs, cursors);
         Ports { ports, by_block }
     }
 }
@@ -58,60 +60,89 @@ impl Port {
     }
 
     pub fn has_one_vertex(&self) -> bool {
-        self.step == 0
+        self.shift == ALL_TOGETHER
     }
 
     pub fn vertex_at(&self, place: u32) -> Vertex {
-        Vertex(self.vertex.0 + (place - self.place) * u32::from(self.step))
+        Vertex(self.vertex.0 + ((place - self.place) >> self.shift))
     }
 
-    pub(crate) fn vertices(&self) -> std::ops::RangeInclusive<u32> {
-        self.vertex.0..=self.vertex_at(self.places().end - 1).0
+    pub(crate) fn vertices(&self) -> Range<u32> {
+        self.vertex.0..self.vertex_at(self.places().end - 1).0 + 1
     }
 
-    /// Ties the next place to a vertex, by lengthening the last port if it can.
+    /// Ties the places from `place` on to those of `tags` that are not clean, each standing in for
+    /// the vertex that it will become. Only the tags of bytes are sure to stay consecutive.
     #[inline]
-    fn append(ports: &mut Vec<Port>, place: u32, vertex: Vertex, may_step: bool) {
-        if let Some(last) = ports.last_mut()
-            && last.places().end == place
-            && last.len < u16::MAX
-        {
-            let distance = vertex.0.wrapping_sub(last.vertex.0);
-            let stays = distance == 0 && last.step == 0;
-            let steps =
-                may_step && distance == u32::from(last.len) && (last.step == 1 || last.len == 1);
-            if stays || steps {
-                last.len += 1;
-                last.step = u16::from(steps);
-                return;
+    pub(crate) fn append_tags(ports: &mut Vec<Port>, mut place: u32, mut tags: &[Tag]) {
+        while let [first, rest @ ..] = tags {
+            let steps = *first != Tag::CLEAN
+                && *first < Tag::FIRST_WORD
+                && rest.first().is_some_and(|next| next.0 == first.0 + 1);
+            let follows = |&(index, tag): &(u32, &Tag)| tag.0 == first.0 + index * u32::from(steps);
+            let len = 1 + (1..u32::from(u16::MAX)).zip(rest).take_while(follows).count();
+            if *first != Tag::CLEAN {
+                let shift = if steps { BY_BYTE } else { ALL_TOGETHER };
+                let port = Port { place, vertex: Vertex(first.0), len: len as u16, shift };
+                port.append(ports, *first < Tag::FIRST_WORD);
             }
+            (place, tags) = (place + len as u32, &tags[len..]);
         }
-        ports.push(Port { place, vertex, len: 1, step: 0 });
     }
 
-    /// Like [`Port::append`], with a tag standing in for the vertex that it will become. Unions do
-    /// not step, because collection renumbers a port by its first tag alone.
+    /// Ties the next places to consecutive vertices, one for each byte or for each word.
     #[inline]
-    pub(crate) fn append_tag(ports: &mut Vec<Port>, place: u32, tag: Tag) {
-        Port::append(ports, place, Vertex(tag.0), tag < Tag::FIRST_UNION);
-    }
-
-    /// Like [`Port::append`], keeping each port within one block.
-    #[inline]
-    pub(crate) fn append_in_block(ports: &mut Vec<Port>, place: u32, vertex: Vertex) {
-        Port::append(ports, place, vertex, !vertex.0.is_multiple_of(BLOCK));
+    pub(crate) fn append_leaves(
+        ports: &mut Vec<Port>,
+        places: Range<u32>,
+        vertex: Vertex,
+        are_words: bool,
+    ) {
+        let shift = if are_words { BY_WORD } else { BY_BYTE };
+        Port { place: places.start, vertex, len: places.len() as u16, shift }
+            .append_moved(ports, vertex);
     }
 
     /// Appends this port with its first vertex changed, cut wherever it leaves a block.
+    #[inline]
     pub(crate) fn append_moved(mut self, ports: &mut Vec<Port>, vertex: Vertex) {
         self.vertex = vertex;
-        while self.step == 1 && u32::from(self.len) > BLOCK - self.vertex.0 % BLOCK {
-            let len = BLOCK - self.vertex.0 % BLOCK;
-            ports.push(Port { len: len as u16, ..self });
-            self.place += len;
-            self.vertex.0 += len;
-            self.len -= len as u16;
+        loop {
+            let vertices_left = BLOCK - self.vertex.0 % BLOCK;
+            let len = u32::from(self.len).min(vertices_left << self.shift) as u16;
+            Port { len, ..self }.append(ports, vertices_left < BLOCK);
+            if len == self.len {
+                return;
+            }
+            self.place += u32::from(len);
+            self.vertex.0 += vertices_left;
+            self.len -= len;
+        }
+    }
+
+    /// Lengthens the last port if this one goes on where and as that leaves off.
+    #[inline]
+    fn append(self, ports: &mut Vec<Port>, may_step: bool) {
+        if let Some(last) = ports.last_mut()
+            && last.places().end == self.place
+            && let Some(len) = last.len.checked_add(self.len)
+        {
+            let shift = if self.vertex == last.vertex { ALL_TOGETHER } else { self.step_shift() };
+            let suits = |port: &Port| port.shift == shift || (port.len == 1 && shift != BY_WORD);
+            let joined = Port { len, shift, ..*last };
+            if (may_step || shift == ALL_TOGETHER)
+                && suits(last)
+                && suits(&self)
+                && joined.vertex_at(self.place) == self.vertex
+            {
+                *last = joined;
+                return;
+            }
         }
         ports.push(self);
+    }
+
+    fn step_shift(&self) -> u16 {
+        if self.shift == BY_WORD { BY_WORD } else { BY_BYTE }
     }
 }

@@ -72,7 +72,7 @@ impl Shadow {
     }
 
     /// Visits the tags of a buffer. It touches no line, since a buffer can be most of memory.
-    pub(crate) fn read(&self, address: Address, len: u32, mut visit: impl FnMut(Tag)) {
+    pub(crate) fn read(&self, address: Address, len: u32, mut visit: impl FnMut(&[Tag])) {
         let (mut next, end) = (address.0, address.0 + len);
         while next < end {
             let start = next & !(LINE as u32 - 1);
@@ -81,9 +81,7 @@ impl Shadow {
                 entry => &self.lines[line_index(entry, next)],
             };
             let stop = end.min(start + LINE as u32);
-            line[(next - start) as usize..(stop - start) as usize]
-                .iter()
-                .for_each(|&tag| visit(tag));
+            visit(&line[(next - start) as usize..(stop - start) as usize]);
             next = stop;
         }
     }
@@ -92,13 +90,9 @@ impl Shadow {
         self.lines.as_flattened_mut()
     }
 
-    /// The touched lines that the guest could have written, in ascending order of address.
-    pub(crate) fn writable_lines(&self) -> Vec<(u32, &[Tag; LINE])> {
-        let mut lines: Vec<_> = (self.addresses.iter().copied().zip(&self.lines))
-            .filter(|&(address, _)| !self.is_read_only(address))
-            .collect();
-        lines.sort_unstable_by_key(|&(address, _)| address);
-        lines
+    /// The touched lines, and where each starts.
+    pub(crate) fn lines(&self) -> (&[[Tag; LINE]], &[u32]) {
+        (&self.lines, &self.addresses)
     }
 
     pub(crate) fn raw(&mut self) -> RawShadow {
@@ -139,7 +133,7 @@ impl Shadow {
         std::array::from_fn(|offset| Tag(start + offset as u32))
     }
 
-    fn is_read_only(&self, address: u32) -> bool {
+    pub(crate) fn is_read_only(&self, address: u32) -> bool {
         self.program.as_ref().is_some_and(|program| program.is_read_only(Address(address)))
     }
 

@@ -1,7 +1,10 @@
 //! The log of unions. Parents precede their children, so it is always in topological order, and
 //! collecting it takes one sweep each way with no stack.
 
-use crate::{Lanes, RecentUnion, Tag};
+use crate::{
+    Lanes, RecentUnion, Tag,
+    prefetch::{CACHE_LINE_BYTES, prefetch},
+};
 
 pub(crate) struct Unions {
     pub(crate) parents: Vec<[Tag; 2]>,
@@ -10,7 +13,8 @@ pub(crate) struct Unions {
 
 /// Something that holds tags, and so keeps unions alive.
 pub(crate) trait Roots {
-    fn for_each(&mut self, visit: impl FnMut(&mut Tag));
+    /// It may skip the tags below `least`.
+    fn for_each(&mut self, least: Tag, visit: impl FnMut(&mut Tag));
 }
 
 impl Unions {
@@ -39,45 +43,53 @@ impl Unions {
         if lanes == [lanes[0]; 4] { lanes[0] } else { self.all_distinct(lanes) }
     }
 
-    /// Drops the unions that no root leads to, and renumbers the rest, in the roots too.
-    pub(crate) fn collect(&mut self, roots: &mut impl Roots) {
-        let mut live = vec![0_u64; self.parents.len().div_ceil(64)];
-        let mark = |live: &mut [u64], tag: Tag| {
-            if let Some(index) = tag.as_union() {
-                live[index / 64] |= 1 << (index % 64);
-            }
-        };
-        roots.for_each(|tag| mark(&mut live, *tag));
-        for (index, parents) in self.parents.iter().enumerate().rev() {
-            if live[index / 64] >> (index % 64) & 1 == 1 {
-                parents.iter().for_each(|&parent| mark(&mut live, parent));
+    /// Drops the unions from `young` on that no root leads to, and renumbers the rest, in the roots
+    /// too. No older union can lead to them, so those are left for sealing to sort out.
+    pub(crate) fn collect(&mut self, young: usize, roots: &mut impl Roots) {
+        let (first, log) = (Tag::union(young), &mut self.parents[young..]);
+        // Every older tag is sent to one spare place, which spares a branch that cannot be foreseen.
+        let spare = log.len().next_multiple_of(64);
+        let index_of = |tag: Tag| (tag.0.wrapping_sub(first.0) as usize).min(spare);
+        let mut live = vec![0_u64; spare / 64 + 1];
+        let mark =
+            |live: &mut [u64], tag: Tag| live[index_of(tag) / 64] |= 1 << (index_of(tag) % 64);
+        roots.for_each(first, |tag| mark(&mut live, *tag));
+        for word_index in (0..spare / 64).rev() {
+            prefetch_word(log, word_index.wrapping_sub(WORDS_AHEAD));
+            // In rounds, so that a step does not wait for the mark that the step before has made.
+            let mut done = 0;
+            while live[word_index] != done {
+                let round = live[word_index] & !done;
+                done |= round;
+                for index in members(word_index, round) {
+                    log[index].iter().for_each(|&tag| mark(&mut live, tag));
+                }
             }
         }
+        live[spare / 64] = 0;
 
-        let mut survivors = 0;
+        let mut survivors = young;
         let mut survivors_before = Vec::with_capacity(live.len());
         for word in &live {
             survivors_before.push(survivors as u32);
             survivors += word.count_ones() as usize;
         }
-        let renumber = |tag: Tag| match tag.as_union() {
-            None => tag,
-            Some(index) => {
-                let within = (live[index / 64] & ((1 << (index % 64)) - 1)).count_ones();
-                Tag::union((survivors_before[index / 64] + within) as usize)
-            }
+        let renumber = |tag: Tag| {
+            let index = index_of(tag);
+            let within = (live[index / 64] & ((1 << (index % 64)) - 1)).count_ones();
+            let moved = Tag::union((survivors_before[index / 64] + within) as usize);
+            std::hint::select_unpredictable(index == spare, tag, moved)
         };
         let mut next = 0;
-        for (word_index, mut word) in live.iter().copied().enumerate() {
-            while word != 0 {
-                let index = word_index * 64 + word.trailing_zeros() as usize;
-                self.parents[next] = self.parents[index].map(renumber);
+        for (word_index, &word) in live.iter().enumerate() {
+            prefetch_word(log, word_index + WORDS_AHEAD);
+            for index in members(word_index, word) {
+                log[next] = log[index].map(renumber);
                 next += 1;
-                word &= word - 1;
             }
         }
         self.parents.truncate(survivors);
-        roots.for_each(|tag| *tag = renumber(*tag));
+        roots.for_each(first, |tag| *tag = renumber(*tag));
         self.forget_recent();
     }
 
@@ -107,4 +119,23 @@ impl Unions {
     fn forget_recent(&mut self) {
         self.recent.fill(RecentUnion::NONE);
     }
+}
+
+/// How far ahead of itself a collection fetches the log, in words of its bitmap.
+const WORDS_AHEAD: usize = 8;
+
+#[inline(always)]
+fn prefetch_word(log: &[[Tag; 2]], word_index: usize) {
+    for offset in (0..64).step_by(CACHE_LINE_BYTES / size_of::<[Tag; 2]>()) {
+        prefetch(log, word_index.wrapping_mul(64) + offset);
+    }
+}
+
+#[inline(always)]
+fn members(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros())?;
+        word &= word - 1;
+        Some(word_index * 64 + bit as usize)
+    })
 }
