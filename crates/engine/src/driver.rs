@@ -20,6 +20,7 @@ use tokio::{runtime::Handle, sync::oneshot};
 use crate::{
     Config, Library, Statistics, Transport, failure,
     meter::{Meter, thread_cpu},
+    pool::Pool,
     run::Watcher,
     shelf::Shelf,
     workshop::Workshop,
@@ -33,6 +34,7 @@ pub(crate) struct Driver {
     watchers: Mutex<HashMap<Owner, Arc<Watcher>>>,
     transport: Arc<dyn Transport>,
     workshop: Arc<Workshop>,
+    pool: Pool,
     meter: Arc<Meter>,
     runtime: Handle,
 }
@@ -80,6 +82,7 @@ impl Driver {
             peer: Mutex::new(peer),
             watchers: Mutex::default(),
             transport,
+            pool: Pool::new(cores, meter.clone())?,
             meter,
             runtime: Handle::current(),
         });
@@ -146,8 +149,10 @@ impl Driver {
         let mut next = Some(first);
         while let Some(step) = next.take() {
             let (id, name) = (step.id, step.name());
-            let finished =
-                guarded(id, || self.meter.time(name, || step.run(&|| self.is_out_of_memory())));
+            let helpers = self.pool.helpers();
+            let run = || step.run(&|| self.is_out_of_memory(), &helpers);
+            let mut finished = guarded(id, || self.meter.time(name, run));
+            finished.cpu += helpers.cpu();
             let ((), mut effects) = self.consult(|peer| peer.finish(finished));
             let is_on_chain =
                 |effect: &Effect| matches!(effect, Effect::Step(step) if step.is_on_chain());

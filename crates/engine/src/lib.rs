@@ -7,6 +7,7 @@
 mod allocator;
 mod driver;
 mod meter;
+mod pool;
 mod run;
 mod shelf;
 mod workshop;

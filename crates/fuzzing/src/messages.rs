@@ -14,7 +14,7 @@ use contrail_query::Policy;
 use contrail_simulation::{Question, Strategy, Subject};
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::{SEPARATOR, split};
+use crate::{SEPARATOR, small_run::HELPERS, split};
 
 /// A peer whose tasks finish at once.
 struct Node {
@@ -94,7 +94,7 @@ impl Node {
             match effects.pop_front() {
                 None => return sent,
                 Some(Effect::Send(_, message)) => sent.push(message),
-                Some(Effect::Step(step)) => self.peer.finish(step.run(&|| false)),
+                Some(Effect::Step(step)) => self.peer.finish(step.run(&|| false, HELPERS)),
                 Some(Effect::Build(build)) => {
                     let sealed = SUBJECT.with(|subject| {
                         subject.seal(build.series, build.control.span(), &mut self.random)

@@ -10,7 +10,7 @@ use contrail_machine::{
     CLOCK_CHANNEL, Channel, Cpu, InputCall, InstructionCount, Machine, Memory, Observer, Program,
     RANDOM_CHANNEL, Received, Span, Time, World,
 };
-use contrail_passes::{Cursor, Findings, Frontier, Hop, Pass};
+use contrail_passes::{Cursor, Findings, Frontier, Hop, InTurn, Pass};
 use contrail_query::{Policy, Query, Row};
 
 pub(crate) struct SmallRun(pub(crate) Arc<Program>);
@@ -27,6 +27,9 @@ thread_local! {
     static MEMORY: Cell<Option<Memory>> = const { Cell::new(None) };
 }
 
+/// Small frontiers take the paths that wide ones do.
+pub(crate) const HELPERS: &InTurn = &InTurn { parts: 2 };
+
 impl SmallRun {
     /// Checks both passes, across a cut in the middle, against the oracle.
     pub(crate) fn check(&self, query: &Query) {
@@ -38,7 +41,8 @@ impl SmallRun {
             [(Pass::Forward, [&early, &late]), (Pass::Backward, [&late, &early])]
         {
             let (frontier, near) = cross(first, query, pass, &Frontier::default());
-            let frontier = Frontier::unpack(&frontier.pack()).expect("it was just packed");
+            let frontier =
+                Frontier::unpack(&frontier.pack(HELPERS), HELPERS).expect("it was just packed");
             let (_, far) = cross(second, query, pass, &frontier);
             let parts = if pass.is_forward() { vec![near, far] } else { vec![far, near] };
             let rows: Vec<Row> = Findings::join(parts).page(Cursor::default(), usize::MAX).rows;
@@ -75,7 +79,15 @@ pub(crate) fn cross(
     incoming: &Frontier,
 ) -> (Frontier, Findings) {
     let seeds = Span::new(0, u64::MAX);
-    let hop = Hop { summary, query, pass, seeds, pruning: None, should_stop: &|| false };
+    let hop = Hop {
+        summary,
+        query,
+        pass,
+        seeds,
+        pruning: None,
+        should_stop: &|| false,
+        helpers: HELPERS,
+    };
     let outcome = hop.launch().and_then(|launched| {
         let (outgoing, arrivals) = hop.carry(incoming, launched)?;
         Ok((outgoing, hop.harvest(&arrivals)?))

@@ -4,7 +4,7 @@
 use contrail_epoch::Logger;
 use contrail_jit::Native;
 use contrail_machine::{Address, Instruction, InstructionCount, Machine, Observer, Op, Span};
-use contrail_passes::{Cursor, Frontier, Hop, Pass};
+use contrail_passes::{Cursor, Frontier, Hop, InTurn, Pass};
 use contrail_query::{Grain, Policy, Query, Row, Selector};
 use contrail_testkit::Guest;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -64,6 +64,7 @@ fn answer(guest: &Guest, seed: u64, query: &Query, logger: &mut Logger) -> Vec<R
             seeds,
             pruning: None,
             should_stop: &|| false,
+            helpers: &InTurn { parts: 2 },
         };
         let (next, arrivals) = hop.carry(&frontier, hop.launch().unwrap()).unwrap();
         rows.extend(hop.harvest(&arrivals).unwrap().page(Cursor::default(), usize::MAX).rows);

@@ -2,24 +2,30 @@
 //! out a page at a time.
 
 use contrail_query::{Range, Row};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Interrupted,
-    id_set::{IdSet, Uniter},
-};
+use crate::{Interrupted, id_set::IdSet, labels::Label};
 
 #[derive(Debug, Default)]
 pub struct Findings {
-    /// Sinks with their sources, in ascending order of sink.
+    /// In ascending order of sink.
     found: Vec<Found>,
 }
 
-/// Consecutive identities at one end of a query, and those at the other that each is tied to.
-#[derive(Clone, Debug)]
-pub(crate) struct Found {
-    pub(crate) ids: Range,
-    pub(crate) tied: IdSet,
+/// Consecutive sinks that have the same sources.
+#[derive(Debug)]
+struct Found {
+    sinks: Range,
+    sources: Sources,
+}
+
+#[derive(Debug)]
+enum Sources {
+    /// As a forward pass brings them, shared with other sinks' sources.
+    Set(IdSet),
+    /// As a backward pass finds them: ascending, and not touching.
+    List(Vec<Range>),
 }
 
 /// The first pair that has not been read yet.
@@ -41,12 +47,12 @@ impl Findings {
     /// At most `limit` runs, from `from` on.
     pub fn page(&self, from: Cursor, mut limit: usize) -> Page {
         let mut rows = Vec::new();
-        let first = self.found.partition_point(|found| found.ids.last < from.sink);
-        for Found { ids, tied } in &self.found[first..] {
-            for sink in ids.first.max(from.sink)..=ids.last {
+        let first = self.found.partition_point(|found| found.sinks.last < from.sink);
+        for found in &self.found[first..] {
+            for sink in found.sinks.first.max(from.sink)..=found.sinks.last {
                 let mut sources = Vec::new();
                 let lowest = if sink == from.sink { from.source } else { 0 };
-                let left_out = tied.runs(lowest, limit, &mut sources);
+                let left_out = found.sources.runs(lowest, limit, &mut sources);
                 limit -= sources.len();
                 if !sources.is_empty() {
                     rows.push(Row { sink, sources });
@@ -59,60 +65,83 @@ impl Findings {
         Page { rows, next: None }
     }
 
-    /// Joins the findings of several summaries.
-    pub fn join(mut parts: Vec<Findings>) -> Findings {
-        if parts.len() == 1 {
-            return parts.remove(0);
-        }
+    /// Joins the findings of consecutive summaries, given in the order of the run.
+    pub fn join(parts: Vec<Findings>) -> Findings {
         let all: Vec<Found> = parts.into_iter().flat_map(|part| part.found).collect();
-        if all.is_sorted_by(|a, b| a.ids.last < b.ids.first) {
+        if all.is_sorted_by(|a, b| a.sinks.last < b.sinks.first) {
             return Findings { found: all };
         }
-        let cuts = Cuts::new(all.iter().map(|found| found.ids));
-        let (mut sets, mut uniter) = (vec![IdSet::Empty; cuts.len()], Uniter::default());
-        for found in &all {
-            for set in &mut sets[cuts.pieces_of(found.ids)] {
-                uniter.absorb(set, &found.tied);
+        let cuts = Cuts::new(all.iter().map(|found| found.sinks));
+        let mut lists = vec![Vec::new(); cuts.len()];
+        for found in all {
+            for list in &mut lists[cuts.pieces_of(found.sinks)] {
+                found.sources.runs(0, usize::MAX, list);
             }
         }
-        cuts.findings(sets)
+        cuts.findings(lists)
     }
 
-    pub(crate) fn by_sink(found: Vec<Found>) -> Findings {
-        Findings { found }
+    /// Takes sinks, each with a label that indexes `sets`.
+    pub(crate) fn by_sink(found: &[(Range, Label)], sets: &[IdSet]) -> Findings {
+        let with_set = |&(sinks, label): &(Range, Label)| Found {
+            sinks,
+            sources: Sources::Set(sets[label.index()].clone()),
+        };
+        Findings { found: found.iter().map(with_set).collect() }
     }
 
     /// Turns sources with their sinks inside out. Sinks that always appear together, as the
     /// digits of a number do, are handled once.
     pub(crate) fn by_source(
-        found: &[Found],
+        found: &[(Range, Label)],
+        sets: &[IdSet],
         should_stop: &dyn Fn() -> bool,
     ) -> Result<Findings, Interrupted> {
-        let mut labels = rustc_hash::FxHashMap::default();
-        for Found { tied, .. } in found {
-            labels.entry(tied.identity()).or_insert_with(|| {
-                let mut sinks = Vec::new();
-                tied.runs(0, usize::MAX, &mut sinks);
-                sinks
-            });
+        let mut sinks = vec![Vec::new(); sets.len()];
+        for (_, label) in found {
+            if sinks[label.index()].is_empty() {
+                sets[label.index()].runs(0, usize::MAX, &mut sinks[label.index()]);
+            }
         }
-        let cuts = Cuts::new(labels.values().flatten().copied());
-        let mut lists = vec![Vec::<Range>::new(); cuts.len()];
+        let cuts = Cuts::new(sinks.iter().flatten().copied());
+        let pieces: Vec<Vec<_>> = (sinks.into_iter())
+            .map(|sinks| sinks.into_iter().map(|run| cuts.pieces_of(run)).collect())
+            .collect();
+        let mut lists = vec![Vec::new(); cuts.len()];
         for batch in found.chunks(1024) {
             if should_stop() {
                 return Err(Interrupted);
             }
-            for Found { ids, tied } in batch {
-                for piece in labels[&tied.identity()].iter().flat_map(|&run| cuts.pieces_of(run)) {
-                    match lists[piece].last_mut() {
-                        Some(last) if last.last + 1 == ids.first => last.last = ids.last,
-                        _ => lists[piece].push(*ids),
-                    }
+            for &(sources, label) in batch {
+                for piece in pieces[label.index()].iter().cloned().flatten() {
+                    append(&mut lists[piece], sources);
                 }
             }
         }
-        let mut uniter = Uniter::default();
-        Ok(cuts.findings(lists.into_iter().map(|sources| uniter.set_of(&sources))))
+        Ok(cuts.findings(lists))
+    }
+}
+
+impl Sources {
+    /// As [`IdSet::runs`].
+    fn runs(&self, from: u64, limit: usize, runs: &mut Vec<Range>) -> Option<u64> {
+        let list = match self {
+            Sources::Set(set) => return set.runs(from, limit, runs),
+            Sources::List(list) => &list[list.partition_point(|run| run.last < from)..],
+        };
+        let (taken, left_out) = list.split_at(list.len().min(limit - runs.len()));
+        if let [run, rest @ ..] = taken {
+            append(runs, Range { first: run.first.max(from), last: run.last });
+            runs.extend_from_slice(rest);
+        }
+        left_out.first().map(|run| run.first.max(from))
+    }
+}
+
+fn append(list: &mut Vec<Range>, run: Range) {
+    match list.last_mut() {
+        Some(last) if last.last + 1 == run.first => last.last = run.last,
+        _ => list.push(run),
     }
 }
 
@@ -121,9 +150,10 @@ struct Cuts(Vec<u64>);
 
 impl Cuts {
     fn new(ranges: impl Iterator<Item = Range>) -> Cuts {
-        let cuts: std::collections::BTreeSet<u64> =
-            ranges.flat_map(|range| [range.first, range.last + 1]).collect();
-        Cuts(cuts.into_iter().collect())
+        let cuts: FxHashSet<u64> = ranges.flat_map(|range| [range.first, range.last + 1]).collect();
+        let mut cuts: Vec<u64> = cuts.into_iter().collect();
+        cuts.sort_unstable();
+        Cuts(cuts)
     }
 
     fn len(&self) -> usize {
@@ -136,10 +166,16 @@ impl Cuts {
     }
 
     /// Takes the sources of each piece.
-    fn findings(&self, sets: impl IntoIterator<Item = IdSet>) -> Findings {
-        let found = (self.0.windows(2).zip(sets))
-            .filter(|(_, tied)| !tied.is_empty())
-            .map(|(ends, tied)| Found { ids: Range { first: ends[0], last: ends[1] - 1 }, tied })
+    fn findings(&self, lists: Vec<Vec<Range>>) -> Findings {
+        let found = (self.0.windows(2).zip(lists))
+            .filter(|(_, list)| !list.is_empty())
+            .map(|(ends, mut list)| {
+                list.shrink_to_fit();
+                Found {
+                    sinks: Range { first: ends[0], last: ends[1] - 1 },
+                    sources: Sources::List(list),
+                }
+            })
             .collect();
         Findings { found }
     }

@@ -1,12 +1,12 @@
 //! What crosses a cut.
 
-use std::ops::Range;
-
 use contrail_epoch::Stretch;
 
 use crate::{
-    id_set::{IdSet, Uniter},
-    overlap::{Placed, outside, overlaps},
+    helpers::{Helpers, map},
+    id_set::IdSet,
+    overlap::Placed,
+    shard::{Builder, Run, SHARD_PLACES, Shard},
 };
 
 /// Locations, each with the sources that it is derived from or the sinks that use it.
@@ -15,109 +15,146 @@ use crate::{
 /// and however the run was cut elsewhere.
 #[derive(Clone, Debug, Default)]
 pub struct Frontier {
-    /// Ascending, disjoint, and with no empty label.
-    pub(crate) runs: Vec<Labelled>,
-}
-
-/// Consecutive places that have the same label.
-#[derive(Clone, Debug)]
-pub(crate) struct Labelled {
-    pub(crate) places: Range<u32>,
-    pub(crate) label: IdSet,
-}
-
-impl Placed for Labelled {
-    fn places(&self) -> Range<u32> {
-        self.places.clone()
-    }
+    /// In ascending order of number.
+    pub(crate) shards: Vec<Shard>,
 }
 
 impl Frontier {
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.shards.is_empty()
     }
 
-    /// `runs` must be disjoint.
-    pub(crate) fn from_unsorted(mut runs: Vec<Labelled>) -> Frontier {
-        runs.sort_unstable_by_key(|run| run.places.start);
-        runs.dedup_by(|next, kept| kept.extend(&next.places, &next.label));
-        Frontier { runs }
-    }
-
-    pub(crate) fn push(&mut self, places: Range<u32>, label: &IdSet) {
-        if !self.runs.last_mut().is_some_and(|last| last.extend(&places, label)) {
-            self.runs.push(Labelled { places, label: label.clone() });
-        }
-    }
-
-    pub(crate) fn within(&self, places: &[impl Placed]) -> Frontier {
-        let mut result = Frontier::default();
-        overlaps(&self.runs, places, |places, run, _| result.push(places, &run.label));
-        result
-    }
-
-    pub(crate) fn without(&self, places: &[impl Placed]) -> Frontier {
-        let mut result = Frontier::default();
-        outside(&self.runs, places, |places, run| result.push(places, &run.label));
-        result
-    }
-
-    pub(crate) fn united(self, other: Frontier, uniter: &mut Uniter) -> Frontier {
-        if self.is_empty() || other.is_empty() {
-            return if self.is_empty() { other } else { self };
-        }
-        let mut result = Frontier { runs: Vec::with_capacity(self.runs.len() + other.runs.len()) };
-        let mut sides = [self, other].map(|side| side.runs.into_iter().peekable());
-        loop {
-            let starts = sides.each_mut().map(|side| side.peek().map(|run| run.places.start));
-            let (start, [low, high]) = match (starts, sides.each_mut()) {
-                ([None, None], _) => return result,
-                ([Some(a), b], sides) if b.is_none_or(|b| a <= b) => (a, sides),
-                ([_, b], [first, second]) => {
-                    (b.expect("the second side is lower"), [second, first])
+    /// `runs` are ascending and disjoint, and their labels index `sets`.
+    pub(crate) fn from_runs(runs: &[Run], sets: &[IdSet]) -> Frontier {
+        let (mut shards, mut builder, mut number) = (Vec::new(), Builder::default(), 0);
+        // For each label, the last shard that used it and what it is called there.
+        let mut renamed = vec![None; sets.len()];
+        for run in runs {
+            let mut start = run.start;
+            while start < run.end {
+                if start / SHARD_PLACES != number {
+                    shards.extend(std::mem::take(&mut builder).finish());
+                    number = start / SHARD_PLACES;
                 }
-            };
-            let run = low.peek_mut().expect("it has a start");
-            let mut end = run.places.end;
-            match high.peek_mut() {
-                Some(other) if other.places.start == start => {
-                    end = end.min(other.places.end);
-                    let mut label = run.label.clone();
-                    uniter.absorb(&mut label, &other.label);
-                    result.push(start..end, &label);
-                    other.places.start = end;
-                }
-                other => {
-                    end = other.map_or(end, |other| end.min(other.places.start));
-                    result.push(start..end, &run.label);
-                }
-            }
-            run.places.start = end;
-            for side in [low, high] {
-                side.next_if(|run| run.places.is_empty());
+                let known = &mut renamed[run.label.index()];
+                known.take_if(|(shard, _)| *shard != number);
+                let (_, label) =
+                    *known.get_or_insert_with(|| (number, builder.label(&sets[run.label.index()])));
+                let end = run.end.min((number * SHARD_PLACES).saturating_add(SHARD_PLACES));
+                builder.push(start..end, label);
+                start = end;
             }
         }
+        shards.extend(builder.finish());
+        Frontier { shards }
+    }
+
+    pub(crate) fn run_count(&self) -> usize {
+        self.shards.iter().map(|shard| shard.runs.len()).sum()
+    }
+
+    pub(crate) fn shard(&self, number: u32) -> Option<&Shard> {
+        let index = self.shards.binary_search_by_key(&number, Shard::number).ok()?;
+        Some(&self.shards[index])
+    }
+
+    pub(crate) fn within(&self, places: &[impl Placed + Sync], helpers: &dyn Helpers) -> Frontier {
+        let threads = helpers.parts_for(self.run_count());
+        let shards = map(helpers, threads, &self.shards, |shard| shard.within(places));
+        Frontier { shards: shards.into_iter().flatten().collect() }
+    }
+
+    /// At most `parts` lists of neighbouring shards, with about as many runs in each.
+    pub(crate) fn divide(&self, parts: usize) -> Vec<&[Shard]> {
+        let share = self.run_count().div_ceil(parts.max(1));
+        let (mut lists, mut start, mut runs) = (Vec::new(), 0, 0);
+        for (index, shard) in self.shards.iter().enumerate() {
+            runs += shard.runs.len();
+            if runs >= share * (lists.len() + 1) || index + 1 == self.shards.len() {
+                lists.push(&self.shards[start..=index]);
+                start = index + 1;
+            }
+        }
+        lists
     }
 
     pub(crate) fn locations(&self) -> Vec<Stretch> {
         let mut stretches: Vec<Stretch> = Vec::new();
-        for Labelled { places, .. } in &self.runs {
+        for &Run { start, end, .. } in self.shards.iter().flat_map(|shard| shard.runs.iter()) {
             match stretches.last_mut() {
-                Some(last) if last.end == places.start => last.end = places.end,
-                _ => stretches.push(Stretch { start: places.start, end: places.end }),
+                Some(last) if last.end == start => last.end = end,
+                _ => stretches.push(Stretch { start, end }),
             }
         }
         stretches
     }
 }
 
-impl Labelled {
-    /// Takes in `places` if they follow on with the same label.
-    pub(crate) fn extend(&mut self, places: &Range<u32>, label: &IdSet) -> bool {
-        let follows = self.places.end == places.start && self.label.identity() == label.identity();
-        if follows {
-            self.places.end = places.end;
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use contrail_query::Range;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{InTurn, labels::Label};
+
+    type Model = BTreeMap<u32, BTreeSet<u64>>;
+
+    /// Gaps, lengths and labels, laid out from a little before the end of a shard.
+    fn frontier() -> impl Strategy<Value = (Frontier, Model)> {
+        prop::collection::vec((0..6_u32, 1..9_u32, 0..4_u32), 0..30).prop_map(|steps| {
+            let ids = |label: u32| Range {
+                first: u64::from(label) * 50,
+                last: 90 + 40 * u64::from(label),
+            };
+            let (mut runs, mut model, mut end) = (Vec::new(), Model::new(), SHARD_PLACES - 60);
+            for (gap, len, label) in steps {
+                let (start, Range { first, last }) = (end + gap, ids(label));
+                end = start + len;
+                runs.push(Run { start, end, label: Label(label) });
+                model.extend((start..end).map(|place| (place, (first..=last).collect())));
+            }
+            let sets: Vec<IdSet> = (0..4).map(|label| IdSet::from_range(ids(label))).collect();
+            (Frontier::from_runs(&runs, &sets), model)
+        })
+    }
+
+    fn spelt_out(shards: impl IntoIterator<Item = Shard>) -> Model {
+        let mut model = Model::new();
+        for shard in shards {
+            for run in shard.runs.iter() {
+                let mut ids = Vec::new();
+                shard.sets[run.label.index()].runs(0, usize::MAX, &mut ids);
+                for place in run.places() {
+                    assert_eq!(place / SHARD_PLACES, shard.number());
+                    assert!(model.last_key_value().is_none_or(|(&last, _)| last < place));
+                    model.insert(place, ids.iter().flat_map(|ids| ids.first..=ids.last).collect());
+                }
+            }
         }
-        follows
+        model
+    }
+
+    proptest! {
+        #[test]
+        fn shards_behave_as_one_map((a, model) in frontier(), (b, other) in frontier(), parts in 1..4_usize) {
+            let (helpers, places) = (&InTurn { parts }, b.locations());
+            let (inside, outside): (Model, Model) =
+                model.clone().into_iter().partition(|(place, _)| other.contains_key(place));
+            prop_assert_eq!(spelt_out(a.within(&places, helpers).shards), inside);
+            prop_assert_eq!(spelt_out(a.shards.iter().filter_map(|one| one.without(&places))), outside);
+
+            let unpacked = Frontier::unpack(&a.pack(helpers), helpers).unwrap();
+            prop_assert_eq!(&spelt_out(unpacked.shards), &model);
+
+            let mut union = model;
+            for (place, ids) in other {
+                union.entry(place).or_default().extend(ids);
+            }
+            let united = |number| [&a, &b].into_iter().filter_map(|one| one.shard(number).cloned()).reduce(Shard::united);
+            prop_assert_eq!(spelt_out((0..2).filter_map(united)), union);
+        }
     }
 }

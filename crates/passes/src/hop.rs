@@ -1,17 +1,20 @@
 //! One pass's work at one summary.
 
-use std::{fmt, ops::Range as Offsets};
+use std::fmt;
 
-use contrail_epoch::{BLOCK, Events, Ports, Reach, Stretch, Summary};
-use contrail_machine::{Event, Span};
-use contrail_query::{Grain, Query, Range, Selector};
+use contrail_epoch::{BLOCK, Ports, Reach, Stretch, Summary};
+use contrail_machine::Span;
+use contrail_query::{Query, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Findings, Frontier, Interrupted,
-    findings::Found,
-    id_set::{IdSet, Uniter},
-    overlap::{overlaps, reaching_past},
+    Findings, Frontier, Helpers, InTurn, Interrupted,
+    helpers::map,
+    id_set::IdSet,
+    labels::Label,
+    repetition::Repetition,
+    shard::Shard,
+    side::Side,
     sweep::{Route, Sweep},
 };
 
@@ -36,7 +39,8 @@ pub struct Hop<'a> {
     pub seeds: Span,
     /// What the pruning pass left of this summary, if there was one before this pass.
     pub pruning: Option<&'a Pruning>,
-    pub should_stop: &'a dyn Fn() -> bool,
+    pub should_stop: &'a (dyn Fn() -> bool + Sync),
+    pub helpers: &'a dyn Helpers,
 }
 
 /// The part of a neighbour's frontier that matters to one summary.
@@ -44,7 +48,7 @@ pub struct Hop<'a> {
 pub struct Arrivals {
     frontier: Frontier,
     /// In the pruning pass, the entries that are used here and not later.
-    last_uses: Vec<Stretch>,
+    last_uses: Frontier,
 }
 
 /// The parts of one summary that some sink uses.
@@ -55,13 +59,8 @@ pub struct Pruning {
     last_uses: Vec<Stretch>,
 }
 
-/// A summary's inputs or outputs, and the query's selector for them.
-#[derive(Clone, Copy)]
-struct Side<'a> {
-    ports: &'a Ports,
-    events: &'a Events,
-    selector: &'a Selector,
-}
+/// Sweeping from one run costs about as much as merging this many.
+const SWEEP_COST_IN_RUNS: usize = 16;
 
 impl Pass {
     pub fn is_forward(self) -> bool {
@@ -72,10 +71,9 @@ impl Pass {
 impl<'a> Hop<'a> {
     /// What the summary's own seeds add to the frontier that leaves it.
     pub fn launch(&self) -> Result<Frontier, Interrupted> {
-        let (far_side, toward) = self.far_side();
-        let mut sweep = self.sweep(toward);
+        let mut sweep = self.sweep(self.far_side().1, self.should_stop);
         self.seed(&mut sweep);
-        sweep.run_to(far_side, self.should_stop)
+        self.leave(sweep, |_, _| {})
     }
 
     /// The frontier that leaves the summary, given the one that comes to it and its own launch.
@@ -84,34 +82,37 @@ impl<'a> Hop<'a> {
         incoming: &Frontier,
         launched: Frontier,
     ) -> Result<(Frontier, Arrivals), Interrupted> {
-        let frontier = incoming.within(self.near_side().by_place());
-        let (far_side, toward) = self.far_side();
-        let mut sweep = self.sweep(toward);
-        sweep.add_frontier(&frontier, self.near_side());
-        let mut made =
-            sweep.run_to(far_side, self.should_stop)?.united(launched, &mut sweep.uniter);
+        let frontier = incoming.within(self.near_side().by_place(), self.helpers);
+        let mut made = self.transfer(&frontier)?;
+        made.push(launched);
 
-        let mut untouched = incoming.without(&self.summary.written);
-        if let Some(pruning) = self.pruning {
-            made = made.within(&pruning.exits);
-            untouched = untouched.without(&pruning.last_uses);
+        let all = || made.iter().chain([incoming]);
+        let mut numbers: Vec<u32> = all().flat_map(|one| &one.shards).map(Shard::number).collect();
+        numbers.sort_unstable();
+        numbers.dedup();
+        let threads = self.helpers.parts_for(all().map(Frontier::run_count).sum());
+        let crossed = map(self.helpers, threads, &numbers, |&number| {
+            let made = made.iter().filter_map(|one| one.shard(number).cloned());
+            self.cross(incoming.shard(number), made.reduce(Shard::united))
+        });
+
+        let (mut outgoing, mut last_uses) = (Frontier::default(), Frontier::default());
+        for [leaving, last_used] in crossed {
+            outgoing.shards.extend(leaving);
+            last_uses.shards.extend(last_used);
         }
-        let last_uses = match self.pass {
-            Pass::Prune => made.without(&incoming.runs).locations(),
-            Pass::Backward | Pass::Forward => Vec::new(),
-        };
-        Ok((untouched.united(made, &mut sweep.uniter), Arrivals { frontier, last_uses }))
+        Ok((outgoing, Arrivals { frontier, last_uses }))
     }
 
     /// The pruning pass's last step, where the others harvest.
     pub fn prune(&self, arrivals: &Arrivals) -> Result<Pruning, Interrupted> {
         assert_eq!(self.pass, Pass::Prune);
-        let mut sweep = self.sweep(Reach::FROM_ANYWHERE);
+        let mut sweep = self.sweep(Reach::FROM_ANYWHERE, self.should_stop);
         self.seed(&mut sweep);
-        sweep.add_frontier(&arrivals.frontier, self.near_side());
+        sweep.add_shards(&arrivals.frontier.shards, self.near_side());
         let mut vertices = vec![0; self.summary.vertex_count().div_ceil(BLOCK as usize)];
-        sweep.run(self.should_stop, |number, block| vertices[number as usize] = block.reached)?;
-        let (exits, last_uses) = (arrivals.frontier.locations(), arrivals.last_uses.clone());
+        sweep.run(|block, reached| vertices[block as usize] = reached)?;
+        let (exits, last_uses) = (arrivals.frontier.locations(), arrivals.last_uses.locations());
         Ok(Pruning { vertices, exits, last_uses })
     }
 
@@ -122,89 +123,80 @@ impl<'a> Hop<'a> {
             true => (self.sinks(), Reach::TO_OUTPUT),
             false => (self.sources(), Reach::FROM_INPUT),
         };
-        let mut sweep = self.sweep(toward);
+        let mut sweep = self.sweep(toward, self.should_stop);
         self.seed(&mut sweep);
-        sweep.add_frontier(&arrivals.frontier, self.near_side());
-        let reached = sweep.run_to(side.ports, self.should_stop)?;
-        let found = self.selected(side, &reached, &mut sweep.uniter);
+        sweep.add_shards(&arrivals.frontier.shards, self.near_side());
+        let reached = sweep.run_to(side.ports, |_, _| {})?;
+        let found = side.selected(&reached, &mut sweep.labels);
         match self.pass.is_forward() {
-            true => Ok(Findings::by_sink(found)),
-            false => Findings::by_source(&found, self.should_stop),
+            true => Ok(Findings::by_sink(&found, sweep.labels.sets())),
+            false => Findings::by_source(&found, sweep.labels.sets(), self.should_stop),
         }
+    }
+
+    /// Takes arrivals through the transfer graph. The result is the union of the frontiers.
+    fn transfer(&self, arrivals: &Frontier) -> Result<Vec<Frontier>, Interrupted> {
+        let sweep_parts = |parts: &[&[Shard]], repetition: &Repetition| {
+            let should_stop = || repetition.is_excessive() || (self.should_stop)();
+            let swept = map(self.helpers, parts.len(), parts, |shards| {
+                let mut sweep = self.sweep(self.far_side().1, &should_stop);
+                sweep.add_shards(shards, self.near_side());
+                self.leave(sweep, |block, reached| repetition.note(block, reached))
+            });
+            swept.into_iter().collect()
+        };
+        let parts = self.helpers.parts_for(arrivals.run_count() * SWEEP_COST_IN_RUNS);
+        let repetition = Repetition::default();
+        match sweep_parts(&arrivals.divide(parts), &repetition) {
+            Err(Interrupted) if repetition.is_excessive() => {
+                sweep_parts(&arrivals.divide(1), &Repetition::default())
+            }
+            swept => swept,
+        }
+    }
+
+    /// Sweeps to the far side.
+    fn leave(
+        &self,
+        mut sweep: Sweep<'_>,
+        visit: impl FnMut(u32, u64),
+    ) -> Result<Frontier, Interrupted> {
+        let runs = sweep.run_to(self.far_side().0, visit)?;
+        let made = Frontier::from_runs(&runs, sweep.labels.sets());
+        Ok(match self.pruning {
+            Some(pruning) => made.within(&pruning.exits, &InTurn { parts: 1 }),
+            None => made,
+        })
+    }
+
+    /// What leaves of one shard and, in the pruning pass, its last uses.
+    fn cross(&self, incoming: Option<&Shard>, made: Option<Shard>) -> [Option<Shard>; 2] {
+        let mut untouched = incoming.and_then(|incoming| incoming.without(&self.summary.written));
+        if let Some(pruning) = self.pruning {
+            untouched = untouched.and_then(|untouched| untouched.without(&pruning.last_uses));
+        }
+        let used_later = incoming.map_or(&[][..], |incoming| &incoming.runs);
+        let last_uses = made
+            .as_ref()
+            .filter(|_| self.pass == Pass::Prune)
+            .and_then(|made| made.without(used_later));
+        [untouched.into_iter().chain(made).reduce(Shard::united), last_uses]
     }
 
     fn seed(&self, sweep: &mut Sweep<'_>) {
         let side = if self.pass.is_forward() { self.sources() } else { self.sinks() };
-        let (mut selected, mut stretches) = (Vec::new(), Vec::new());
-        let mut ports = side.ports.by_place();
-        let [first, end] =
-            [self.seeds.start, self.seeds.end].map(|at| side.events.count_before(at));
-        for (event, offsets) in (first..end).map(|index| side.events.get(index)) {
-            side.selector.select(&event, &mut selected);
-            if selected.is_empty() {
-                continue;
+        let (mut last_ids, mut label) = (None, Label::NONE);
+        side.for_each_seed(self.seeds, |vertex, ids| {
+            let ids = if self.pass == Pass::Prune { Range::only(0) } else { ids };
+            if last_ids.replace(ids) != Some(ids) {
+                sweep.labels.release(label);
+                label = sweep.labels.insert(IdSet::from_range(ids));
             }
-            stretches.clear();
-            stretches.extend(selected.iter().map(|part| Stretch {
-                start: offsets.start + part.start,
-                end: offsets.start + part.end,
-            }));
-            ports = reaching_past(ports, offsets.start);
-            overlaps(&stretches, ports, |places, _, port| {
-                let width = if port.has_one_vertex() { places.len() } else { 1 };
-                for place in places.step_by(width) {
-                    let ids = match self.pass {
-                        Pass::Prune => Range::only(0),
-                        _ => self.ids(side, &event, place..place + width as u32),
-                    };
-                    sweep.add(port.vertex_at(place), &IdSet::from_range(ids));
-                }
-            });
-        }
+            sweep.add(vertex, label);
+        });
     }
 
-    /// Keeps the reached bytes that the query selects, and names them by its grain.
-    fn selected(&self, side: Side<'_>, reached: &Frontier, uniter: &mut Uniter) -> Vec<Found> {
-        let (mut found, mut selected) = (Vec::<Found>::new(), Vec::new());
-        let mut current: Option<(Event, Offsets<u32>)> = None;
-        for run in &reached.runs {
-            let mut start = run.places.start;
-            while start < run.places.end {
-                current.take_if(|(_, offsets)| offsets.end <= start);
-                let (event, offsets) = current.get_or_insert_with(|| {
-                    let (event, offsets) = side.events.get(side.events.index_at(start));
-                    side.selector.select(&event, &mut selected);
-                    (event, offsets)
-                });
-                for part in &selected {
-                    let places = start.max(offsets.start + part.start)
-                        ..run.places.end.min(offsets.start + part.end);
-                    if places.is_empty() {
-                        continue;
-                    }
-                    let ids = self.ids(side, event, places);
-                    match found.last_mut() {
-                        Some(last) if last.ids == ids => uniter.absorb(&mut last.tied, &run.label),
-                        _ => found.push(Found { ids, tied: run.label.clone() }),
-                    }
-                }
-                start = offsets.end;
-            }
-        }
-        found
-    }
-
-    fn ids(&self, side: Side<'_>, event: &Event, offsets: Offsets<u32>) -> Range {
-        match self.query.grain {
-            Grain::Event => Range::only(event.number.0),
-            Grain::Byte => Range {
-                first: side.events.position(offsets.start).0,
-                last: side.events.position(offsets.end - 1).0,
-            },
-        }
-    }
-
-    fn sweep(&self, toward: Reach) -> Sweep<'a> {
+    fn sweep<'b>(&'b self, toward: Reach, should_stop: &'b dyn Fn() -> bool) -> Sweep<'b> {
         let Hop { summary, pass, pruning, .. } = *self;
         Sweep::new(Route {
             edges: if pass.is_forward() { &summary.children } else { &summary.parents },
@@ -212,6 +204,7 @@ impl<'a> Hop<'a> {
             reach: &summary.reach,
             toward,
             allowed: pruning.map(|pruning| &pruning.vertices[..]),
+            should_stop,
         })
     }
 
@@ -228,12 +221,12 @@ impl<'a> Hop<'a> {
 
     fn sources(&self) -> Side<'a> {
         let Summary { inputs: ports, input_events: events, .. } = self.summary;
-        Side { ports, events, selector: &self.query.sources }
+        Side { ports, events, selector: &self.query.sources, grain: self.query.grain }
     }
 
     fn sinks(&self) -> Side<'a> {
         let Summary { outputs: ports, output_events: events, .. } = self.summary;
-        Side { ports, events, selector: &self.query.sinks }
+        Side { ports, events, selector: &self.query.sinks, grain: self.query.grain }
     }
 }
 

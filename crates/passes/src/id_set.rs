@@ -63,10 +63,6 @@ impl IdSet {
         IdSet::branch(start, level, halves.map(IdSet::from_range))
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        matches!(self, IdSet::Empty)
-    }
-
     pub(crate) fn identity(&self) -> Identity {
         match *self {
             IdSet::Empty => (0, 0, 0),
@@ -164,33 +160,11 @@ enum Outcome {
 }
 
 impl Uniter {
-    #[inline]
-    pub(crate) fn absorb(&mut self, set: &mut IdSet, other: &IdSet) {
-        if set.is_empty() {
-            return set.clone_from(other);
-        }
+    pub(crate) fn union(&mut self, a: &IdSet, b: &IdSet) -> IdSet {
         if self.remembered.len() > MOST_REMEMBERED {
             self.remembered.clear();
         }
-        match self.unite(set, other) {
-            Outcome::Either | Outcome::First => {}
-            Outcome::Second => set.clone_from(other),
-            Outcome::New(union) => *set = union,
-        }
-    }
-
-    /// `runs` must be in ascending order for this to take linear time.
-    pub(crate) fn set_of(&mut self, runs: &[Range]) -> IdSet {
-        match runs {
-            [] => IdSet::Empty,
-            [run] => IdSet::from_range(*run),
-            _ => {
-                let (low, high) = runs.split_at(runs.len() / 2);
-                let (mut low, high) = (self.set_of(low), self.set_of(high));
-                self.absorb(&mut low, &high);
-                low
-            }
-        }
+        self.unite(a, b).into_set(a, b)
     }
 
     fn unite(&mut self, a: &IdSet, b: &IdSet) -> Outcome {
@@ -321,9 +295,8 @@ mod tests {
             }
             let mut uniter = Uniter::default();
             for (a, b) in unions {
-                let ((mut set, model), other) = (sets[a % sets.len()].clone(), &sets[b % sets.len()]);
-                uniter.absorb(&mut set, &other.0);
-                sets.push((set, &model | &other.1));
+                let (one, other) = (&sets[a % sets.len()], &sets[b % sets.len()]);
+                sets.push((uniter.union(&one.0, &other.0), &one.1 | &other.1));
             }
             for (set, model) in sets {
                 let expected: Vec<u64> = model.range(base + from..).copied().collect();
@@ -347,10 +320,8 @@ mod tests {
         let mut counters = [IdSet::Empty, IdSet::Empty];
         for step in 0..STEPS {
             let member = IdSet::from_range(Range::only(step as u64 * 40));
-            uniter.absorb(&mut counters[step % 2], &member);
-            let mut sum = counters[0].clone();
-            uniter.absorb(&mut sum, &counters[1]);
-            sums.push(sum);
+            counters[step % 2] = uniter.union(&counters[step % 2], &member);
+            sums.push(uniter.union(&counters[0], &counters[1]));
         }
         // With nothing remembered, each sum is a fresh tree of thousands of branches.
         let mut branches = BTreeSet::new();

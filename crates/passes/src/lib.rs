@@ -10,14 +10,20 @@
 
 mod findings;
 mod frontier;
+mod helpers;
 mod hop;
 mod id_set;
+mod labels;
 mod overlap;
 mod packing;
+mod repetition;
+mod shard;
+mod side;
 mod sweep;
 
 pub use findings::{Cursor, Findings, Page};
 pub use frontier::Frontier;
+pub use helpers::{Helpers, InTurn};
 pub use hop::{Arrivals, Hop, Pass, Pruning};
 pub use packing::MalformedFrontier;
 pub use sweep::Interrupted;

@@ -5,12 +5,12 @@
 //! costs one sequential sweep, and nothing has to choose between the two.
 
 use contrail_epoch::{Adjacency, BLOCK, Ports, Reach, Vertex};
+use rustc_hash::FxHashMap;
 
 use crate::{
-    Frontier,
-    frontier::Labelled,
-    id_set::{IdSet, Uniter},
+    labels::{Label, Labels},
     overlap::overlaps,
+    shard::{Run, Shard},
 };
 
 /// The work was told to stop.
@@ -19,13 +19,8 @@ pub struct Interrupted;
 
 pub(crate) struct Sweep<'a> {
     route: Route<'a>,
-    /// For each block of vertices, 1 more than its index in `blocks`, or 0.
-    directory: Vec<u32>,
-    /// A bit for each block that is waiting.
-    waiting: Vec<u64>,
-    blocks: Vec<Block>,
-    spare: Vec<u32>,
-    pub(crate) uniter: Uniter,
+    groups: Vec<Option<Box<Group>>>,
+    pub(crate) labels: Labels,
 }
 
 /// Which way a sweep goes, and which vertices are worth visiting.
@@ -37,142 +32,170 @@ pub(crate) struct Route<'a> {
     pub(crate) toward: Reach,
     /// If given, only the vertices whose bits are set.
     pub(crate) allowed: Option<&'a [u64]>,
+    pub(crate) should_stop: &'a dyn Fn() -> bool,
 }
 
-pub(crate) struct Block {
-    pub(crate) reached: u64,
-    labels: [IdSet; BLOCK as usize],
+/// Consecutive blocks, with a bit for each that is waiting to be swept.
+struct Group {
+    waiting: u64,
+    blocks: [Option<Box<Block>>; GROUP as usize],
 }
 
+struct Block {
+    reached: u64,
+    labels: [Label; BLOCK as usize],
+}
+
+const GROUP: u32 = u64::BITS;
 /// Blocks swept between two looks at whether to stop.
 const BLOCKS_PER_POLL: u32 = 256;
 
 impl<'a> Sweep<'a> {
     pub(crate) fn new(route: Route<'a>) -> Sweep<'a> {
-        let blocks = route.reach.len().div_ceil(BLOCK as usize);
-        Sweep {
-            route,
-            directory: vec![0; blocks],
-            waiting: vec![0; blocks.div_ceil(64)],
-            blocks: Vec::new(),
-            spare: Vec::new(),
-            uniter: Uniter::default(),
-        }
+        let groups = (0..route.reach.len().div_ceil((BLOCK * GROUP) as usize)).map(|_| None);
+        Sweep { groups: groups.collect(), route, labels: Labels::new() }
     }
 
-    pub(crate) fn add_frontier(&mut self, frontier: &Frontier, ports: &Ports) {
-        overlaps(&frontier.runs, ports.by_place(), |places, run, port| {
-            let distinct = if port.has_one_vertex() { 1 } else { places.len() };
-            for place in places.take(distinct) {
-                self.add(port.vertex_at(place), &run.label);
-            }
-        });
+    pub(crate) fn add_shards(&mut self, shards: &[Shard], ports: &Ports) {
+        let mut known = FxHashMap::default();
+        for shard in shards {
+            let mut renamed = vec![None; shard.sets.len()];
+            overlaps(&shard.runs, ports.by_place(), |places, run, port| {
+                let label = *renamed[run.label.index()].get_or_insert_with(|| {
+                    let set = &shard.sets[run.label.index()];
+                    *known.entry(set.identity()).or_insert_with(|| self.labels.insert(set.clone()))
+                });
+                let distinct = if port.has_one_vertex() { 1 } else { places.len() };
+                for place in places.take(distinct) {
+                    self.add(port.vertex_at(place), label);
+                }
+            });
+        }
+        known.into_values().for_each(|label| self.labels.release(label));
     }
 
     #[inline]
-    pub(crate) fn add(&mut self, vertex: Vertex, label: &IdSet) {
-        let (block, offset) = ((vertex.0 / BLOCK) as usize, vertex.0 % BLOCK);
-        if !self.route.reach[vertex.0 as usize].has(self.route.toward)
-            || self.route.allowed.is_some_and(|allowed| allowed[block] >> offset & 1 == 0)
-        {
+    pub(crate) fn add(&mut self, vertex: Vertex, label: Label) {
+        if !self.route.admits(vertex) {
             return;
         }
-        if self.directory[block] == 0 {
-            self.open(block);
-        }
-        let block = &mut self.blocks[self.directory[block] as usize - 1];
-        block.reached |= 1 << offset;
-        self.uniter.absorb(&mut block.labels[offset as usize], label);
+        let number = vertex.0 / BLOCK;
+        let group = self.groups[(number / GROUP) as usize].get_or_insert_with(Group::new);
+        group.waiting |= 1 << (number % GROUP);
+        let block = group.blocks[(number % GROUP) as usize].get_or_insert_with(Block::new);
+        block.add(vertex, label, &mut self.labels);
     }
 
-    /// Sweeps, and returns the labels that reach `ports`.
+    /// Sweeps, and returns the labels that reach `ports`, in ascending order of place. `visit` is
+    /// as in [`Sweep::run`].
     pub(crate) fn run_to(
         &mut self,
         ports: &Ports,
-        should_stop: &dyn Fn() -> bool,
-    ) -> Result<Frontier, Interrupted> {
-        let mut runs: Vec<Labelled> = Vec::new();
-        self.run(should_stop, |number, block| {
+        mut visit: impl FnMut(u32, u64),
+    ) -> Result<Vec<Run>, Interrupted> {
+        let (mut runs, mut found, ascending) = (Vec::new(), Vec::new(), self.route.ascending);
+        self.run_blocks(|number, block, labels| {
+            visit(number, block.reached);
             for port in ports.in_block(number) {
                 let places = port.places();
                 let width = if port.has_one_vertex() { places.len() } else { 1 };
                 for place in places.step_by(width) {
-                    let offset = port.vertex_at(place).0 % BLOCK;
-                    if block.reached >> offset & 1 == 0 {
-                        continue;
-                    }
-                    let (places, label) =
-                        (place..place + width as u32, &block.labels[offset as usize]);
-                    if !runs.last_mut().is_some_and(|last| last.extend(&places, label)) {
-                        runs.push(Labelled { places, label: label.clone() });
+                    let label = block.labels[(port.vertex_at(place).0 % BLOCK) as usize];
+                    if label != Label::NONE {
+                        Run::append(&mut found, place..place + width as u32, label);
                     }
                 }
             }
+            // Vertices mostly follow the order of their places, and the sort below notices that.
+            if !ascending {
+                found.reverse();
+            }
+            runs.extend(found.drain(..).inspect(|run| _ = labels.hold(run.label)));
         })?;
-        Ok(Frontier::from_unsorted(runs))
+        runs.sort_unstable_by_key(|run| run.start);
+        Ok(runs)
     }
 
-    /// Sweeps, and shows each reached block once its labels are final.
-    pub(crate) fn run(
+    /// Sweeps, and shows the number of each reached block with a bit for each reached vertex.
+    pub(crate) fn run(&mut self, mut visit: impl FnMut(u32, u64)) -> Result<(), Interrupted> {
+        self.run_blocks(|number, block, _| visit(number, block.reached))
+    }
+
+    fn run_blocks(
         &mut self,
-        should_stop: &dyn Fn() -> bool,
-        mut finished: impl FnMut(u32, &Block),
+        mut finished: impl FnMut(u32, &Block, &mut Labels),
     ) -> Result<(), Interrupted> {
-        let (words, mut swept) = (self.waiting.len(), 0_u32);
-        for step in 0..words {
-            let word = if self.route.ascending { step } else { words - 1 - step };
-            while let Some(bit) = self.next_bit(self.waiting[word]) {
-                let number = word as u32 * 64 + bit;
-                let slot = self.directory[number as usize] - 1;
-                self.sweep_block(number, slot as usize);
-
-                let block = &mut self.blocks[slot as usize];
-                finished(number, block);
-                while block.reached != 0 {
-                    block.labels[block.reached.trailing_zeros() as usize] = IdSet::Empty;
-                    block.reached &= block.reached - 1;
+        let (groups, mut swept) = (self.groups.len(), 0_u32);
+        for step in 0..groups {
+            let index = if self.route.ascending { step } else { groups - 1 - step };
+            while let Some((number, mut block)) = self.take_next_block(index) {
+                self.sweep_block(number, &mut block);
+                finished(number, &block, &mut self.labels);
+                while let Some(offset) = self.route.next_bit(block.reached) {
+                    self.labels.release(block.labels[offset as usize]);
+                    block.reached ^= 1 << offset;
                 }
-                self.spare.push(slot);
-                self.directory[number as usize] = 0;
-                self.waiting[word] &= !(1 << bit);
-
                 swept += 1;
-                if swept.is_multiple_of(BLOCKS_PER_POLL) && should_stop() {
+                if swept.is_multiple_of(BLOCKS_PER_POLL) && (self.route.should_stop)() {
                     return Err(Interrupted);
                 }
             }
+            self.groups[index] = None;
         }
         Ok(())
     }
 
-    fn sweep_block(&mut self, number: u32, slot: usize) {
+    fn take_next_block(&mut self, index: usize) -> Option<(u32, Box<Block>)> {
+        let group = self.groups[index].as_mut()?;
+        let bit = self.route.next_bit(group.waiting)?;
+        group.waiting ^= 1 << bit;
+        Some((index as u32 * GROUP + bit, group.blocks[bit as usize].take()?))
+    }
+
+    fn sweep_block(&mut self, number: u32, block: &mut Block) {
         let mut done = 0;
-        while let Some(offset) = self.next_bit(self.blocks[slot].reached & !done) {
+        while let Some(offset) = self.route.next_bit(block.reached & !done) {
             done |= 1 << offset;
-            let targets = self.route.edges.of(number * BLOCK + offset);
-            if targets.is_empty() {
-                continue;
+            let label = block.labels[offset as usize];
+            for &target in self.route.edges.of(number * BLOCK + offset) {
+                if target / BLOCK != number {
+                    self.add(Vertex(target), label);
+                } else if self.route.admits(Vertex(target)) {
+                    block.add(Vertex(target), label, &mut self.labels);
+                }
             }
-            let label = std::mem::take(&mut self.blocks[slot].labels[offset as usize]);
-            for &target in targets {
-                self.add(Vertex(target), &label);
-            }
-            self.blocks[slot].labels[offset as usize] = label;
         }
+    }
+}
+
+impl Route<'_> {
+    #[inline]
+    fn admits(&self, vertex: Vertex) -> bool {
+        let is_set =
+            |bits: &[u64]| bits[(vertex.0 / BLOCK) as usize] >> (vertex.0 % BLOCK) & 1 == 1;
+        self.allowed.is_none_or(is_set) && self.reach[vertex.0 as usize].has(self.toward)
     }
 
     fn next_bit(&self, bits: u64) -> Option<u32> {
         let highest = bits.checked_ilog2()?;
-        Some(if self.route.ascending { bits.trailing_zeros() } else { highest })
+        Some(if self.ascending { bits.trailing_zeros() } else { highest })
+    }
+}
+
+impl Group {
+    fn new() -> Box<Group> {
+        Box::new(Group { waiting: 0, blocks: [const { None }; GROUP as usize] })
+    }
+}
+
+impl Block {
+    fn new() -> Box<Block> {
+        Box::new(Block { reached: 0, labels: [Label::NONE; BLOCK as usize] })
     }
 
-    fn open(&mut self, block: usize) {
-        let slot = self.spare.pop().unwrap_or_else(|| {
-            self.blocks
-                .push(Block { reached: 0, labels: [const { IdSet::Empty }; BLOCK as usize] });
-            self.blocks.len() as u32 - 1
-        });
-        self.directory[block] = slot + 1;
-        self.waiting[block / 64] |= 1 << (block % 64);
+    #[inline]
+    fn add(&mut self, vertex: Vertex, label: Label, labels: &mut Labels) {
+        self.reached |= 1 << (vertex.0 % BLOCK);
+        labels.absorb(&mut self.labels[(vertex.0 % BLOCK) as usize], label);
     }
 }

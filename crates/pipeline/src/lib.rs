@@ -25,6 +25,7 @@ mod units;
 mod worker;
 
 pub use build::{Build, BuildControl};
+pub use contrail_passes::{Helpers, InTurn};
 pub use coordinator::{Admission, Answer, Layout, Progress};
 pub use job::{Extent, Failure, Job, Series};
 pub use message::{Lane, Message};

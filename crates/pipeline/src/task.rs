@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use contrail_epoch::Summary;
-use contrail_passes::{Arrivals, Findings, Frontier, Hop, Interrupted, Pass, Pruning};
+use contrail_passes::{Arrivals, Findings, Frontier, Helpers, Hop, Interrupted, Pass, Pruning};
 
 use crate::{Failure, Job};
 
@@ -136,9 +136,9 @@ impl Step {
     }
 
     /// `out_of_memory` is asked now and then, and fails the step when it says yes.
-    pub fn run(self, out_of_memory: &dyn Fn() -> bool) -> Finished {
+    pub fn run(self, out_of_memory: &(dyn Fn() -> bool + Sync), helpers: &dyn Helpers) -> Finished {
         let control = self.control;
-        let outcome = self.work.run(&|| control.is_abandoned() || out_of_memory());
+        let outcome = self.work.run(&|| control.is_abandoned() || out_of_memory(), helpers);
         let outcome = outcome.map_err(|mishap| match mishap {
             Mishap::Abandoned if !control.is_abandoned() => Mishap::Failed(Failure::OverBudget(
                 "its passes need more memory than there is; select fewer bytes, or use event grain"
@@ -158,15 +158,19 @@ impl Product {
 }
 
 impl Work {
-    fn run(self, stop: &dyn Fn() -> bool) -> Result<Product, Mishap> {
+    fn run(
+        self,
+        stop: &(dyn Fn() -> bool + Sync),
+        helpers: &dyn Helpers,
+    ) -> Result<Product, Mishap> {
         Ok(match self {
             Work::Launch(site) => {
-                Product::Launched(site.pass, site.each(stop, |hop, _| hop.launch())?)
+                Product::Launched(site.pass, site.each(stop, helpers, |hop, _| hop.launch())?)
             }
             Work::Carry { site, incoming, mut launched } => {
-                let incoming = incoming.open()?;
+                let incoming = incoming.open(helpers)?;
                 let mut outgoing = None;
-                let arrivals = site.each(stop, |hop, index| {
+                let arrivals = site.each(stop, helpers, |hop, index| {
                     let launched = std::mem::take(&mut launched[index]);
                     let (next, arrivals) =
                         hop.carry(outgoing.as_ref().unwrap_or(&*incoming), launched)?;
@@ -176,15 +180,15 @@ impl Work {
                 let outgoing = outgoing.expect("an epoch has at least one summary");
                 Product::Carried { pass: site.pass, outgoing, arrivals: arrivals.into() }
             }
-            Work::Prune { site, arrivals } => {
-                Product::Pruned(site.each(stop, |hop, index| hop.prune(&arrivals[index]))?.into())
-            }
+            Work::Prune { site, arrivals } => Product::Pruned(
+                site.each(stop, helpers, |hop, index| hop.prune(&arrivals[index]))?.into(),
+            ),
             Work::Harvest { site, arrivals } => {
-                let parts = site.each(stop, |hop, index| hop.harvest(&arrivals[index]))?;
+                let parts = site.each(stop, helpers, |hop, index| hop.harvest(&arrivals[index]))?;
                 Product::Harvested(Findings::join(parts))
             }
             Work::Pack(frontier) => {
-                let bytes = Bytes::from(frontier.pack());
+                let bytes = Bytes::from(frontier.pack(helpers));
                 Product::Packed(Parcel::Packed { digest: blake3::hash(&bytes).into(), bytes })
             }
         })
@@ -196,7 +200,8 @@ impl Site {
     /// results in the order of the run.
     fn each<T>(
         &self,
-        should_stop: &dyn Fn() -> bool,
+        should_stop: &(dyn Fn() -> bool + Sync),
+        helpers: &dyn Helpers,
         mut visit: impl FnMut(Hop<'_>, usize) -> Result<T, Interrupted>,
     ) -> Result<Vec<T>, Mishap> {
         let (count, pass) = (self.sealed.summary_count(), self.pass);
@@ -213,6 +218,7 @@ impl Site {
                 seeds: self.job.seeds(pass),
                 pruning: self.pruning.as_ref().map(|pruning| &pruning[index]),
                 should_stop,
+                helpers,
             };
             results.push(visit(hop, index).map_err(|Interrupted| Mishap::Abandoned)?);
         }
@@ -224,13 +230,13 @@ impl Site {
 }
 
 impl Parcel {
-    fn open(self) -> Result<Arc<Frontier>, Mishap> {
+    fn open(self, helpers: &dyn Helpers) -> Result<Arc<Frontier>, Mishap> {
         let crashed = |reason: String| Mishap::Failed(Failure::Crashed(reason));
         match self {
             Parcel::Open(frontier) => Ok(frontier),
-            Parcel::Packed { bytes, .. } => {
-                Frontier::unpack(&bytes).map(Arc::new).map_err(|error| crashed(error.to_string()))
-            }
+            Parcel::Packed { bytes, .. } => Frontier::unpack(&bytes, helpers)
+                .map(Arc::new)
+                .map_err(|error| crashed(error.to_string())),
         }
     }
 }

@@ -127,7 +127,7 @@ impl Cluster {
     pub(super) fn finish_step(&mut self, id: NodeId, step: Step) {
         let is_out_of_memory = self.random.random_bool(self.network.weather.task_failure / 4.0);
         self.tally.add("fault: a task fails", usize::from(is_out_of_memory));
-        let finished = step.run(&|| is_out_of_memory);
+        let finished = step.run(&|| is_out_of_memory, &contrail_pipeline::InTurn { parts: 3 });
         self.with_peer(id, |peer| peer.finish(finished));
     }
 

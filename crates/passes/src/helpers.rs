@@ -1,0 +1,52 @@
+//! Other threads for the steps that a whole query waits for. This crate starts none of its own.
+
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+pub trait Helpers: Sync {
+    /// Into how many parts it is worth dividing work that is like merging this many runs.
+    fn parts_for(&self, runs: usize) -> usize;
+    /// Calls `work` on this thread and on fewer than `threads` others, and waits for them all.
+    fn share(&self, threads: usize, work: &(dyn Fn() + Sync));
+}
+
+/// Divides all work into the same number of parts, and does them in turn on the caller's thread.
+#[derive(Clone, Copy, Debug)]
+pub struct InTurn {
+    pub parts: usize,
+}
+
+impl Helpers for InTurn {
+    fn parts_for(&self, _runs: usize) -> usize {
+        self.parts
+    }
+
+    fn share(&self, _threads: usize, work: &(dyn Fn() + Sync)) {
+        work();
+    }
+}
+
+/// Applies `act` to each item, on at most `threads` threads.
+pub(crate) fn map<T: Sync, R: Send + Sync>(
+    helpers: &dyn Helpers,
+    threads: usize,
+    items: &[T],
+    act: impl Fn(&T) -> R + Sync,
+) -> Vec<R> {
+    let threads = threads.min(items.len());
+    if threads <= 1 {
+        return items.iter().map(act).collect();
+    }
+    let results: Vec<OnceLock<R>> = items.iter().map(|_| OnceLock::new()).collect();
+    let next = AtomicUsize::new(0);
+    helpers.share(threads, &|| {
+        loop {
+            let index = next.fetch_add(1, Relaxed);
+            let Some(item) = items.get(index) else { return };
+            results[index].get_or_init(|| act(item));
+        }
+    });
+    results.into_iter().map(|result| result.into_inner().expect("all were waited for")).collect()
+}

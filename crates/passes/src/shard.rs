@@ -1,0 +1,173 @@
+//! The part of a frontier that lies in one aligned range of locations.
+//!
+//! Most of a wide frontier only passes through an epoch. Runs are plain numbers, so that this costs
+//! a copy, and each shard lists its own sets, so that shards can be worked on side by side.
+
+use std::{ops::Range, sync::Arc};
+
+use rustc_hash::FxHashMap;
+
+use crate::{
+    id_set::{IdSet, Identity, Uniter},
+    labels::Label,
+    overlap::{Placed, outside, overlaps},
+};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Shard {
+    /// At least one. They are ascending and disjoint.
+    pub(crate) runs: Arc<Vec<Run>>,
+    /// Indexed by label, and none empty.
+    pub(crate) sets: Arc<Vec<IdSet>>,
+}
+
+/// Consecutive places that have the same label.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Run {
+    pub(crate) start: u32,
+    pub(crate) end: u32,
+    pub(crate) label: Label,
+}
+
+/// Builds a shard from runs whose labels belong to others, and lists each set once.
+#[derive(Default)]
+pub(crate) struct Builder {
+    runs: Vec<Run>,
+    sets: Vec<IdSet>,
+    known: FxHashMap<Identity, Label>,
+}
+
+/// A shard's runs, as a union uses them up.
+struct Operand<'a> {
+    /// What is left of the first run.
+    head: Run,
+    tail: std::slice::Iter<'a, Run>,
+    sets: &'a [IdSet],
+    /// What each of its labels has become in the union.
+    renamed: Vec<Option<Label>>,
+}
+
+/// How many locations a shard covers. See `journal/wide-frontiers.md`.
+pub(crate) const SHARD_PLACES: u32 = 1 << 17;
+
+/// No real run starts at the last place, since its end could not be written.
+const EXHAUSTED: Run = Run { start: u32::MAX, end: u32::MAX, label: Label::NONE };
+
+impl Shard {
+    pub(crate) fn number(&self) -> u32 {
+        self.runs[0].start / SHARD_PLACES
+    }
+
+    pub(crate) fn within(&self, places: &[impl Placed]) -> Option<Shard> {
+        let mut runs = Vec::new();
+        overlaps(&self.runs, places, |places, run, _| Run::append(&mut runs, places, run.label));
+        self.reduced_to(runs)
+    }
+
+    pub(crate) fn without(&self, places: &[impl Placed]) -> Option<Shard> {
+        let mut runs = Vec::with_capacity(self.runs.len());
+        outside(&self.runs, places, |Range { start, end }, run| {
+            runs.push(Run { start, end, label: run.label });
+        });
+        self.reduced_to(runs)
+    }
+
+    pub(crate) fn united(self, other: Shard) -> Shard {
+        let runs = Vec::with_capacity(self.runs.len() + other.runs.len());
+        let mut union = Builder { runs, ..Builder::default() };
+        let (mut uniter, mut pairs) = (Uniter::default(), FxHashMap::default());
+        let (mut a, mut b) = (Operand::new(&self), Operand::new(&other));
+        loop {
+            a.copy_before(b.head.start, &mut union);
+            b.copy_before(a.head.start, &mut union);
+            let start = a.head.start;
+            if start != b.head.start {
+                continue;
+            }
+            if start == EXHAUSTED.start {
+                return union.finish().expect("neither was empty");
+            }
+            let end = a.head.end.min(b.head.end);
+            let label = *pairs.entry((a.head.label, b.head.label)).or_insert_with(|| {
+                let (first, second) = (a.head.label.index(), b.head.label.index());
+                union.label(&uniter.union(&a.sets[first], &b.sets[second]))
+            });
+            union.push(start..end, label);
+            a.skip_to(end);
+            b.skip_to(end);
+        }
+    }
+
+    /// The list of sets is shared until it is plain that many of them have fallen out of use.
+    fn reduced_to(&self, runs: Vec<Run>) -> Option<Shard> {
+        if runs.len() >= self.sets.len() {
+            return Some(Shard { runs: Arc::new(runs), sets: self.sets.clone() });
+        }
+        let mut builder = Builder::default();
+        for run in runs {
+            let label = builder.label(&self.sets[run.label.index()]);
+            builder.push(run.places(), label);
+        }
+        builder.finish()
+    }
+}
+
+impl Run {
+    /// Lengthens the last run if it can.
+    #[inline]
+    pub(crate) fn append(runs: &mut Vec<Run>, Range { start, end }: Range<u32>, label: Label) {
+        match runs.last_mut() {
+            Some(last) if last.end == start && last.label == label => last.end = end,
+            _ => runs.push(Run { start, end, label }),
+        }
+    }
+}
+
+impl Placed for Run {
+    fn places(&self) -> Range<u32> {
+        self.start..self.end
+    }
+}
+
+impl Builder {
+    pub(crate) fn label(&mut self, set: &IdSet) -> Label {
+        *self.known.entry(set.identity()).or_insert_with(|| {
+            self.sets.push(set.clone());
+            Label(self.sets.len() as u32 - 1)
+        })
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, places: Range<u32>, label: Label) {
+        Run::append(&mut self.runs, places, label);
+    }
+
+    pub(crate) fn finish(self) -> Option<Shard> {
+        (!self.runs.is_empty()).then(|| Shard { runs: self.runs.into(), sets: self.sets.into() })
+    }
+}
+
+impl<'a> Operand<'a> {
+    fn new(shard: &'a Shard) -> Operand<'a> {
+        let (tail, renamed) = (shard.runs[1..].iter(), vec![None; shard.sets.len()]);
+        Operand { head: shard.runs[0], tail, sets: &shard.sets, renamed }
+    }
+
+    #[inline]
+    fn copy_before(&mut self, limit: u32, union: &mut Builder) {
+        while self.head.start < limit {
+            let (index, end) = (self.head.label.index(), self.head.end.min(limit));
+            let label = *self.renamed[index].get_or_insert_with(|| union.label(&self.sets[index]));
+            union.push(self.head.start..end, label);
+            self.skip_to(end);
+        }
+    }
+
+    #[inline]
+    fn skip_to(&mut self, place: u32) {
+        self.head.start = place;
+        if place == self.head.end {
+            self.head = *self.tail.next().unwrap_or(&EXHAUSTED);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Where a query's selectors meet a summary's inputs or outputs.
+
+use std::ops::Range as Offsets;
+
+use contrail_epoch::{Events, Ports, Stretch, Vertex};
+use contrail_machine::{Event, Span};
+use contrail_query::{Grain, Range, Selector, Term};
+
+use crate::{
+    labels::{Label, Labels},
+    overlap::{overlaps, reaching_past},
+    shard::Run,
+};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Side<'a> {
+    pub(crate) ports: &'a Ports,
+    pub(crate) events: &'a Events,
+    pub(crate) selector: &'a Selector,
+    pub(crate) grain: Grain,
+}
+
+/// A selector that is shown events in ascending order, and so can set aside the terms for others.
+struct Selection {
+    /// The terms whose events are still to come, the soonest last.
+    waiting: Vec<Term>,
+    current: Selector,
+    /// The selected offsets of the last event, among all the summary's.
+    stretches: Vec<Stretch>,
+    parts: Vec<Offsets<u32>>,
+}
+
+impl Side<'_> {
+    /// Visits the vertex and the identities of each selected byte of the events in `span`.
+    pub(crate) fn for_each_seed(&self, span: Span, mut visit: impl FnMut(Vertex, Range)) {
+        let (mut selection, mut ports) = (Selection::new(self.selector), self.ports.by_place());
+        let [first, end] = [span.start, span.end].map(|at| self.events.count_before(at));
+        for (event, offsets) in (first..end).map(|index| self.events.get(index)) {
+            selection.move_to(&event, offsets.start);
+            if selection.stretches.is_empty() {
+                continue;
+            }
+            ports = reaching_past(ports, offsets.start);
+            overlaps(&selection.stretches, ports, |places, _, port| {
+                let width = if port.has_one_vertex() { places.len() } else { 1 };
+                for place in places.step_by(width) {
+                    visit(port.vertex_at(place), self.ids(&event, place..place + width as u32));
+                }
+            });
+        }
+    }
+
+    /// Keeps the reached bytes that the query selects, and names them by its grain.
+    pub(crate) fn selected(&self, reached: &[Run], labels: &mut Labels) -> Vec<(Range, Label)> {
+        let (mut found, mut selection) = (Vec::new(), Selection::new(self.selector));
+        let mut current: Option<(Event, Offsets<u32>)> = None;
+        for run in reached {
+            let mut start = run.start;
+            while start < run.end {
+                current.take_if(|(_, offsets)| offsets.end <= start);
+                let (event, offsets) = current.get_or_insert_with(|| {
+                    let (event, offsets) = self.events.get(self.events.index_at(start));
+                    selection.move_to(&event, offsets.start);
+                    (event, offsets)
+                });
+                overlaps(&[*run], &selection.stretches, |places, _, _| {
+                    let ids = self.ids(event, places);
+                    match found.last_mut() {
+                        Some((last, label)) if *last == ids => labels.absorb(label, run.label),
+                        _ => found.push((ids, labels.hold(run.label))),
+                    }
+                });
+                start = offsets.end;
+            }
+        }
+        found
+    }
+
+    fn ids(&self, event: &Event, offsets: Offsets<u32>) -> Range {
+        match self.grain {
+            Grain::Event => Range::only(event.number.0),
+            Grain::Byte => Range {
+                first: self.events.position(offsets.start).0,
+                last: self.events.position(offsets.end - 1).0,
+            },
+        }
+    }
+}
+
+impl Selection {
+    fn new(selector: &Selector) -> Selection {
+        let mut waiting = selector.terms.clone();
+        waiting.sort_unstable_by_key(|term| std::cmp::Reverse(term.events.first));
+        let current = Selector { terms: Vec::new() };
+        Selection { waiting, current, stretches: Vec::new(), parts: Vec::new() }
+    }
+
+    /// `offset` is that of the event's first byte.
+    fn move_to(&mut self, event: &Event, offset: u32) {
+        while let Some(term) = self.waiting.pop_if(|term| term.events.first <= event.number.0) {
+            self.current.terms.push(term);
+        }
+        self.current.terms.retain(|term| event.number.0 <= term.events.last);
+        self.current.select(event, &mut self.parts);
+        self.stretches.clear();
+        let stretch =
+            |part: &Offsets<u32>| Stretch { start: offset + part.start, end: offset + part.end };
+        self.stretches.extend(self.parts.iter().map(stretch));
+    }
+}
