@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use contrail_epoch::{BLOCK, Ports, Reach, Stretch, Summary};
+use contrail_epoch::{Ports, Reach, Stretch, Summary};
 use contrail_machine::Span;
 use contrail_query::{Query, Range};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use crate::{
     repetition::Repetition,
     shard::Shard,
     side::Side,
-    sweep::{Route, Sweep},
+    sweep::{Route, Sweep, Vertices},
 };
 
 /// Identities travel from the narrower end of a query, and a pass from that end visits only what
@@ -43,18 +43,30 @@ pub struct Hop<'a> {
     pub helpers: &'a dyn Helpers,
 }
 
+/// What a summary's own seeds add to a pass. The default is right for one that has none.
+#[derive(Clone, Debug, Default)]
+pub struct Launched {
+    frontier: Frontier,
+    /// In the pruning pass, the vertices that they use.
+    vertices: Vertices,
+}
+
 /// The part of a neighbour's frontier that matters to one summary.
 #[derive(Debug, Default)]
 pub struct Arrivals {
     frontier: Frontier,
     /// In the pruning pass, the entries that are used here and not later.
     last_uses: Frontier,
+    /// In the pruning pass, what the launch used.
+    to_sinks: Vertices,
 }
 
 /// The parts of one summary that some sink uses.
 #[derive(Debug)]
 pub struct Pruning {
-    vertices: Vec<u64>,
+    /// The two are kept apart so that the chain never works for the summary's own sinks.
+    to_sinks: Vertices,
+    to_exits: Vertices,
     exits: Vec<Stretch>,
     last_uses: Vec<Stretch>,
 }
@@ -70,21 +82,29 @@ impl Pass {
 
 impl<'a> Hop<'a> {
     /// What the summary's own seeds add to the frontier that leaves it.
-    pub fn launch(&self) -> Result<Frontier, Interrupted> {
-        let mut sweep = self.sweep(self.far_side().1, self.should_stop);
+    pub fn launch(&self) -> Result<Launched, Interrupted> {
+        let is_pruning = self.pass == Pass::Prune;
+        let toward = if is_pruning { Reach::FROM_ANYWHERE } else { self.far_side().1 };
+        let mut sweep = self.sweep(toward, self.should_stop);
         self.seed(&mut sweep);
-        self.leave(sweep, |_, _| {})
+        let mut vertices = Vertices::default();
+        let frontier = self.leave(sweep, |block, reached| {
+            if is_pruning {
+                vertices.insert(block, reached);
+            }
+        })?;
+        Ok(Launched { frontier, vertices })
     }
 
     /// The frontier that leaves the summary, given the one that comes to it and its own launch.
     pub fn carry(
         &self,
         incoming: &Frontier,
-        launched: Frontier,
+        launched: Launched,
     ) -> Result<(Frontier, Arrivals), Interrupted> {
         let frontier = incoming.within(self.near_side().by_place(), self.helpers);
         let mut made = self.transfer(&frontier)?;
-        made.push(launched);
+        made.push(launched.frontier);
 
         let all = || made.iter().chain([incoming]);
         let mut numbers: Vec<u32> = all().flat_map(|one| &one.shards).map(Shard::number).collect();
@@ -101,19 +121,18 @@ impl<'a> Hop<'a> {
             outgoing.shards.extend(leaving);
             last_uses.shards.extend(last_used);
         }
-        Ok((outgoing, Arrivals { frontier, last_uses }))
+        Ok((outgoing, Arrivals { frontier, last_uses, to_sinks: launched.vertices }))
     }
 
     /// The pruning pass's last step, where the others harvest.
     pub fn prune(&self, arrivals: &Arrivals) -> Result<Pruning, Interrupted> {
         assert_eq!(self.pass, Pass::Prune);
         let mut sweep = self.sweep(Reach::FROM_ANYWHERE, self.should_stop);
-        self.seed(&mut sweep);
         sweep.add_shards(&arrivals.frontier.shards, self.near_side());
-        let mut vertices = vec![0; self.summary.vertex_count().div_ceil(BLOCK as usize)];
-        sweep.run(|block, reached| vertices[block as usize] = reached)?;
+        let mut to_exits = Vertices::default();
+        sweep.run(|block, reached| to_exits.insert(block, reached))?;
         let (exits, last_uses) = (arrivals.frontier.locations(), arrivals.last_uses.locations());
-        Ok(Pruning { vertices, exits, last_uses })
+        Ok(Pruning { to_sinks: arrivals.to_sinks.clone(), to_exits, exits, last_uses })
     }
 
     /// The part of the answer that has its sinks here, going forward, or else its sources.
@@ -128,9 +147,10 @@ impl<'a> Hop<'a> {
         sweep.add_shards(&arrivals.frontier.shards, self.near_side());
         let reached = sweep.run_to(side.ports, |_, _| {})?;
         let found = side.selected(&reached, &mut sweep.labels);
+        let sets = sweep.labels.settle(found.iter().map(|found| found.1), self.should_stop)?;
         match self.pass.is_forward() {
-            true => Ok(Findings::by_sink(&found, sweep.labels.sets())),
-            false => Findings::by_source(&found, sweep.labels.sets(), self.should_stop),
+            true => Ok(Findings::by_sink(&found, sets)),
+            false => Findings::by_source(&found, sets, self.should_stop),
         }
     }
 
@@ -162,7 +182,8 @@ impl<'a> Hop<'a> {
         visit: impl FnMut(u32, u64),
     ) -> Result<Frontier, Interrupted> {
         let runs = sweep.run_to(self.far_side().0, visit)?;
-        let made = Frontier::from_runs(&runs, sweep.labels.sets());
+        let sets = sweep.labels.settle(runs.iter().map(|run| run.label), self.should_stop)?;
+        let made = Frontier::from_runs(&runs, sets);
         Ok(match self.pruning {
             Some(pruning) => made.within(&pruning.exits, &InTurn { parts: 1 }),
             None => made,
@@ -203,7 +224,10 @@ impl<'a> Hop<'a> {
             ascending: pass.is_forward(),
             reach: &summary.reach,
             toward,
-            allowed: pruning.map(|pruning| &pruning.vertices[..]),
+            allowed: pruning.map(|pruning| match toward {
+                Reach::TO_OUTPUT => &pruning.to_sinks,
+                _ => &pruning.to_exits,
+            }),
             should_stop,
         })
     }

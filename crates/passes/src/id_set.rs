@@ -28,6 +28,7 @@ pub(crate) enum IdSet {
     Branch {
         start: u64,
         level: u8,
+        leaves: u32,
         halves: Arc<[IdSet; 2]>,
     },
 }
@@ -35,6 +36,8 @@ pub(crate) enum IdSet {
 /// Identities are positions or event numbers, which no recording can take this far.
 pub(crate) const ID_LIMIT: u64 = 1 << 62;
 const LEAF_LEVEL: u8 = 6;
+/// In a union of many sets, a larger one is kept whole, so that the result can share it.
+const MOST_LEAVES_TAKEN_APART: u32 = 32;
 
 /// Equal for sets that are the same value or the same allocation, and never for unequal sets.
 pub(crate) type Identity = (u64, u8, u64);
@@ -63,12 +66,21 @@ impl IdSet {
         IdSet::branch(start, level, halves.map(IdSet::from_range))
     }
 
+    /// A measure of its size.
+    pub(crate) fn leaves(&self) -> u32 {
+        match *self {
+            IdSet::Empty => 0,
+            IdSet::Bits { .. } | IdSet::Full { .. } => 1,
+            IdSet::Branch { leaves, .. } => leaves,
+        }
+    }
+
     pub(crate) fn identity(&self) -> Identity {
         match *self {
             IdSet::Empty => (0, 0, 0),
             IdSet::Bits { start, bits } => (start, 0, bits),
             IdSet::Full { start, level } => (start, level, 0),
-            IdSet::Branch { start, level, ref halves } => {
+            IdSet::Branch { start, level, ref halves, .. } => {
                 (start, level, Arc::as_ptr(halves) as u64)
             }
         }
@@ -125,7 +137,34 @@ impl IdSet {
         if halves.iter().all(fills) {
             return IdSet::Full { start, level };
         }
-        IdSet::Branch { start, level, halves: Arc::new(halves) }
+        let leaves = halves[0].leaves().saturating_add(halves[1].leaves());
+        IdSet::Branch { start, level, leaves, halves: Arc::new(halves) }
+    }
+
+    /// Takes the starts and bits of some leaves, in strictly ascending order.
+    fn from_leaves(leaves: &[(u64, u64)]) -> IdSet {
+        match *leaves {
+            [] => IdSet::Empty,
+            [(start, bits)] => IdSet::from_bits(start, bits),
+            [(first, _), .., (last, _)] => {
+                let level = level_spanning(first, last);
+                let middle = last >> (level - 1) << (level - 1);
+                let halves = leaves.split_at(leaves.partition_point(|leaf| leaf.0 < middle));
+                let halves = [halves.0, halves.1].map(IdSet::from_leaves);
+                IdSet::branch(first >> level << level, level, halves)
+            }
+        }
+    }
+
+    /// Adds a small set's bitmaps to `leaves`, and whatever is not so small to `whole`.
+    fn take_apart<'a>(&'a self, leaves: &mut Vec<(u64, u64)>, whole: &mut Vec<&'a IdSet>) {
+        match self {
+            IdSet::Bits { start, bits } => leaves.push((*start, *bits)),
+            IdSet::Branch { halves, .. } if self.leaves() <= MOST_LEAVES_TAKEN_APART => {
+                halves.iter().for_each(|half| half.take_apart(leaves, whole));
+            }
+            _ => whole.push(self),
+        }
     }
 }
 
@@ -165,6 +204,23 @@ impl Uniter {
             self.remembered.clear();
         }
         self.unite(a, b).into_set(a, b)
+    }
+
+    /// Far cheaper than one union after another, each of which would copy a path.
+    pub(crate) fn union_of_all<'a>(&mut self, sets: impl Iterator<Item = &'a IdSet>) -> IdSet {
+        let (mut leaves, mut whole) = (Vec::new(), Vec::new());
+        sets.for_each(|set| set.take_apart(&mut leaves, &mut whole));
+        leaves.sort_unstable_by_key(|leaf| leaf.0);
+        leaves.dedup_by(|next, kept| {
+            let is_same_leaf = next.0 == kept.0;
+            if is_same_leaf {
+                kept.1 |= next.1;
+            }
+            is_same_leaf
+        });
+        // The large ones go first, because their unions may be remembered.
+        let large = whole.into_iter().fold(IdSet::Empty, |union, set| self.union(&union, set));
+        self.union(&large, &IdSet::from_leaves(&leaves))
     }
 
     fn unite(&mut self, a: &IdSet, b: &IdSet) -> Outcome {

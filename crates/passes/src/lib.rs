@@ -24,6 +24,6 @@ mod sweep;
 pub use findings::{Cursor, Findings, Page};
 pub use frontier::Frontier;
 pub use helpers::{Helpers, InTurn};
-pub use hop::{Arrivals, Hop, Pass, Pruning};
+pub use hop::{Arrivals, Hop, Launched, Pass, Pruning};
 pub use packing::MalformedFrontier;
 pub use sweep::Interrupted;

@@ -30,10 +30,14 @@ pub(crate) struct Route<'a> {
     pub(crate) reach: &'a [Reach],
     /// Only vertices that lead to this kind of port.
     pub(crate) toward: Reach,
-    /// If given, only the vertices whose bits are set.
-    pub(crate) allowed: Option<&'a [u64]>,
+    /// If given, only these vertices.
+    pub(crate) allowed: Option<&'a Vertices>,
     pub(crate) should_stop: &'a dyn Fn() -> bool,
 }
+
+/// A set of one summary's vertices, with a word for each block.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Vertices(Vec<u64>);
 
 /// Consecutive blocks, with a bit for each that is waiting to be swept.
 struct Group {
@@ -171,14 +175,26 @@ impl<'a> Sweep<'a> {
 impl Route<'_> {
     #[inline]
     fn admits(&self, vertex: Vertex) -> bool {
-        let is_set =
-            |bits: &[u64]| bits[(vertex.0 / BLOCK) as usize] >> (vertex.0 % BLOCK) & 1 == 1;
-        self.allowed.is_none_or(is_set) && self.reach[vertex.0 as usize].has(self.toward)
+        self.allowed.is_none_or(|allowed| allowed.contains(vertex))
+            && self.reach[vertex.0 as usize].has(self.toward)
     }
 
     fn next_bit(&self, bits: u64) -> Option<u32> {
         let highest = bits.checked_ilog2()?;
         Some(if self.ascending { bits.trailing_zeros() } else { highest })
+    }
+}
+
+impl Vertices {
+    pub(crate) fn insert(&mut self, block: u32, bits: u64) {
+        self.0.resize(self.0.len().max(block as usize + 1), 0);
+        self.0[block as usize] = bits;
+    }
+
+    #[inline]
+    fn contains(&self, vertex: Vertex) -> bool {
+        let word = self.0.get((vertex.0 / BLOCK) as usize);
+        word.is_some_and(|word| word >> (vertex.0 % BLOCK) & 1 == 1)
     }
 }
 

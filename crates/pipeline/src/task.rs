@@ -11,7 +11,9 @@ use std::{
 
 use bytes::Bytes;
 use contrail_epoch::Summary;
-use contrail_passes::{Arrivals, Findings, Frontier, Helpers, Hop, Interrupted, Pass, Pruning};
+use contrail_passes::{
+    Arrivals, Findings, Frontier, Helpers, Hop, Interrupted, Launched, Pass, Pruning,
+};
 
 use crate::{Failure, Job};
 
@@ -65,7 +67,7 @@ pub enum Mishap {
 #[derive(Debug)]
 pub(crate) enum Work {
     Launch(Site),
-    Carry { site: Site, incoming: Parcel, launched: Vec<Frontier> },
+    Carry { site: Site, incoming: Parcel, launched: Vec<Launched> },
     Prune { site: Site, arrivals: Arc<[Arrivals]> },
     Harvest { site: Site, arrivals: Arc<[Arrivals]> },
     Pack(Arc<Frontier>),
@@ -75,7 +77,7 @@ pub(crate) enum Work {
 #[derive(Debug)]
 pub(crate) enum Product {
     Sealed(Arc<dyn Sealed>),
-    Launched(Pass, Vec<Frontier>),
+    Launched(Pass, Vec<Launched>),
     Carried { pass: Pass, outgoing: Frontier, arrivals: Arc<[Arrivals]> },
     Pruned(Arc<[Pruning]>),
     Harvested(Findings),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use contrail_machine::InstructionCount;
-use contrail_passes::{Arrivals, Cursor, Findings, Frontier, Pass, Pruning};
+use contrail_passes::{Arrivals, Cursor, Findings, Frontier, Launched, Pass, Pruning};
 
 use super::exchange::{REPEAT_AFTER, UNREACHABLE_AFTER};
 use crate::{
@@ -34,7 +34,7 @@ pub(super) struct Epoch {
 #[derive(Debug)]
 pub(super) struct Trail {
     pub(super) sealed: Arc<dyn Sealed>,
-    launched: Option<(Pass, Vec<Frontier>)>,
+    launched: Option<(Pass, Vec<Launched>)>,
     arrivals: Option<(Pass, Arc<[Arrivals]>)>,
     pruning: Option<Arc<[Pruning]>>,
 }
@@ -137,7 +137,7 @@ impl Epoch {
             let incoming = incoming?;
             let launched = match trail.launched.take_if(|_| is_launched) {
                 Some((_, launched)) => launched,
-                None => vec![Frontier::default(); site.sealed.summary_count()],
+                None => vec![Launched::default(); site.sealed.summary_count()],
             };
             return Some(Work::Carry { site, incoming, launched });
         }
