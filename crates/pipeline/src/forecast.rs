@@ -53,6 +53,8 @@ const LEAST_GAIN: f64 = 3.0;
 const LEAST_GAIN_PER_LEAD_IN: f64 = 0.5;
 /// How many evenly spaced cuts are weighed, besides the checkpoints.
 const TRIAL_CUTS: u64 = 64;
+/// Machines that differ by less than this are taken to be alike, since ticks are a coarse measure.
+const LEAST_ADVANTAGE: f64 = 2.0;
 
 impl Mean {
     pub(crate) fn add(&mut self, ticks: f64, units: u64) {
@@ -96,6 +98,15 @@ impl Costs {
         let checkpoint = before.map_or(0, |index| checkpoints[index].0);
         self.restoring() + self.replaying_plainly(start.0.saturating_sub(checkpoint))
     }
+
+    /// Slow logging may be the guest's doing, and slow restores the store's. Both together are the
+    /// machine's.
+    pub(crate) fn advantage_over(&self, other: &Costs) -> f64 {
+        let Some(own_pace) = self.log.pace() else { return 1.0 };
+        let restoring = other.restoring() / self.restoring().max(1.0);
+        let logging = other.log.pace().map_or(restoring, |pace| pace / own_pace);
+        Some(restoring.min(logging)).filter(|&ratio| ratio >= LEAST_ADVANTAGE).unwrap_or(1.0)
+    }
 }
 
 impl Stretch {
@@ -109,6 +120,27 @@ impl Stretch {
 }
 
 impl Thief<'_> {
+    /// Orders chores from the longest, and gives each its share of the cores. None gets so many
+    /// that they would spend most of their time on restoring and sealing.
+    pub(crate) fn share_out<T>(self, mut chores: Vec<(T, Stretch)>) -> Vec<(T, Stretch, Self)> {
+        chores.sort_by(|one, other| other.1.time().total_cmp(&one.1.time()));
+        let total: f64 = chores.iter().map(|(_, stretch)| stretch.time().powi(2)).sum();
+        let least_logging = LEAST_GAIN.max(LEAST_GAIN_PER_LEAD_IN * self.costs.restoring());
+        let share = |(chore, stretch): (T, Stretch)| {
+            let fair = f64::from(self.cores) * stretch.time().powi(2) / total;
+            let useful = stretch.rest.len() as f64 * stretch.pace / self.advantage / least_logging;
+            (chore, stretch, Thief { cores: (fair.ceil().min(useful) as u32).max(1), ..self })
+        };
+        chores.into_iter().map(share).collect()
+    }
+
+    /// One part for each core.
+    pub(crate) fn divide(&self, span: Span) -> impl Iterator<Item = Span> + use<> {
+        let step = span.len().div_ceil(u64::from(self.cores.max(1))).max(1);
+        let part = move |start: u64| Span::new(start, start.saturating_add(step).min(span.end.0));
+        (span.start.0..span.end.0).step_by(step as usize).map(part)
+    }
+
     /// For logging `span`, which takes this node `pace` for each instruction.
     pub(crate) fn time(&self, span: Span, pace: f64) -> f64 {
         let share = span.len() / u64::from(self.cores.max(1));

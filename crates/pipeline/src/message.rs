@@ -7,7 +7,7 @@ use contrail_machine::{InstructionCount, Span};
 use contrail_passes::{Cursor, Page, Pass};
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, Job, NodeId, Owner, QueryId, Series};
+use crate::{Failure, Job, NodeId, Owner, QueryId, Series, forecast::Costs};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message(pub(crate) Body);
@@ -64,6 +64,9 @@ pub(crate) struct Holdings {
     pub(crate) is_replaying: bool,
     pub(crate) room_for_query: bool,
     pub(crate) room_for_replay: bool,
+    /// It would take its part of a replay that most others have room for. Nodes never finish a
+    /// replay together, and leaving out the last of them would slow the next one from end to end.
+    pub(crate) room_at_a_pinch: bool,
     /// Replays of other series that would share the cores.
     pub(crate) rivals: u32,
 }
@@ -81,6 +84,15 @@ pub(crate) struct Orders {
     pub(crate) refusable: bool,
     /// In ascending order.
     pub(crate) epochs: Vec<Order>,
+    pub(crate) volunteers: Vec<Volunteer>,
+}
+
+/// Another worker, with idle cores that replays may be handed over to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Volunteer {
+    pub(crate) node: NodeId,
+    pub(crate) cores: u32,
+    pub(crate) costs: Costs,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -128,6 +140,24 @@ pub(crate) struct Status {
     pub(crate) unreachable: Option<NodeId>,
     pub(crate) store_in_reach: bool,
     pub(crate) cpu: Duration,
+    pub(crate) outlook: Outlook,
+    pub(crate) handovers: Vec<Handover>,
+}
+
+/// How a worker stands with the replays of one series.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outlook {
+    pub(crate) idle_cores: u32,
+    pub(crate) costs: Costs,
+    pub(crate) ticks_left: u32,
+}
+
+/// A worker's wish that these instructions be another's. If it names itself, it has sealed them
+/// after all.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Handover {
+    pub(crate) span: Span,
+    pub(crate) to: NodeId,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ mod seeds;
 mod storm;
 mod subject;
 mod tally;
+mod timing;
 mod workshop;
 
 pub use cluster::{Cluster, Ending, Fault, Pace};
@@ -27,3 +28,4 @@ pub use seeds::{Broken, run_seeds};
 pub use storm::storm;
 pub use subject::{Question, Strategy, Subject};
 pub use tally::Tally;
+pub use timing::{Hindrance, Shape, beside_index, hindered, under_load};

@@ -117,6 +117,8 @@ fn pace(random: &mut StdRng) -> Pace {
         news: millis(random, &[10, 3000]),
         lease: millis(random, &[10, 2000, 12_000]),
         downtime: millis(random, &[0, 5000]),
+        restore: millis(random, &[0, 400]),
+        seal: millis(random, &[0, 400]),
         ..Pace::default()
     }
 }

@@ -70,6 +70,31 @@ impl Subject {
         Rc::new(Subject { recording: random.random(), guest, history, layout })
     }
 
+    /// With evenly spaced checkpoints, and calls near enough to both ends to make a query span it.
+    pub(crate) fn with_checkpoints(
+        random: &mut StdRng,
+        instructions: u64,
+        count: u64,
+    ) -> Rc<Subject> {
+        let is_spanned = |subject: &Rc<Subject>| {
+            let span = subject.whole_question(Policy::Copy, Strategy::Backward).job.span();
+            span.len() > subject.instructions().max(instructions) / 100 * 97
+        };
+        let subject =
+            std::iter::repeat_with(|| Subject::new(random, instructions, None)).find(is_spanned);
+        let mut subject = subject.and_then(Rc::into_inner).expect("the guests never run out");
+        let end = subject.instructions();
+        let checkpoints = (0..count).map(|number| InstructionCount(number * end / count));
+        subject.layout.checkpoints = checkpoints.collect();
+        Rc::new(subject)
+    }
+
+    /// The same run, recorded again.
+    pub(crate) fn twin(&self, random: &mut StdRng) -> Rc<Subject> {
+        let (guest, layout) = (self.guest.clone(), self.layout());
+        Rc::new(Subject { recording: random.random(), history: guest.history(), guest, layout })
+    }
+
     pub(crate) fn instructions(&self) -> u64 {
         self.history.instructions.0
     }

@@ -17,6 +17,12 @@ impl Tally {
         self.times.get(name)?.iter().copied().max()
     }
 
+    pub fn percentile(&self, name: &str, percent: usize) -> Option<Duration> {
+        let mut times = self.times.get(name)?.clone();
+        times.sort();
+        Some(times[(times.len() - 1) * percent / 100])
+    }
+
     pub(crate) fn add(&mut self, name: &'static str, count: usize) {
         *self.counts.entry(name).or_default() += count as u64;
     }
@@ -39,10 +45,8 @@ impl fmt::Display for Tally {
             writeln!(formatter, "{count:>12}  {name}")?;
         }
         for (name, times) in &self.times {
-            let mut times = times.clone();
-            times.sort();
             let [median, tail, most] =
-                [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+                [50, 99, 100].map(|percent| self.percentile(name, percent).unwrap_or_default());
             let count = times.len();
             writeln!(
                 formatter,

@@ -17,6 +17,7 @@ fn every_promise_holds_in_a_storm() {
         "fault: summary lost",
         "messages repeated",
         "queries cancelled",
+        "replays cut short",
     ] {
         assert!(tally.count(reached) > 10, "too few of: {reached}\n{tally}");
     }

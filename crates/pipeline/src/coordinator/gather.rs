@@ -4,7 +4,7 @@
 //! marker, that it has no more for that sink. Findings are a function of the query and the epoch
 //! alone, so it does not matter which attempt a page came from.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use contrail_passes::{Cursor, Page};
 use contrail_query::Row;
@@ -42,7 +42,7 @@ const MOST_RUNS_IN_A_ROW: usize = 1 << 26;
 
 impl Gather {
     pub(super) fn new(forward: bool, epochs: usize, cores: u64, page_runs: u32) -> Gather {
-        let window = if forward { epochs.min(2 * cores as usize + 2) } else { epochs };
+        let window = if forward { 2 * cores as usize + 2 } else { usize::MAX };
         let stream = Stream {
             rows: VecDeque::new(),
             runs: 0,
@@ -62,12 +62,12 @@ impl Gather {
         let share = if self.forward && epoch == self.drained {
             1
         } else {
-            self.window.div_ceil(PAGES_IN_FLIGHT)
+            self.window.min(self.streams.len()).div_ceil(PAGES_IN_FLIGHT)
         };
         let runs = self.page_runs.div_ceil(share as u32);
         let has_room = stream.runs < runs as usize
             || stream.rows.front().is_some_and(|row| row.sink >= from.sink);
-        if epoch < self.drained + self.window && has_room {
+        if epoch < self.drained.saturating_add(self.window) && has_room {
             return Duty::Send { from, runs };
         }
         Duty::Prepare
@@ -111,6 +111,21 @@ impl Gather {
             return Err(Failure::OverBudget(reason));
         }
         Ok(())
+    }
+
+    /// Replaces some epochs by `count` others that cover the same instructions. It refuses if they
+    /// have sent anything, since a cursor means nothing to an epoch with other cuts.
+    pub(super) fn recut(&mut self, epochs: Range<usize>, count: usize) -> bool {
+        let first = self.streams[epochs.start].clone();
+        let is_blank = |stream: &Stream| {
+            let has_begun = !stream.skipped && stream.next != Some(Cursor::default());
+            !has_begun && stream.rows.is_empty() && stream.skipped == first.skipped
+        };
+        let may = epochs.start >= self.drained && self.streams[epochs.clone()].iter().all(is_blank);
+        if may {
+            self.streams.splice(epochs, vec![first; count]);
+        }
+        may
     }
 
     pub(super) fn take_final_rows(&mut self) -> Vec<Row> {

@@ -160,7 +160,9 @@ impl Coordinator {
 
     pub(crate) fn take_report(&mut self, from: NodeId, report: Report, context: &mut Context) {
         let before = self.is_admitted();
-        self.while_running(context, |crew, _, context| crew.take_report(from, report, context));
+        self.while_running(context, |crew, gather, context| {
+            crew.take_report(from, report, gather, context)
+        });
         if self.is_admitted() != before {
             context.effects.push(Effect::Wake(self.owner));
         }
@@ -238,14 +240,17 @@ impl Coordinator {
         let cores = plan::cores(&context.members).min(limit);
         let epochs = plan::tile(self.job.span(), &self.layout, cores, &candidates);
 
-        if self.admission == Admission::Ask {
-            candidates.retain(|one| one.holdings.room_for_query && one.holdings.room_for_replay);
-        }
+        let is_asking = self.admission == Admission::Ask;
+        candidates.retain(|one| {
+            !is_asking || one.holdings.room_for_query && one.holdings.room_at_a_pinch
+        });
+        let roomy = candidates.iter().filter(|one| !is_asking || one.holdings.room_for_replay);
+        let room: u64 = roomy.map(|one| u64::from(one.member.cores)).sum();
         candidates.sort_by_key(|candidate| candidate.holdings.rivals);
         let team = plan::enough(members(&candidates), limit);
         // On a small part of its cores a replay would be no better than one that queues.
         let is_cold = epochs.iter().any(|(_, holder)| holder.is_none());
-        if is_cold && 2 * plan::cores(&team) < plan::cores(&spares).min(limit) {
+        if is_cold && 2 * room < plan::cores(&spares).min(limit) {
             return Err(Failure::Busy);
         }
 

@@ -227,6 +227,8 @@ impl Assignment {
             unreachable: unreachable.or(pages_are_lost.then_some(self.coordinator)),
             store_in_reach: context.store_in_reach,
             cpu: self.cpu,
+            outlook: replays.outlook(self.job.series, context),
+            handovers: replays.handovers(self.job.series),
         });
         let report = Report { owner: self.owner, sequence: self.sequence, standing };
         context.send(self.coordinator, Body::Report(report));

@@ -118,18 +118,23 @@ impl Worker {
             room_for_query: self.assignments.len() < MOST_QUERIES
                 && (!wide || wide_queries < MOST_WIDE_QUERIES),
             room_for_replay: replays.contains(&series) || rivals < places,
+            room_at_a_pinch: replays.contains(&series) || rivals <= places,
             rivals: rivals as u32,
         }
     }
 
-    pub(crate) fn take_orders(&mut self, from: NodeId, orders: Orders, context: &mut Context) {
+    pub(crate) fn take_orders(&mut self, from: NodeId, mut orders: Orders, context: &mut Context) {
         let (owner, sequence) = (orders.owner, orders.sequence);
         if let Err(standing) = self.accept(from, &orders, context) {
             return context.send(from, Body::Report(Report { owner, sequence, standing }));
         }
         let assignment = self.assignments.get_mut(&owner.query).expect("just accepted");
+        let (series, volunteers) = (assignment.job.series, std::mem::take(&mut orders.volunteers));
         if assignment.update(from, orders, context) {
             self.advance(owner.query, context);
+            if !volunteers.is_empty() {
+                self.replays.hand_over(series, &volunteers, &self.wanted(), &self.stock, context);
+            }
             self.assignments[&owner.query].report(&self.stock, &self.replays, context);
         }
     }
@@ -193,11 +198,13 @@ impl Worker {
             assignment.advance(&mut self.stock, &mut self.requests, context);
             assignment.remind_coordinator(&self.stock, &self.replays, context);
         }
+        self.replays.review(&self.wanted(), &self.stock, context);
         self.schedule_builds(context);
     }
 
     pub(crate) fn finish(&mut self, finished: Finished, context: &mut Context) {
-        let Some((series, span)) = self.replays.finish(finished.id, finished.outcome.is_ok())
+        let Some((series, span)) =
+            self.replays.finish(finished.id, finished.outcome.is_ok(), context)
         else {
             let mut assignments = self.assignments.iter_mut();
             if let Some((&query, assignment)) = assignments.find(|(_, one)| one.runs(finished.id)) {
@@ -254,7 +261,7 @@ impl Worker {
             let holdings = self.holdings(job.series, job.span(), job.is_wide());
             let is_sealed = |span| self.stock.has((job.series, span));
             let is_warm = orders.epochs.iter().all(|order| is_sealed(order.span));
-            if !holdings.room_for_query || !(is_warm || holdings.room_for_replay) {
+            if !holdings.room_for_query || !(is_warm || holdings.room_at_a_pinch) {
                 return Err(Standing::Refused);
             }
             if !is_warm && !holdings.is_replaying {

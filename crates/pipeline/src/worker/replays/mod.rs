@@ -4,6 +4,7 @@
 //! series that is much dearer than another gives way to it at once. A core with nothing to start
 //! takes the tail of the replay that would end last.
 
+mod handover;
 mod replay;
 
 use std::{
@@ -14,11 +15,12 @@ use std::{
 use contrail_machine::{InstructionCount, Span};
 use contrail_query::Policy;
 
-use self::replay::Replay;
+use self::{handover::Notice, replay::Replay};
 use super::stock::{Cover, Key, Stock};
 use crate::{
     Build, Effect, Series, TaskId,
     forecast::{Costs, Stretch, Thief},
+    message::Handover,
     peer::Context,
     units::Tick,
 };
@@ -29,6 +31,7 @@ pub(super) struct Replays {
     ledgers: BTreeMap<Series, Ledger>,
     /// Left over by queries that ended early. Follow-ups usually come, and will want them.
     idle_work: VecDeque<Key>,
+    notices: Vec<Notice>,
 }
 
 /// What is known of a series, for as long as a query uses it.
@@ -39,6 +42,10 @@ struct Ledger {
     checkpoints: Arc<[InstructionCount]>,
     wanted_since: Option<Tick>,
     outclassed_since: Option<Tick>,
+    /// As reckoned at the last tick.
+    ticks_left: u32,
+    /// It hands nothing over until then.
+    paused_until: Tick,
 }
 
 /// A series' claim on the cores.
@@ -112,9 +119,19 @@ impl Replays {
 
     /// What the task replayed, if it was a replay. Idle work gets one try at each instruction, or
     /// else what does not fit in the stock would be replayed for ever.
-    pub(super) fn finish(&mut self, task: TaskId, is_sealed: bool) -> Option<Key> {
+    pub(super) fn finish(
+        &mut self,
+        task: TaskId,
+        is_sealed: bool,
+        context: &Context,
+    ) -> Option<Key> {
         let replay = self.running.remove(&task)?;
         let (series, span) = (replay.series, replay.control.span());
+        if is_sealed && replay.is_racing {
+            self.notices.retain(|one| one.series != series || !span.overlaps(one.handover.span));
+            let handover = Handover { span, to: context.id };
+            self.notices.push(Notice { series, handover, since: context.now });
+        }
         if is_sealed {
             let rest = |(other, idle): Key| {
                 let sealed = (other == series).then_some(span);
@@ -165,7 +182,8 @@ impl Replays {
                 });
             }
             let demand = demands.iter_mut().find(|one| one.series == series).expect("just added");
-            for hole in stock.cover(key).gaps {
+            for hole in stock.cover(key).gaps.into_iter().flat_map(|hole| self.kept((series, hole)))
+            {
                 let (replays, gaps) = self.cover((series, hole));
                 demand.replays.extend(replays);
                 demand.gaps.extend(gaps);
@@ -177,6 +195,15 @@ impl Replays {
             demand.cost = self.cost(demand, context);
         }
         demands
+    }
+
+    /// What has not been handed over.
+    fn kept(&self, (series, hole): Key) -> Vec<Span> {
+        let own = self.notices.iter().filter(|notice| notice.series == series);
+        let spans = own.map(|notice| notice.handover.span).filter(|span| span.overlaps(hole));
+        let clip =
+            |span: Span| Span { start: span.start.max(hole.start), end: span.end.min(hole.end) };
+        Cover::new(hole, spans.map(clip).collect::<BTreeSet<_>>().into_iter()).gaps
     }
 
     /// The replays that will fill a hole in the stock, and what they leave. One that would run past
@@ -245,29 +272,16 @@ impl Replays {
         let Ledger { costs, checkpoints, .. } = self.ledgers.get(&demand.series)?;
         let cores = self.free_cores(context) as u32;
         let thief = Thief { cores, costs: *costs, advantage: 1.0, checkpoints };
-        self.victims(demand, thief).find_map(|(replay, stretch, thief)| {
-            let tail = replay.control.cut(thief.best_cut(&stretch)?.0);
+        let chores = self.under_way(demand).filter(|_| !checkpoints.is_empty()).collect();
+        thief.share_out(chores).into_iter().find_map(|(task, stretch, thief)| {
+            let tail = self.running[&task?].control.cut(thief.best_cut(&stretch)?.0);
             (!tail.is_empty()).then_some((tail, Some(stretch.pace)))
         })
     }
 
-    /// The replays of a series, longest first, each with its share of the thief's cores.
-    fn victims<'a>(
-        &'a self,
-        demand: &Demand,
-        thief: Thief<'a>,
-    ) -> impl Iterator<Item = (&'a Replay, Stretch, Thief<'a>)> + use<'a> {
-        let replays = demand.replays.iter().map(|task| &self.running[task]);
-        let mut victims: Vec<_> = replays
-            .filter(|replay| !thief.checkpoints.is_empty() && replay.span().is_some())
-            .filter_map(|replay| Some((replay, self.forecast(replay)?)))
-            .collect();
-        victims.sort_by(|one, other| other.1.time().total_cmp(&one.1.time()));
-        let total: f64 = victims.iter().map(|(_, stretch)| stretch.time()).sum();
-        victims.into_iter().map(move |(replay, stretch)| {
-            let cores = (f64::from(thief.cores) * stretch.time() / total).ceil() as u32;
-            (replay, stretch, Thief { cores, ..thief })
-        })
+    fn under_way(&self, demand: &Demand) -> impl Iterator<Item = (Option<TaskId>, Stretch)> {
+        let live = demand.replays.iter().filter(|task| self.running[task].span().is_some());
+        live.filter_map(|task| Some((Some(*task), self.forecast(&self.running[task])?)))
     }
 
     /// Abandons what nobody wants, and frees a core for each gap that should not have to wait.
@@ -277,7 +291,8 @@ impl Replays {
             if demands.iter().all(|demand| !demand.replays.contains(task)) {
                 let span = replay.control.span();
                 let is_idle_work = |key: &Key| key.0 == replay.series && key.1.includes(span);
-                match self.idle_work.iter().any(is_idle_work) {
+                let is_racing = replay.is_racing && self.ledgers.contains_key(&replay.series);
+                match is_racing || self.idle_work.iter().any(is_idle_work) {
                     true => victims.push(*task),
                     false => replay.control.abandon(),
                 }
@@ -302,7 +317,7 @@ impl Replays {
         for task in victims.into_iter().take(needed) {
             let replay = self.running.get_mut(&task).expect("listed above");
             replay.control.cut(InstructionCount(0));
-            replay.is_yielding = true;
+            (replay.is_yielding, replay.is_racing) = (true, false);
         }
     }
 

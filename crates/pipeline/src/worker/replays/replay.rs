@@ -15,6 +15,8 @@ pub(super) struct Replay {
     pub(super) control: Arc<BuildControl>,
     /// It has been told to end at once, so its core will soon be free.
     pub(super) is_yielding: bool,
+    /// It has been handed over whole, and goes on in case it still finishes first.
+    pub(super) is_racing: bool,
     /// That of the replay whose tail it took. It stands in until its own is known.
     inherited_pace: Option<f64>,
     recent: Mean,
@@ -33,6 +35,7 @@ impl Replay {
             series,
             control: Arc::new(BuildControl::new(span)),
             is_yielding: false,
+            is_racing: false,
             inherited_pace,
             recent: Mean::default(),
             seen: None,

@@ -1,6 +1,8 @@
 //! The workers of one query: telling them what to do, noticing when one falls silent, and giving
 //! its epochs to others. A false alarm wastes work and cannot change the answer.
 
+mod sharing;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -12,7 +14,9 @@ use contrail_machine::{InstructionCount, Span};
 use super::gather::Gather;
 use crate::{
     Admission, Failure, Job, Member, NodeId, Owner, Progress,
-    message::{Body, Duty, EpochStatus, Order, Orders, Report, Standing, Status},
+    message::{
+        Body, Duty, EpochStatus, Order, Orders, Outlook, Report, Standing, Status, Volunteer,
+    },
     peer::Context,
     units::Tick,
 };
@@ -30,8 +34,9 @@ pub(super) struct Crew {
     /// Workers that were given up on: when, and for how many ticks. The time doubles at each
     /// relapse, or else a few unreachable nodes would be tried in turn for ever.
     shunned: BTreeMap<NodeId, (Tick, u64)>,
-    /// Those of them that fell silent, and have not been heard since.
-    missing: BTreeSet<NodeId>,
+    /// Those of them that fell silent, and have not been heard since. Each says whether it may
+    /// have its epochs back: not if it was heard while it could not hear, or has lapsed before.
+    missing: BTreeMap<NodeId, bool>,
     /// Workers whose latest word was that they cannot read the store.
     storeless: BTreeSet<NodeId>,
     /// How many ticks of silence lose a worker.
@@ -61,7 +66,13 @@ struct Link {
     /// The latest orders that the worker has answered.
     sequence: u64,
     heard_at: Tick,
+    /// When it last said anything, even in answer to old orders.
+    spoke_at: Tick,
     has_job: bool,
+    outlook: Outlook,
+    /// An outlook counts only in answer to orders after this, which know of all that it was given.
+    outlook_from: u64,
+    volunteers: Vec<Volunteer>,
     /// Its orders have changed since they were last sent.
     stale: bool,
 }
@@ -110,7 +121,7 @@ impl Crew {
             epochs: epochs.iter().map(epoch).collect(),
             spares,
             shunned: BTreeMap::new(),
-            missing: BTreeSet::new(),
+            missing: BTreeMap::new(),
             storeless: BTreeSet::new(),
             patience: FIRST_PATIENCE,
             cpu: BTreeMap::new(),
@@ -165,11 +176,15 @@ impl Crew {
             }
         }
         context.doubted.extend(&silent);
-        self.missing.extend(&silent);
+        for node in &silent {
+            let was_mute = self.workers[node].spoke_at == self.workers[node].heard_at;
+            self.missing.insert(*node, was_mute && !self.shunned.contains_key(node));
+        }
         self.replace(&silent, context);
 
         if context.now.0.is_multiple_of(HEARTBEAT) {
             self.workers.values_mut().for_each(|link| link.stale = true);
+            self.match_volunteers(context);
         }
         self.send_orders(context);
         Ok(())
@@ -179,13 +194,20 @@ impl Crew {
         &mut self,
         from: NodeId,
         report: Report,
+        gather: &mut Gather,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        if self.missing.remove(&from) {
+        if let Some(may_return) = self.missing.remove(&from) {
             // It was only slow. Others may be too, and hasty moves would add to the load.
             self.patience = MOST_PATIENCE.min(2 * self.patience);
             for epoch in &mut self.epochs {
                 epoch.victims.remove(&from);
+            }
+            if let (true, Standing::Working(status)) = (may_return, &report.standing) {
+                for (span, status) in &status.epochs {
+                    self.give_back(*span, status.replayed, from, gather, context);
+                }
+                self.send_orders(context);
             }
         }
         let Some(link) = self.workers.get_mut(&from) else {
@@ -194,6 +216,7 @@ impl Crew {
             }
             return Ok(());
         };
+        link.spoke_at = context.now;
         if report.sequence < link.sequence {
             return Ok(());
         }
@@ -205,10 +228,17 @@ impl Crew {
             Standing::Superseded => return Err(Failure::Superseded),
             Standing::Refused if !self.admitted => return Err(Failure::Busy),
             Standing::Refused | Standing::NeedsJob => (link.has_job, link.stale) = (false, true),
-            Standing::Working(status) => {
+            Standing::Working(mut status) => {
                 link.has_job = true;
+                if report.sequence > link.outlook_from {
+                    link.outlook = status.outlook;
+                }
                 self.admitted |= self.workers.values().all(|link| link.has_job);
+                let handovers = std::mem::take(&mut status.handovers);
                 self.take_status(from, status, context)?;
+                for handover in handovers.into_iter().filter(|handover| !handover.span.is_empty()) {
+                    self.follow(from, handover, gather, context);
+                }
             }
         }
         self.send_orders(context);
@@ -325,7 +355,8 @@ impl Crew {
         (epoch.attempt, epoch.status) = (epoch.attempt + 1, EpochStatus::default());
         epoch.reused.get_or_insert(false);
         self.moves += 1;
-        self.workers.entry(worker).or_insert_with(|| Link::new(context));
+        let link = self.workers.entry(worker).or_insert_with(|| Link::new(context));
+        (link.outlook.idle_cores, link.outlook_from) = (0, context.next_number());
         let nearby = self.epochs.iter().take(index + 2).skip(index.saturating_sub(1));
         for node in nearby.map(|epoch| epoch.worker).chain([before]) {
             self.workers.entry(node).and_modify(|link| link.stale = true);
@@ -347,15 +378,8 @@ impl Crew {
         backlogs: &BTreeMap<NodeId, u64>,
         context: &Context,
     ) -> NodeId {
-        let is_trusted = |member: &&Member| {
-            Some(member.id) != avoid
-                && !context.doubted.contains(&member.id)
-                && !self.missing.contains(&member.id)
-                && self
-                    .shunned
-                    .get(&member.id)
-                    .is_none_or(|&(at, ticks)| context.now.since(at) >= ticks)
-        };
+        let is_trusted =
+            |member: &&Member| Some(member.id) != avoid && self.is_trusted(member.id, context);
         let load = |member: &&Member| {
             let backlog = backlogs.get(&member.id).unwrap_or(&0) / u64::from(member.cores);
             (self.storeless.contains(&member.id), backlog)
@@ -364,6 +388,12 @@ impl Crew {
         let known = self.spares.iter().filter(is_member).filter(is_trusted).min_by_key(load);
         let anyone = || context.members.iter().filter(is_trusted).min_by_key(load);
         known.or_else(anyone).map_or(context.id, |member| member.id)
+    }
+
+    fn is_trusted(&self, node: NodeId, context: &Context) -> bool {
+        !context.doubted.contains(&node)
+            && !self.missing.contains_key(&node)
+            && self.shunned.get(&node).is_none_or(|&(at, ticks)| context.now.since(at) >= ticks)
     }
 
     fn send_orders(&mut self, context: &mut Context) {
@@ -390,6 +420,7 @@ impl Crew {
                 checkpoints: if link.has_job { Arc::default() } else { self.checkpoints.clone() },
                 refusable: !self.admitted,
                 epochs,
+                volunteers: std::mem::take(&mut link.volunteers),
             };
             context.send(node, Body::Orders(orders));
         }
@@ -423,6 +454,15 @@ impl Link {
     /// Answers to orders that were sent before this link was made do not count.
     fn new(context: &mut Context) -> Link {
         let sequence = context.next_number();
-        Link { sequence, heard_at: context.now, has_job: false, stale: true }
+        Link {
+            sequence,
+            heard_at: context.now,
+            spoke_at: context.now,
+            has_job: false,
+            outlook: Outlook::default(),
+            outlook_from: 0,
+            volunteers: Vec::new(),
+            stale: true,
+        }
     }
 }

@@ -1,0 +1,174 @@
+//! How long queries wait, on the simulated clock, with replays as dear as the routing server's.
+//! The passes take next to no time here, so these scenarios judge the scheduler alone.
+
+use std::{rc::Rc, time::Duration};
+
+use contrail_machine::Span;
+use contrail_pipeline::{Limits, NodeId, TICK};
+use contrail_query::Policy;
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::{Cluster, Ending, Fault, Pace, Question, Strategy, Subject, Tally};
+
+/// A cluster, and the recording that it is asked about.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub nodes: usize,
+    pub cores_per_node: u32,
+    /// For one core to log it all.
+    pub replay: Duration,
+    pub checkpoints: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hindrance {
+    /// One epoch's worth of the run takes ten times as long to log.
+    DearEpoch,
+    /// One machine does everything ten times as slowly.
+    SlowMachine,
+    /// A worker's process is killed just before the answer would have come.
+    Kill,
+    /// A worker stands still for long enough to be given up on, when its replays are nearly over.
+    Pause,
+}
+
+const DEADLINE: Duration = Duration::from_secs(20_000);
+const HANDICAP: u32 = 10;
+const INSTRUCTIONS_PER_CORE: u64 = 200;
+const PAUSE: Duration = Duration::from_millis(1500);
+
+impl Shape {
+    /// 1e11 instructions on 32 cores.
+    pub const SMALL: Shape =
+        Shape { nodes: 4, cores_per_node: 8, replay: Duration::from_secs(167), checkpoints: 100 };
+    /// 3e12 instructions on 800 cores.
+    pub const LARGE: Shape = Shape {
+        nodes: 100,
+        cores_per_node: 8,
+        replay: Duration::from_secs(5000),
+        checkpoints: 720,
+    };
+
+    fn cores(self) -> u32 {
+        self.nodes as u32 * self.cores_per_node
+    }
+
+    fn instructions(self) -> u64 {
+        INSTRUCTIONS_PER_CORE * u64::from(self.cores()).max(self.checkpoints / 4)
+    }
+
+    fn start(self, seed: u64) -> (Cluster, Vec<NodeId>) {
+        let mut cluster = Cluster::new(seed);
+        let millis = Duration::from_millis;
+        cluster.pace = Pace {
+            replay: self.replay,
+            best_luck: 0.9,
+            restore: millis(400),
+            seal: millis(400),
+            step: millis(1),
+            // A closed port takes a node off the list at once.
+            lease: millis(10),
+            downtime: DEADLINE,
+            ..Pace::default()
+        };
+        let instructions_per_tick = self.instructions() as f64 * TICK.div_duration_f64(self.replay);
+        let usual = Limits::new(self.cores_per_node, 800, u64::MAX);
+        let nodes = cluster.start(vec![Limits { instructions_per_tick, ..usual }; self.nodes]);
+        (cluster, nodes)
+    }
+
+    fn question(self, cluster: &mut Cluster, policy: Policy) -> Question {
+        let subject: Rc<Subject> =
+            Subject::with_checkpoints(&mut cluster.random, self.instructions(), self.checkpoints);
+        subject.whole_question(policy, Strategy::Backward)
+    }
+}
+
+/// Runs one query without a hindrance and then with it. The ideal wait is the first one, plus the
+/// extra work of a dear epoch or a slow machine shared evenly.
+pub fn hindered(seed: u64, shape: Shape, hindrance: Hindrance) -> Tally {
+    let (mut cluster, nodes) = shape.start(seed);
+    let question = shape.question(&mut cluster, Policy::Copy);
+    let query = cluster.submit(nodes[0], &question);
+    let submitted_at = cluster.now();
+    cluster.run_for(TICK);
+    let epochs = cluster.progress(query).expect("it takes seconds").epochs as u64;
+    cluster.await_endings(DEADLINE);
+    let usual = cluster.now() - submitted_at;
+
+    let (mut cluster, nodes) = shape.start(seed);
+    let question = shape.question(&mut cluster, Policy::Copy);
+    let (victim, spared) = (nodes[nodes.len() - 1], f64::from(HANDICAP - 1));
+    let extra = match hindrance {
+        Hindrance::DearEpoch => {
+            let (span, len) = (question.job.span(), question.job.span().len() / epochs);
+            let start = span.start.0 + len * cluster.random.random_range(0..epochs);
+            cluster.dear.push((
+                question.job.series,
+                Span::new(start, start + len),
+                HANDICAP.into(),
+            ));
+            spared / epochs as f64
+        }
+        Hindrance::SlowMachine => {
+            cluster.strike(Fault::Slow(victim, HANDICAP));
+            spared / (f64::from(HANDICAP) * shape.nodes as f64 - spared)
+        }
+        Hindrance::Kill | Hindrance::Pause => 0.0,
+    };
+    let query = cluster.submit(nodes[0], &question);
+    let late = usual.mul_f64(cluster.random.random_range(0.85..1.0));
+    if matches!(hindrance, Hindrance::Kill | Hindrance::Pause) {
+        cluster.run_for(late);
+        let is_kill = hindrance == Hindrance::Kill;
+        cluster.strike(if is_kill { Fault::Crash(victim) } else { Fault::Pause(victim, PAUSE) });
+    }
+    cluster.await_endings(DEADLINE);
+    assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: under {hindrance:?}");
+    let wait = cluster.now() - submitted_at;
+    cluster.tally.time("wait with no hindrance", usual);
+    let ideal = usual.as_secs_f64() * (1.0 + extra);
+    cluster.tally.time("wait for each second of the ideal", wait.div_f64(ideal));
+    cluster.finish(DEADLINE)
+}
+
+/// Asks a cold `data` query of an idle cluster, and another while an `index` query has every core.
+pub fn beside_index(seed: u64, shape: Shape) -> Tally {
+    let (mut cluster, nodes) = shape.start(seed);
+    let wait_for_narrow = |cluster: &mut Cluster| {
+        let question = shape.question(cluster, Policy::Data);
+        let (query, submitted_at) = (cluster.submit(nodes[0], &question), cluster.now());
+        cluster.run_until(DEADLINE, |cluster| cluster.ending(query).is_some());
+        assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: beside index");
+        cluster.now() - submitted_at
+    };
+    let alone = wait_for_narrow(&mut cluster);
+
+    let dear = shape.question(&mut cluster, Policy::Index);
+    cluster.dear.push((dear.job.series, Span::new(0, u64::MAX), HANDICAP.into()));
+    let query = cluster.submit(nodes[0], &dear);
+    let head_start = cluster.draw(alone * HANDICAP / 2);
+    cluster.run_for(head_start);
+    let wait = wait_for_narrow(&mut cluster);
+    cluster.tally.time("wait for each second of the ideal", wait.div_f64(alone.as_secs_f64()));
+    cluster.await_endings(DEADLINE);
+    assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: the index query");
+    cluster.finish(DEADLINE)
+}
+
+/// Offers cold queries at random moments, at `load` times the rate that the cluster can take.
+pub fn under_load(seed: u64, shape: Shape, load: f64, queries: usize) -> Tally {
+    let (mut cluster, nodes) = shape.start(seed);
+    let (question, submitted_at) = (shape.question(&mut cluster, Policy::Copy), cluster.now());
+    cluster.submit(nodes[0], &question);
+    cluster.await_endings(DEADLINE);
+    let mean_gap = (cluster.now() - submitted_at).div_f64(load);
+    for _ in 0..queries {
+        let luck = -(1.0 - cluster.random.random::<f64>()).ln();
+        cluster.run_for(mean_gap.mul_f64(luck));
+        let twin = question.subject.twin(&mut cluster.random);
+        let node = *nodes.choose(&mut cluster.random).expect("there are nodes");
+        cluster.submit(node, &twin.whole_question(Policy::Copy, Strategy::Backward));
+    }
+    cluster.finish(DEADLINE)
+}

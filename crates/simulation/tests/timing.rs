@@ -1,0 +1,55 @@
+//! The targets for skew, churn and load, on the simulated clock.
+
+use std::{panic::RefUnwindSafe, time::Duration};
+
+use contrail_simulation::{Hindrance, Shape, Tally, beside_index, hindered, run_seeds, under_load};
+
+fn tally(seeds: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
+    let (tally, broken) = run_seeds(0..seeds, run);
+    assert_eq!(broken, []);
+    tally
+}
+
+fn assert_adds_at_most(percent: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) {
+    let tally = tally(8, run);
+    let worst = tally.longest("wait for each second of the ideal").unwrap();
+    assert!(worst <= Duration::from_millis(1000 + 10 * percent), "{tally}");
+}
+
+#[test]
+fn idle_cores_share_a_dear_epoch() {
+    assert_adds_at_most(30, |seed| hindered(seed, Shape::SMALL, Hindrance::DearEpoch));
+}
+
+#[test]
+fn others_take_the_work_of_a_slow_machine() {
+    assert_adds_at_most(30, |seed| hindered(seed, Shape::SMALL, Hindrance::SlowMachine));
+}
+
+#[test]
+fn a_late_kill_adds_at_most_half() {
+    assert_adds_at_most(50, |seed| hindered(seed, Shape::SMALL, Hindrance::Kill));
+}
+
+#[test]
+fn a_false_alarm_costs_little_more_than_the_pause() {
+    assert_adds_at_most(25, |seed| hindered(seed, Shape::SMALL, Hindrance::Pause));
+}
+
+#[test]
+fn an_index_query_gives_way_to_a_narrow_one() {
+    assert_adds_at_most(20, |seed| beside_index(seed, Shape::SMALL));
+}
+
+#[test]
+fn three_times_the_full_load_is_refused_and_slows_nobody() {
+    let shape = Shape { cores_per_node: 2, replay: Duration::from_secs(20), ..Shape::SMALL };
+    let full = tally(8, |seed| under_load(seed, shape, 1.0, 40));
+    let triple = tally(8, |seed| under_load(seed, shape, 3.0, 120));
+    assert!(triple.count("queries refused") > triple.count("queries answered"), "{triple}");
+    for percent in [50, 90] {
+        let [before, after] = [&full, &triple]
+            .map(|tally| tally.percentile("from submission to the answer", percent).unwrap());
+        assert!(after <= before.mul_f64(1.2), "{percent}%: {before:?} became {after:?}");
+    }
+}
