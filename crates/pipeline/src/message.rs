@@ -29,6 +29,7 @@ pub(crate) enum Body {
         wide: bool,
     },
     Orders(Orders),
+    Duties(Duties),
     /// With `warm`, the worker goes on to seal the epochs it was given, when it has nothing else.
     Release {
         owner: Owner,
@@ -103,6 +104,16 @@ pub(crate) struct Order {
     pub(crate) duty: Duty,
     /// Grows when the coordinator wants an epoch that failed to be tried again.
     pub(crate) attempt: u32,
+}
+
+/// A few changes to long orders. It gets no report, and if it is lost the next orders make up for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Duties {
+    pub(crate) owner: Owner,
+    /// The sequence of the orders that it amends.
+    pub(crate) orders: u64,
+    pub(crate) sequence: u64,
+    pub(crate) epochs: Vec<(Span, Duty)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

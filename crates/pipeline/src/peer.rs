@@ -205,6 +205,7 @@ impl Peer {
                 context.send(from, Body::Holdings { owner, holdings });
             }
             Body::Orders(orders) => worker.take_orders(from, orders, context),
+            Body::Duties(duties) => worker.take_duties(from, duties, context),
             Body::Release { owner, warm } => worker.release(from, owner, warm, context),
             Body::Want { name, resume } => worker.want(from, name, resume, context),
             Body::NotYet { name } => worker.hear(from, name, None, context),

@@ -22,6 +22,12 @@ pub(super) struct Gather {
     /// How many streams from there on are asked for pages.
     window: usize,
     page_runs: u32,
+    /// Covers the streams whose duties may have changed since they were last looked at.
+    touched: Range<usize>,
+    /// Going backward, every row before this sink has been taken.
+    taken_before: u64,
+    /// The runs so far of all the rows that go on in a next page.
+    unfinished_runs: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -49,7 +55,20 @@ impl Gather {
             next: Some(Cursor::default()),
             skipped: false,
         };
-        Gather { forward, streams: vec![stream; epochs], drained: 0, window, page_runs }
+        Gather {
+            forward,
+            streams: vec![stream; epochs],
+            drained: 0,
+            window,
+            page_runs,
+            touched: 0..epochs,
+            taken_before: 0,
+            unfinished_runs: 0,
+        }
+    }
+
+    pub(super) fn take_touched(&mut self) -> Range<usize> {
+        std::mem::take(&mut self.touched)
     }
 
     pub(super) fn duty(&self, epoch: usize) -> Duty {
@@ -85,6 +104,7 @@ impl Gather {
         if stream.next != Some(from) {
             return Ok(());
         }
+        self.unfinished_runs -= stream.unfinished_runs();
         stream.next = page.next;
         for row in page.rows {
             stream.runs += row.sources.len();
@@ -93,20 +113,17 @@ impl Gather {
                 _ => stream.rows.push_back(row),
             }
         }
+        self.unfinished_runs += stream.unfinished_runs();
+        self.touch(epoch..epoch + 1);
         if ends_pass {
             let beyond = if self.forward { epoch + 1..self.streams.len() } else { 0..epoch };
+            self.touch(beyond.clone());
             for stream in &mut self.streams[beyond] {
+                self.unfinished_runs -= stream.unfinished_runs();
                 stream.skipped |= stream.next.take().is_some();
             }
         }
-        let unfinished = |stream: &Stream| {
-            let row = stream
-                .rows
-                .back()
-                .filter(|row| stream.next.is_some_and(|next| next.sink == row.sink));
-            row.map_or(0, |row| row.sources.len())
-        };
-        if self.streams[self.drained..].iter().map(unfinished).sum::<usize>() > MOST_RUNS_IN_A_ROW {
+        if self.unfinished_runs > MOST_RUNS_IN_A_ROW {
             let reason = format!("one sink has more than {MOST_RUNS_IN_A_ROW} runs of sources");
             return Err(Failure::OverBudget(reason));
         }
@@ -124,6 +141,7 @@ impl Gather {
         let may = epochs.start >= self.drained && self.streams[epochs.clone()].iter().all(is_blank);
         if may {
             self.streams.splice(epochs, vec![first; count]);
+            self.touched = 0..self.streams.len();
         }
         may
     }
@@ -131,6 +149,7 @@ impl Gather {
     pub(super) fn take_final_rows(&mut self) -> Vec<Row> {
         let mut rows = Vec::new();
         if self.forward {
+            let first = self.drained;
             while let Some(stream) = self.streams.get_mut(self.drained) {
                 stream.drain_before(stream.next, &mut rows);
                 if stream.next.is_some() {
@@ -138,10 +157,19 @@ impl Gather {
                 }
                 self.drained += 1;
             }
+            let moved_window = if self.drained > first { self.window } else { 1 };
+            self.touch(first..self.streams.len().min(self.drained.saturating_add(moved_window)));
             return rows;
         }
 
+        let holds_back =
+            |stream: &Stream| stream.next.is_some_and(|next| next.sink <= self.taken_before);
+        if self.streams.iter().any(holds_back) {
+            return rows;
+        }
         let lowest = self.streams.iter().filter_map(|stream| stream.next).min();
+        self.taken_before = lowest.map_or(u64::MAX, |lowest| lowest.sink);
+        self.touch(0..self.streams.len());
         self.streams.iter_mut().for_each(|stream| stream.drain_before(lowest, &mut rows));
         // The sort is stable, so each sink's parts stay in the order of their sources.
         rows.sort_by_key(|row| row.sink);
@@ -159,9 +187,20 @@ impl Gather {
     pub(super) fn is_complete(&self) -> bool {
         self.streams[self.drained..].iter().all(|stream| stream.next.is_none())
     }
+
+    fn touch(&mut self, epochs: Range<usize>) {
+        let Range { start, end } = self.touched;
+        self.touched =
+            if start < end { start.min(epochs.start)..end.max(epochs.end) } else { epochs };
+    }
 }
 
 impl Stream {
+    fn unfinished_runs(&self) -> usize {
+        let goes_on = |row: &&Row| self.next.is_some_and(|next| next.sink == row.sink);
+        self.rows.back().filter(goes_on).map_or(0, |row| row.sources.len())
+    }
+
     fn drain_before(&mut self, cursor: Option<Cursor>, rows: &mut Vec<Row>) {
         while let Some(row) =
             self.rows.pop_front_if(|row| cursor.is_none_or(|cursor| row.sink < cursor.sink))

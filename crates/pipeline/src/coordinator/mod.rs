@@ -261,7 +261,7 @@ impl Coordinator {
         let joined = is_under_way.then(|| plan::join(&epochs, &team)).flatten();
         let epochs = joined.unwrap_or_else(|| plan::deal(epochs, &team));
         let forward = self.job.last_pass().is_forward();
-        let gather = Gather::new(forward, epochs.len(), cores, context.limits.page_runs);
+        let mut gather = Gather::new(forward, epochs.len(), cores, context.limits.page_runs);
         let checkpoints = self.layout.checkpoints_for_workers();
         let mut crew = Crew::new(
             self.owner,
@@ -272,7 +272,7 @@ impl Coordinator {
             spares,
             context,
         );
-        crew.set_duties(&gather, context);
+        crew.set_duties(&mut gather, context);
         Ok(Phase::Running(Box::new(crew), gather))
     }
 }

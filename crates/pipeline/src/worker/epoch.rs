@@ -16,6 +16,10 @@ use crate::{
 #[derive(Debug)]
 pub(super) struct Epoch {
     pub(super) order: Order,
+    /// For each of the job's passes, as last found.
+    pub(super) needs: Vec<Need>,
+    /// Its summaries are needed, and have to be made.
+    pub(super) is_unsealed: bool,
     /// Steps at one epoch run one at a time.
     pub(super) busy: bool,
     pub(super) failure: Option<Failure>,
@@ -57,9 +61,11 @@ struct Offer {
 }
 
 impl Epoch {
-    pub(super) fn new(order: Order) -> Epoch {
+    pub(super) fn new(order: Order, job: &Job) -> Epoch {
         Epoch {
             order,
+            needs: vec![Need::default(); job.passes().len()],
+            is_unsealed: false,
             busy: false,
             failure: None,
             losses: 0,

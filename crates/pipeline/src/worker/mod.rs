@@ -22,7 +22,7 @@ use self::{
 };
 use crate::{
     Finished, Mishap, NodeId, Owner, QueryId, Sealed, Series,
-    message::{Body, FrontierName, Holdings, Orders, Piece, Report, Resume, Standing},
+    message::{Body, Duties, FrontierName, Holdings, Orders, Piece, Report, Resume, Standing},
     peer::Context,
 };
 
@@ -139,6 +139,14 @@ impl Worker {
         }
     }
 
+    pub(crate) fn take_duties(&mut self, from: NodeId, duties: Duties, context: &mut Context) {
+        let query = duties.owner.query;
+        if let Some(assignment) = self.assignments.get_mut(&query) {
+            assignment.amend(from, duties);
+            self.advance(query, context);
+        }
+    }
+
     pub(crate) fn release(
         &mut self,
         from: NodeId,
@@ -181,6 +189,7 @@ impl Worker {
     ) {
         let Some(assignment) = self.assignments.get_mut(&name.query) else { return };
         if assignment.exchange.hear(from, name, piece, context) {
+            assignment.touch(Span { start: name.cut, end: name.cut });
             self.advance(name.query, context);
         }
     }
@@ -195,6 +204,7 @@ impl Worker {
         self.replays.tick(&self.assignments.values().map(|one| one.job.series).collect());
         self.evict(context);
         for assignment in self.assignments.values_mut() {
+            assignment.touch_all();
             assignment.advance(&mut self.stock, &mut self.requests, context);
             assignment.remind_coordinator(&self.stock, &self.replays, context);
         }
@@ -230,6 +240,7 @@ impl Worker {
                 if let Some(failure) = &failure {
                     assignment.fail(epoch, failure.clone());
                 }
+                assignment.touch(span);
                 assignment.advance(&mut self.stock, &mut self.requests, context);
             }
         }
@@ -277,8 +288,9 @@ impl Worker {
     }
 
     fn advance(&mut self, query: QueryId, context: &mut Context) {
-        if let Some(assignment) = self.assignments.get_mut(&query) {
-            assignment.advance(&mut self.stock, &mut self.requests, context);
+        if let Some(assignment) = self.assignments.get_mut(&query)
+            && assignment.advance(&mut self.stock, &mut self.requests, context)
+        {
             self.schedule_builds(context);
         }
     }

@@ -15,7 +15,8 @@ use super::gather::Gather;
 use crate::{
     Admission, Failure, Job, Member, NodeId, Owner, Progress,
     message::{
-        Body, Duty, EpochStatus, Order, Orders, Outlook, Report, Standing, Status, Volunteer,
+        Body, Duties, Duty, EpochStatus, Order, Orders, Outlook, Report, Standing, Status,
+        Volunteer,
     },
     peer::Context,
     units::Tick,
@@ -75,6 +76,8 @@ struct Link {
     volunteers: Vec<Volunteer>,
     /// Its orders have changed since they were last sent.
     stale: bool,
+    /// The sequence of the latest orders sent, and how many more duties may be sent to amend them.
+    amendable: (u64, usize),
 }
 
 /// In ticks.
@@ -84,6 +87,10 @@ const FIRST_PATIENCE: u64 = 10;
 const MOST_PATIENCE: u64 = 80;
 const FIRST_SHUNNING: u64 = 100;
 const LONGEST_SHUNNING: u64 = 100_000;
+
+/// Orders are sent whole again once this fraction of their duties has changed. So a change costs
+/// the same however many epochs a worker has, and reports still keep up with a short query.
+const AMENDED_ONE_IN: usize = 8;
 
 /// For one epoch, before the query fails. Outages of the store get more tries than errors.
 const MOST_ERRORS: u32 = 3;
@@ -137,17 +144,26 @@ impl Crew {
         self.epochs.binary_search_by_key(&span, |epoch| epoch.span).ok()
     }
 
-    pub(super) fn set_duties(&mut self, gather: &Gather, context: &mut Context) {
+    pub(super) fn set_duties(&mut self, gather: &mut Gather, context: &mut Context) {
         if gather.is_complete() {
             // The workers keep their last orders, and with them the list of epochs to seal.
             return self.release(true, context);
         }
-        for (index, epoch) in self.epochs.iter_mut().enumerate() {
-            let duty = gather.duty(index);
-            if std::mem::replace(&mut epoch.duty, duty) != duty
-                && let Some(link) = self.workers.get_mut(&epoch.worker)
-            {
-                link.stale = true;
+        let mut changes: BTreeMap<NodeId, Vec<(Span, Duty)>> = BTreeMap::new();
+        for index in gather.take_touched() {
+            let (epoch, duty) = (&mut self.epochs[index], gather.duty(index));
+            if std::mem::replace(&mut epoch.duty, duty) != duty {
+                changes.entry(epoch.worker).or_default().push((epoch.span, duty));
+            }
+        }
+        for (node, epochs) in changes {
+            let Some(link) = self.workers.get_mut(&node) else { continue };
+            let (orders, room) = &mut link.amendable;
+            link.stale |= epochs.len() > *room || !link.has_job;
+            if !link.stale {
+                *room -= epochs.len();
+                let (owner, orders, sequence) = (self.owner, *orders, context.next_number());
+                context.send(node, Body::Duties(Duties { owner, orders, sequence, epochs }));
             }
         }
         self.send_orders(context);
@@ -422,6 +438,7 @@ impl Crew {
                 epochs,
                 volunteers: std::mem::take(&mut link.volunteers),
             };
+            link.amendable = (orders.sequence, orders.epochs.len() / AMENDED_ONE_IN);
             context.send(node, Body::Orders(orders));
         }
     }
@@ -463,6 +480,7 @@ impl Link {
             outlook_from: 0,
             volunteers: Vec::new(),
             stale: true,
+            amendable: (0, 0),
         }
     }
 }
