@@ -38,6 +38,7 @@ pub struct Cursor {
 /// A long row may begin on one page and go on in the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
+    #[serde(with = "crate::differences")]
     pub rows: Vec<Row>,
     /// `None` marks the end of the findings.
     pub next: Option<Cursor>,

@@ -8,6 +8,7 @@
 //! 2. [`Hop::carry`] takes the neighbour's frontier across, through the transfer graph alone.
 //! 3. [`Hop::harvest`] takes both to the summary's own sinks (or sources).
 
+mod differences;
 mod findings;
 mod frontier;
 mod helpers;
