@@ -12,7 +12,7 @@ use crate::{Adjacency, Events, Ports, Summary};
 
 impl Summary {
     /// Must change with the layout, and with any change to what a summary means.
-    pub const FORMAT: u32 = 2;
+    pub const FORMAT: u32 = 3;
 
     pub fn memory_bytes(&self) -> usize {
         self.columns().iter().map(|column| column.len()).sum()

@@ -32,6 +32,8 @@ pub struct Logger {
     sent: Vec<Port>,
     /// How many unions have been through a collection.
     old_unions: usize,
+    /// Whether the last collection kept so much that another would not pay.
+    is_dense: bool,
     /// The length of the log at which it is next collected.
     collect_at: usize,
     refused: Option<EventTooLarge>,
@@ -76,6 +78,7 @@ impl Logger {
             outputs: Events::default(),
             sent: Vec::new(),
             old_unions: 0,
+            is_dense: false,
             collect_at: 0,
             refused: None,
         }
@@ -89,7 +92,7 @@ impl Logger {
         tracker.registers[0] = CLEAN_LANES;
         tracker.shadow.reset(machine.program().clone());
         tracker.unions.reset();
-        self.old_unions = 0;
+        (self.old_unions, self.is_dense) = (0, false);
         self.start = machine.cpu.instructions;
         self.budget_bytes = budget_bytes;
         self.inputs = Events::starting_at(machine.cpu.next_input, machine.cpu.input_position);
@@ -105,6 +108,9 @@ impl Logger {
             return Err(refused);
         }
         if self.tracker.unions.parents.len() >= self.collect_at {
+            if self.is_dense {
+                return Ok(false);
+            }
             self.collect();
             // Going on with less room than this would mean collecting all the time.
             if self.tracker.unions.parents.len() >= self.room_for_unions() / 4 * 3 {
@@ -139,7 +145,9 @@ impl Logger {
 
     fn collect(&mut self) {
         let Tracker { registers, shadow, unions, .. } = &mut self.tracker;
+        let logged = unions.parents.len() - self.old_unions;
         unions.collect(self.old_unions, &mut Holders { registers, shadow, sent: &mut self.sent });
+        self.is_dense = unions.parents.len() - self.old_unions > logged / 4 * 3;
         self.old_unions = unions.parents.len();
     }
 
@@ -148,7 +156,7 @@ impl Logger {
     fn plan_collection(&mut self) {
         let roots = self.tracker.shadow.bytes() / size_of::<Tag>() + self.sent.len();
         let due = self.old_unions + roots.max(LEAST_UNIONS_TO_COLLECT);
-        self.collect_at = due.min(self.room_for_unions());
+        self.collect_at = if self.is_dense { usize::MAX } else { due }.min(self.room_for_unions());
     }
 
     fn room_for_unions(&self) -> usize {

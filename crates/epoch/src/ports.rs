@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::{Adjacency, Vertex, tag::Tag};
+use crate::{Adjacency, Vertex, adjacency::Workspace, tag::Tag};
 
 /// Vertices are looked up, and swept, in aligned blocks of this many: one word of a bitmap.
 pub const BLOCK: u32 = 64;
@@ -43,13 +43,14 @@ impl Ports {
     }
 
     pub fn in_block(&self, block: u32) -> impl Iterator<Item = &Port> {
-        self.by_block.of(block).iter().map(|&index| &self.ports[index as usize])
+        self.by_block.of(block).map(|index| &self.ports[index as usize])
     }
 
-    pub(crate) fn index(mut ports: Vec<Port>, vertices: usize, cursors: &mut Vec<u32>) -> Ports {
+    pub(crate) fn index(mut ports: Vec<Port>, vertices: usize, workspace: &mut Workspace) -> Ports {
         ports.shrink_to_fit();
         let pairs = ports.iter().map(|port| port.vertex.0 / BLOCK).zip(0..);
-        let by_block = Adjacency::gather(vertices.div_ceil(BLOCK as usize), pairs, cursors);
+        let by_block = Adjacency::gather(vertices.div_ceil(BLOCK as usize), pairs, workspace)
+            .trimmed(workspace);
         Ports { ports, by_block }
     }
 }

@@ -161,7 +161,7 @@ impl<'a> Sweep<'a> {
         while let Some(offset) = self.route.next_bit(block.reached & !done) {
             done |= 1 << offset;
             let label = block.labels[offset as usize];
-            for &target in self.route.edges.of(number * BLOCK + offset) {
+            for target in self.route.edges.of(number * BLOCK + offset) {
                 if target / BLOCK != number {
                     self.add(Vertex(target), label);
                 } else if self.route.admits(Vertex(target)) {

@@ -12,8 +12,8 @@ use contrail_machine::Span;
 
 use self::{changes::Changes, fold::Folder, leaves::Leaves};
 use crate::{
-    Adjacency, Events, Port, Ports, Reach, Summary, Vertex, prefetch::with_later, rules::Tracker,
-    tag::Tag,
+    Adjacency, Events, Port, Ports, Reach, Summary, Vertex, adjacency::Workspace,
+    prefetch::with_later, rules::Tracker, tag::Tag,
 };
 
 /// Working space, kept from one summary to the next because fresh memory costs more than the work.
@@ -21,7 +21,7 @@ pub(crate) struct Sealer {
     changes: Changes,
     folder: Folder,
     leaves: Leaves,
-    cursors: Vec<u32>,
+    workspace: Workspace,
 }
 
 /// The ends are vertices, once the numbering is known. Before that the parent is a tag.
@@ -37,7 +37,7 @@ impl Sealer {
             changes: Changes::default(),
             folder: Folder::default(),
             leaves: Leaves::new(),
-            cursors: Vec::new(),
+            workspace: Workspace::default(),
         }
     }
 
@@ -48,7 +48,7 @@ impl Sealer {
         sent: &[Port],
         events: [Events; 2],
     ) -> Summary {
-        let Sealer { changes, folder, leaves, cursors } = self;
+        let Sealer { changes, folder, leaves, workspace } = self;
         changes.find(tracker);
         let roots = [&changes.kept[..], sent];
 
@@ -93,14 +93,16 @@ impl Sealer {
         let upward = edges.clone().map(|edge| (edge.child, edge.parent));
         let downward = edges.map(|edge| (edge.parent, edge.child));
         let [entries, inputs, exits, outputs] =
-            [entries, inputs, exits, outputs].map(|ports| Ports::index(ports, count, cursors));
+            [entries, inputs, exits, outputs].map(|ports| Ports::index(ports, count, workspace));
         let [mut input_events, mut output_events] = events;
         input_events.entries.shrink_to_fit();
         output_events.entries.shrink_to_fit();
         Summary {
             span,
-            parents: Adjacency::gather(count, upward, cursors),
-            children: Adjacency::gather(count, downward, cursors),
+            parents: Adjacency::gather(count, upward, workspace).share_shapes().trimmed(workspace),
+            children: Adjacency::gather(count, downward, workspace)
+                .share_shapes()
+                .trimmed(workspace),
             reach,
             entries,
             exits,
