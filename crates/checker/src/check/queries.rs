@@ -146,9 +146,7 @@ fn end_is_final(life: &QueryLife<'_>) -> Result<(), String> {
         life.exchanges.iter().filter(|each| matches!(each.request, Request::Results { .. }));
     readings.filter(|exchange| !exchange.reply.is_open()).try_for_each(|exchange| {
         let problem = format!("it is {:?}, but its stream ended otherwise", end.state);
-        // A whole answer may go out before it is saved, and its query may then still be cancelled.
-        let outran_the_end = exchange.reply.code().is_none() && exchange.began <= ended;
-        require(exchange.reply.code() == own_code || outran_the_end, &problem, exchange)
+        require(exchange.reply.code() == own_code, &problem, exchange)
     })
 }
 

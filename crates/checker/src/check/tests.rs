@@ -170,9 +170,7 @@ fn only_several_faults_at_once_excuse_a_failure_and_only_a_request_a_cancellatio
     assert!(!is_excused(cancelled()));
     let mut asked = cancelled().with(WATCH, Reply::Lost("reset".into()));
     asked.history[WATCH].request = Request::Cancel { query: "q".into() };
-    asked.history[LAST_ROWS].reply = rows("5\t7\n9\t1,4\n", end());
-    asked.breaks(&[]);
-    asked.then(results("q", None), rows(ANSWER, end())).breaks(&[EndIsFinal]);
+    assert!(is_excused(asked));
 }
 
 #[test]
