@@ -92,7 +92,7 @@ impl Uploader {
 
     pub(crate) fn finish(mut self) -> Result<Uploaded, Error> {
         self.collect(0)?;
-        Ok(Uploaded(self.stored))
+        Ok(Uploaded(std::mem::take(&mut self.stored)))
     }
 
     /// Collects finished uploads in order, and waits until at most `allowed` are left.
@@ -108,6 +108,13 @@ impl Uploader {
             self.stored_bytes += piece.chunk.size;
             self.stored.push(piece);
         }
+    }
+}
+
+/// A failed recording writes nothing once it has returned, so its caller can clean up after it.
+impl Drop for Uploader {
+    fn drop(&mut self) {
+        self.under_way.drain(..).for_each(|upload| _ = upload.wait());
     }
 }
 
