@@ -5,6 +5,9 @@
 //! for every path that a guest could take, a dead register may be given any tags, in this epoch
 //! and across a cut, and no answer changes. Nothing is assumed about calling conventions.
 //!
+//! In the same way, many live registers only ever feed arithmetic or addresses, which take all
+//! four lanes together. Such a register is given that union in every lane, which costs one tag.
+//!
 //! Shapes hold only for the paths that native code takes, so they are checked on the way in.
 
 use contrail_epoch::{Lanes, Tag};
@@ -18,7 +21,7 @@ use crate::{
 
 #[derive(Debug)]
 pub(crate) struct Analysis {
-    pub(crate) policy: Policy,
+    flows: Vec<Flow>,
     /// Before each instruction.
     states: Vec<State>,
 }
@@ -27,6 +30,8 @@ pub(crate) struct Analysis {
 pub(crate) struct State {
     /// A bit for each register.
     pub(crate) live: u32,
+    /// Those of the live ones whose lanes must be kept apart.
+    by_lane: u32,
     pub(crate) shapes: Shapes,
 }
 
@@ -36,13 +41,13 @@ const MOST_PASSES: usize = 100;
 impl Analysis {
     /// Unless `shaped`, every block begins with no shape assumed.
     pub(crate) fn new(listing: &Listing, policy: Policy, shaped: bool) -> Analysis {
-        let nothing = State { live: 0, shapes: [Shape::Clean; 32] };
-        let mut analysis = Analysis { policy, states: vec![nothing; listing.len()] };
-        let flows: Vec<Flow> =
+        let nothing = State { live: 0, by_lane: 0, shapes: [Shape::Clean; 32] };
+        let exact: Vec<Flow> =
             listing.instructions.iter().map(|one| Flow::of(one, policy)).collect();
-
-        if (0..MOST_PASSES).all(|_| analysis.spread_liveness(listing, &flows)) {
-            analysis.states.iter_mut().for_each(|state| state.live = State::ANY.live);
+        let mut analysis = Analysis { flows: exact.clone(), states: vec![nothing; listing.len()] };
+        if (0..MOST_PASSES).all(|_| analysis.spread_liveness(listing, &exact)) {
+            analysis.states.fill(State { shapes: nothing.shapes, ..State::ANY });
+            analysis.flows = exact;
         }
         let assume_nothing = |analysis: &mut Analysis, is_chosen: &dyn Fn(usize) -> bool| {
             for block in listing.blocks().filter(|block| is_chosen(block.start)) {
@@ -50,9 +55,9 @@ impl Analysis {
             }
         };
         assume_nothing(&mut analysis, &|start| !shaped || listing.is_open(start));
-        if (0..MOST_PASSES).all(|_| analysis.spread_shapes(listing, &flows)) {
+        if (0..MOST_PASSES).all(|_| analysis.spread_shapes(listing)) {
             assume_nothing(&mut analysis, &|_| true);
-            analysis.spread_shapes(listing, &flows);
+            analysis.spread_shapes(listing);
         }
         analysis
     }
@@ -61,14 +66,19 @@ impl Analysis {
         &self.states[index]
     }
 
-    /// The registers that are live once an instruction has run.
-    pub(crate) fn live_after(&self, listing: &Listing, index: usize) -> u32 {
-        let live_at = |address| {
-            listing.index_of(address).map_or(State::ANY.live, |next| self.states[next].live)
+    pub(crate) fn flow(&self, index: usize) -> Flow {
+        self.flows[index]
+    }
+
+    /// The registers that are live once an instruction has run, and those that are so by lane.
+    pub(crate) fn live_after(&self, listing: &Listing, index: usize) -> [u32; 2] {
+        let Some(successors) = listing.successors(index) else {
+            return [State::ANY.live, State::ANY.by_lane];
         };
-        let successors = listing.successors(index);
-        successors
-            .map_or(State::ANY.live, |all| all.fold(0, |live, address| live | live_at(address)))
+        successors.fold([0; 2], |[live, by_lane], address| {
+            let next = listing.index_of(address).map_or(&State::ANY, |next| &self.states[next]);
+            [live | next.live, by_lane | next.by_lane]
+        })
     }
 
     /// Whether registers with these tags may enter the block that starts at `index`.
@@ -82,28 +92,36 @@ impl Analysis {
     }
 
     /// One backward pass. Returns whether it changed anything.
-    fn spread_liveness(&mut self, listing: &Listing, flows: &[Flow]) -> bool {
+    fn spread_liveness(&mut self, listing: &Listing, exact: &[Flow]) -> bool {
         let mut changed = false;
-        for (index, flow) in flows.iter().enumerate().rev() {
-            let (after, instruction) =
-                (self.live_after(listing, index), listing.instructions[index]);
-            let written = 1 << instruction.rd.index();
-            let is_needed = matches!(flow, Flow::Store { .. }) || after & written != 0;
-            let live = after & !written | if is_needed { flow.reads() } else { 0 };
-            changed |= std::mem::replace(&mut self.states[index].live, live) != live;
+        for (index, &exact) in exact.iter().enumerate().rev() {
+            let [mut live, mut by_lane] = self.live_after(listing, index);
+            let written = 1 << listing.instructions[index].rd.index();
+            let flow = if by_lane & written != 0 { exact } else { exact.blurred() };
+            let is_needed = matches!(flow, Flow::Store { .. }) || live & written != 0;
+            (live, by_lane) = (live & !written, by_lane & !written);
+            if is_needed {
+                (live, by_lane) = (live | flow.reads(), by_lane | flow.reads_by_lane());
+            }
+            let state = &mut self.states[index];
+            changed |= (state.live, state.by_lane) != (live, by_lane);
+            (state.live, state.by_lane, self.flows[index]) = (live, by_lane, flow);
         }
         changed
     }
 
     /// One forward pass. Returns whether it widened the start of any block.
-    fn spread_shapes(&mut self, listing: &Listing, flows: &[Flow]) -> bool {
+    fn spread_shapes(&mut self, listing: &Listing) -> bool {
         let mut changed = false;
         for block in listing.blocks() {
             let (last, mut shapes) = (block.end - 1, self.states[block.start].shapes);
             for index in block {
                 self.states[index].shapes = shapes;
-                shapes =
-                    shapes_after(&shapes, listing.instructions[index].rd.index(), &flows[index]);
+                shapes = shapes_after(
+                    &shapes,
+                    listing.instructions[index].rd.index(),
+                    &self.flows[index],
+                );
             }
             let successors = listing.successors(last).into_iter().flatten();
             for next in successors.filter_map(|address| listing.index_of(address)) {
@@ -124,7 +142,7 @@ impl State {
     pub(crate) const ANY: State = {
         let mut shapes = [Shape::General; 32];
         shapes[0] = Shape::Clean;
-        State { live: !1, shapes }
+        State { live: !1, by_lane: !1, shapes }
     };
 
     pub(crate) fn live_registers(&self) -> impl Iterator<Item = usize> + use<> {

@@ -17,6 +17,11 @@ pub(crate) enum Flow {
         lanes: Lanes,
         address: Register,
     },
+    /// Every lane of `rd` gets all the loaded bytes, and the lanes of `address`.
+    LoadWhole {
+        width: u8,
+        address: Register,
+    },
     Store {
         width: u8,
         value: Register,
@@ -110,6 +115,34 @@ impl Flow {
         }
     }
 
+    /// A cheaper flow with the same union of all the lanes of `rd`, for when only that matters.
+    pub(crate) fn blurred(self) -> Flow {
+        match self {
+            Flow::Load { width, address, .. } if width > 1 => Flow::LoadWhole { width, address },
+            Flow::Lanewise(picks) => {
+                let takes = |from, lane| {
+                    picks.iter().any(|pick| pick.from == from && pick.lanes.contains(&Some(lane)))
+                };
+                let whole = |pick: Pick| match pick.is_empty() {
+                    true => Some(Register::ZERO),
+                    false => (0..4).all(|lane| takes(pick.from, lane)).then_some(pick.from),
+                };
+                let registers = whole(picks[0]).zip(whole(picks[1]));
+                registers.map_or(self, |(a, b)| Flow::Mix([a, b], Shape::Uniform))
+            }
+            _ => self,
+        }
+    }
+
+    /// A bit for each register whose lanes it tells apart.
+    pub(crate) fn reads_by_lane(&self) -> u32 {
+        match *self {
+            Flow::Lanewise(_) => self.reads(),
+            Flow::Store { value, .. } => 1 << value.index() & !1,
+            Flow::Nothing | Flow::Mix(..) | Flow::Load { .. } | Flow::LoadWhole { .. } => 0,
+        }
+    }
+
     /// A bit for each register whose tags it reads.
     pub(crate) fn reads(&self) -> u32 {
         let registers = match *self {
@@ -118,7 +151,7 @@ impl Flow {
                 picks.map(|pick| if pick.is_empty() { Register::ZERO } else { pick.from })
             }
             Flow::Mix(registers, _) => registers,
-            Flow::Load { address, .. } => [address; 2],
+            Flow::Load { address, .. } | Flow::LoadWhole { address, .. } => [address; 2],
             Flow::Store { value, address, .. } => [value, address],
         };
         (1 << registers[0].index() | 1 << registers[1].index()) & !1
@@ -143,6 +176,7 @@ impl Flow {
                 Shape::Clean
             }
             Flow::Mix(_, shape) => shape,
+            Flow::LoadWhole { .. } => Shape::Uniform,
             Flow::Load { lanes, .. } => Shape::of(lanes, None),
         })
     }

@@ -76,6 +76,8 @@ type RarePath<'a> = Box<dyn FnOnce(&mut Compiler<'a>) + 'a>;
 const FRAME_BIAS: i32 = 128;
 const RAX: u8 = 0;
 const RCX: u8 = 1;
+const RDX: u8 = 2;
+const RBP: u8 = 5;
 /// `rbx`, `rsi`, `rdi` and `r8` to `r13`. Logging takes the last two for itself.
 const PINNABLE: [u8; 9] = [3, 6, 7, 8, 9, 10, 11, 12, 13];
 

@@ -7,7 +7,7 @@ use contrail_epoch::RawShadow;
 use contrail_machine::{Instruction, Register};
 use dynasmrt::{DynasmApi, DynasmLabelApi};
 
-use super::{Compiler, RAX, RCX};
+use super::{Compiler, RAX, RBP, RCX, RDX};
 use crate::{
     analysis::{State, shapes_after},
     flow::{Flow, IN_PLACE, Lanes, Pick, Shape, Shapes, lanes},
@@ -18,15 +18,18 @@ impl Compiler<'_> {
     pub(super) fn track(&mut self, instruction: &Instruction) -> Shapes {
         let Some(analysis) = self.analysis else { return State::ANY.shapes };
         let (rd, shapes) = (instruction.rd.index(), &analysis.before(self.index).shapes);
-        let flow = Flow::of(instruction, analysis.policy);
+        let flow = analysis.flow(self.index);
         let after = shapes_after(shapes, rd, &flow);
-        let is_live = analysis.live_after(self.listing, self.index) >> rd & 1 == 1;
+        let is_live = analysis.live_after(self.listing, self.index)[0] >> rd & 1 == 1;
         match flow {
             Flow::Store { width, value, address } => {
                 self.track_store(instruction, width, value, address, shapes)
             }
             _ if !is_live || after[rd] == Shape::Clean => {}
             Flow::Nothing => {}
+            Flow::LoadWhole { width, address } => {
+                self.track_whole_load(instruction, width, address, shapes)
+            }
             Flow::Lanewise(picks) => self.track_lanes(rd, after[rd], picks, shapes),
             Flow::Mix(registers, _) => self.track_mix(rd, registers, shapes),
             Flow::Load { width, lanes, address } => {
@@ -148,6 +151,27 @@ impl Compiler<'_> {
         emit!(self; movdqa [rbp + tags(rd, 0)], xmm0);
     }
 
+    fn track_whole_load(
+        &mut self,
+        instruction: &Instruction,
+        width: u8,
+        address: Register,
+        shapes: &Shapes,
+    ) {
+        self.find_shadow(instruction, width);
+        emit!(self; lea rdx, [r12 + rax * 4]);
+        if width == 2 {
+            emit!(self; mov eax, [rdx]; mov ecx, [rdx + 4]);
+            self.unite_tags();
+        } else {
+            self.all_lanes_at(RDX, 0);
+        }
+        if shapes[address.index()] != Shape::Clean {
+            self.add_address_to_tag(address, shapes);
+        }
+        emit!(self; mov [rbp + tags(instruction.rd.index(), 0)], eax);
+    }
+
     fn track_store(
         &mut self,
         instruction: &Instruction,
@@ -223,18 +247,22 @@ impl Compiler<'_> {
 
     /// Leaves the union of a register's lanes in `eax`.
     fn all_lanes(&mut self, register: usize, shape: Shape) {
-        let first = tags(register, 0);
-        if shape != Shape::General {
-            return emit!(self; mov eax, [rbp + first]);
+        match shape {
+            Shape::General => self.all_lanes_at(RBP, tags(register, 0)),
+            _ => emit!(self; mov eax, [rbp + tags(register, 0)]),
         }
+    }
+
+    /// Leaves in `eax` the union of the four tags at an offset from a host register.
+    fn all_lanes_at(&mut self, base: u8, first: i32) {
         let [unequal, done] =
-            self.detour(move |this| emit!(this; movdqa xmm0, [rbp + first]; call ->unite_all));
+            self.detour(move |this| emit!(this; movdqu xmm0, [Rq(base) + first]; call ->unite_all));
         // The lanes are all equal if the first pair equals the second and the third.
         emit!(self
-            ; mov rax, [rbp + first]
-            ; cmp rax, [rbp + first + 4]
+            ; mov rax, [Rq(base) + first]
+            ; cmp rax, [Rq(base) + first + 4]
             ; jne =>unequal
-            ; cmp rax, [rbp + first + 8]
+            ; cmp rax, [Rq(base) + first + 8]
             ; jne =>unequal
             ; =>done
         );
