@@ -131,6 +131,18 @@ impl Listing {
             .then_some(target & !1)
     }
 
+    /// A jump by a distance added to `pc` goes into the straight code that follows it. That is how
+    /// hand-written `memset` and its like enter an unrolled loop.
+    fn unrolled_loop(&self, jump: usize) -> impl Iterator<Item = u32> {
+        const LONGEST: usize = 64;
+        let takes_pc = |one: &Instruction| one.op == Op::Auipc && one.immediate == 0;
+        let is_relative = self.instructions[jump.saturating_sub(4)..jump].iter().any(takes_pc);
+        (jump + 1..self.len())
+            .take(if is_relative { LONGEST } else { 0 })
+            .take_while(|&index| matches!(self.next(index), Next::Onward))
+            .map(|index| self.address_of(index))
+    }
+
     fn mark_blocks(&mut self, program: &Program) {
         let mut starts = vec![(program.entry().0, Mark::Open)];
         let pointers = program.words().filter(|&word| self.index_of(word).is_some());
@@ -153,7 +165,10 @@ impl Listing {
                     starts.extend([(onward, Mark::Start), (target, Mark::Start)])
                 }
                 Next::Jump(target) => starts.push((target, Mark::Start)),
-                Next::Onward | Next::Anywhere | Next::Nowhere => {}
+                Next::Anywhere => {
+                    starts.extend(self.unrolled_loop(index).map(|step| (step, Mark::Open)))
+                }
+                Next::Onward | Next::Nowhere => {}
             }
         }
         for (address, mark) in starts {
