@@ -74,6 +74,7 @@ pub struct RawMemory {
 impl RawMemory {
     /// The state of a page that lies in memory and may be written with no more ado.
     pub const FREELY_WRITABLE: u8 = PageState::Changed as u8;
+    pub const READ_ONLY: u8 = PageState::ReadOnly as u8;
 }
 
 impl Memory {

@@ -3,9 +3,9 @@
 //! One tag is worked on in `eax`, and four in `xmm0`. Inline code handles only the cases that log
 //! nothing, which are most; the rest call the routines.
 
-use contrail_epoch::RawShadow;
-use contrail_machine::{Instruction, Register};
-use dynasmrt::{DynasmApi, DynasmLabelApi};
+use contrail_epoch::{RawShadow, Tag};
+use contrail_machine::{Instruction, PAGE_SIZE, RawMemory, Register};
+use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
 
 use super::{Compiler, RAX, RBP, RCX, RDX};
 use crate::{
@@ -129,10 +129,17 @@ impl Compiler<'_> {
         shapes: &Shapes,
     ) {
         let rd = instruction.rd.index();
-        self.find_shadow(instruction, width);
+        let loaded = self.find_shadow_to_read(instruction, width, move |this| {
+            if width > 1 {
+                emit!(this; movd xmm0, eax; pshufd xmm0, xmm0, 0; paddd xmm0, [->lane_numbers]);
+            }
+            if width == 2 {
+                emit!(this; movq xmm0, xmm0);
+            }
+        });
         let is_indexed = shapes[address.index()] != Shape::Clean;
         if width == 1 {
-            emit!(self; mov eax, [r12 + rax * 4]);
+            emit!(self; mov eax, [r12 + rax * 4]; =>loaded);
             if is_indexed {
                 self.add_address_to_tag(address, shapes);
             }
@@ -142,6 +149,7 @@ impl Compiler<'_> {
             2 => emit!(self; movq xmm0, QWORD [r12 + rax * 4]),
             _ => emit!(self; movdqu xmm0, [r12 + rax * 4]),
         }
+        emit!(self; =>loaded);
         if is_indexed {
             self.add_address_to_vector(address, width, shapes);
         }
@@ -158,7 +166,10 @@ impl Compiler<'_> {
         address: Register,
         shapes: &Shapes,
     ) {
-        self.find_shadow(instruction, width);
+        let loaded = self.find_shadow_to_read(instruction, width, move |this| match width {
+            2 => emit!(this; mov ecx, eax; inc eax; call ->unite_distinct),
+            _ => emit!(this; shr eax, 2; add eax, Tag::FIRST_WORD.0 as i32),
+        });
         emit!(self; lea rdx, [r12 + rax * 4]);
         if width == 2 {
             emit!(self; mov eax, [rdx]; mov ecx, [rdx + 4]);
@@ -166,6 +177,7 @@ impl Compiler<'_> {
         } else {
             self.all_lanes_at(RDX, 0);
         }
+        emit!(self; =>loaded);
         if shapes[address.index()] != Shape::Clean {
             self.add_address_to_tag(address, shapes);
         }
@@ -180,7 +192,7 @@ impl Compiler<'_> {
         address: Register,
         shapes: &Shapes,
     ) {
-        self.find_shadow(instruction, width);
+        self.find_shadow(instruction, width, |_| {});
         let is_indexed = shapes[address.index()] != Shape::Clean;
         match is_indexed {
             true => emit!(self; mov [rbp + field!(scratch) + 4], eax),
@@ -206,9 +218,42 @@ impl Compiler<'_> {
         }
     }
 
+    /// Like `find_shadow`, but reading alone gives a line no shadow, which would cost more cache
+    /// misses than anything else here. Its tags are its addresses: `synthesize` makes what was
+    /// wanted from the aligned one in `eax`, and the code goes on at the label that is returned.
+    fn find_shadow_to_read(
+        &mut self,
+        instruction: &Instruction,
+        width: u8,
+        synthesize: impl FnOnce(&mut Compiler<'_>) + 'static,
+    ) -> DynamicLabel {
+        let loaded = self.assembler.new_dynamic_label();
+        self.find_shadow(instruction, width, move |this| {
+            if width > 1 {
+                emit!(this; test al, width as i8 - 1; jnz >needs_line);
+            }
+            // Constants beside the code are clean, and few enough to be given lines.
+            emit!(this
+                ; mov ecx, eax
+                ; shr ecx, PAGE_SIZE.ilog2() as i8
+                ; add rcx, [rbp + field!(memory.states)]
+                ; cmp BYTE [rcx], RawMemory::READ_ONLY as i8
+                ; je >needs_line
+            );
+            synthesize(this);
+            emit!(this; jmp =>loaded; needs_line:);
+        });
+        loaded
+    }
+
     /// Leaves in `rax` the index from `r12` of the first tag of a guarded access. One that spans
-    /// two lines is left to the interpreter.
-    fn find_shadow(&mut self, instruction: &Instruction, width: u8) {
+    /// two lines is left to the interpreter. `if_untouched` runs before a line is added.
+    fn find_shadow(
+        &mut self,
+        instruction: &Instruction,
+        width: u8,
+        if_untouched: impl FnOnce(&mut Compiler<'_>) + 'static,
+    ) {
         const LINE: i32 = RawShadow::LINE as i32;
         self.address_into(RAX, instruction.rs1, instruction.immediate as i32);
         if width > 1 {
@@ -218,7 +263,10 @@ impl Compiler<'_> {
             });
             emit!(self; test al, width as i8 - 1; jnz =>misaligned; =>fits);
         }
-        let [untouched, found] = self.detour(|this| emit!(this; call ->touch_line));
+        let [untouched, found] = self.detour(|this| {
+            if_untouched(this);
+            emit!(this; call ->touch_line);
+        });
         emit!(self
             ; mov ecx, eax
             ; shr ecx, LINE.ilog2() as i8
