@@ -9,6 +9,8 @@ use std::hash::BuildHasher;
 use bytemuck::{Pod, Zeroable};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use crate::pages;
+
 /// A list of numbers, in no particular order, for each of the keys from 0 up. Most vertices are
 /// leaves or roots, so an empty list takes only two bits.
 #[derive(Debug, PartialEq, Eq)]
@@ -65,8 +67,7 @@ impl Adjacency {
         workspace: &mut Workspace,
     ) -> Adjacency {
         let cursors = &mut workspace.cursors;
-        cursors.clear();
-        cursors.resize(keys.next_multiple_of(GROUP), 0);
+        pages::refill(cursors, keys.next_multiple_of(GROUP));
         let cursors = &mut cursors[..];
         let len = pairs.clone().map(|(key, _)| cursors[key as usize] += 1).count();
 
@@ -157,8 +158,7 @@ impl Adjacency {
 
 fn with_room(spare: &mut Vec<u32>, len: usize) -> Vec<u32> {
     let mut array = std::mem::take(spare);
-    array.clear();
-    array.reserve_exact(len);
+    pages::empty_with_room(&mut array, len);
     array
 }
 

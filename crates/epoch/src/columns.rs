@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use contrail_machine::{EventNumber, Position, Span};
 
-use crate::{Adjacency, Events, Ports, Summary};
+use crate::{Adjacency, Events, Ports, Summary, pages};
 
 impl Summary {
     /// Must change with the layout, and with any change to what a summary means.
@@ -81,7 +81,7 @@ impl Columns<'_> {
         if len > self.0.limit() {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        let mut column = bytemuck::zeroed_vec(len as usize / size_of::<T>());
+        let mut column = pages::zeroed(len as usize / size_of::<T>());
         self.0.read_exact(cast_slice_mut(&mut column))?;
         Ok(column)
     }

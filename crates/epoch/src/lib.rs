@@ -9,6 +9,7 @@ mod adjacency;
 mod columns;
 mod events;
 mod logger;
+mod pages;
 mod ports;
 mod prefetch;
 mod raw;

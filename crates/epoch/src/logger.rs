@@ -8,7 +8,7 @@ use contrail_machine::{
 use contrail_query::Policy;
 
 use crate::{
-    Events, Port, RawTracker, Summary, Vertex,
+    Events, Port, RawTracker, Summary, Vertex, pages,
     prefetch::{CACHE_LINE_BYTES, STEPS_AHEAD, prefetch},
     rules::Tracker,
     seal::Sealer,
@@ -59,6 +59,10 @@ const BYTES_PER_EVENT_BYTE: u64 = 24;
 /// Sealing holds the log, a user and a cursor for each union, and its edges as a list and indexed
 /// in both directions, all at once.
 const BYTES_PER_SEALED_UNION: usize = 58;
+/// Under a smaller budget, the unused parts of huge pages could be too much of it.
+const LEAST_BUDGET_FOR_HUGE_PAGES: usize = 512 << 20;
+/// Of addresses, not of memory. The shadow and the log can still grow beyond it.
+const MOST_RESERVED_BYTES: usize = 2 << 30;
 
 impl Logger {
     pub const STRIDE: u64 = 1 << 16;
@@ -92,6 +96,11 @@ impl Logger {
         tracker.registers[0] = CLEAN_LANES;
         tracker.shadow.reset(machine.program().clone());
         tracker.unions.reset();
+        if budget_bytes >= LEAST_BUDGET_FOR_HUGE_PAGES {
+            let bytes = budget_bytes.min(MOST_RESERVED_BYTES) / 2;
+            tracker.shadow.reserve(bytes);
+            pages::empty_with_room(&mut tracker.unions.parents, bytes / size_of::<[Tag; 2]>());
+        }
         (self.old_unions, self.is_dense) = (0, false);
         self.start = machine.cpu.instructions;
         self.budget_bytes = budget_bytes;

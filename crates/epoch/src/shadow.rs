@@ -8,7 +8,7 @@ use std::sync::Arc;
 use contrail_machine::{Address, MEMORY_END, Program};
 
 use crate::{
-    RawShadow,
+    RawShadow, pages,
     tag::{CLEAN_LANES, Lanes, Tag},
 };
 
@@ -35,6 +35,13 @@ impl Shadow {
         }
         self.lines.clear();
         self.program = Some(program);
+    }
+
+    /// Sets room aside on huge pages, in a shadow that has just been reset. A guest that strays
+    /// all over its memory can then make the directory take its whole 128 MiB.
+    pub(crate) fn reserve(&mut self, bytes: usize) {
+        pages::prefer_huge(&mut self.directory);
+        pages::empty_with_room(&mut self.lines, bytes / size_of::<[Tag; LINE]>());
     }
 
     pub(crate) fn bytes(&self) -> usize {

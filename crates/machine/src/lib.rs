@@ -5,6 +5,7 @@
 
 mod calls;
 mod decode;
+mod density;
 mod interpreter;
 mod memory;
 mod program;

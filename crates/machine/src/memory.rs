@@ -4,7 +4,7 @@ use std::{fmt, io, ops::Range};
 
 use memmap2::{MmapMut, MmapOptions};
 
-use crate::Address;
+use crate::{Address, density::Density};
 
 pub const MEMORY_START: u32 = 0x0001_0000;
 /// One past the last address.
@@ -24,6 +24,7 @@ pub struct Memory {
     /// The runs of read-only pages, in ascending order. With these, the check of a call's buffer
     /// does not depend on its size, which may be a gigabyte however few bytes arrive.
     protected: Vec<Range<usize>>,
+    density: Density,
 }
 
 /// The number of a 4 KiB page that lies within memory.
@@ -85,6 +86,7 @@ impl Memory {
             used: Vec::new(),
             changed: Vec::new(),
             protected: Vec::new(),
+            density: Density::new(),
         })
     }
 
@@ -170,6 +172,7 @@ impl Memory {
         self.states[..PAGE_COUNT].fill(PageState::Zero);
         self.changed.clear();
         self.protected.clear();
+        self.density.clear();
     }
 
     /// Segments must be protected in ascending order of address.
@@ -183,6 +186,9 @@ impl Memory {
         let before = std::mem::replace(&mut self.states[page], PageState::Changed);
         if before == PageState::Zero {
             self.used.push(Page(page as u32));
+            if let Some(region) = self.density.add(page) {
+                prefer_huge_page(&self.bytes, region);
+            }
         }
         if before != PageState::Changed {
             self.changed.push(Page(page as u32));
@@ -194,6 +200,14 @@ impl fmt::Debug for Memory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Memory({} pages used)", self.used.len())
     }
+}
+
+/// If the host refuses, the pages stay small.
+fn prefer_huge_page(bytes: &MmapMut, region: Range<usize>) {
+    #[cfg(target_os = "linux")]
+    let _ = bytes.advise_range(memmap2::Advice::HugePage, region.start, region.len());
+    #[cfg(not(target_os = "linux"))]
+    let _ = (bytes, region);
 }
 
 fn buffer(address: Address, len: u32) -> Option<Range<usize>> {

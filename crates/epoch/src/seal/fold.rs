@@ -5,6 +5,7 @@
 
 use super::{Edge, leaves::Leaves};
 use crate::{
+    pages,
     prefetch::{STEPS_AHEAD, prefetch},
     tag::Tag,
 };
@@ -29,10 +30,9 @@ const UNIONS_AHEAD: usize = 512;
 
 impl Folder {
     pub(super) fn reset(&mut self, unions: usize) {
-        self.users.clear();
-        self.users.resize(unions, 0);
-        self.union_edges.clear();
-        self.leaf_edges.clear();
+        pages::refill(&mut self.users, unions);
+        pages::empty_with_room(&mut self.union_edges, 2 * unions);
+        pages::empty_with_room(&mut self.leaf_edges, 2 * unions);
     }
 
     pub(super) fn prefetch(&self, root: usize) {

@@ -4,7 +4,7 @@
 //! other is *split*: a vertex whose parents are its bytes, numbered after all the leaves.
 
 use super::{Edge, runs};
-use crate::{Port, Vertex, prefetch::prefetch, tag::Tag};
+use crate::{Port, Vertex, pages, prefetch::prefetch, tag::Tag};
 
 /// A sparse bitmap over the tags of bytes, which can tell each member's rank.
 pub(super) struct Leaves {
@@ -56,11 +56,12 @@ impl Leaves {
         }
     }
 
-    pub(super) fn reset(&mut self) {
+    /// Leaves seldom take more room than the shadow that they were read from.
+    pub(super) fn reset(&mut self, shadow_bytes: usize) {
         for number in self.used.drain(..) {
             self.directory[number as usize] = 0;
         }
-        self.pages.clear();
+        pages::empty_with_room(&mut self.pages, shadow_bytes / size_of::<[Line; PAGE_LINES]>());
         self.word_edges.clear();
     }
 

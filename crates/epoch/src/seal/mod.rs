@@ -12,7 +12,7 @@ use contrail_machine::Span;
 
 use self::{changes::Changes, fold::Folder, leaves::Leaves};
 use crate::{
-    Adjacency, Events, Port, Ports, Reach, Summary, Vertex, adjacency::Workspace,
+    Adjacency, Events, Port, Ports, Reach, Summary, Vertex, adjacency::Workspace, pages,
     prefetch::with_later, rules::Tracker, tag::Tag,
 };
 
@@ -52,7 +52,7 @@ impl Sealer {
         changes.find(tracker);
         let roots = [&changes.kept[..], sent];
 
-        leaves.reset();
+        leaves.reset(tracker.shadow.bytes());
         folder.reset(tracker.unions.parents.len());
         for (port, later) in roots.into_iter().flat_map(with_later) {
             prefetch_root(later, folder, leaves);
@@ -72,7 +72,7 @@ impl Sealer {
         folder.number(count, leaves);
         let [exits, outputs] = roots.map(|tagged| {
             // Only a run that crosses into another block adds a port.
-            let mut ports = Vec::with_capacity(tagged.len() + tagged.len() / 4);
+            let mut ports = pages::with_capacity(tagged.len() + tagged.len() / 4);
             for (port, later) in with_later(tagged) {
                 prefetch_root(later, folder, leaves);
                 let tag = Tag(port.vertex.0);
@@ -132,7 +132,7 @@ fn reach<'a>(
 ) -> Vec<Reach> {
     const FROM: u8 = Reach::FROM_ANYWHERE.0;
     let kinds = [Reach::FROM_ENTRY, Reach::FROM_INPUT, Reach::TO_EXIT, Reach::TO_OUTPUT];
-    let mut reach = vec![Reach(0); count];
+    let mut reach: Vec<Reach> = pages::zeroed(count);
     for (ports, kind) in ports.into_iter().zip(kinds) {
         for vertices in ports.iter().map(Port::vertices) {
             let vertices = &mut reach[vertices.start as usize..vertices.end as usize];

@@ -1,0 +1,62 @@
+//! Large arrays that are filled densely, on huge pages where the host has them.
+//!
+//! A fault for every 4 KiB costs more than filling the page does, and in a virtual machine so do
+//! the misses in translating addresses.
+
+use bytemuck::Pod;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// In a smaller array, the unused end of a huge page would be too great a share.
+const LEAST_BYTES: usize = 2 * HUGE_PAGE_BYTES;
+/// Leaves the allocator room for its header within a whole number of huge pages, since the kernel
+/// aligns only mappings of such sizes.
+const HEADER_BYTES: usize = 64;
+
+/// Room that is never filled costs at most one huge page.
+pub(crate) fn with_capacity<T>(capacity: usize) -> Vec<T> {
+    let bytes = capacity * size_of::<T>();
+    if bytes < LEAST_BYTES {
+        return Vec::with_capacity(capacity);
+    }
+    let rounded = (bytes + HEADER_BYTES).next_multiple_of(HUGE_PAGE_BYTES) - HEADER_BYTES;
+    let mut items = Vec::<T>::with_capacity(rounded / size_of::<T>());
+    prefer_huge(items.spare_capacity_mut());
+    items
+}
+
+pub(crate) fn zeroed<T: Pod>(len: usize) -> Vec<T> {
+    let mut items = Vec::new();
+    refill(&mut items, len);
+    items.shrink_to_fit();
+    items
+}
+
+/// Makes it `len` zeros, in the memory that it has if that is enough.
+pub(crate) fn refill<T: Pod>(items: &mut Vec<T>, len: usize) {
+    empty_with_room(items, len);
+    items.resize(len, T::zeroed());
+}
+
+pub(crate) fn empty_with_room<T>(items: &mut Vec<T>, capacity: usize) {
+    items.clear();
+    if items.capacity() == 0 {
+        *items = with_capacity(capacity);
+    } else if items.capacity() < capacity {
+        // It is being reused, and a later need will often be a little larger again.
+        *items = with_capacity(capacity + capacity / 2);
+    }
+}
+
+/// For memory that is not yet touched.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "the kernel takes advice by address")]
+pub(crate) fn prefer_huge<T>(items: &mut [T]) {
+    use rustix::mm::{Advice, madvise};
+    let (start, len) = (items.as_mut_ptr().cast::<u8>(), size_of_val(items));
+    let before = start.addr() % rustix::param::page_size();
+    // SAFETY: this advice changes no contents and no mapping. If it is refused, pages stay small.
+    _ = unsafe { madvise(start.wrapping_sub(before).cast(), before + len, Advice::LinuxHugepage) };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn prefer_huge<T>(_items: &mut [T]) {}
