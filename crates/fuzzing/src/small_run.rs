@@ -6,6 +6,7 @@ use std::{
 };
 
 use contrail_epoch::{Logger, Summary};
+use contrail_jit::Native;
 use contrail_machine::{
     CLOCK_CHANNEL, Channel, Cpu, InputCall, InstructionCount, Machine, Memory, Observer, Program,
     RANDOM_CHANNEL, Received, Span, Time, World,
@@ -51,12 +52,15 @@ impl SmallRun {
     }
 
     pub(crate) fn halves(&self, policy: Policy) -> [Summary; 2] {
-        let end = self.with_machine(|machine| advance(machine, MOST_INSTRUCTIONS, &mut ()));
+        let native = Native::of(&self.0);
+        let end = self.with_machine(|machine| {
+            advance(machine, MOST_INSTRUCTIONS, &mut native.plain(&mut ()))
+        });
         self.with_machine(|machine| {
             LOGGER.with_borrow_mut(|logger| {
                 [end.0 / 2, end.0].map(|until| {
                     logger.begin(machine, policy, usize::MAX);
-                    let end = advance(machine, until, logger);
+                    let end = advance(machine, until, &mut native.logging(logger));
                     logger.seal(end)
                 })
             })
