@@ -46,7 +46,7 @@ pub(crate) struct Thief<'a> {
 /// A pace is believed once it has been watched for this long.
 const LEAST_WATCH: f64 = 3.0;
 /// How much faster plain replay is taken to be than logging, until it has been seen.
-const PLAIN_SPEEDUP: f64 = 2.5;
+pub(crate) const PLAIN_SPEEDUP: f64 = 2.5;
 /// A cut adds a restore and a summary, so it must end the wait at least this much sooner, and by at
 /// least this part of what the thief spends before it logs.
 const LEAST_GAIN: f64 = 3.0;

@@ -3,6 +3,7 @@
 
 mod crew;
 mod gather;
+mod grid;
 mod plan;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

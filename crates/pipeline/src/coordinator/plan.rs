@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use contrail_machine::{InstructionCount, Span};
 
+use super::grid::Grid;
 use crate::{Member, NodeId, Series, message::Holdings};
 
 /// What the planner needs to know of a recording.
@@ -22,15 +23,6 @@ pub(super) struct Candidate {
     pub(super) member: Member,
     pub(super) holdings: Holdings,
 }
-
-/// More epochs than cores even out their costs. Fewer make less summary, and restore fewer
-/// checkpoints, so waves are added only while each epoch still starts at one.
-const MOST_WAVES: u64 = 3;
-/// What losing one epoch may cost, in instructions.
-const LONGEST_EPOCH: u64 = 6_000_000_000;
-/// Each epoch between two checkpoints replays plainly from the first, so more would add more work
-/// than they share out.
-const MOST_EPOCHS_PER_CHECKPOINT: u64 = 8;
 
 /// Workers only weigh cuts by the checkpoints that they are told of, so some may be left out.
 const MOST_CHECKPOINTS_TOLD: usize = 4096;
@@ -114,18 +106,16 @@ pub(super) fn tile(
 }
 
 /// Deals out the epochs that nobody holds, by cores and in unbroken blocks, so that most frontiers
-/// never leave their node.
+/// never leave their node. They go by number, since the grid has made them equally dear.
 pub(super) fn deal(epochs: Vec<(Span, Option<NodeId>)>, team: &[Member]) -> Vec<(Span, NodeId)> {
-    let unheld = epochs.iter().filter(|epoch| epoch.1.is_none());
-    let total: u128 = unheld.map(|epoch| u128::from(epoch.0.len())).sum();
-    let (mut dealt, mut member, mut cores_so_far) = (0, 0, 0);
+    let unheld = epochs.iter().filter(|epoch| epoch.1.is_none()).count() as u64;
+    let (mut dealt, mut member, mut cores_so_far, total) = (0, 0, 0, cores(team));
     let place = |(span, holder): (Span, Option<NodeId>)| {
         let worker = holder.unwrap_or_else(|| {
-            let middle = dealt + u128::from(span.len() / 2);
-            dealt += u128::from(span.len());
-            let core = middle * u128::from(cores(team)) / total;
-            while cores_so_far + u128::from(team[member].cores) <= core {
-                cores_so_far += u128::from(team[member].cores);
+            let core = (2 * dealt + 1) * total / (2 * unheld);
+            dealt += 1;
+            while cores_so_far + u64::from(team[member].cores) <= core {
+                cores_so_far += u64::from(team[member].cores);
                 member += 1;
             }
             team[member].id
@@ -145,53 +135,4 @@ pub(super) fn join(
     let agrees = (epochs.iter().zip(&fresh))
         .all(|(&(_, holder), &(_, worker))| holder.is_none_or(|holder| holder == worker));
     agrees.then_some(fresh)
-}
-
-/// Even cuts, each moved to a checkpoint if one is near. They depend on the recording and the
-/// cores, and hardly on the query, so that different queries cut alike.
-struct Grid<'a> {
-    layout: &'a Layout,
-    stride: u64,
-    /// How far a cut may move. Less than half the stride, so that cuts keep their order.
-    slack: u64,
-}
-
-impl<'a> Grid<'a> {
-    fn new(layout: &'a Layout, span: Span, cores: u64) -> Grid<'a> {
-        if let Some(stride) = layout.fixed_stride {
-            return Grid { layout, stride: stride.max(1), slack: 0 };
-        }
-        let (total, checkpoints) = (layout.instructions.0, layout.checkpoints.len().max(1) as u64);
-        let waves = (checkpoints / cores).clamp(1, MOST_WAVES);
-        let waves = waves.max(total.div_ceil(cores * LONGEST_EPOCH));
-        let shortest = total.div_ceil(checkpoints * MOST_EPOCHS_PER_CHECKPOINT).min(LONGEST_EPOCH);
-        let mut stride = total.div_ceil(cores * waves).max(shortest).max(1);
-        while span.len() / stride < cores / 2 && stride / 2 >= shortest.max(1) {
-            stride /= 2;
-        }
-        Grid { layout, stride, slack: stride / 4 }
-    }
-
-    fn cell_at(&self, at: InstructionCount) -> Span {
-        let mut number = at.0 / self.stride;
-        if self.cut(number) > at {
-            number -= 1;
-        } else if self.cut(number + 1) <= at {
-            number += 1;
-        }
-        Span { start: self.cut(number), end: self.cut(number + 1) }
-    }
-
-    fn cut(&self, number: u64) -> InstructionCount {
-        let Layout { instructions, checkpoints, .. } = self.layout;
-        let even = InstructionCount(number.saturating_mul(self.stride));
-        if even >= *instructions {
-            return *instructions;
-        }
-        let after = checkpoints.partition_point(|&checkpoint| checkpoint < even);
-        let distance = |checkpoint: &InstructionCount| checkpoint.0.abs_diff(even.0);
-        let nearest =
-            checkpoints.iter().copied().skip(after.saturating_sub(1)).take(2).min_by_key(distance);
-        nearest.filter(|checkpoint| distance(checkpoint) <= self.slack).unwrap_or(even)
-    }
 }
