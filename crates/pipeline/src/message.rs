@@ -235,8 +235,18 @@ impl Message {
 impl Body {
     /// What a peer relies on, so that a faulty node cannot make it hang or panic.
     fn is_well_formed(&self) -> bool {
-        let Body::Orders(Orders { epochs, .. }) = self else { return true };
-        epochs.iter().all(|order| !order.span.is_empty())
-            && epochs.is_sorted_by(|earlier, later| earlier.span.end <= later.span.start)
+        match self {
+            Body::Orders(Orders { epochs, .. }) => are_in_order(epochs.iter().map(|one| one.span)),
+            Body::Report(Report { standing: Standing::Working(status), .. }) => {
+                are_in_order(status.epochs.iter().map(|epoch| epoch.0))
+                    && status.handovers.iter().all(|handover| !handover.span.is_empty())
+            }
+            _ => true,
+        }
     }
+}
+
+fn are_in_order(spans: impl Iterator<Item = Span> + Clone) -> bool {
+    spans.clone().all(|span| !span.is_empty())
+        && spans.is_sorted_by(|earlier, later| earlier.end <= later.start)
 }

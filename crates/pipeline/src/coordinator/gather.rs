@@ -39,6 +39,7 @@ struct Stream {
     next: Option<Cursor>,
     /// It ended because the pass died out before reaching it.
     skipped: bool,
+    has_released: bool,
 }
 
 /// All the pages on their way to one coordinator hold about this many full pages' runs.
@@ -49,15 +50,9 @@ const MOST_RUNS_IN_A_ROW: usize = 1 << 26;
 impl Gather {
     pub(super) fn new(forward: bool, epochs: usize, cores: u64, page_runs: u32) -> Gather {
         let window = if forward { 2 * cores as usize + 2 } else { usize::MAX };
-        let stream = Stream {
-            rows: VecDeque::new(),
-            runs: 0,
-            next: Some(Cursor::default()),
-            skipped: false,
-        };
         Gather {
             forward,
-            streams: vec![stream; epochs],
+            streams: vec![Stream::new(false); epochs],
             drained: 0,
             window,
             page_runs,
@@ -130,17 +125,15 @@ impl Gather {
         Ok(())
     }
 
-    /// Replaces some epochs by `count` others that cover the same instructions. It refuses if they
-    /// have sent anything, since a cursor means nothing to an epoch with other cuts.
+    /// Replaces some epochs by `count` others that cover the same instructions, and forgets what
+    /// they have sent. It refuses if any of that has been released.
     pub(super) fn recut(&mut self, epochs: Range<usize>, count: usize) -> bool {
-        let first = self.streams[epochs.start].clone();
-        let is_blank = |stream: &Stream| {
-            let has_begun = !stream.skipped && stream.next != Some(Cursor::default());
-            !has_begun && stream.rows.is_empty() && stream.skipped == first.skipped
-        };
-        let may = epochs.start >= self.drained && self.streams[epochs.clone()].iter().all(is_blank);
+        let old = &self.streams[epochs.clone()];
+        let may = epochs.start >= self.drained && !old.iter().any(|stream| stream.has_released);
         if may {
-            self.streams.splice(epochs, vec![first; count]);
+            let skipped = old.iter().all(|stream| stream.skipped && stream.rows.is_empty());
+            self.unfinished_runs -= old.iter().map(Stream::unfinished_runs).sum::<usize>();
+            self.streams.splice(epochs, vec![Stream::new(skipped); count]);
             self.touched = 0..self.streams.len();
         }
         may
@@ -196,6 +189,11 @@ impl Gather {
 }
 
 impl Stream {
+    fn new(skipped: bool) -> Stream {
+        let next = (!skipped).then(Cursor::default);
+        Stream { rows: VecDeque::new(), runs: 0, next, skipped, has_released: false }
+    }
+
     fn unfinished_runs(&self) -> usize {
         let goes_on = |row: &&Row| self.next.is_some_and(|next| next.sink == row.sink);
         self.rows.back().filter(goes_on).map_or(0, |row| row.sources.len())
@@ -206,6 +204,7 @@ impl Stream {
             self.rows.pop_front_if(|row| cursor.is_none_or(|cursor| row.sink < cursor.sink))
         {
             self.runs -= row.sources.len();
+            self.has_released = true;
             rows.push(row);
         }
     }

@@ -19,7 +19,7 @@ pub(super) enum Grid {
 }
 
 /// Divides a part of the run into epochs that take equally long, plain replay included.
-struct Cutter<'a> {
+pub(super) struct Cutter<'a> {
     region: Span,
     checkpoints: &'a [InstructionCount],
     shortest: u64,
@@ -41,9 +41,7 @@ impl Grid {
         if let Some(stride) = fixed_stride {
             return Grid::Fixed { stride: stride.max(1), end };
         }
-        let most = checkpoints.len().max(1) as u64 * MOST_EPOCHS_PER_CHECKPOINT;
-        let shortest = end.0.div_ceil(most).clamp(1, LONGEST_EPOCH);
-        let divide = |region, count| Cutter { region, checkpoints, shortest }.divide(count);
+        let divide = |region, count| Cutter::new(region, checkpoints).divide(count);
 
         let waves = end.0.div_ceil(cores * LONGEST_EPOCH);
         let mut cuts = divide(Span::new(0, end.0), cores * waves);
@@ -72,9 +70,16 @@ impl Grid {
     }
 }
 
-impl Cutter<'_> {
+impl<'a> Cutter<'a> {
+    pub(super) fn new(region: Span, checkpoints: &'a [InstructionCount]) -> Cutter<'a> {
+        let before_end = checkpoints.partition_point(|&checkpoint| checkpoint < region.end);
+        let interval = region.end.0 / before_end.max(1) as u64;
+        let shortest = (interval / MOST_EPOCHS_PER_CHECKPOINT).clamp(1, LONGEST_EPOCH);
+        Cutter { region, checkpoints, shortest }
+    }
+
     /// The ends of at most `count` epochs, the region's own two included.
-    fn divide(&self, count: u64) -> Vec<InstructionCount> {
+    pub(super) fn divide(&self, count: u64) -> Vec<InstructionCount> {
         let [free, aligned] = [false, true].map(|align| self.least_effort(count, align));
         let align = aligned as f64 <= free as f64 * ALIGNMENT_ALLOWANCE;
         self.cuts(if align { aligned } else { free }, align).collect()

@@ -189,7 +189,7 @@ impl Coordinator {
             Phase::Waiting(until) if context.now >= *until => {
                 self.phase = Phase::Surveying(Survey::start(self.owner, &self.job, context));
             }
-            _ => self.while_running(context, |crew, _, context| crew.tick(context)),
+            _ => self.while_running(context, |crew, gather, context| crew.tick(gather, context)),
         }
     }
 

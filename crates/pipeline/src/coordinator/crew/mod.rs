@@ -173,7 +173,11 @@ impl Crew {
         self.release(false, context);
     }
 
-    pub(super) fn tick(&mut self, context: &mut Context) -> Result<(), Failure> {
+    pub(super) fn tick(
+        &mut self,
+        gather: &mut Gather,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
         let patience = if self.seems_cut_off(context) { MOST_PATIENCE } else { self.patience };
         let is_silent = |(&node, link): (&NodeId, &Link)| {
             let silence = context.now.since(link.heard_at);
@@ -196,12 +200,12 @@ impl Crew {
             let was_mute = self.workers[node].spoke_at == self.workers[node].heard_at;
             self.missing.insert(*node, was_mute && !self.shunned.contains_key(node));
         }
-        self.replace(&silent, context);
+        self.replace(&silent, gather, context);
 
         if context.now.0.is_multiple_of(HEARTBEAT) {
             self.workers.values_mut().for_each(|link| link.stale = true);
-            self.match_volunteers(context);
         }
+        self.match_volunteers(context);
         self.send_orders(context);
         Ok(())
     }
@@ -220,9 +224,7 @@ impl Crew {
                 epoch.victims.remove(&from);
             }
             if let (true, Standing::Working(status)) = (may_return, &report.standing) {
-                for (span, status) in &status.epochs {
-                    self.give_back(*span, status.replayed, from, gather, context);
-                }
+                self.welcome_back(from, &status.epochs, gather, context);
                 self.send_orders(context);
             }
         }
@@ -251,8 +253,8 @@ impl Crew {
                 }
                 self.admitted |= self.workers.values().all(|link| link.has_job);
                 let handovers = std::mem::take(&mut status.handovers);
-                self.take_status(from, status, context)?;
-                for handover in handovers.into_iter().filter(|handover| !handover.span.is_empty()) {
+                self.take_status(from, status, gather, context)?;
+                for handover in handovers {
                     self.follow(from, handover, gather, context);
                 }
             }
@@ -288,6 +290,7 @@ impl Crew {
         &mut self,
         from: NodeId,
         status: Status,
+        gather: &mut Gather,
         context: &mut Context,
     ) -> Result<(), Failure> {
         self.cpu.insert(from, status.cpu);
@@ -328,7 +331,7 @@ impl Crew {
         {
             let leaver = if other == context.id { from } else { other };
             if leaver != context.id {
-                self.replace(&[leaver], context);
+                self.replace(&[leaver], gather, context);
             }
         }
         Ok(())
@@ -344,7 +347,7 @@ impl Crew {
     }
 
     /// Spreads the epochs of lost workers, one at a time, over whoever has least to do.
-    fn replace(&mut self, lost: &[NodeId], context: &mut Context) {
+    fn replace(&mut self, lost: &[NodeId], gather: &mut Gather, context: &mut Context) {
         if lost.is_empty() {
             return;
         }
@@ -353,6 +356,7 @@ impl Crew {
             let ticks = self.shunned.get(node).map_or(FIRST_SHUNNING, |before| 2 * before.1);
             self.shunned.insert(*node, (context.now, ticks.min(LONGEST_SHUNNING)));
         }
+        self.scatter(lost, gather, context);
         let mut backlogs = self.backlogs();
         for index in 0..self.epochs.len() {
             if lost.contains(&self.epochs[index].worker) {

@@ -7,9 +7,10 @@
 use contrail_machine::Span;
 
 use super::{Crew, Epoch, Gather};
+use crate::coordinator::{grid::Cutter, plan};
 use crate::{
-    NodeId,
-    message::{EpochStatus, Handover, Volunteer},
+    Member, NodeId,
+    message::{Duty, EpochStatus, Handover, Volunteer},
     peer::Context,
 };
 
@@ -44,6 +45,7 @@ impl Crew {
                 .max_by_key(|link| link.outlook.ticks_left as usize / (link.volunteers.len() + 1));
             if let Some(link) = neediest {
                 link.volunteers.push(volunteer);
+                link.stale = true;
             }
         }
     }
@@ -57,7 +59,7 @@ impl Crew {
         context: &mut Context,
     ) {
         if to == from {
-            return self.give_back(span, span.len(), from, gather, context);
+            return self.give_back(&[span], span.len(), from, gather, context);
         }
         if !self.admitted || !self.is_trusted(to, context) {
             return;
@@ -66,43 +68,101 @@ impl Crew {
             let epoch = &self.epochs[index];
             if epoch.worker == from && !epoch.status.sealed {
                 let (start, end) = (span.start.max(epoch.span.start), span.end.min(epoch.span.end));
-                self.reassign(Span { start, end }, to, gather, context);
+                self.reassign(&[(Span { start, end }, to)], gather, context);
             }
         }
     }
 
-    /// Returns instructions to a worker that had them before, if it has come further than those
-    /// who have them now.
-    pub(super) fn give_back(
+    /// When lost epochs outnumber the workers that are left, dealing them whole would leave some
+    /// cores with far more than others. So they are cut anew, a part for each core.
+    pub(super) fn scatter(&mut self, lost: &[NodeId], gather: &mut Gather, context: &mut Context) {
+        let is_usable = |member: &Member| {
+            context.is_member(member.id)
+                && self.is_trusted(member.id, context)
+                && !self.storeless.contains(&member.id)
+        };
+        let is_needed = |run: &&[Epoch]| {
+            lost.contains(&run[0].worker) && run.iter().any(|epoch| epoch.duty != Duty::Rest)
+        };
+        let runs = || self.epochs.chunk_by(|one, next| one.worker == next.worker).filter(is_needed);
+        let team: Vec<Member> = self.spares.iter().copied().filter(is_usable).collect();
+        // An epoch that may be killing its workers is not shown to all of them at once.
+        let is_suspect = runs().flatten().any(|epoch| epoch.victims.len() > 1);
+        let is_worth_it = (1..runs().flatten().count()).contains(&team.len());
+        if !is_worth_it || is_suspect || self.checkpoints.is_empty() {
+            return;
+        }
+
+        let mut regions: Vec<Span> =
+            runs().map(|run| union(run.iter().map(|epoch| epoch.span))).collect();
+        regions.sort_by_key(|region| region.len());
+        let mut instructions: f64 = regions.iter().map(|region| region.len() as f64).sum();
+        let mut parts = Vec::new();
+        for region in regions {
+            let cores = plan::cores(&team).saturating_sub(parts.len() as u64) as f64;
+            let count = (cores * region.len() as f64 / instructions).round().max(1.0);
+            instructions -= region.len() as f64;
+            let cuts = Cutter::new(region, &self.checkpoints).divide(count as u64);
+            parts.extend(cuts.windows(2).map(|ends| (Span { start: ends[0], end: ends[1] }, None)));
+        }
+        parts.sort();
+        for run in plan::deal(parts, &team).chunk_by(|one, next| one.0.end == next.0.start) {
+            self.reassign(run, gather, context);
+        }
+    }
+
+    /// A worker that was given up on has spoken, and these are the epochs that it still has.
+    pub(super) fn welcome_back(
         &mut self,
-        span: Span,
+        worker: NodeId,
+        epochs: &[(Span, EpochStatus)],
+        gather: &mut Gather,
+        context: &mut Context,
+    ) {
+        let runs = epochs.chunk_by(|earlier, later| earlier.0.end == later.0.start);
+        for run in runs.chain(epochs.chunks(1)) {
+            let spans: Vec<Span> = run.iter().map(|epoch| epoch.0).collect();
+            let replayed = run.iter().map(|(span, status)| status.replayed.min(span.len())).sum();
+            self.give_back(&spans, replayed, worker, gather, context);
+        }
+    }
+
+    /// Returns an unbroken run of epochs to a worker that had them before, if it has come further
+    /// than those who have them now.
+    fn give_back(
+        &mut self,
+        spans: &[Span],
         replayed: u64,
         worker: NodeId,
         gather: &mut Gather,
         context: &mut Context,
     ) {
-        let now = &self.epochs[self.overlapping(span)];
-        let fits = now.first().map(|first| first.span.start) == Some(span.start)
-            && now.last().map(|last| last.span.end) == Some(span.end);
+        let whole = union(spans.iter().copied());
+        let now = &self.epochs[self.overlapping(whole)];
+        let fits = !now.is_empty() && union(now.iter().map(|epoch| epoch.span)) == whole;
         let is_ahead = replayed > now.iter().map(Epoch::replayed).sum();
         if fits && is_ahead && now.iter().all(|epoch| epoch.worker != worker) {
-            self.reassign(span, worker, gather, context);
+            let epochs: Vec<_> = spans.iter().map(|&span| (span, worker)).collect();
+            self.reassign(&epochs, gather, context);
         }
     }
 
-    /// Makes `span` an epoch of `worker`'s, unless that needs new cuts where findings have begun to
-    /// come. What sticks out of it stays where it is.
-    fn reassign(&mut self, span: Span, worker: NodeId, gather: &mut Gather, context: &mut Context) {
-        let range = self.overlapping(span);
-        let (first, last) = (&self.epochs[range.start], &self.epochs[range.end - 1]);
-        let before = first.part(Span { start: first.span.start, end: span.start });
-        let after = last.part(Span { start: span.end, end: last.span.end });
-        let index = range.start + usize::from(before.is_some());
-        let parts: Vec<Epoch> = [before, first.part(span), after].into_iter().flatten().collect();
+    /// Puts an unbroken run of epochs in place of those that it overlaps, unless that needs new
+    /// cuts where findings have been released. What sticks out at either end stays where it is.
+    fn reassign(&mut self, epochs: &[(Span, NodeId)], gather: &mut Gather, context: &mut Context) {
+        let spans = || epochs.iter().map(|epoch| epoch.0);
+        let whole = union(spans());
+        let range = self.overlapping(whole);
+        let old = &self.epochs[range.clone()];
+        let before = Epoch::part(Span { start: old[0].span.start, end: whole.start }, old);
+        let after = Epoch::part(Span { start: whole.end, end: old[old.len() - 1].span.end }, old);
+        let first = range.start + usize::from(before.is_some());
         if gather.is_complete() {
             return;
         }
-        if first.span != span {
+        if !old.iter().map(|epoch| epoch.span).eq(spans()) {
+            let within = spans().filter_map(|span| Epoch::part(span, old));
+            let parts: Vec<Epoch> = before.into_iter().chain(within).chain(after).collect();
             if !gather.recut(range.clone(), parts.len()) {
                 return;
             }
@@ -110,7 +170,10 @@ impl Crew {
                 self.workers.entry(epoch.worker).and_modify(|link| link.stale = true);
             }
         }
-        self.give(index, worker, context);
+        for (index, &(_, worker)) in (first..).zip(epochs) {
+            self.give(index, worker, context);
+        }
+        self.set_duties(gather, context);
     }
 
     fn overlapping(&self, span: Span) -> std::ops::Range<usize> {
@@ -120,9 +183,17 @@ impl Crew {
 }
 
 impl Epoch {
-    /// It keeps the record of failures, so that cutting cannot win a bad epoch endless tries.
-    fn part(&self, span: Span) -> Option<Epoch> {
-        let (status, victims) = (EpochStatus::default(), self.victims.clone());
-        (!span.is_empty()).then_some(Epoch { span, status, victims, ..*self })
+    /// It takes after the worst of the epochs that it is cut from, so that cutting cannot win a bad
+    /// one endless tries. `None` if it is empty.
+    fn part(span: Span, old: &[Epoch]) -> Option<Epoch> {
+        let parents = old.iter().filter(|epoch| epoch.span.overlaps(span) && !span.is_empty());
+        let parent = parents.max_by_key(|one| (one.victims.len(), one.errors + one.outages))?;
+        let (status, victims) = (EpochStatus::default(), parent.victims.clone());
+        Some(Epoch { span, status, victims, ..*parent })
     }
+}
+
+/// Of at least one span, in ascending order.
+fn union(spans: impl Iterator<Item = Span>) -> Span {
+    spans.reduce(|all, next| Span { start: all.start, end: next.end }).expect("there is one")
 }

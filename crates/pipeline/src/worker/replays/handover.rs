@@ -27,15 +27,20 @@ pub(super) struct Notice {
 const NOTICE_LIFETIME: u64 = 10;
 const PAUSE_AFTER_REFUSAL: u64 = 50;
 /// Several coordinators may offer the same idle node, for this many ticks after it was given work.
-const STALE_OFFERS_LAST: u64 = 5;
+const STALE_OFFERS_LAST: u64 = 2;
+/// A copy frees the query from a slow machine altogether, so it may take this much longer than a cut.
+const COPY_ALLOWANCE: f64 = 1.25;
 /// From one volunteer at a time.
 const MOST_CORES_TAKEN: u32 = 256;
 
 impl Replays {
     pub(in crate::worker) fn outlook(&self, series: Series, context: &Context) -> Outlook {
         let ledger = self.ledgers.get(&series);
-        // Work that came straight back would meet the notice that had sent it away.
-        let idle_cores = if self.notices.is_empty() { self.free_cores(context) } else { 0 };
+        // Until its own replays have been watched, it may yet need the cores for their tails. And
+        // work that came straight back would meet the notice that had sent it away.
+        let is_settled = self.running.values().all(|replay| self.forecast(replay).is_some());
+        let idle_cores =
+            if is_settled && self.notices.is_empty() { self.spare_cores(context) } else { 0 };
         Outlook {
             idle_cores: idle_cores as u32,
             costs: ledger.map(|ledger| ledger.costs).unwrap_or_default(),
@@ -164,7 +169,8 @@ impl Replays {
         };
         let cut = thief.best_cut(stretch);
         let copy = whole(replay.control.span()).filter(|&(_, finish)| {
-            thief.advantage > 1.0 && cut.is_none_or(|(_, finish_if_cut)| finish < finish_if_cut)
+            thief.advantage > 1.0
+                && cut.is_none_or(|(_, finish_if_cut)| finish < COPY_ALLOWANCE * finish_if_cut)
         });
         replay.is_racing |= copy.is_some();
         copy.or_else(|| cut.map(|(at, finish)| (replay.control.cut(at), finish)))

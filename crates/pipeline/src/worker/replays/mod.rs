@@ -127,6 +127,9 @@ impl Replays {
     ) -> Option<Key> {
         let replay = self.running.remove(&task)?;
         let (series, span) = (replay.series, replay.control.span());
+        if let Some(ledger) = self.ledgers.get_mut(&series).filter(|_| is_sealed) {
+            replay.count_sealing(&mut ledger.costs);
+        }
         if is_sealed && replay.is_racing {
             self.notices.retain(|one| one.series != series || !span.overlaps(one.handover.span));
             let handover = Handover { span, to: context.id };
@@ -270,7 +273,7 @@ impl Replays {
     /// Cuts the tail off the replay that would end last, of those that it would help.
     fn steal(&self, demand: &Demand, context: &Context) -> Option<(Span, Option<f64>)> {
         let Ledger { costs, checkpoints, .. } = self.ledgers.get(&demand.series)?;
-        let cores = self.free_cores(context) as u32;
+        let cores = self.spare_cores(context) as u32;
         let thief = Thief { cores, costs: *costs, advantage: 1.0, checkpoints };
         let chores = self.under_way(demand).filter(|_| !checkpoints.is_empty()).collect();
         thief.share_out(chores).into_iter().find_map(|(task, stretch, thief)| {
@@ -344,6 +347,14 @@ impl Replays {
     fn forecast(&self, replay: &Replay) -> Option<Stretch> {
         let ledger = self.ledgers.get(&replay.series)?;
         replay.forecast(&ledger.costs, &ledger.checkpoints)
+    }
+
+    /// Cores come free one by one. Counting those that are about to lets one round of cuts share
+    /// the work evenly, where several rounds would each cost a restore.
+    fn spare_cores(&self, context: &Context) -> usize {
+        let free = self.free_cores(context);
+        let is_ending = |one: &&Replay| self.forecast(one).is_some_and(|one| one.time() < NEARLY_DONE);
+        if free == 0 { 0 } else { free + self.running.values().filter(is_ending).count() }
     }
 
     fn free_cores(&self, context: &Context) -> usize {

@@ -26,8 +26,8 @@ pub(super) struct Replay {
     ticks_sealing: f64,
 }
 
-/// The recent pace is that of about the last two seconds, which is longer than a collection.
-const FADING: f64 = 0.95;
+/// The recent pace is that of about the last half second in which it got anywhere.
+const FADING: f64 = 0.8;
 
 impl Replay {
     pub(super) fn new(series: Series, span: Span, inherited_pace: Option<f64>) -> Replay {
@@ -67,9 +67,13 @@ impl Replay {
             self.recent.add(1.0, logged);
             costs.log.add(1.0, logged);
         } else {
-            costs.seal.add(1.0, u64::from(self.ticks_sealing == 0.0));
             self.ticks_sealing += 1.0;
         }
+    }
+
+    /// Only a whole sealing says what one costs.
+    pub(super) fn count_sealing(&self, costs: &mut Costs) {
+        costs.seal.add(self.ticks_sealing, 1);
     }
 
     /// `None` while nothing is known of its pace.
