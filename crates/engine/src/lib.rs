@@ -88,6 +88,11 @@ impl Engine {
         self.0.with_peer(|peer| peer.set_members(members));
     }
 
+    /// For a node whose process is known to be gone.
+    pub fn bury(&self, node: NodeId) {
+        self.0.with_peer(|peer| peer.bury(node));
+    }
+
     pub fn set_store_in_reach(&self, in_reach: bool) {
         self.0.with_peer(|peer| peer.set_store_in_reach(in_reach));
     }

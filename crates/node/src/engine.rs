@@ -6,7 +6,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use contrail_catalog::Shelf;
 use contrail_engine::{Config, Engine, Lane, Library, Member, NodeId, Transport};
-use contrail_peers::{Links, PeerId};
+use contrail_peers::{Links, PeerId, Roster};
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::NodeSettings;
 
@@ -37,12 +37,13 @@ pub(crate) fn start(
         .context("cannot start the engine")
 }
 
-pub(crate) fn set_members(engine: &Engine, members: &[contrail_peers::Member]) {
+pub(crate) fn set_members(engine: &Engine, roster: &Roster, members: &[contrail_peers::Member]) {
     let member = |member: &contrail_peers::Member| Member {
         id: NodeId(member.peer.id.0),
         cores: member.view.cores,
     };
     engine.set_members(members.iter().map(member).collect());
+    roster.dead().for_each(|id| engine.bury(NodeId(id.0)));
 }
 
 #[async_trait::async_trait]

@@ -52,7 +52,7 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
     tokio::select! {
         () = http::serve(api_listener, acceptor, http::router(node.clone()), leave) => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
-        () = roster.attend(|members| engine::set_members(engine, &members)) => {}
+        () = roster.attend(|members| engine::set_members(engine, roster, &members)) => {}
         () = queries.act_as_steward() => {}
         () = node.storage.gateways.watch_reach(|in_reach| engine.set_store_in_reach(in_reach)) => {}
     }

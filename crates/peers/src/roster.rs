@@ -122,6 +122,10 @@ impl Roster {
         self.first_refusals.get(&id).is_some_and(|at| at.elapsed() < REFUSAL_BELIEVED_FOR)
     }
 
+    pub fn dead(&self) -> impl Iterator<Item = PeerId> {
+        self.first_refusals.iter().map(|(id, _)| *id).filter(|&id| self.is_dead(id))
+    }
+
     pub(crate) fn find(&self, id: PeerId) -> Option<Peer> {
         let listed = self.listed.borrow().get(&id).map(|listing| listing.member.peer.clone());
         listed.or_else(|| Some(Peer { id, address: self.callers.get(&id)? }))

@@ -118,6 +118,14 @@ impl Peer {
         self.context.members = members;
     }
 
+    /// Replaces a worker without waiting for its silence, since its process is known to be gone.
+    pub fn bury(&mut self, node: NodeId) {
+        for coordinator in self.coordinators.values_mut() {
+            coordinator.bury(node, &mut self.context);
+        }
+        self.settle();
+    }
+
     /// While this node cannot read the store, coordinators give the epochs that it lacks to others.
     pub fn set_store_in_reach(&mut self, in_reach: bool) {
         self.context.store_in_reach = in_reach;

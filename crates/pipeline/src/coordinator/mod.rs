@@ -193,6 +193,10 @@ impl Coordinator {
         }
     }
 
+    pub(crate) fn bury(&mut self, node: NodeId, context: &mut Context) {
+        self.while_running(context, |crew, gather, context| crew.bury(node, gather, context));
+    }
+
     pub(crate) fn release_workers(&mut self, context: &mut Context) {
         if let Phase::Running(crew, _) = &mut self.phase {
             crew.dismiss(context);

@@ -70,6 +70,7 @@ pub struct Pace {
     /// For a change of members to reach a node.
     pub news: Duration,
     /// Until a dead node leaves the roster, and its queries are taken over. This one is exact.
+    /// Less than a tick stands for a closed port, which makes the death certain.
     pub lease: Duration,
     /// From then until it is back.
     pub downtime: Duration,
@@ -256,6 +257,10 @@ impl Cluster {
             Event::Members => {
                 let members = self.roster.clone();
                 self.with_peer(id, |peer| peer.set_members(members));
+                if let Some(dead) = self.departed.last().filter(|_| self.pace.lease < TICK).copied()
+                {
+                    self.with_peer(id, |peer| peer.bury(dead.id));
+                }
             }
             Event::Replay(replay) => self.continue_replay(id, replay),
             Event::Step(step) => self.finish_step(id, step),

@@ -186,6 +186,35 @@ impl Crew {
             (node != context.id && is_lost).then_some(node)
         };
         let silent: Vec<NodeId> = self.workers.iter().filter_map(is_silent).collect();
+        self.lose(&silent, gather, context)?;
+
+        if context.now.0.is_multiple_of(HEARTBEAT) {
+            self.workers.values_mut().for_each(|link| link.stale = true);
+        }
+        self.match_volunteers(context);
+        self.send_orders(context);
+        Ok(())
+    }
+
+    pub(super) fn bury(
+        &mut self,
+        node: NodeId,
+        gather: &mut Gather,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        if node != context.id && self.workers.contains_key(&node) {
+            self.lose(&[node], gather, context)?;
+            self.send_orders(context);
+        }
+        Ok(())
+    }
+
+    fn lose(
+        &mut self,
+        silent: &[NodeId],
+        gather: &mut Gather,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
         for epoch in self.epochs.iter_mut().filter(|epoch| silent.contains(&epoch.worker)) {
             if epoch.status.running {
                 epoch.victims.insert(epoch.worker);
@@ -195,18 +224,12 @@ impl Crew {
                 return Err(Failure::Crashed(reason));
             }
         }
-        context.doubted.extend(&silent);
-        for node in &silent {
+        context.doubted.extend(silent);
+        for node in silent {
             let was_mute = self.workers[node].spoke_at == self.workers[node].heard_at;
             self.missing.insert(*node, was_mute && !self.shunned.contains_key(node));
         }
-        self.replace(&silent, gather, context);
-
-        if context.now.0.is_multiple_of(HEARTBEAT) {
-            self.workers.values_mut().for_each(|link| link.stale = true);
-        }
-        self.match_volunteers(context);
-        self.send_orders(context);
+        self.replace(silent, gather, context);
         Ok(())
     }
 

@@ -353,7 +353,8 @@ impl Replays {
     /// the work evenly, where several rounds would each cost a restore.
     fn spare_cores(&self, context: &Context) -> usize {
         let free = self.free_cores(context);
-        let is_ending = |one: &&Replay| self.forecast(one).is_some_and(|one| one.time() < NEARLY_DONE);
+        let is_ending =
+            |one: &&Replay| self.forecast(one).is_some_and(|one| one.time() < NEARLY_DONE);
         if free == 0 { 0 } else { free + self.running.values().filter(is_ending).count() }
     }
 
