@@ -86,6 +86,8 @@ pub(crate) struct Orders {
     /// In ascending order.
     pub(crate) epochs: Vec<Order>,
     pub(crate) volunteers: Vec<Volunteer>,
+    /// Of the worker that has longest to go.
+    pub(crate) most_ticks_left: u32,
 }
 
 /// Another worker, with idle cores that replays may be handed over to.

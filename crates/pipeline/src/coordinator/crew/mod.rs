@@ -453,6 +453,8 @@ impl Crew {
                 list.push(Order { span, neighbours, duty, attempt });
             }
         }
+        let outlooks = self.workers.values().map(|link| link.outlook.ticks_left);
+        let most_ticks_left = outlooks.max().unwrap_or(0);
         for (node, epochs) in lists {
             let link = self.workers.get_mut(&node).expect("listed above");
             link.stale = false;
@@ -464,6 +466,7 @@ impl Crew {
                 refusable: !self.admitted,
                 epochs,
                 volunteers: std::mem::take(&mut link.volunteers),
+                most_ticks_left,
             };
             link.amendable = (orders.sequence, orders.epochs.len() / AMENDED_ONE_IN);
             context.send(node, Body::Orders(orders));

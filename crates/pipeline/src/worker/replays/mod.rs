@@ -44,6 +44,8 @@ struct Ledger {
     outclassed_since: Option<Tick>,
     /// As reckoned at the last tick.
     ticks_left: u32,
+    /// The same, for the worker that has longest to go.
+    most_ticks_left: u32,
     /// It hands nothing over until then.
     paused_until: Tick,
 }
@@ -73,6 +75,9 @@ const LONGEST_GIVING_WAY: u64 = 600;
 const STARVING_SHARE: u32 = 8;
 /// Giving way costs a restore and a summary, so a replay that is this few ticks from its end goes on.
 const NEARLY_DONE: f64 = 3.0;
+/// An idle core takes a tail here only from a replay with this much of the longest time to go in
+/// the whole query. Otherwise it is of more use to another node.
+const LATE: f64 = 0.9;
 /// How much slower `index` is taken to log, until it has been seen.
 const INDEX_SLOWDOWN: f64 = 5.0;
 /// Nobody expects an `index` answer within a minute, so its time counts as this much longer.
@@ -85,6 +90,10 @@ impl Replays {
 
     pub(super) fn learn(&mut self, series: Series, checkpoints: Arc<[InstructionCount]>) {
         self.ledgers.entry(series).or_default().checkpoints = checkpoints;
+    }
+
+    pub(super) fn keep_pace_with(&mut self, series: Series, most_ticks_left: u32) {
+        self.ledgers.entry(series).or_default().most_ticks_left = most_ticks_left;
     }
 
     /// How many of an epoch's instructions have been logged, and whether more are being.
@@ -272,10 +281,13 @@ impl Replays {
 
     /// Cuts the tail off the replay that would end last, of those that it would help.
     fn steal(&self, demand: &Demand, context: &Context) -> Option<(Span, Option<f64>)> {
-        let Ledger { costs, checkpoints, .. } = self.ledgers.get(&demand.series)?;
+        let Ledger { costs, checkpoints, most_ticks_left, .. } =
+            self.ledgers.get(&demand.series)?;
         let cores = self.spare_cores(context) as u32;
         let thief = Thief { cores, costs: *costs, advantage: 1.0, checkpoints };
-        let chores = self.under_way(demand).filter(|_| !checkpoints.is_empty()).collect();
+        let is_late = |chore: &(_, Stretch)| chore.1.time() >= LATE * f64::from(*most_ticks_left);
+        let chores =
+            self.under_way(demand).filter(is_late).filter(|_| !checkpoints.is_empty()).collect();
         thief.share_out(chores).into_iter().find_map(|(task, stretch, thief)| {
             let tail = self.running[&task?].control.cut(thief.best_cut(&stretch)?.0);
             (!tail.is_empty()).then_some((tail, Some(stretch.pace)))
