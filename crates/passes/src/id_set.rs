@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use contrail_query::Range;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Each form covers an aligned window of `2^level` identities from `start`.
 #[derive(Clone, Debug, Default)]
@@ -36,8 +36,8 @@ pub(crate) enum IdSet {
 /// Identities are positions or event numbers, which no recording can take this far.
 pub(crate) const ID_LIMIT: u64 = 1 << 62;
 const LEAF_LEVEL: u8 = 6;
-/// In a union of many sets, a larger one is kept whole, so that the result can share it.
-const MOST_LEAVES_TAKEN_APART: u32 = 32;
+/// A set with no more than this is cheap to walk whole.
+pub(crate) const FEW_LEAVES: u32 = 32;
 
 /// Equal for sets that are the same value or the same allocation, and never for unequal sets.
 pub(crate) type Identity = (u64, u8, u64);
@@ -156,14 +156,23 @@ impl IdSet {
         }
     }
 
-    /// Adds a small set's bitmaps to `leaves`, and whatever is not so small to `whole`.
-    fn take_apart<'a>(&'a self, leaves: &mut Vec<(u64, u64)>, whole: &mut Vec<&'a IdSet>) {
+    /// Adds its bitmaps to `leaves` and its full windows to `whole`. Versions of one set share most
+    /// of their branches, so the larger branches are `seen` only once.
+    fn take_apart<'a>(
+        &'a self,
+        leaves: &mut Vec<(u64, u64)>,
+        whole: &mut Vec<&'a IdSet>,
+        seen: &mut FxHashSet<Identity>,
+    ) {
         match self {
+            IdSet::Empty => {}
             IdSet::Bits { start, bits } => leaves.push((*start, *bits)),
-            IdSet::Branch { halves, .. } if self.leaves() <= MOST_LEAVES_TAKEN_APART => {
-                halves.iter().for_each(|half| half.take_apart(leaves, whole));
+            IdSet::Full { .. } => whole.push(self),
+            IdSet::Branch { halves, .. } => {
+                if self.leaves() <= FEW_LEAVES || seen.insert(self.identity()) {
+                    halves.iter().for_each(|half| half.take_apart(leaves, whole, seen));
+                }
             }
-            _ => whole.push(self),
         }
     }
 }
@@ -206,10 +215,16 @@ impl Uniter {
         self.unite(a, b).into_set(a, b)
     }
 
-    /// Far cheaper than one union after another, each of which would copy a path.
-    pub(crate) fn union_of_all<'a>(&mut self, sets: impl Iterator<Item = &'a IdSet>) -> IdSet {
-        let (mut leaves, mut whole) = (Vec::new(), Vec::new());
-        sets.for_each(|set| set.take_apart(&mut leaves, &mut whole));
+    /// Far cheaper than one union after another, each of which would copy paths. A set that is
+    /// large beside the number of sets is kept whole, so that the result can share it.
+    pub(crate) fn union_of_all(&mut self, sets: &[&IdSet]) -> IdSet {
+        let (mut leaves, mut whole, mut seen) = (Vec::new(), Vec::new(), FxHashSet::default());
+        for set in sets {
+            match set.leaves() as usize > sets.len().max(FEW_LEAVES as usize) {
+                true => whole.push(*set),
+                false => set.take_apart(&mut leaves, &mut whole, &mut seen),
+            }
+        }
         leaves.sort_unstable_by_key(|leaf| leaf.0);
         leaves.dedup_by(|next, kept| {
             let is_same_leaf = next.0 == kept.0;
@@ -218,7 +233,8 @@ impl Uniter {
             }
             is_same_leaf
         });
-        // The large ones go first, because their unions may be remembered.
+        // The largest often includes the others, and then uniting them allocates nothing.
+        whole.sort_by_key(|set| std::cmp::Reverse(set.leaves()));
         let large = whole.into_iter().fold(IdSet::Empty, |union, set| self.union(&union, set));
         self.union(&large, &IdSet::from_leaves(&leaves))
     }

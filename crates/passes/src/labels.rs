@@ -9,7 +9,7 @@
 
 use crate::{
     Interrupted,
-    id_set::{IdSet, Uniter},
+    id_set::{FEW_LEAVES, IdSet, Uniter},
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,8 +42,6 @@ struct Deferral {
 const RECENT_UNIONS: usize = 1024;
 /// Labels met between two looks at whether to stop.
 const LABELS_PER_POLL: usize = 4096;
-/// Sets with no more leaves than this are united at once.
-const MOST_LEAVES_AT_ONCE: u32 = 32;
 /// If every step of a long chain is wanted, walking it each time would be quadratic. So a union
 /// that this many walks have passed through is made after all.
 const MOST_WALKS: u8 = 3;
@@ -173,8 +171,7 @@ impl Labels {
     /// The caller holds the result.
     fn new_union(&mut self, a: Label, b: Label) -> Label {
         let is_large = |label: Label| {
-            self.operands(label).is_some()
-                || self.sets[label.index()].leaves() > MOST_LEAVES_AT_ONCE
+            self.operands(label).is_some() || self.sets[label.index()].leaves() > FEW_LEAVES
         };
         if is_large(a) || is_large(b) {
             let union = self.insert(IdSet::Empty);
@@ -214,7 +211,8 @@ impl Labels {
         // Making a union lets go of its operands, so the parts need a holder meanwhile.
         parts.iter().for_each(|&part| _ = self.hold(part));
         parts.iter().for_each(|&part| self.make_step_by_step(part));
-        let set = self.uniter.union_of_all(parts.iter().map(|part| &self.sets[part.index()]));
+        let sets: Vec<&IdSet> = parts.iter().map(|part| &self.sets[part.index()]).collect();
+        let set = self.uniter.union_of_all(&sets);
         self.complete(union, set);
         parts.into_iter().for_each(|part| self.release(part));
         met
@@ -263,7 +261,7 @@ mod tests {
     fn scattered(labels: &mut Labels, first: u64, leaves: u64) -> (Label, BTreeSet<u64>) {
         let model: BTreeSet<u64> = (0..leaves).map(|leaf| first + leaf * 70).collect();
         let sets: Vec<IdSet> = model.iter().map(|&id| IdSet::from_range(Range::only(id))).collect();
-        (labels.insert(Uniter::default().union_of_all(sets.iter())), model)
+        (labels.insert(Uniter::default().union_of_all(&sets.iter().collect::<Vec<_>>())), model)
     }
 
     proptest! {

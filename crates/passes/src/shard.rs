@@ -50,6 +50,10 @@ struct Operand<'a> {
 /// How many locations a shard covers. See `journal/wide-frontiers.md`.
 pub(crate) const SHARD_PLACES: u32 = 1 << 17;
 
+/// A shard with more sets than this has about one for each run. Few of them will be in another
+/// shard too, so a union does not look for them there.
+const MOST_SETS_MATCHED: usize = 512;
+
 /// No real run starts at the last place, since its end could not be written.
 const EXHAUSTED: Run = Run { start: u32::MAX, end: u32::MAX, label: Label::NONE };
 
@@ -131,10 +135,7 @@ impl Placed for Run {
 
 impl Builder {
     pub(crate) fn label(&mut self, set: &IdSet) -> Label {
-        *self.known.entry(set.identity()).or_insert_with(|| {
-            self.sets.push(set.clone());
-            Label(self.sets.len() as u32 - 1)
-        })
+        *self.known.entry(set.identity()).or_insert_with(|| list(&mut self.sets, set))
     }
 
     #[inline]
@@ -157,7 +158,10 @@ impl<'a> Operand<'a> {
     fn copy_before(&mut self, limit: u32, union: &mut Builder) {
         while self.head.start < limit {
             let (index, end) = (self.head.label.index(), self.head.end.min(limit));
-            let label = *self.renamed[index].get_or_insert_with(|| union.label(&self.sets[index]));
+            let label = *self.renamed[index].get_or_insert_with(|| match self.sets.len() {
+                ..=MOST_SETS_MATCHED => union.label(&self.sets[index]),
+                _ => list(&mut union.sets, &self.sets[index]),
+            });
             union.push(self.head.start..end, label);
             self.skip_to(end);
         }
@@ -170,4 +174,9 @@ impl<'a> Operand<'a> {
             self.head = *self.tail.next().unwrap_or(&EXHAUSTED);
         }
     }
+}
+
+fn list(sets: &mut Vec<IdSet>, set: &IdSet) -> Label {
+    sets.push(set.clone());
+    Label(sets.len() as u32 - 1)
 }
