@@ -46,8 +46,8 @@ const SUMMARY_SHARE: u64 = 30;
 const SHED_AT: u64 = 85;
 const FULL_AT: u64 = 93;
 
-/// Replays fill every core, and must not delay heartbeats or the hops of warm queries.
-const REPLAY_NICENESS: i32 = 10;
+/// Replays and wide steps fill every core, and must not delay heartbeats or the hops of warm queries.
+const BULK_NICENESS: i32 = 10;
 
 impl Driver {
     pub(crate) fn start(
@@ -148,10 +148,11 @@ impl Driver {
     fn run_steps(self: Arc<Self>, first: Step) {
         let mut next = Some(first);
         while let Some(step) = next.take() {
-            let (id, name) = (step.id, step.name());
+            let (id, name, is_bulk_work) = (step.id, step.name(), step.is_bulk_work());
             let helpers = self.pool.helpers();
             let run = || step.run(&|| self.is_out_of_memory(), &helpers);
-            let mut finished = guarded(id, || self.meter.time(name, run));
+            let timed = || guarded(id, || self.meter.time(name, run));
+            let mut finished = if is_bulk_work { at_low_priority(id, timed) } else { timed() };
             finished.cpu += helpers.cpu();
             let ((), mut effects) = self.consult(|peer| peer.finish(finished));
             let is_on_chain =
@@ -175,19 +176,14 @@ impl Driver {
                 let recording =
                     library.open(RecordingId(build.series.recording)).await.map_err(failure)?;
                 let (sender, receiver) = oneshot::channel();
-                // A thread cannot regain its priority and passes it on to those that it starts, so
-                // each replay has its own, which does nothing else.
                 let replay = move || {
-                    let thread = Some(rustix::thread::gettid());
-                    _ = rustix::process::setpriority_process(thread, REPLAY_NICENESS);
+                    lower_priority();
                     _ = sender.send(guarded(id, || match workshop.build(&recording, &build) {
                         Ok(sealed) => Finished::sealed(id, sealed),
                         Err(mishap) => Finished::with_mishap(id, mishap),
                     }));
                 };
-                (thread::Builder::new().name("replay".into()).spawn(replay)).map_err(|error| {
-                    Failure::OverBudget(format!("no thread can be started: {error}"))
-                })?;
+                thread::Builder::new().name("replay".into()).spawn(replay).map_err(no_thread)?;
                 receiver.await.map_err(|_| Failure::Crashed("a replay's thread died".into()))
             };
             let finished = outcome
@@ -240,6 +236,29 @@ fn tick(driver: &Weak<Driver>) {
             watchers.iter().for_each(|(&owner, watcher)| watcher.refresh(peer, owner));
         });
     }
+}
+
+/// A thread cannot regain its priority and passes it on to those that it starts, so each task has
+/// its own, which does nothing else.
+fn lower_priority() {
+    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BULK_NICENESS);
+}
+
+fn at_low_priority(id: TaskId, task: impl FnOnce() -> Finished + Send) -> Finished {
+    let lowered = || {
+        lower_priority();
+        task()
+    };
+    let outcome = thread::scope(|scope| {
+        let thread = thread::Builder::new().name("bulk".into()).spawn_scoped(scope, lowered);
+        let thread = thread.map_err(no_thread)?;
+        thread.join().map_err(|_| Failure::Crashed("a task's thread died".into()))
+    });
+    outcome.unwrap_or_else(|failure| Finished::with_mishap(id, Mishap::Failed(failure)))
+}
+
+fn no_thread(error: io::Error) -> Failure {
+    Failure::OverBudget(format!("no thread can be started: {error}"))
 }
 
 /// Times a task, and turns its panic into a failure of the query and not of the node.

@@ -231,3 +231,39 @@ fn failed(error: contrail_recording::Error) -> Mishap {
 fn over_budget(reason: String) -> Mishap {
     Mishap::Failed(Failure::OverBudget(reason))
 }
+
+#[cfg(test)]
+mod tests {
+    use contrail_machine::Span;
+    use contrail_pipeline::{BuildControl, Series, TaskId};
+    use contrail_query::Policy;
+    use contrail_recording::{Options, record_in_memory};
+    use contrail_testkit::Guest;
+
+    use super::*;
+
+    #[test]
+    fn a_replay_that_is_cut_short_is_sealed_and_saved_under_its_true_end() {
+        let guest = Guest::random(1, 20_000);
+        let mut traffic = contrail_recording::TrafficReader::new(&guest.traffic[..]).unwrap();
+        let messages = std::iter::from_fn(|| traffic.read_message().unwrap());
+        let options = Options::checkpoint_every(3000);
+        let recording = record_in_memory(&guest.elf, messages, &options).unwrap();
+        let series = Series { recording: recording.id().0, policy: Policy::Data };
+        let (asked, kept) = (Span::new(4000, 9000), Span::new(4000, 6500));
+        let control = Arc::new(BuildControl::new(asked));
+        assert_eq!(control.cut(kept.end), Span::new(6500, 9000));
+
+        let cache = tempfile::tempdir().unwrap();
+        let (shelf, _) = Shelf::open(Some(cache.path()), 1 << 30).unwrap();
+        let workshop = Workshop::new(1 << 30, 1, shelf.clone(), Arc::new(Meter::new()));
+        let build = Build { id: TaskId::default(), series, span: asked, control };
+        let _sealed = workshop.build(&recording, &build).unwrap();
+        shelf.save().unwrap();
+        shelf.close();
+
+        let (_, saved) = Shelf::open(Some(cache.path()), 1 << 30).unwrap();
+        let [(_, span, sealed)] = &saved[..] else { panic!("{saved:?}") };
+        assert_eq!((*span, sealed.summary(0).unwrap().span), (kept, kept));
+    }
+}

@@ -32,7 +32,7 @@ pub(crate) struct Course {
 }
 
 impl BuildControl {
-    pub(crate) fn new(span: Span) -> BuildControl {
+    pub fn new(span: Span) -> BuildControl {
         let course = Course { span, reached: None, claimed: span.start, is_abandoned: false };
         BuildControl(Mutex::new(course))
     }
@@ -66,7 +66,7 @@ impl BuildControl {
 
     /// Ends the replay as near to `at` as it still can, or abandons it if that leaves nothing.
     /// Returns the instructions that it will no longer cover.
-    pub(crate) fn cut(&self, at: InstructionCount) -> Span {
+    pub fn cut(&self, at: InstructionCount) -> Span {
         let mut course = self.lock();
         let rest = Span { start: at.clamp(course.claimed, course.span.end), end: course.span.end };
         if rest == course.span {

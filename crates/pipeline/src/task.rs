@@ -17,7 +17,7 @@ use contrail_passes::{
 
 use crate::{Failure, Job};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TaskId(pub(crate) u64);
 
 /// A sealed epoch, wherever it is kept. Dropping the last handle frees it.
@@ -135,6 +135,16 @@ impl Step {
     /// Whether other epochs are waiting for it.
     pub fn is_on_chain(&self) -> bool {
         matches!(self.work, Work::Carry { .. } | Work::Pack(_))
+    }
+
+    /// Whether it is one of many that may fill every core for long, as replays do.
+    pub fn is_bulk_work(&self) -> bool {
+        match &self.work {
+            Work::Launch(site) | Work::Prune { site, .. } | Work::Harvest { site, .. } => {
+                site.job.is_wide()
+            }
+            Work::Carry { .. } | Work::Pack(_) => false,
+        }
     }
 
     /// `out_of_memory` is asked now and then, and fails the step when it says yes.
