@@ -140,7 +140,7 @@ pub(crate) struct Report {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Standing {
-    Working(Status),
+    Working(Box<Status>),
     NeedsJob,
     Refused,
     Superseded,

@@ -84,7 +84,9 @@ pub(super) fn tile(
 
     let covers_start = |epoch: &&Span| epoch.start <= span.start && span.start < epoch.end;
     let first = held.keys().filter(covers_start).max_by_key(|epoch| epoch.end);
-    let mut at = first.map_or(grid.cell_at(span.start).start, |epoch| epoch.start);
+    let ends_before = held.keys().map(|epoch| epoch.end).filter(|&end| end <= span.start);
+    let fresh_start = ends_before.fold(grid.cell_at(span.start).start, Ord::max);
+    let mut at = first.map_or(fresh_start, |epoch| epoch.start);
     let mut epochs: Vec<(Span, Option<NodeId>)> = Vec::new();
     while at < span.end {
         let mut later = held.range(Span { start: at, end: at }..).peekable();

@@ -99,11 +99,16 @@ impl Worker {
             .map(|assignment| assignment.job.series)
             .collect();
         let planned = assignments().filter(|assignment| assignment.job.series == series);
-        let epochs: BTreeSet<Span> = (planned.flat_map(|one| one.unsealed().iter().copied()))
+        let mut epochs: BTreeSet<Span> = (planned.flat_map(|one| one.unsealed().iter().copied()))
             .chain(self.stock.spans(series))
             .chain(self.replays.spans(series))
-            .filter(|epoch| epoch.overlaps(span))
             .collect();
+        // The first and last of a query's epochs may stick out, and should stop short of these.
+        let before = epochs.iter().map(|one| one.end).filter(|&end| end <= span.start).max();
+        let after = epochs.iter().map(|one| one.start).find(|&start| start >= span.end);
+        epochs.retain(|one| {
+            one.overlaps(span) || Some(one.end) == before || Some(one.start) == after
+        });
         let wide_queries = assignments().filter(|assignment| assignment.job.is_wide()).count();
         // An `index` replay gives way to the others, so it takes no room from them.
         let is_index = |series: &Series| series.policy == Policy::Index;

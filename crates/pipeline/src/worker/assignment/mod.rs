@@ -211,14 +211,14 @@ impl Assignment {
         let pages_are_lost =
             self.epochs.iter().any(|epoch| epoch.page_is_not_arriving(self.ordered_at));
         let unreachable = self.exchange.unreachable(context.now);
-        let standing = Standing::Working(Status {
+        let standing = Standing::Working(Box::new(Status {
             epochs: self.epochs.iter().map(status).collect(),
             unreachable: unreachable.or(pages_are_lost.then_some(self.coordinator)),
             store_in_reach: context.store_in_reach,
             cpu: self.cpu,
             outlook: replays.outlook(self.job.series, context),
             handovers: replays.handovers(self.job.series),
-        });
+        }));
         let report = Report { owner: self.owner, sequence: self.sequence, standing };
         context.send(self.coordinator, Body::Report(report));
     }
