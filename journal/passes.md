@@ -40,4 +40,4 @@ quarter of the size, at the price of two copies of every type up to the schedule
 | all 407 statistics replies, event grain | 33 s | 28 s | 32 M runs |
 | all-to-all, event grain | 68 s | 57 s | 41 M runs |
 
-So narrow hops are free, and wide ones are the whole wait.
+So narrow hops are free, and wide ones were the whole wait. [wide-frontiers.md](wide-frontiers.md) goes on from here.

@@ -5,7 +5,7 @@ use std::path::Path;
 use contrail_engine::{Config, Engine, Progress, QueryId};
 use contrail_query::{Query, Row};
 use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
-use contrail_testkit::{Guest, random_query};
+use contrail_testkit::{FUNNEL_HALF, Guest, funnel_elf, random_query};
 use proptest::prelude::*;
 use tokio::runtime::Runtime;
 
@@ -98,6 +98,19 @@ fn summaries_filtered_by_a_query_give_its_answer() {
             assert!(rows == oracle(&guest, &query), "seed {seed}");
         });
     }
+}
+
+/// Random guests are too small for a hop to be shared among threads, or for that to be given up.
+#[test]
+fn with_a_wide_frontier_whose_parts_repeat_each_others_work() {
+    let guest = Guest { elf: funnel_elf(), ..Guest::soup(0) };
+    let recording = record(&guest, FUNNEL_HALF);
+    let query = Query::from_json(br#"{"grain": "byte"}"#).unwrap();
+    Runtime::new().unwrap().block_on(async {
+        let engine = Engine::alone(config(8, Some(FUNNEL_HALF)), recording.clone()).unwrap();
+        assert!(answer(&engine, 0, &recording, &query).await.0 == oracle(&guest, &query));
+        assert!(engine.statistics().phases.iter().any(|phase| phase.name == "help"));
+    });
 }
 
 fn files_under(folder: &Path) -> Vec<std::path::PathBuf> {

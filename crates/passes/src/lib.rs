@@ -7,6 +7,8 @@
 //! 1. [`Hop::launch`] takes the summary's own sources (or sinks) to its far side.
 //! 2. [`Hop::carry`] takes the neighbour's frontier across, through the transfer graph alone.
 //! 3. [`Hop::harvest`] takes both to the summary's own sinks (or sources).
+//!
+//! For the same reason the middle part can be divided by address, and shared among [`Helpers`].
 
 mod differences;
 mod findings;

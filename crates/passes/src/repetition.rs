@@ -51,3 +51,23 @@ impl Repetition {
         self.is_excessive.load(Relaxed)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_excessive(parts: u32, reached: impl Fn(u32) -> u64) -> bool {
+        let repetition = Repetition::default();
+        for part in 0..parts {
+            (0..20_000).for_each(|block| repetition.note(block, reached(part)));
+        }
+        repetition.is_excessive()
+    }
+
+    #[test]
+    fn only_many_parts_on_the_same_vertices_are_stopped() {
+        assert!(is_excessive(8, |_| u64::MAX));
+        assert!(!is_excessive(2, |_| u64::MAX));
+        assert!(!is_excessive(8, |part| 0xFF << (8 * part)));
+    }
+}

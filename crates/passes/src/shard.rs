@@ -47,7 +47,7 @@ struct Operand<'a> {
     renamed: Vec<Option<Label>>,
 }
 
-/// How many locations a shard covers. See `journal/wide-frontiers.md`.
+/// How many locations a shard covers: some thousands of runs in a heap, and many shards a core.
 pub(crate) const SHARD_PLACES: u32 = 1 << 17;
 
 /// A shard with more sets than this has about one for each run. Few of them will be in another

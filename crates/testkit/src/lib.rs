@@ -5,6 +5,7 @@
 mod assembler;
 pub mod conformance;
 mod echo;
+mod funnel;
 mod program;
 mod queries;
 mod soup;
@@ -16,6 +17,7 @@ use contrail_machine::{Address, End, Event, InstructionCount, Machine, Memory, O
 use rand::{SeedableRng, rngs::StdRng};
 
 pub use echo::echo_elf;
+pub use funnel::{FUNNEL_HALF, funnel_elf};
 pub use queries::random_query;
 pub use traffic::TrafficWorld;
 
