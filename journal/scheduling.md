@@ -21,3 +21,4 @@ Smaller decisions, each with the alternative that was rejected without being bui
   under way, so simultaneous queries meet on the same epochs with no state in etcd.
 - *Admission reserves a share, and lends idle cores.* Exclusive cores would make a small cluster refuse a second cold
   query however light the load. A node takes four replays and splits its cores evenly among them, so each starts at once.
+  That slowed accepted queries under load, and they now [take turns](isolation.md).

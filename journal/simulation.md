@@ -42,7 +42,7 @@ None gave a wrong row. The passes and the summaries needed no change.
 
 ## Left open
 
-- Work that has moved never moves back. A coordinator cut off for more than 8 s that keeps its lease still ends up doing all
+- Work moves back only to a worker that returns while it is still ahead. A coordinator cut off for more than 8 s that keeps its lease still ends up doing all
   the work itself.
 - The count of a poison epoch's victims starts again with each coordinator.
 - Links have delay but no bandwidth. A page is repeated every 0.4 s however slow the link, and that is untested.
