@@ -33,7 +33,7 @@ pub(crate) struct Driver {
     peer: Mutex<Peer>,
     watchers: Mutex<HashMap<Owner, Arc<Watcher>>>,
     transport: Arc<dyn Transport>,
-    pub(crate) workshop: Arc<Workshop>,
+    workshop: Arc<Workshop>,
     pool: Pool,
     meter: Arc<Meter>,
     runtime: Handle,

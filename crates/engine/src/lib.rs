@@ -77,13 +77,6 @@ impl Engine {
         Engine::start(NodeId(0), config, alone.clone(), alone)
     }
 
-    /// An engine whose summaries are filtered by `query`, and which must be asked nothing else.
-    pub fn for_one_query(config: Config, recording: Recording, query: Query) -> io::Result<Engine> {
-        let engine = Engine::alone(Config { cache: None, ..config }, recording)?;
-        engine.0.workshop.filter.get_or_init(|| query);
-        Ok(engine)
-    }
-
     pub fn set_members(&self, members: Vec<Member>) {
         self.0.with_peer(|peer| peer.set_members(members));
     }

@@ -1,12 +1,11 @@
 //! Replays epochs into summaries, within a budget of memory.
 
-use std::sync::{Arc, Condvar, Mutex, OnceLock};
+use std::sync::{Arc, Condvar, Mutex};
 
 use contrail_epoch::{EventTooLarge, Logger};
 use contrail_jit::Native;
 use contrail_machine::{InstructionCount, Memory};
 use contrail_pipeline::{Build, Failure, Mishap, Sealed, TICK};
-use contrail_query::Query;
 use contrail_recording::{Recording, Replay};
 
 use crate::{driver::lock, failure, meter::Meter, shelf::Shelf};
@@ -15,7 +14,6 @@ use crate::{driver::lock, failure, meter::Meter, shelf::Shelf};
 pub(crate) struct Workshop {
     budget_bytes: u64,
     cores: u32,
-    pub(crate) filter: OnceLock<Query>,
     benches: Mutex<Benches>,
     bench_freed: Condvar,
     shelf: Arc<Shelf>,
@@ -64,7 +62,6 @@ impl Workshop {
         Workshop {
             budget_bytes,
             cores,
-            filter: OnceLock::new(),
             benches: Mutex::default(),
             bench_freed: Condvar::new(),
             shelf,
@@ -138,7 +135,6 @@ impl Workshop {
         graph_bytes: usize,
         build: &Build,
     ) -> Result<Arc<dyn Sealed>, Setback> {
-        logger.filter_by(self.filter.get().cloned());
         let mut epoch = self.shelf.begin(build.series, build.span);
         while !build.control.ends_at(replay.machine().cpu.instructions) {
             logger.begin(replay.machine(), build.series.policy, graph_bytes);

@@ -86,20 +86,6 @@ proptest! {
     }
 }
 
-#[test]
-fn summaries_filtered_by_a_query_give_its_answer() {
-    for seed in 0..32 {
-        let guest = Guest::random(seed, 4000);
-        let (recording, query) = (record(&guest, 1000), random_query(seed, &guest.history()));
-        Runtime::new().unwrap().block_on(async {
-            let engine =
-                Engine::for_one_query(config(3, Some(500)), recording.clone(), query.clone());
-            let (rows, _) = answer(&engine.unwrap(), 0, &recording, &query).await;
-            assert!(rows == oracle(&guest, &query), "seed {seed}");
-        });
-    }
-}
-
 /// Random guests are too small for a hop to be shared among threads, or for that to be given up.
 #[test]
 fn with_a_wide_frontier_whose_parts_repeat_each_others_work() {

@@ -5,7 +5,7 @@ use std::{error, fmt};
 use contrail_machine::{
     Address, Event, Instruction, InstructionCount, Machine, Observer, Op, Register, Span,
 };
-use contrail_query::{Policy, Query, Selector};
+use contrail_query::Policy;
 
 use crate::{
     Events, Port, RawTracker, Summary, Vertex, pages,
@@ -37,7 +37,6 @@ pub struct Logger {
     /// The length of the log at which it is next collected.
     collect_at: usize,
     refused: Option<EventTooLarge>,
-    filter: Option<Query>,
 }
 
 /// One event cannot be cut in two, so it must fit in the budget by itself.
@@ -86,7 +85,6 @@ impl Logger {
             is_dense: false,
             collect_at: 0,
             refused: None,
-            filter: None,
         }
     }
 
@@ -111,12 +109,6 @@ impl Logger {
         self.sent.clear();
         self.refused = None;
         self.plan_collection();
-    }
-
-    /// With a query, only its sources are leaves and only its sinks are roots. Summaries are then
-    /// smaller, and serve no other query.
-    pub fn filter_by(&mut self, query: Option<Query>) {
-        self.filter = query;
     }
 
     /// Collects the log if that is due. Returns whether there is room for the epoch to go on.
@@ -199,25 +191,18 @@ impl Observer for Logger {
             return;
         }
         let first = self.inputs.push(event);
-        self.tracker.shadow.fill(buffer, event.len, |_| Tag::CLEAN);
-        for part in selected(self.filter.as_ref().map(|query| &query.sources), event) {
-            let (start, len) = (Address(buffer.0 + part.start), part.len() as u32);
-            self.tracker.shadow.fill(start, len, |offset| Tag::input(first + part.start + offset));
-        }
+        self.tracker.shadow.fill(buffer, event.len, |offset| Tag::input(first + offset));
     }
 
     fn output(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
         if !self.accepts("output", event) {
             return;
         }
-        let first = self.outputs.push(event);
-        for part in selected(self.filter.as_ref().map(|query| &query.sinks), event) {
-            let mut place = first + part.start;
-            self.tracker.shadow.read(Address(buffer.0 + part.start), part.len() as u32, |tags| {
-                Port::append_tags(&mut self.sent, place, tags);
-                place += tags.len() as u32;
-            });
-        }
+        let mut place = self.outputs.push(event);
+        self.tracker.shadow.read(buffer, event.len, |tags| {
+            Port::append_tags(&mut self.sent, place, tags);
+            place += tags.len() as u32;
+        });
     }
 
     fn call_result(&mut self, register: Register) {
@@ -232,15 +217,6 @@ impl Observer for Logger {
 }
 
 const TAGS_PER_CACHE_LINE: usize = CACHE_LINE_BYTES / size_of::<Tag>();
-
-fn selected(selector: Option<&Selector>, event: &Event) -> Vec<std::ops::Range<u32>> {
-    let mut parts = Vec::new();
-    match selector {
-        Some(selector) => selector.select(event, &mut parts),
-        None => parts.push(0..event.len),
-    }
-    parts
-}
 
 struct Holders<'a> {
     registers: &'a mut [Lanes; 32],
