@@ -28,6 +28,8 @@ pub trait Sealed: fmt::Debug + Send + Sync {
     fn bytes(&self) -> u64;
     /// `None` if the copy on disk has gone bad.
     fn summary(&self, index: usize) -> Option<Arc<Summary>>;
+    /// A hint that the summary will soon be asked for. It does not wait.
+    fn read_ahead(&self, _index: usize) {}
     /// What it was joined from, if it was.
     fn pieces(&self) -> &[Arc<dyn Sealed>] {
         &[]
@@ -207,6 +209,9 @@ impl Work {
     }
 }
 
+/// Reading a summary from the disk takes far longer than a narrow hop through it.
+const SUMMARIES_READ_AHEAD: usize = 4;
+
 impl Site {
     /// Visits the summaries in the order of the pass, holding one at a time, and returns the
     /// results in the order of the run.
@@ -218,8 +223,12 @@ impl Site {
     ) -> Result<Vec<T>, Mishap> {
         let (count, pass) = (self.sealed.summary_count(), self.pass);
         let mut results = Vec::with_capacity(count);
+        let index_at = |step| if pass.is_forward() { step } else { count - 1 - step };
+        let mut ahead = (1..count).map(index_at);
         for step in 0..count {
-            let index = if pass.is_forward() { step } else { count - 1 - step };
+            let index = index_at(step);
+            let more = if step == 0 { SUMMARIES_READ_AHEAD } else { 1 };
+            ahead.by_ref().take(more).for_each(|index| self.sealed.read_ahead(index));
             if should_stop() {
                 return Err(Mishap::Abandoned);
             }

@@ -13,11 +13,13 @@ use std::{
         Arc, Mutex, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    thread,
 };
 
 use contrail_epoch::Summary;
 use contrail_machine::{InstructionCount, Span};
 use contrail_pipeline::{Sealed, Series};
+use contrail_query::Policy;
 
 use self::folder::{Folder, Label};
 use crate::driver::lock;
@@ -38,6 +40,9 @@ pub(crate) struct Shelf {
 struct Resident {
     slots: BTreeMap<u64, Weak<Slot>>,
     bytes: u64,
+    /// The same again, for the bulky ones alone.
+    bulky_slots: BTreeMap<u64, Weak<Slot>>,
+    bulky_bytes: u64,
     clock: u64,
 }
 
@@ -56,16 +61,20 @@ struct Slot {
     /// Its file must have been written under this name, wherever it has moved since.
     name: String,
     bytes: u64,
-    contents: Mutex<Contents>,
+    /// Summaries under `index` are ten times the size, and would push out all the others.
+    is_bulky: bool,
+    /// Locked for as long as the disk is in use, and before `summary` if both are.
+    file: Mutex<Option<PathBuf>>,
+    /// Locked only for a moment, so that nobody waits for a write in order to read.
+    summary: Mutex<Option<Arc<Summary>>>,
     /// Its key among the resident slots, or 0. It changes only under their lock.
     used_at: AtomicU64,
 }
 
-#[derive(Debug)]
-struct Contents {
-    summary: Option<Arc<Summary>>,
-    file: Option<PathBuf>,
-}
+/// When memory is full, bulky summaries leave first until they have only this percentage of it.
+const BULKY_SHARE: u64 = 25;
+/// A summary is read ahead only if this many would fit, or it might leave again before its turn.
+const LEAST_SUMMARIES_TO_READ_AHEAD: u64 = 16;
 
 pub(crate) type Saved = Vec<(Series, Span, Arc<dyn Sealed>)>;
 
@@ -81,11 +90,9 @@ impl Shelf {
         });
         let adopt = |found: folder::Found| {
             let slot = |(index, (file, bytes))| {
-                shelf.slot(
-                    found.label.part(index),
-                    bytes,
-                    Contents { summary: None, file: Some(file) },
-                )
+                let slot = shelf.slot(&found.label, index, bytes);
+                *lock(&slot.file) = Some(file);
+                slot
             };
             let slots = found.files.into_iter().enumerate().map(slot).collect();
             let epoch = Epoch {
@@ -136,9 +143,16 @@ impl Shelf {
         self.shrink_to(0);
     }
 
-    fn slot(self: &Arc<Self>, name: String, bytes: u64, contents: Contents) -> Arc<Slot> {
-        let (contents, used_at) = (Mutex::new(contents), AtomicU64::new(0));
-        Arc::new(Slot { shelf: self.clone(), name, bytes, contents, used_at })
+    fn slot(self: &Arc<Self>, label: &Label, index: usize, bytes: u64) -> Arc<Slot> {
+        Arc::new(Slot {
+            shelf: self.clone(),
+            name: label.part(index),
+            bytes,
+            is_bulky: label.series.policy == Policy::Index,
+            file: Mutex::default(),
+            summary: Mutex::default(),
+            used_at: AtomicU64::new(0),
+        })
     }
 
     /// Notes that a slot is in memory and has just been used, and makes room for it.
@@ -150,6 +164,10 @@ impl Shelf {
         let now = resident.clock;
         slot.used_at.store(now, Relaxed);
         resident.slots.insert(now, Arc::downgrade(slot));
+        if slot.is_bulky {
+            resident.bulky_slots.insert(now, Arc::downgrade(slot));
+            resident.bulky_bytes += slot.bytes;
+        }
         drop(resident);
         self.shrink_to(self.memory_bytes);
     }
@@ -160,43 +178,50 @@ impl Shelf {
             if resident.bytes <= bytes {
                 return;
             }
-            let Some(oldest) = resident.slots.values().find_map(Weak::upgrade) else { return };
+            let is_crowded = resident.bulky_bytes > self.memory_bytes / 100 * BULKY_SHARE;
+            let bulky = resident.bulky_slots.values().take_while(|_| is_crowded);
+            let Some(oldest) = bulky.chain(resident.slots.values()).find_map(Weak::upgrade) else {
+                return;
+            };
             resident.forget(&oldest);
             drop(resident);
 
-            let mut contents = lock(&oldest.contents);
-            if let Err(error) = oldest.write(&mut contents) {
+            let mut file = lock(&oldest.file);
+            if let Err(error) = oldest.write(&mut file) {
                 tracing::warn!(%error, "dropping a summary that cannot be written to the disk");
             }
-            contents.summary = None;
+            let summary = lock(&oldest.summary).take();
+            drop(summary);
         }
     }
 }
 
 impl Resident {
     fn forget(&mut self, slot: &Slot) {
-        if self.slots.remove(&slot.used_at.swap(0, Relaxed)).is_some() {
+        let used_at = slot.used_at.swap(0, Relaxed);
+        if self.slots.remove(&used_at).is_some() {
             self.bytes -= slot.bytes;
+        }
+        if self.bulky_slots.remove(&used_at).is_some() {
+            self.bulky_bytes -= slot.bytes;
         }
     }
 }
 
 impl Epoch {
     pub(crate) fn push(&mut self, summary: Summary) {
-        let (name, bytes) = (self.label.part(self.slots.len()), summary.memory_bytes() as u64);
-        let slot =
-            self.shelf.slot(name, bytes, Contents { summary: Some(Arc::new(summary)), file: None });
+        let slot = self.shelf.slot(&self.label, self.slots.len(), summary.memory_bytes() as u64);
+        *lock(&slot.summary) = Some(Arc::new(summary));
         self.shelf.touch(&slot);
         self.slots.push(slot);
     }
 
     fn save(&self) -> io::Result<()> {
-        let mut contents: Vec<_> = self.slots.iter().map(|slot| lock(&slot.contents)).collect();
-        for (slot, contents) in self.slots.iter().zip(&mut contents) {
-            slot.write(contents)?;
+        let mut files: Vec<_> = self.slots.iter().map(|slot| lock(&slot.file)).collect();
+        for (slot, file) in self.slots.iter().zip(&mut files) {
+            slot.write(file)?;
         }
-        let files: Option<Vec<_>> =
-            contents.iter_mut().map(|contents| contents.file.as_mut()).collect();
+        let files: Option<Vec<_>> = files.iter_mut().map(|file| file.as_mut()).collect();
         if let Some(files) = files {
             *lock(&self.saved) = Some(self.shelf.folder.save(&self.label, files)?);
         }
@@ -214,18 +239,16 @@ impl Sealed for Epoch {
     }
 
     fn summary(&self, index: usize) -> Option<Arc<Summary>> {
-        let slot = &self.slots[index];
-        let mut contents = lock(&slot.contents);
-        if contents.summary.is_none() {
-            let read = folder::read(contents.file.as_ref()?, &slot.name);
-            let read =
-                read.inspect_err(|error| tracing::warn!(%error, "a summary on the disk is lost"));
-            contents.summary = Some(Arc::new(read.ok()?));
+        self.slots[index].fetch()
+    }
+
+    fn read_ahead(&self, index: usize) {
+        let slot = self.slots[index].clone();
+        let fits = slot.bytes <= self.shelf.memory_bytes / LEAST_SUMMARIES_TO_READ_AHEAD;
+        if fits && slot.in_memory().is_none() {
+            // Without the thread, the summary is read when it is needed.
+            _ = thread::Builder::new().name("read-ahead".into()).spawn(move || drop(slot.fetch()));
         }
-        let summary = contents.summary.clone();
-        drop(contents);
-        self.shelf.touch(slot);
-        summary
     }
 }
 
@@ -238,9 +261,31 @@ impl Drop for Epoch {
 }
 
 impl Slot {
-    fn write(&self, contents: &mut Contents) -> io::Result<()> {
-        if let Contents { summary: Some(summary), file: file @ None } = contents {
-            *file = Some(self.shelf.folder.write(&self.name, summary)?);
+    fn in_memory(&self) -> Option<Arc<Summary>> {
+        lock(&self.summary).clone()
+    }
+
+    fn fetch(self: &Arc<Self>) -> Option<Arc<Summary>> {
+        let summary = self.in_memory().or_else(|| self.read())?;
+        self.shelf.touch(self);
+        Some(summary)
+    }
+
+    fn read(&self) -> Option<Arc<Summary>> {
+        let file = lock(&self.file);
+        // Another thread may have been reading it.
+        self.in_memory().or_else(|| {
+            let read = folder::read(file.as_ref()?, &self.name);
+            let read =
+                read.inspect_err(|error| tracing::warn!(%error, "a summary on the disk is lost"));
+            let summary = Arc::new(read.ok()?);
+            Some(lock(&self.summary).insert(summary).clone())
+        })
+    }
+
+    fn write(&self, file: &mut Option<PathBuf>) -> io::Result<()> {
+        if let Some(summary) = self.in_memory().filter(|_| file.is_none()) {
+            *file = Some(self.shelf.folder.write(&self.name, &summary)?);
         }
         Ok(())
     }
@@ -249,8 +294,11 @@ impl Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         lock(&self.shelf.resident).forget(self);
-        if let Some(file) = &lock(&self.contents).file {
+        if let Some(file) = &*lock(&self.file) {
             self.shelf.folder.remove_if_scratch(file);
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -39,7 +39,7 @@ pub(super) struct Numbered {
 }
 
 const LINE: u32 = u64::BITS;
-/// A page takes less than the logger allows for one line of the shadow.
+/// Small, because a guest may read one byte of each. A page takes half of the memory that it covers.
 const PAGE_LINES: usize = 8;
 const PAGE: u32 = LINE * PAGE_LINES as u32;
 /// Multiplying by this spreads a word's bit over its bytes.
@@ -56,7 +56,7 @@ impl Leaves {
         }
     }
 
-    /// Leaves seldom take more room than the shadow that they were read from.
+    /// The size of the shadow is a first guess at the room that the leaves will take.
     pub(super) fn reset(&mut self, shadow_bytes: usize) {
         for number in self.used.drain(..) {
             self.directory[number as usize] = 0;

@@ -138,6 +138,19 @@ impl Cover {
     }
 }
 
+impl Joined {
+    /// The piece that has a summary, and its index there.
+    fn locate(&self, mut index: usize) -> Option<(&dyn Sealed, usize)> {
+        for piece in &self.0 {
+            match index.checked_sub(piece.summary_count()) {
+                Some(later) => index = later,
+                None => return Some((&**piece, index)),
+            }
+        }
+        None
+    }
+}
+
 impl Sealed for Joined {
     fn summary_count(&self) -> usize {
         self.0.iter().map(|piece| piece.summary_count()).sum()
@@ -147,14 +160,14 @@ impl Sealed for Joined {
         self.0.iter().map(|piece| piece.bytes()).sum()
     }
 
-    fn summary(&self, mut index: usize) -> Option<Arc<Summary>> {
-        for piece in &self.0 {
-            match index.checked_sub(piece.summary_count()) {
-                Some(later) => index = later,
-                None => return piece.summary(index),
-            }
+    fn summary(&self, index: usize) -> Option<Arc<Summary>> {
+        self.locate(index).and_then(|(piece, index)| piece.summary(index))
+    }
+
+    fn read_ahead(&self, index: usize) {
+        if let Some((piece, index)) = self.locate(index) {
+            piece.read_ahead(index);
         }
-        None
     }
 
     fn pieces(&self) -> &[Arc<dyn Sealed>] {

@@ -1,0 +1,54 @@
+use std::time::Duration;
+
+use contrail_epoch::Logger;
+use contrail_machine::{Machine, Memory, Program};
+use contrail_testkit::Guest;
+
+use super::*;
+
+const SLOTS: usize = 20;
+
+/// Of no instructions, so that all have one size.
+fn summary() -> Summary {
+    let program = Arc::new(Program::load(&Guest::random(1, 100).elf).unwrap());
+    let mut logger = Logger::new();
+    logger.begin(&Machine::new(program, Memory::new().unwrap()), Policy::Data, 1 << 20);
+    logger.seal(InstructionCount(0))
+}
+
+fn shelf() -> Arc<Shelf> {
+    Shelf::open(None, (SLOTS * summary().memory_bytes()) as u64).unwrap().0
+}
+
+fn epoch(shelf: &Arc<Shelf>, policy: Policy, summaries: usize) -> Epoch {
+    let mut epoch = shelf.begin(Series { recording: [0; 32], policy }, Span::new(0, 1));
+    (0..summaries).for_each(|_| epoch.push(summary()));
+    epoch
+}
+
+fn resident(epoch: &Epoch) -> usize {
+    epoch.slots.iter().filter_map(|slot| slot.in_memory()).count()
+}
+
+#[test]
+fn bulky_summaries_leave_first() {
+    let shelf = shelf();
+    let data = epoch(&shelf, Policy::Data, SLOTS / 2);
+    let index = epoch(&shelf, Policy::Index, 2 * SLOTS);
+    assert_eq!([&data, &index].map(resident), [SLOTS / 2; 2]);
+    assert_eq!(index.summary(0).as_deref(), Some(&summary()));
+}
+
+#[test]
+fn a_summary_that_is_read_ahead_comes_back_unasked() {
+    let epoch = epoch(&shelf(), Policy::Data, 2);
+    epoch.shelf.shed();
+    assert_eq!(resident(&epoch), 0);
+    epoch.read_ahead(1);
+    let arrives = (0..6000).any(|_| {
+        thread::sleep(Duration::from_millis(10));
+        resident(&epoch) == 1
+    });
+    assert!(arrives);
+    assert_eq!(epoch.slots[1].in_memory().as_deref(), Some(&summary()));
+}
