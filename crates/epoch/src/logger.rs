@@ -48,6 +48,8 @@ pub struct EventTooLarge {
 
 /// A log this short is not worth a scan of the shadow.
 const LEAST_UNIONS_TO_COLLECT: usize = 1 << 22;
+/// With more roots than this, it is the shadow that has filled the budget, and not the log.
+const MOST_ROOTS_PER_YOUNG_UNION: usize = 64;
 /// These three keep tags and offsets within their ranges, whatever the budget.
 const MOST_UNIONS: usize = 1 << 27;
 const MOST_EVENT_BYTES: u32 = 1 << 28;
@@ -117,7 +119,7 @@ impl Logger {
             return Err(refused);
         }
         if self.tracker.unions.parents.len() >= self.collect_at {
-            if self.is_dense {
+            if self.is_dense || self.young_unions() < self.roots() / MOST_ROOTS_PER_YOUNG_UNION {
                 return Ok(false);
             }
             self.collect();
@@ -153,18 +155,25 @@ impl Logger {
     }
 
     fn collect(&mut self) {
+        let logged = self.young_unions();
         let Tracker { registers, shadow, unions, .. } = &mut self.tracker;
-        let logged = unions.parents.len() - self.old_unions;
         unions.collect(self.old_unions, &mut Holders { registers, shadow, sent: &mut self.sent });
-        self.is_dense = unions.parents.len() - self.old_unions > logged / 4 * 3;
-        self.old_unions = unions.parents.len();
+        self.is_dense = self.young_unions() > logged / 4 * 3;
+        self.old_unions = self.tracker.unions.parents.len();
+    }
+
+    fn young_unions(&self) -> usize {
+        self.tracker.unions.parents.len() - self.old_unions
+    }
+
+    fn roots(&self) -> usize {
+        self.tracker.shadow.bytes() / size_of::<Tag>() + self.sent.len()
     }
 
     /// A collection costs as much as the roots, so it waits for as many new unions. That bounds its
     /// share of the time.
     fn plan_collection(&mut self) {
-        let roots = self.tracker.shadow.bytes() / size_of::<Tag>() + self.sent.len();
-        let due = self.old_unions + roots.max(LEAST_UNIONS_TO_COLLECT);
+        let due = self.old_unions + self.roots().max(LEAST_UNIONS_TO_COLLECT);
         self.collect_at = if self.is_dense { usize::MAX } else { due }.min(self.room_for_unions());
     }
 

@@ -12,15 +12,9 @@ const LEAST_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 /// aligns only mappings of such sizes.
 const HEADER_BYTES: usize = 64;
 
-/// Room that is never filled costs at most one huge page.
 pub(crate) fn with_capacity<T>(capacity: usize) -> Vec<T> {
-    let bytes = capacity * size_of::<T>();
-    if bytes < LEAST_BYTES {
-        return Vec::with_capacity(capacity);
-    }
-    let rounded = (bytes + HEADER_BYTES).next_multiple_of(HUGE_PAGE_BYTES) - HEADER_BYTES;
-    let mut items = Vec::<T>::with_capacity(rounded / size_of::<T>());
-    prefer_huge(items.spare_capacity_mut());
+    let mut items = Vec::new();
+    empty_with_room(&mut items, capacity);
     items
 }
 
@@ -37,14 +31,21 @@ pub(crate) fn refill<T: Pod>(items: &mut Vec<T>, len: usize) {
     items.resize(len, T::zeroed());
 }
 
+/// Growing keeps the pages that have been touched. Room that is never filled costs at most one
+/// huge page.
 pub(crate) fn empty_with_room<T>(items: &mut Vec<T>, capacity: usize) {
     items.clear();
-    if items.capacity() == 0 {
-        *items = with_capacity(capacity);
-    } else if items.capacity() < capacity {
-        // It is being reused, and a later need will often be a little larger again.
-        *items = with_capacity(capacity + capacity / 2);
+    let bytes = capacity * size_of::<T>();
+    if bytes < LEAST_BYTES || capacity <= items.capacity() {
+        return items.reserve_exact(capacity);
     }
+    if align_of::<T>() > align_of::<u128>() {
+        // The allocator would grow this by copying all of its room, touched or not.
+        *items = Vec::new();
+    }
+    let rounded = (bytes + HEADER_BYTES).next_multiple_of(HUGE_PAGE_BYTES) - HEADER_BYTES;
+    items.reserve_exact(rounded / size_of::<T>());
+    prefer_huge(items.spare_capacity_mut());
 }
 
 /// For memory that is not yet touched.

@@ -61,7 +61,10 @@ impl Leaves {
         for number in self.used.drain(..) {
             self.directory[number as usize] = 0;
         }
-        pages::empty_with_room(&mut self.pages, shadow_bytes / size_of::<[Line; PAGE_LINES]>());
+        pages::empty_with_room(
+            &mut self.pages,
+            (shadow_bytes / size_of::<[Line; PAGE_LINES]>()).next_power_of_two(),
+        );
         self.word_edges.clear();
     }
 
