@@ -86,5 +86,7 @@ fn a_huge_event_borrows_the_memory_of_other_cores_or_is_refused() {
     folder.ok("contrail record guest.elf --traffic traffic.bin --out rec");
     let query = "contrail query rec --spec q.json --jobs 32 --memory";
     assert_eq!(folder.ok(&format!("{query} 1GiB")), "5000000\t5000000\n");
-    folder.fails(&format!("{query} 256MiB"), 1, &["input 0 has 6291456 bytes", "--memory"]);
+    // In one epoch, since a later one could be the first to refuse, and would name the output.
+    let cramped = format!("{query} 256MiB --epoch-instructions 1000000");
+    folder.fails(&cramped, 1, &["input 0 has 6291456 bytes", "--memory"]);
 }
