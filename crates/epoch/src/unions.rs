@@ -139,3 +139,50 @@ fn members(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
         Some(word_index * 64 + bit as usize)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Roots for [Tag; 32] {
+        fn for_each(&mut self, least: Tag, visit: impl FnMut(&mut Tag)) {
+            self.iter_mut().filter(|tag| **tag >= least).for_each(visit);
+        }
+    }
+
+    /// The leaves are the tags from 1 to 127, and a set has a bit for each.
+    fn sets(unions: &Unions, roots: [Tag; 32]) -> [u128; 32] {
+        let set = |sets: &[u128], tag: Tag| {
+            tag.as_union().map_or_else(|| 1 << tag.0, |index| sets[index])
+        };
+        let mut sets = Vec::new();
+        for &[older, newer] in &unions.parents {
+            sets.push(set(&sets, older) | set(&sets, newer));
+        }
+        roots.map(|tag| set(&sets, tag))
+    }
+
+    #[test]
+    fn collecting_the_young_again_and_again_keeps_what_each_root_stands_for() {
+        let (mut unions, mut roots, mut state) = (Unions::new(), [Tag(1); 32], 1_u64);
+        let mut below = |bound: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) as usize % bound
+        };
+        let mut freed = 0;
+        for steps in 0..400 {
+            let young = unions.parents.len();
+            for _ in 0..steps {
+                roots[below(32)] = match below(5) {
+                    0..3 => Tag(1 + below(127) as u32),
+                    _ => unions.unite(roots[below(32)], roots[below(32)]),
+                };
+            }
+            let (before, len) = (sets(&unions, roots), unions.parents.len());
+            unions.collect(young, &mut roots);
+            assert_eq!(sets(&unions, roots), before);
+            freed += len - unions.parents.len();
+        }
+        assert!(freed > 1000);
+    }
+}
