@@ -17,6 +17,25 @@ cost much. With ample memory on 16 cores they rose by 15 to 17%, CPU time did no
 to 34.1 s for `index`), and the peak fell by 16 to 27%. Under a tight limit they do cost: `blowup` spent a third of its
 CPU time in the kernel.
 
+**The threshold did cost, once replay was fast.** With native code, one process on 32 cores left half of them idle, and
+four nodes of 8 cores beat it by 6.5 s to 4.1. `perf record -e cs` showed threads asleep on the kernel's lock of the memory
+map, in `mmap`, `munmap`, `mremap` and page faults. Cold narrow query, routing at 1e10, on a quiet 32-core machine, after
+huge pages had come in; two runs each, and four of the first:
+
+| allocator | seconds | peak, GB |
+|---|---|---|
+| glibc, threshold fixed at 128 KiB | 4.87 (the very first run), 3.73, 3.72, 3.57 | 8.8 |
+| the same, with `glibc.malloc.hugetlb=1` | 3.84, 3.57 | 9.1 |
+| glibc as it comes | 2.86, 3.14 | 10.9 |
+| **glibc, mapping from 32 MiB and growing by 64 MiB** | **2.78, 2.60** | 12.4 |
+| jemalloc | 2.83, 2.66 | 10.5 |
+| jemalloc, returning memory at once | 3.17, 3.22 | 8.9 |
+| jemalloc with huge pages | 3.11, 2.53 | 12.2 |
+| mimalloc | 3.37, 3.25 | 15.9 |
+
+No other allocator was clearly faster, and glibc's settings can change while it runs. So the engine keeps freed memory while
+it has 1 GiB a core and uses under half of its limit. Past that it returns what it kept, and goes back to the fixed threshold.
+
 **Huge events.** An event cannot be cut, and only inputs were checked against the budget, at 4 bytes a byte. Echoing one
 message of 64 MiB really took 1,743 MiB, and one `send` of nearly all memory passed 8,700 MiB under a limit of 256. Now
 either kind of event is charged 24 bytes a byte. A replay that cannot afford one starts again with other cores' shares,

@@ -18,7 +18,9 @@ use contrail_recording::RecordingId;
 use tokio::{runtime::Handle, sync::oneshot};
 
 use crate::{
-    Config, Library, Statistics, Transport, failure,
+    Config, Library, Statistics, Transport,
+    allocator::{self, Habit},
+    failure,
     meter::{Meter, thread_cpu},
     pool::Pool,
     run::Watcher,
@@ -69,6 +71,8 @@ impl Driver {
         }
 
         let meter = Arc::new(Meter::new());
+        let habit = Habit::Return.next(meter.resident_bytes(), config.memory_bytes, cores);
+        habit.adopt();
         let driver = Arc::new(Driver {
             workshop: Arc::new(Workshop::new(
                 share(REPLAY_SHARE),
@@ -87,7 +91,7 @@ impl Driver {
             runtime: Handle::current(),
         });
         let weak = Arc::downgrade(&driver);
-        thread::Builder::new().name("ticker".into()).spawn(move || tick(&weak))?;
+        thread::Builder::new().name("ticker".into()).spawn(move || tick(&weak, habit))?;
         Ok(driver)
     }
 
@@ -203,6 +207,7 @@ impl Driver {
         }
         self.workshop.shed();
         self.shelf.shed();
+        allocator::return_what_is_kept();
         self.meter.sample_memory();
         is_past(FULL_AT)
     }
@@ -225,11 +230,20 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }
 
-fn tick(driver: &Weak<Driver>) {
+fn tick(driver: &Weak<Driver>, mut habit: Habit) {
     loop {
         thread::sleep(TICK);
         let Some(driver) = driver.upgrade() else { return };
         driver.meter.sample_memory();
+        let Config { memory_bytes, cores, .. } = driver.config;
+        let next = habit.next(driver.meter.resident_bytes(), memory_bytes, cores);
+        if std::mem::replace(&mut habit, next) != next {
+            next.adopt();
+            if next == Habit::Return {
+                // Gigabytes take long enough to return that heartbeats would be missed.
+                driver.runtime.spawn_blocking(allocator::return_what_is_kept);
+            }
+        }
         let watchers = lock(&driver.watchers).clone();
         driver.with_peer(|peer| {
             peer.tick();

@@ -67,7 +67,6 @@ impl Engine {
         library: Arc<dyn Library>,
         transport: Arc<dyn Transport>,
     ) -> io::Result<Engine> {
-        allocator::return_large_blocks_at_once();
         Driver::start(id, config, library, transport).map(Engine)
     }
 
