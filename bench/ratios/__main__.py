@@ -16,6 +16,7 @@ from harness import Bench
 SECTIONS = {
     "rivals": rivals.measure,
     "machine": machine.measure_routing,
+    "index": machine.measure_index,
     "guests": machine.measure_guests,
     "blowup": machine.measure_blowup,
     "growth": machine.measure_growth,
@@ -31,6 +32,7 @@ def parse_options():
     add("--guest-instructions", type=float, default=1.2e10, help="of other guests (default: 1.2e10)")
     add("--seed", type=int, default=1)
     add("--cores", type=int, default=len(os.sched_getaffinity(0)), help="(default: all)")
+    add("--memory", metavar="SIZE", help="for one process (default: as in `contrail query`)")
     add("--patience", type=int, default=7200, metavar="SECONDS", help="for any one command")
     add("--folder", type=Path, help="keep recordings and the oracle's answers here, for next time")
     add("--contrail", type=Path, required=True, help="the program to measure (default: this tree's)")

@@ -63,6 +63,9 @@ class Bench:
         self.folder = (options.folder or scratch).resolve()
         self.folder.mkdir(parents=True, exist_ok=True)
         self.checked, self.missed = 0, []
+        self.resources = ["--jobs", options.cores]
+        if options.memory:
+            self.resources += ["--memory", options.memory]
 
     def time(self, command, source=os.devnull, keep=None):
         """Runs a command from a file to a file, so that no reader slows it. Keeps that if asked."""
@@ -114,7 +117,7 @@ class Bench:
 
     def timed(self, way, recording, query, *more):
         """Times `replay` or `engine` in a fresh process, from the first source to the last sink."""
-        more = ["--only", way, "--jobs", self.options.cores, *more]
+        more = ["--only", way, *self.resources, *more]
         (run,) = self.json("bench", recording.folder, "--spec", self.spec(query), *more)["runs"]
         profile = ", ".join(f"{part['name']} {part['cpu_seconds']:.1f}" for part in run["phases"])
         sha256 = run["answer"]["sha256"] if run["answer"] else ""
@@ -133,7 +136,7 @@ class Bench:
     def recut(self, recording, query, keep=None):
         """The answer's digest under cuts that are not at checkpoints, where the engine's own lie."""
         length = recording.facts["instructions"] // (3 * self.options.cores + 1) | 1
-        cuts = ["--jobs", self.options.cores, "--epoch-instructions", length]
+        cuts = [*self.resources, "--epoch-instructions", length]
         command = [self.options.contrail, "query", recording.folder, "--spec", self.spec(query), *cuts]
         return self.time(command, keep=keep).sha256
 

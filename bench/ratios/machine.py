@@ -47,6 +47,12 @@ def measure_routing(bench):
     run = cold_recut(bench, recording, "all-to-all", {"grain": "event"})
     bench.target("all-to-all / cold narrow", run.seconds / narrow.seconds, at_most=10)
 
+
+def measure_index(bench):
+    recording = bench.routing()
+    query, _ = recording.incident("slow-route")
+    replay = bench.timed("replay", recording, query)
+    bench.show("plain replay", replay)
     run = cold_recut(bench, recording, "index", {**query, "policy": "index", "grain": "event"})
     bench.target("index CPU / plain replay", run.cpu_seconds / replay.cpu_seconds, at_most=12)
 
