@@ -51,6 +51,16 @@ no step found none in the simulation's and the engine's tests.
 
 **Between nodes,** a frontier of REPORT at 1e10 packs into at most about 0.3 MB, in 3 ms, and unpacks in 1.5 ms on 8 cores.
 
+**At 1e11,** on 32 jobs and warm, against a cold REPORT in the same run. The digests agree between the two runs, whose cuts differ.
+
+| load | cold REPORT | one REPORT | a small reply | a window | all-to-all |
+|---|---|---|---|---|---|
+| about 40 | 27 s | 1.2 s | 0.018 s | 2.4 s | 58 s |
+| about 90 | 91 s | 5.4 s and 5.9 s | 0.032 s | 6.7 s | stopped after about 110 s |
+
+Of REPORT's 1.2 s, its launch took 0.23 s on one core and the hops 0.65 s; its answer has 19 million runs. A faster cold query
+would leave it above a twentieth. Dividing the launch is the next thing to try.
+
 ## What was not done
 
 - *Streaming the pass-through ahead of the sweep.* It needs frontiers in several parts on the network. With shards, a boundary
