@@ -11,6 +11,7 @@ of its epoch: a third of 320 s.
 |---|---|
 | A series that costs over four times another gives way at once. It seals what it has, and the rest waits. | Suspending it would keep its memory, and abandoning it would lose its work. |
 | `index` time counts fourfold, and an `index` replay takes no place from the others. | Its target is an hour, and theirs a minute. |
+| It gives up one core for each second of the other's work. | Tiny queries that each took every core could keep a long one from getting past its restores. |
 | After a minute of giving way, it keeps an eighth of the cores. | Nothing may starve. |
 | Eviction is by instructions covered for each byte, and summaries that no query holds keep a quarter of the budget. | An `index` summary is many times larger for the same span. |
 | A wide query's launches, prunings and harvests run at the replays' priority. | They can fill every core. |

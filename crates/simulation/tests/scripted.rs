@@ -237,3 +237,21 @@ fn a_cancelled_query_frees_every_core_within_a_second() {
         cluster.finish(DEADLINE)
     });
 }
+
+#[test]
+fn a_tiny_query_takes_one_core_from_a_long_one_and_does_not_wait() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1, 4);
+        cluster.pace.replay = Duration::from_secs(100);
+        let [long, tiny] = [(); 2].map(|()| question(&subject(&mut cluster, 4), seed));
+        let long = admit(&mut cluster, nodes[0], &long);
+        cluster.run_for(Duration::from_secs(2));
+        cluster.pace.replay = Duration::from_millis(100);
+        let tiny = admit(&mut cluster, nodes[0], &tiny);
+        let has_ended = |cluster: &Cluster| cluster.ending(tiny).is_some();
+        assert!(cluster.run_until(Duration::from_secs(1), has_ended));
+        let tally = finish_with_answers(cluster, &[long, tiny]);
+        assert!(tally.count("replays cut short") <= 1, "{tally}");
+        tally
+    });
+}

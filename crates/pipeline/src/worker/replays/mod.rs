@@ -75,6 +75,9 @@ const LONGEST_GIVING_WAY: u64 = 600;
 const STARVING_SHARE: u32 = 8;
 /// Giving way costs a restore and a summary, so a replay that is this few ticks from its end goes on.
 const NEARLY_DONE: f64 = 3.0;
+/// A series frees one core for each this many ticks of its work. Otherwise a stream of tiny queries
+/// would keep every core from getting past its restore.
+const LEAST_WORK_PER_CORE: f64 = 10.0;
 /// An idle core takes a tail here only from a replay with this much of the longest time to go in
 /// the whole query. Otherwise it is of more use to another node.
 const LATE: f64 = 0.9;
@@ -315,7 +318,11 @@ impl Replays {
         }
         let is_leaving = |replay: &&Replay| replay.is_yielding || replay.span().is_none();
         let leaving = self.running.values().filter(is_leaving).count();
-        let waiting = |demand: &Demand| demand.gaps.len().min(context.limits.cores as usize);
+        let waiting = |demand: &Demand| {
+            let cores = f64::from(context.limits.cores);
+            let useful = (demand.cost * cores / LEAST_WORK_PER_CORE).ceil().clamp(1.0, cores);
+            demand.gaps.len().min((useful as usize).saturating_sub(demand.replays.len()))
+        };
         let all_waiting: usize = demands.iter().map(waiting).sum();
         let urgent: usize = demands.iter().filter(|one| one.allowance.is_none()).map(waiting).sum();
         let can_yield = |task: &TaskId| {
