@@ -43,16 +43,20 @@ pub(crate) enum Next {
 const MOST_INSTRUCTIONS: u32 = 1 << 21;
 
 impl Listing {
-    /// Takes the segment with the entry point, and as many around it as fit.
+    /// Takes as much code around the entry point as fits. A segment may be cut short, since large
+    /// constants often share one with the code.
     pub(crate) fn new(program: &Program) -> Option<Listing> {
-        let is_near = |&(address, code): &(contrail_machine::Address, &[Instruction])| {
-            let ends = [address.0, address.0 + 4 * code.len() as u32];
-            ends.iter().all(|end| end.abs_diff(program.entry().0) / 4 <= MOST_INSTRUCTIONS / 2)
-        };
-        let start = program.code().find(is_near)?.0.0;
-        let mut instructions = Vec::new();
-        for (address, code) in program.code().filter(is_near) {
-            instructions.resize((address.0 - start) as usize / 4, decode(0));
+        let (entry, reach) = (program.entry().0 as usize / 4, MOST_INSTRUCTIONS as usize / 2);
+        let mut near = program.code().filter_map(|(address, code)| {
+            let first = address.0 as usize / 4;
+            let [from, to] = [entry.saturating_sub(reach), entry + reach]
+                .map(|end| end.saturating_sub(first).min(code.len()));
+            (from < to).then(|| (4 * (first + from) as u32, &code[from..to]))
+        });
+        let (start, code) = near.next()?;
+        let mut instructions = code.to_vec();
+        for (address, code) in near {
+            instructions.resize((address - start) as usize / 4, decode(0));
             instructions.extend_from_slice(code);
         }
         let marks = vec![Mark::Inside; instructions.len()];

@@ -6,7 +6,7 @@ use contrail_jit::Native;
 use contrail_machine::{Address, Instruction, InstructionCount, Machine, Observer, Op, Span};
 use contrail_passes::{Cursor, Frontier, Hop, InTurn, Pass};
 use contrail_query::{Grain, Policy, Query, Row, Selector};
-use contrail_testkit::Guest;
+use contrail_testkit::{Guest, echo_elf};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const INSTRUCTIONS: u64 = 6000;
@@ -146,4 +146,28 @@ fn most_instructions_run_natively() {
         (all, interpreted) = (all + machine.cpu.instructions.0, interpreted + counted.1);
     }
     assert!(interpreted < all / 3, "{interpreted} of {all} were interpreted");
+}
+
+#[test]
+fn large_constants_beside_the_code_do_not_turn_native_code_off() {
+    const ENTRY: usize = 24;
+    const SEGMENT_ADDRESS: usize = 60;
+    const SEGMENT_SIZES: [usize; 2] = [68, 72];
+    const HEADERS: usize = 84;
+    // The segment grows to 6 MiB, and moves clear of the guest's buffer.
+    let (mut elf, size) = (echo_elf(8), 6 << 20);
+    elf.resize(HEADERS + size as usize, 0);
+    let mut set = |at: usize, word: u32| elf[at..at + 4].copy_from_slice(&word.to_le_bytes());
+    [ENTRY, SEGMENT_ADDRESS].into_iter().for_each(|at| set(at, 0x100_0000));
+    SEGMENT_SIZES.into_iter().for_each(|at| set(at, size));
+    let guest = Guest { elf, ..Guest::random(1, 4000) };
+
+    let (mut machine, mut world) = guest.start();
+    let native = Native::of(machine.program());
+    let usual = Guest::random(1, 4000).start().0;
+    assert_eq!(native.is_available(), Native::of(usual.program()).is_available());
+    let Ok(end) = machine.run(InstructionCount(u64::MAX), &mut world, &mut native.plain(&mut ()));
+    let expected = guest.history();
+    assert!(!expected.outputs.is_empty());
+    assert_eq!((machine.cpu.instructions, end), (expected.instructions, Some(expected.end)));
 }
