@@ -86,14 +86,13 @@ impl Client {
 
     /// Asks one node after another until the outcome is known. The caller bounds the time.
     pub(super) async fn insist(&self, call: &Call) -> (Reply, Bytes) {
-        let (mut failures, mut node) = (0, self.any_node());
+        let mut failures = 0;
         loop {
-            let (reply, body) = self.attempt_at(node, call, patience(failures)).await;
+            let (reply, body) = self.attempt(call, patience(failures)).await;
             if !reply.is_open() {
                 return (reply, body);
             }
             failures += u32::from(matches!(&reply, Reply::Lost(reason) if reason == SILENCE));
-            node = self.node_other_than(node);
             sleep(RETRY_PAUSE).await;
         }
     }

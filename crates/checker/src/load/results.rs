@@ -44,9 +44,9 @@ struct Connection {
 /// Reads until the answer's end or an error that is final, and says whether it was the end. Half of the connections are dropped
 /// midway, and the cursor then resumes on any node. `connected` is told each node in turn.
 pub(super) async fn follow(client: &Client, query: &str, connected: impl Fn(&str)) -> bool {
-    let (mut after, mut silences, mut node) = (None, 0, "");
+    let (mut after, mut silences) = (None, 0);
     loop {
-        node = client.node_other_than(node);
+        let node = client.any_node();
         connected(node);
         let scale = HANG_UP_BYTES_MAX >> rand::random_range(0..HANG_UP_BYTES_MAX.ilog2());
         let connection = Connection {
