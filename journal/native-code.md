@@ -49,3 +49,6 @@ logs at 11 ns. In fact `sp` is almost always clean. If the recorder vouched for 
 
 **Testing.** Besides the structured random programs, there are "soups" that jump to each of their own instructions, also
 between the halves of a far call. Native code must match the interpreter's state, and the oracle's answers, at random cuts.
+`CONTRAIL_SEEDS=12000` (24,000 guests) passed. Even so, `scripts/mutate` found two holes. No test moved a base register out of
+memory in mid-block, so a guard that outlived its base went unnoticed. And native code had come to hide the interpreter's own
+taint rules from the engine's tests. Guests that stray over the edges of memory, and a run without native code, now catch both.

@@ -31,6 +31,26 @@ fn contents(machine: &mut Machine) -> Vec<(u32, Vec<u8>)> {
 }
 
 #[test]
+fn a_guest_that_strays_faults_where_the_interpreter_does() {
+    let (mut logger, forever) = (Logger::new(), InstructionCount(u64::MAX));
+    for seed in 0..1000 {
+        let guest = Guest::trespasser(seed);
+        let outcomes = [0, 1, 2].map(|way| {
+            let (mut machine, mut world) = guest.start();
+            let native = Native::of(machine.program());
+            logger.begin(&machine, Policy::Data, 1 << 30);
+            let Ok(end) = match way {
+                0 => machine.run(forever, &mut world, &mut ()),
+                1 => machine.run(forever, &mut world, &mut native.plain(&mut ())),
+                _ => machine.run(forever, &mut world, &mut native.logging(&mut logger)),
+            };
+            (end, contents(&mut machine), machine.cpu)
+        });
+        assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]), "seed {seed}");
+    }
+}
+
+#[test]
 fn plain_replay_stops_anywhere_in_the_same_state() {
     for (seed, guest) in guests() {
         let [(mut expected, mut expected_world), (mut machine, mut world)] =
@@ -48,14 +68,23 @@ fn plain_replay_stops_anywhere_in_the_same_state() {
     }
 }
 
-/// One forward pass over summaries that native code logged.
-fn answer(guest: &Guest, seed: u64, query: &Query, logger: &mut Logger) -> Vec<Row> {
+/// One forward pass over summaries logged by native code, or else by the interpreter alone.
+fn answer(
+    guest: &Guest,
+    seed: u64,
+    query: &Query,
+    logger: &mut Logger,
+    natively: bool,
+) -> Vec<Row> {
     let (mut machine, mut world) = guest.start();
     let native = Native::of(machine.program());
     let (mut frontier, mut rows) = (Frontier::default(), Vec::new());
     for cut in cuts(seed) {
         logger.begin(&machine, query.policy, 1 << 30);
-        let Ok(end) = machine.run(cut, &mut world, &mut native.logging(logger));
+        let Ok(end) = match natively {
+            true => machine.run(cut, &mut world, &mut native.logging(logger)),
+            false => machine.run(cut, &mut world, logger),
+        };
         let (summary, seeds) = (&logger.seal(machine.cpu.instructions), Span::new(0, INSTRUCTIONS));
         let hop = Hop {
             summary,
@@ -85,7 +114,10 @@ fn check_logging(policy: Policy) {
             let (mut machine, mut world) = guest.start();
             _ = machine.run(InstructionCount(INSTRUCTIONS), &mut world, pass);
         });
-        assert!(answer(&guest, seed, &query, &mut logger) == expected, "seed {seed}");
+        for natively in [true, false] {
+            let rows = answer(&guest, seed, &query, &mut logger, natively);
+            assert!(rows == expected, "seed {seed}, natively: {natively}");
+        }
         guests_with_flows += usize::from(expected.len() > 100);
     }
     assert!(

@@ -53,6 +53,12 @@ impl Guest {
         Guest { elf: soup::generate(&mut random), traffic: traffic::generate(&mut random, 0) }
     }
 
+    /// A short program that most likely ends in a fault at some edge of memory.
+    pub fn trespasser(seed: u64) -> Guest {
+        let mut random = StdRng::seed_from_u64(seed);
+        Guest { elf: soup::trespasser(&mut random), traffic: traffic::generate(&mut random, 0) }
+    }
+
     /// A machine before its first instruction and the world to run it in, with no recording.
     pub fn start(&self) -> (Machine, TrafficWorld) {
         self.start_in(Memory::new().expect("the host has address space to spare"))

@@ -54,6 +54,30 @@ pub(crate) fn generate(random: &mut StdRng) -> Vec<u8> {
     elf(CODE_START, &[Segment { address: CODE_START, words: &words, executable: true }])
 }
 
+/// Straight code whose accesses, several from each base, stray over the ends of memory, into the
+/// code, or across into a page that has not been written.
+pub(crate) fn trespasser(random: &mut StdRng) -> Vec<u8> {
+    const EDGES: [u32; 5] = [0, CODE_START, CODE_START + 0x1000, 0x2_0000, 0x8000_0000];
+    let mut words = Vec::new();
+    for _ in 0..12 {
+        let edge = *EDGES.choose(random).expect("not empty");
+        let base = if random.random_ratio(2, 3) { DATA_START } else { edge };
+        words.extend(constant(DATA, base.wrapping_add_signed(random.random_range(-8..8))));
+        for _ in 0..random.random_range(1..4) {
+            let (width, offset) = (random.random_range(0..3), random.random_range(-6..6));
+            words.push(match random.random() {
+                true => load(width, POINTER, DATA, offset),
+                false => store(width, DATA, DATA, offset),
+            });
+        }
+        // A new block gives native code another turn after the interpreter's.
+        if random.random_ratio(1, 3) {
+            words.push(jal(0, 4));
+        }
+    }
+    elf(CODE_START, &[Segment { address: CODE_START, words: &words, executable: true }])
+}
+
 fn phrase(random: &mut StdRng, work: &[Register]) -> Vec<u32> {
     let [rd, a, b] = [(); 3].map(|()| *work.choose(random).expect("not empty"));
     let mut pick = |choices: &[u32]| *choices.choose(random).expect("not empty");
