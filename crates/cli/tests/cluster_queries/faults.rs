@@ -150,6 +150,7 @@ async fn queries_change_hands_while_nobody_watches() {
     assert_answer(&site.client, &id, &expected).await;
 
     a_query_whose_stream_has_ended_cannot_be_cancelled(&site, &recording).await;
+    a_late_cancellation_keeps_the_recording_until_the_answer_is_stored(&site).await;
     a_query_that_only_ever_loses_coordinators_fails(&site, &recording, &large).await;
 }
 
@@ -164,6 +165,25 @@ async fn a_query_whose_stream_has_ended_cannot_be_cancelled(site: &Site, recordi
     assert_eq!(site.client.cancel(&id).await.unwrap().state, QueryState::Done);
     site.on(GATEWAYS, TestCluster::resume);
     assert_answer(&site.through(1), &id, &expected).await;
+}
+
+async fn a_late_cancellation_keeps_the_recording_until_the_answer_is_stored(site: &Site) {
+    let (recording, (large, expected)) = (site.record_echo(101).await, echo(101));
+    for node in 0..3 {
+        ended(&site.client, &site.through(node).submit(&recording, &large).await.unwrap().id).await;
+    }
+    site.on(GATEWAYS, TestCluster::pause);
+    let id = site.client.submit(&recording, &large).await.unwrap().id;
+    assert_answer(&site.client, &id, &expected).await;
+    site.client.cancel(&id).await.unwrap();
+    site.on(GATEWAYS, TestCluster::resume);
+    // Nobody reads before the recording is gone, since a reader would have the answer made again.
+    let recording = recording.parse().unwrap();
+    let is_deleted = async || site.client.delete_recording(recording).await.is_ok();
+    eventually("the recording can be deleted", is_deleted).await;
+    for node in 0..3 {
+        assert_answer(&site.through(node), &id, &expected).await;
+    }
 }
 
 async fn a_query_that_only_ever_loses_coordinators_fails(

@@ -236,6 +236,20 @@ impl Ledger {
         Ok(self.txn(txn).await?.succeeded())
     }
 
+    /// Saves `record` over its owner's head and leaves the query for another coordinator, if nothing
+    /// has changed since `standing` was read.
+    pub(super) async fn depose(
+        &self,
+        standing: &Standing,
+        record: &Record,
+    ) -> Result<bool, ApiError> {
+        let changes = [
+            TxnOp::put(key(QUERIES, standing.id), encode(record), None),
+            TxnOp::delete(key(OWNERS, standing.id), None),
+        ];
+        Ok(self.txn(Txn::new().when(standing.unchanged()).and_then(changes)).await?.succeeded())
+    }
+
     /// The queries that need a coordinator and have none.
     pub(super) async fn orphans(&self) -> Result<Vec<QueryId>, ApiError> {
         let keys = || Some(GetOptions::new().with_prefix().with_keys_only());

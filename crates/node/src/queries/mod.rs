@@ -21,7 +21,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use contrail_answers::Folder;
-use contrail_api::{ApiError, ErrorCode, Progress, QueryFilter, QueryPage, QueryStatus, Token};
+use contrail_api::{
+    ApiError, ErrorCode, Progress, QueryFilter, QueryPage, QueryState, QueryStatus, Token,
+};
 use contrail_engine::{Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
@@ -38,6 +40,7 @@ use self::attempt::{Attempt, Feed};
 use self::leases::Leases;
 pub(crate) use self::ledger::unknown_query;
 use self::ledger::{Ledger, Standing};
+use self::record::Record;
 pub(crate) use self::results::Results;
 use crate::metrics::QueryMetrics;
 use crate::stored::unavailable;
@@ -114,7 +117,15 @@ impl Queries {
             }
             let reason = format!("the query was cancelled by {}", token.user);
             let record = record.ended(Err(ApiError::new(ErrorCode::Cancelled, reason)), progress);
-            if self.ledger.end(&standing, &record).await? {
+            let is_saved = match record.state() {
+                // Its answer was vouched for and is not stored yet, so the recording is still needed.
+                QueryState::Done => {
+                    let record = Record { repairing: true, ..record.clone() };
+                    self.ledger.depose(&standing, &record).await?
+                }
+                _ => self.ledger.end(&standing, &record).await?,
+            };
+            if is_saved {
                 tracing::info!(query = %id, user = token.user, "cancelled");
                 self.metrics.count_ending(record.state());
                 // A coordinator elsewhere finds out when it next checks its claim.

@@ -34,7 +34,7 @@ pub(super) struct Record {
     pub(super) vouched: Option<AnswerSummary>,
     /// Never changes once it is there.
     pub(super) ending: Option<Ending>,
-    /// It is done, but its stored answer was lost and is being computed again.
+    /// It is done, but its answer was lost or never stored, and is being computed again.
     pub(super) repairing: bool,
 }
 
