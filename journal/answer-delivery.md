@@ -37,5 +37,9 @@ command takes 34 ms.
 **A bug.** At first the end marker simply went out after the 25 ms. On twelve machines the checker found 3 of 2,174 queries
 whose stream had ended well and which a racing cancellation then ended as `cancelled`. A vouched query now ends only as done.
 
+**A bug in that fix.** The cancellation then ended the query with no stored answer, and freed its recording. It was 1 of 4,248
+queries on thirteen machines, and showed only as a warning in a log, because its reader had it computed again. The cancellation
+now leaves the query done but under repair, so a successor stores the answer before the recording can be deleted.
+
 **Not done.** While the store is stalled, a finished answer above 32 KiB that has left memory is waited for, though it could
 be computed again. A row is held whole by the node that serves it, however long it is.
