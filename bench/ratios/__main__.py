@@ -29,7 +29,7 @@ def parse_options():
     add = parser.add_argument
     add("sections", nargs="*", metavar="SECTION", help=f"of {', '.join(SECTIONS)} (default: all)")
     add("--instructions", type=float, default=1e11, help="of the routing server (default: 1e11)")
-    add("--guest-instructions", type=float, default=1.2e10, help="of other guests (default: 1.2e10)")
+    add("--guest-instructions", type=float, default=1.7e10, help="of other guests (default: 1.7e10)")
     add("--seed", type=int, default=1)
     add("--cores", type=int, default=len(os.sched_getaffinity(0)), help="(default: all)")
     add("--memory", metavar="SIZE", help="for one process (default: as in `contrail query`)")
