@@ -1,7 +1,7 @@
 //! The cluster, as one node sees it.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::Big;
 
@@ -21,4 +21,38 @@ pub struct NodeView {
     pub url: String,
     pub cores: u32,
     pub memory_bytes: Big,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct LoadRequest {
+    /// The previous page's `next`.
+    pub after: Option<String>,
+}
+
+/// Some of the nodes, in order of name.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LoadPage {
+    pub nodes: Vec<LoadedNode>,
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LoadedNode {
+    pub node: NodeView,
+    /// Absent if the node did not answer in time.
+    pub load: Option<NodeLoad>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeLoad {
+    /// Those with epochs on this node.
+    pub queries: u32,
+    /// Each keeps one core busy.
+    pub replays: u32,
+    pub summaries: u32,
+    /// In memory or on disk.
+    pub summary_bytes: Big,
+    pub summary_bytes_in_memory: Big,
 }

@@ -8,12 +8,13 @@ mod recordings;
 mod spec;
 mod tokens;
 
-pub use cluster::{ClusterView, NodeView};
+pub use cluster::{ClusterView, LoadPage, LoadRequest, LoadedNode, NodeLoad, NodeView};
 pub use error::{ApiError, ErrorCode};
 pub use number::Big;
 pub use queries::{
-    AnswerSummary, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery, Note, Progress, QueryFilter,
-    QueryPage, QueryState, QueryStatus, ResultsFormat, ResultsRequest, Warmth,
+    AnswerSummary, EpochList, EpochProgress, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery, Note,
+    Progress, QueryFilter, QueryPage, QueryState, QueryStatus, ResultsFormat, ResultsRequest,
+    Warmth,
 };
 pub use recordings::{NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload};
 pub use spec::Spec;

@@ -77,6 +77,32 @@ pub struct Progress {
     pub seconds_left: Option<f64>,
 }
 
+/// The epochs of a running query, in order. There are none before it is planned, after its end, or
+/// while its coordinator cannot be reached. Of very many, only an even sample is listed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct EpochList {
+    pub epochs: Vec<EpochProgress>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EpochProgress {
+    pub first_instruction: Big,
+    pub instructions: Big,
+    pub instructions_done: Big,
+    /// The name of the node that has it.
+    pub worker: String,
+    pub sealed: bool,
+    pub reused: bool,
+    /// Whether the backward pass has crossed it, or has no need to.
+    pub backward: bool,
+    /// The same for the forward pass.
+    pub forward: bool,
+    /// How often an idle node took it from a slow one.
+    pub thefts: u32,
+    /// How often it moved for any other reason, such as an error or a lost node.
+    pub retries: u32,
+}
+
 /// How many of the summaries were there already: none, some or all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]

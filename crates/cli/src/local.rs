@@ -118,7 +118,7 @@ impl Resources {
         Ok(engine.statistics())
     }
 
-    fn config(&self) -> Config {
+    pub(crate) fn config(&self) -> Config {
         let cores = self.jobs.count().get().try_into().unwrap_or(u32::MAX);
         Config {
             cores,

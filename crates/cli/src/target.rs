@@ -30,6 +30,12 @@ impl Target {
         opened.with_context(|| format!("cannot open {}", self.recording.display()))
     }
 
+    /// What a person would call it.
+    pub(crate) fn name(&self) -> String {
+        let path = self.recording.canonicalize().unwrap_or_else(|_| self.recording.clone());
+        path.file_name().unwrap_or_default().to_string_lossy().into()
+    }
+
     /// `None` for a folder. A folder here wins over a recording of the same name on the cluster.
     async fn on_cluster(&self) -> anyhow::Result<Option<(Client, RecordingId)>> {
         let name = self.recording.to_string_lossy();

@@ -17,7 +17,9 @@ use std::{io, path::PathBuf, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_pipeline::{Admission, Extent, Job, Layout, Message, Owner};
-pub use contrail_pipeline::{Failure, Fence, Lane, Load, Member, NodeId, Progress, QueryId};
+pub use contrail_pipeline::{
+    EpochView, Failure, Fence, Lane, Load, Member, NodeId, Progress, QueryId,
+};
 use contrail_query::Query;
 use contrail_recording::{Recording, RecordingId, Side};
 
@@ -119,6 +121,11 @@ impl Engine {
         query: Query,
     ) -> Result<Run, Failure> {
         self.coordinate(Owner { query: id, fence }, recording, query, Admission::Granted).await
+    }
+
+    /// Empty unless the query is being coordinated here.
+    pub fn epochs(&self, query: QueryId) -> Vec<EpochView> {
+        self.0.with_peer(|peer| peer.epochs(query))
     }
 
     pub fn statistics(&self) -> Statistics {

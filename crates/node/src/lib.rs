@@ -1,10 +1,12 @@
 //! A cluster node. Every node is the same program: it serves the API, coordinates queries and
 //! works on them. This crate is the engine's edge, where etcd, the store and the network are.
 
+mod alone;
 mod engine;
 mod http;
 mod metrics;
 mod queries;
+mod service;
 mod storage;
 mod stored;
 mod tls;
@@ -23,6 +25,8 @@ use contrail_settings::NodeSettings;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+pub use crate::alone::{Alone, Machine};
+pub use crate::http::openapi;
 use crate::queries::{Parts, Queries};
 use crate::storage::Storage;
 use crate::tokens::Tokens;

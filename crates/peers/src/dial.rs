@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use contrail_api::{Note, Progress};
+use contrail_api::{EpochList, NodeLoad, Note, Progress};
 use contrail_etcd::Credentials;
 use moka::sync::Cache;
 use tokio::time::timeout;
@@ -64,6 +64,17 @@ impl Dialer {
             Piece::Note(Note::Progress(progress)) => Ok(progress),
             _ => Err(Error("a peer sent something other than progress".into())),
         }
+    }
+
+    pub async fn epochs(&self, peer: &Peer, query: String) -> Result<EpochList, Error> {
+        let request = addressed(peer, wire::InspectRequest { query });
+        let response = self.reader(peer).await?.epochs(request).await;
+        response.map_err(|status| self.failed(peer, status))?.into_inner().read()
+    }
+
+    pub async fn load(&self, peer: &Peer) -> Result<NodeLoad, Error> {
+        let response = self.reader(peer).await?.load(addressed(peer, wire::Nothing {})).await;
+        response.map_err(|status| self.failed(peer, status))?.into_inner().read()
     }
 
     async fn reader(&self, peer: &Peer) -> Result<PeerClient<Channel>, Error> {

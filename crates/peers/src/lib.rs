@@ -67,6 +67,17 @@ impl fmt::Display for PeerId {
     }
 }
 
+impl wire::Json {
+    fn of(value: &impl Serialize) -> wire::Json {
+        wire::Json { text: serde_json::to_vec(value).expect("the API's types are JSON").into() }
+    }
+
+    fn read<T: serde::de::DeserializeOwned>(&self) -> Result<T, Error> {
+        serde_json::from_slice(&self.text)
+            .map_err(|error| Error(format!("a peer's reply is unreadable: {error}")))
+    }
+}
+
 impl From<Piece> for wire::Piece {
     fn from(piece: Piece) -> wire::Piece {
         let content = match piece {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use contrail_api::{Note, Progress};
+use contrail_api::{EpochList, NodeLoad, Note, Progress};
 use contrail_etcd::Credentials;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -30,6 +30,8 @@ pub trait Host: Send + Sync + 'static {
     /// `None` if this node does not coordinate the query.
     fn follow(&self, query: &str, after: Option<u64>) -> Option<BoxStream<'static, Piece>>;
     async fn inspect(&self, query: &str) -> Option<Progress>;
+    fn epochs(&self, query: &str) -> EpochList;
+    fn load(&self) -> NodeLoad;
 }
 
 struct Service {
@@ -98,6 +100,17 @@ impl wire::peer_server::Peer for Service {
     ) -> Result<Response<wire::Piece>, Status> {
         let progress = self.host.inspect(&request.get_ref().query).await.ok_or_else(not_here)?;
         Ok(Response::new(Piece::Note(Note::Progress(progress)).into()))
+    }
+
+    async fn epochs(
+        &self,
+        request: Request<wire::InspectRequest>,
+    ) -> Result<Response<wire::Json>, Status> {
+        Ok(Response::new(wire::Json::of(&self.host.epochs(&request.get_ref().query))))
+    }
+
+    async fn load(&self, _: Request<wire::Nothing>) -> Result<Response<wire::Json>, Status> {
+        Ok(Response::new(wire::Json::of(&self.host.load())))
     }
 }
 

@@ -26,7 +26,7 @@ mod worker;
 
 pub use build::{Build, BuildControl};
 pub use contrail_passes::{Helpers, InTurn};
-pub use coordinator::{Admission, Answer, Layout, Progress};
+pub use coordinator::{Admission, Answer, EpochView, Layout, Progress};
 pub use job::{Extent, Failure, Job, Series};
 pub use message::{Lane, Message};
 pub use peer::{Effect, Limits, Litter, Member, Peer};

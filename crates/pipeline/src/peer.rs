@@ -9,8 +9,8 @@ use std::{
 use contrail_machine::Span;
 
 use crate::{
-    Admission, Answer, Build, Failure, Finished, Job, Layout, Load, Message, NodeId, Owner,
-    Progress, Sealed, Series, Step, TaskId,
+    Admission, Answer, Build, EpochView, Failure, Finished, Job, Layout, Load, Message, NodeId,
+    Owner, Progress, QueryId, Sealed, Series, Step, TaskId,
     coordinator::Coordinator,
     message::{Body, Standing},
     units::Tick,
@@ -177,6 +177,12 @@ impl Peer {
 
     pub fn progress(&self, owner: Owner) -> Option<Progress> {
         self.coordinators.get(&owner).map(Coordinator::progress)
+    }
+
+    /// Empty unless this node coordinates the query, and has planned it.
+    pub fn epochs(&self, query: QueryId) -> Vec<EpochView> {
+        let latest = self.coordinators.iter().rfind(|(owner, _)| owner.query == query);
+        latest.map_or_else(Vec::new, |(_, coordinator)| coordinator.epochs())
     }
 
     /// The part of the cluster's room for queries that this one took, from 0 to 1.

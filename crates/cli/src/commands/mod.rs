@@ -17,6 +17,7 @@ mod sinks;
 mod sources;
 mod token;
 mod transfer;
+mod ui;
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -34,6 +35,8 @@ pub(crate) enum Command {
     Sinks(sinks::Arguments),
     /// Answer a query that is written as JSON
     Query(query::Arguments),
+    /// Explore a recording in a web browser, on this machine
+    Ui(ui::Arguments),
     /// Run a whole recording again, and check that nothing in it is damaged
     Replay(replay::Arguments),
     /// Time plain replay, the oracle and the engine, and each phase of a query
@@ -76,6 +79,7 @@ impl Command {
             Command::Sources(arguments) => sources::run(arguments).await,
             Command::Sinks(arguments) => sinks::run(arguments).await,
             Command::Query(arguments) => query::run(arguments).await,
+            Command::Ui(arguments) => ui::run(arguments).await,
             Command::Bench(arguments) => bench::run(arguments).await,
             Command::Replay(arguments) => replay::run(arguments).await,
             Command::Upload(arguments) => transfer::upload(arguments).await,

@@ -31,6 +31,11 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         logs.json().flatten_event(true).with_span_list(false).init();
     }
+    contrail_node::run(settings, stop_signal()?).await
+}
+
+/// Cancelled when the process is asked to stop.
+pub(super) fn stop_signal() -> anyhow::Result<CancellationToken> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let leave = CancellationToken::new();
@@ -42,5 +47,5 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         drop(on_signal);
     });
-    contrail_node::run(settings, leave).await
+    Ok(leave)
 }

@@ -1,7 +1,5 @@
 //! Extractors that refuse a request with an [`ApiError`], where axum's own would send plain text.
 
-use std::sync::Arc;
-
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
@@ -11,7 +9,7 @@ use contrail_api::{ApiError, ErrorCode, Token};
 use contrail_settings::Secret;
 use serde::de::DeserializeOwned;
 
-use crate::Node;
+use super::Shared;
 
 /// The token that the request came with.
 pub(crate) struct Caller(pub(crate) Token);
@@ -32,7 +30,7 @@ pub(crate) struct Path<T>(pub(crate) T);
 pub(crate) struct Parameters<T>(pub(crate) T);
 
 pub(super) async fn authenticate(
-    State(node): State<Arc<Node>>,
+    State(service): Shared,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
@@ -41,7 +39,7 @@ pub(super) async fn authenticate(
         Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => Secret::new(secret),
         _ => return Err(no_token()),
     };
-    request.extensions_mut().insert(node.tokens.check(&secret).await?);
+    request.extensions_mut().insert(service.authenticate(&secret).await?);
     Ok(next.run(request).await)
 }
 

@@ -9,7 +9,7 @@ mod tokens;
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, OriginalUri};
+use axum::extract::{DefaultBodyLimit, OriginalUri, State};
 use axum::http::Method;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
@@ -20,11 +20,16 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::Node;
+use crate::service::Service;
 
 /// The limit on a request's body, where its route sets no other.
 const BODY_BYTES_MAX: usize = 256 << 10;
 
+/// Those that only a cluster has.
 type Routes = OpenApiRouter<Arc<Node>>;
+/// Those that `contrail ui` has too.
+type SharedRoutes = OpenApiRouter<Arc<dyn Service>>;
+type Shared = State<Arc<dyn Service>>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -35,25 +40,49 @@ type Routes = OpenApiRouter<Arc<Node>>;
 struct Document;
 
 pub(crate) fn router(node: Arc<Node>) -> Router {
-    // The token is checked around all of these, so that no route can forget to ask for it.
-    let guarded = Routes::new()
-        .merge(recordings::routes())
-        .merge(queries::routes())
-        .merge(tokens::routes())
-        .merge(operations::routes())
-        .route_layer(middleware::from_fn_with_state(node.clone(), extract::authenticate));
-    let (router, mut document) = Routes::with_openapi(Document::openapi())
-        .merge(guarded)
-        .merge(operations::probes())
-        .split_for_parts();
+    let own = Router::from(cluster_routes()).with_state(node.clone());
+    let probes = Router::from(operations::probes()).with_state(node.clone());
+    assemble(node, own, probes)
+}
+
+/// For a server that is no part of a cluster.
+pub(crate) fn shared_router(service: Arc<dyn Service>) -> Router {
+    assemble(service, Router::new(), Router::new())
+}
+
+/// The OpenAPI document, from which the web page's client is generated.
+pub fn openapi() -> utoipa::openapi::OpenApi {
+    let mut document = Document::openapi();
+    document.merge(shared_routes().into_openapi());
+    document.merge(cluster_routes().merge(operations::probes()).into_openapi());
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
-    router
-        .route("/openapi.json", get(Json(document)))
+    document
+}
+
+fn shared_routes() -> SharedRoutes {
+    SharedRoutes::new()
+        .merge(recordings::shared_routes())
+        .merge(queries::routes())
+        .merge(operations::shared_routes())
+}
+
+fn cluster_routes() -> Routes {
+    Routes::new().merge(recordings::routes()).merge(tokens::routes()).merge(operations::routes())
+}
+
+fn assemble(service: Arc<dyn Service>, guarded: Router, open: Router) -> Router {
+    Router::from(shared_routes())
+        .with_state(service.clone())
+        .merge(guarded)
+        // The token is checked around all of these, so that no route can forget to ask for it.
+        .route_layer(middleware::from_fn_with_state(service, extract::authenticate))
+        .merge(open)
+        .merge(contrail_web::routes())
+        .route("/openapi.json", get(Json(openapi())))
         .fallback(unknown_route)
         .method_not_allowed_fallback(unknown_route)
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-        .with_state(node)
 }
 
 async fn unknown_route(method: Method, OriginalUri(uri): OriginalUri) -> ApiError {

@@ -6,16 +6,21 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use contrail_api::{ApiError, ClusterView};
+use contrail_api::{ApiError, ClusterView, LoadPage, LoadRequest};
 use utoipa_axum::routes;
 
-use super::Routes;
+use super::extract::Parameters;
+use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
 use crate::stored::unavailable;
 
 /// Those that need a token.
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(view_cluster)).routes(routes!(metrics))
+    Routes::new().routes(routes!(metrics))
+}
+
+pub(super) fn shared_routes() -> SharedRoutes {
+    SharedRoutes::new().routes(routes!(view_cluster)).routes(routes!(cluster_load))
 }
 
 /// Those that need none, because load balancers ask them and they reveal nothing.
@@ -40,11 +45,18 @@ async fn readiness(State(node): State<Arc<Node>>) -> Result<&'static str, ApiErr
 /// The cluster's nodes.
 #[utoipa::path(get, path = "/v1/cluster", tag = "operations",
     responses((status = OK, body = ClusterView), (status = "default", body = ApiError)))]
-async fn view_cluster(State(node): State<Arc<Node>>) -> Result<Json<ClusterView>, ApiError> {
-    let running_queries = node.queries.running().await?;
-    let mut nodes: Vec<_> = node.roster.members().into_iter().map(|member| member.view).collect();
-    nodes.sort_by(|left, right| left.name.cmp(&right.name));
-    Ok(Json(ClusterView { served_by: node.roster.me().view.name.clone(), running_queries, nodes }))
+async fn view_cluster(State(service): Shared) -> Result<Json<ClusterView>, ApiError> {
+    Ok(Json(service.cluster().await?))
+}
+
+/// What the nodes are doing now. Each is asked, so they come a page at a time.
+#[utoipa::path(get, path = "/v1/cluster/load", tag = "operations", params(LoadRequest),
+    responses((status = OK, body = LoadPage), (status = "default", body = ApiError)))]
+async fn cluster_load(
+    State(service): Shared,
+    Parameters(LoadRequest { after }): Parameters<LoadRequest>,
+) -> Json<LoadPage> {
+    Json(service.load(after).await)
 }
 
 /// This node's metrics, for Prometheus.

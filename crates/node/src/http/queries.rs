@@ -1,7 +1,6 @@
 //! Routes that submit, watch and cancel queries, and stream their answers.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -10,8 +9,8 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use contrail_api::{
-    ApiError, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery, Note, QueryFilter,
-    QueryPage, QueryStatus, ResultsFormat, ResultsRequest,
+    ApiError, EpochList, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery, Note,
+    QueryFilter, QueryPage, QueryStatus, ResultsFormat, ResultsRequest,
 };
 use contrail_engine::QueryId;
 use contrail_peers::Piece;
@@ -19,27 +18,26 @@ use contrail_query::Row;
 use futures::stream;
 use utoipa_axum::routes;
 
-use super::Routes;
 use super::extract::{Caller, JsonBody, Parameters, Path, malformed};
-use crate::Node;
-use crate::queries::{Results, unknown_query};
+use super::{Shared, SharedRoutes};
+use crate::queries::unknown_query;
+use crate::service::Pieces;
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(450);
 
-type Shared = State<Arc<Node>>;
-
 /// One response's body.
 struct Lines {
-    results: Results,
+    results: Pieces,
     format: ResultsFormat,
     progress_sent_at: Option<Instant>,
 }
 
-pub(super) fn routes() -> Routes {
-    Routes::new()
+pub(super) fn routes() -> SharedRoutes {
+    SharedRoutes::new()
         .routes(routes!(submit_query, list_queries))
         .routes(routes!(query_status))
+        .routes(routes!(query_epochs))
         .routes(routes!(cancel_query))
         .routes(routes!(query_results))
 }
@@ -52,7 +50,7 @@ pub(super) fn routes() -> Routes {
         (status = TOO_MANY_REQUESTS, body = ApiError, headers(("Retry-After" = u32))),
         (status = "default", body = ApiError)))]
 async fn submit_query(
-    State(node): Shared,
+    State(service): Shared,
     Caller(token): Caller,
     headers: HeaderMap,
     JsonBody(request): JsonBody<NewQuery>,
@@ -67,27 +65,38 @@ async fn submit_query(
     let recording = super::recordings::parse("recording ID", &request.recording)?;
     let query = (request.query.parse())
         .map_err(|error| ApiError::new(ErrorCode::InvalidQuery, format!("the query: {error}")))?;
-    Ok(Json(node.queries.submit(&token, key, recording, query).await?))
+    Ok(Json(service.submit(&token, key, recording, query).await?))
 }
 
 /// Lists queries, the newest first.
 #[utoipa::path(get, path = "/v1/queries", tag = "queries", params(QueryFilter),
     responses((status = OK, body = QueryPage), (status = "default", body = ApiError)))]
 async fn list_queries(
-    State(node): Shared,
+    State(service): Shared,
     Parameters(filter): Parameters<QueryFilter>,
 ) -> Result<Json<QueryPage>, ApiError> {
-    Ok(Json(node.queries.list(filter).await?))
+    Ok(Json(service.queries(filter).await?))
 }
 
 /// A query's state and progress.
 #[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
     responses((status = OK, body = QueryStatus), (status = "default", body = ApiError)))]
 async fn query_status(
-    State(node): Shared,
+    State(service): Shared,
     Path(id): Path<String>,
 ) -> Result<Json<QueryStatus>, ApiError> {
-    Ok(Json(node.queries.status(parse_id(&id)?).await?))
+    Ok(Json(service.status(parse_id(&id)?).await?))
+}
+
+/// What each epoch of a running query has come to.
+#[utoipa::path(get, path = "/v1/queries/{id}/epochs", tag = "queries",
+    params(("id" = String, Path)),
+    responses((status = OK, body = EpochList), (status = "default", body = ApiError)))]
+async fn query_epochs(
+    State(service): Shared,
+    Path(id): Path<String>,
+) -> Result<Json<EpochList>, ApiError> {
+    Ok(Json(service.epochs(parse_id(&id)?).await?))
 }
 
 /// Cancels a running query. One that has ended stays as it is. For its user and administrators.
@@ -95,11 +104,11 @@ async fn query_status(
     params(("id" = String, Path)),
     responses((status = OK, body = QueryStatus), (status = "default", body = ApiError)))]
 async fn cancel_query(
-    State(node): Shared,
+    State(service): Shared,
     Caller(token): Caller,
     Path(id): Path<String>,
 ) -> Result<Json<QueryStatus>, ApiError> {
-    Ok(Json(node.queries.cancel(parse_id(&id)?, &token).await?))
+    Ok(Json(service.cancel(parse_id(&id)?, &token).await?))
 }
 
 /// Streams the rows as they become final, and then an `end` or `error` note.
@@ -109,11 +118,11 @@ async fn cancel_query(
         content((JsonRow = "application/x-ndjson"), (String = "text/plain"))),
         (status = "default", body = ApiError)))]
 async fn query_results(
-    State(node): Shared,
+    State(service): Shared,
     Path(id): Path<String>,
     Parameters(ResultsRequest { after, format }): Parameters<ResultsRequest>,
 ) -> Result<Response, ApiError> {
-    let results = node.queries.results(parse_id(&id)?, after.map(|sink| sink.0)).await?;
+    let results = service.results(parse_id(&id)?, after.map(|sink| sink.0)).await?;
     let body =
         stream::unfold(Some(Lines { results, format, progress_sent_at: None }), |lines| async {
             let mut lines = lines?;
@@ -170,6 +179,6 @@ fn push_line(text: &mut Vec<u8>, value: &impl serde::Serialize) {
     text.push(b'\n');
 }
 
-fn parse_id(text: &str) -> Result<QueryId, ApiError> {
+pub(super) fn parse_id(text: &str) -> Result<QueryId, ApiError> {
     text.parse().map_err(|_| unknown_query(text))
 }

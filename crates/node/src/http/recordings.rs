@@ -14,19 +14,21 @@ use contrail_api::{
     ApiError, Big, ErrorCode, NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload,
 };
 use contrail_catalog::{Entry, Error, User};
-use contrail_recording::{Ending, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
+use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
 use tokio::sync::Semaphore;
 use utoipa_axum::routes;
 
-use super::Routes;
 use super::extract::{Administrator, Caller, JsonBody, Path, RawBody, malformed};
+use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
 
 const NAME_BYTES_MAX: usize = 200;
 /// Each holds a chunk in memory. One more is turned away, and its client tries another node.
 const TRANSFERS_MAX: usize = 64;
 
-type Shared = State<Arc<Node>>;
+pub(super) fn shared_routes() -> SharedRoutes {
+    SharedRoutes::new().routes(routes!(list_recordings)).routes(routes!(describe_recording))
+}
 
 pub(super) fn routes() -> Routes {
     let slots = Arc::new(Semaphore::new(TRANSFERS_MAX));
@@ -39,8 +41,7 @@ pub(super) fn routes() -> Routes {
         .route_layer(axum::middleware::from_fn_with_state(slots, take_slot));
     Routes::new()
         .routes(routes!(begin_upload))
-        .routes(routes!(list_recordings))
-        .routes(routes!(describe_recording, delete_recording))
+        .routes(routes!(delete_recording))
         .routes(routes!(rebuild_catalog))
         .merge(transfers)
 }
@@ -49,7 +50,7 @@ pub(super) fn routes() -> Routes {
 #[utoipa::path(post, path = "/v1/uploads", tag = "recordings", request_body = NewUpload,
     responses((status = OK, body = Upload), (status = "default", body = ApiError)))]
 async fn begin_upload(
-    State(node): Shared,
+    State(node): State<Arc<Node>>,
     caller: Caller,
     JsonBody(NewUpload { name, recording }): JsonBody<NewUpload>,
 ) -> Result<Json<Upload>, ApiError> {
@@ -71,7 +72,7 @@ async fn begin_upload(
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
 async fn put_chunk(
-    State(node): Shared,
+    State(node): State<Arc<Node>>,
     caller: Caller,
     Path((id, hash)): Path<(String, String)>,
     RawBody(chunk): RawBody,
@@ -87,7 +88,7 @@ async fn put_chunk(
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
     responses((status = OK, body = SavedRecording), (status = "default", body = ApiError)))]
 async fn put_manifest(
-    State(node): Shared,
+    State(node): State<Arc<Node>>,
     caller: Caller,
     Path(id): Path<String>,
     RawBody(manifest): RawBody,
@@ -101,20 +102,18 @@ async fn put_manifest(
 /// Lists the recordings, the oldest first.
 #[utoipa::path(get, path = "/v1/recordings", tag = "recordings",
     responses((status = OK, body = RecordingList), (status = "default", body = ApiError)))]
-async fn list_recordings(State(node): Shared) -> Result<Json<RecordingList>, ApiError> {
-    let entries = node.storage.catalog.list().await.map_err(refusal)?;
-    Ok(Json(RecordingList { recordings: entries.into_iter().map(saved).collect() }))
+async fn list_recordings(State(service): Shared) -> Result<Json<RecordingList>, ApiError> {
+    Ok(Json(RecordingList { recordings: service.recordings().await? }))
 }
 
 /// Describes a recording.
 #[utoipa::path(get, path = "/v1/recordings/{id}", tag = "recordings", params(("id" = String, Path)),
     responses((status = OK, body = SavedRecording), (status = "default", body = ApiError)))]
 async fn describe_recording(
-    State(node): Shared,
+    State(service): Shared,
     Path(id): Path<String>,
 ) -> Result<Json<SavedRecording>, ApiError> {
-    let entry = node.storage.catalog.describe(parse("recording ID", &id)?).await;
-    Ok(Json(saved(entry.map_err(refusal)?)))
+    Ok(Json(service.describe(parse("recording ID", &id)?).await?))
 }
 
 /// Deletes a recording that no running query uses. For its owner, and for administrators.
@@ -122,7 +121,7 @@ async fn describe_recording(
     params(("id" = String, Path)),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
 async fn delete_recording(
-    State(node): Shared,
+    State(node): State<Arc<Node>>,
     caller: Caller,
     Path(id): Path<String>,
 ) -> Result<StatusCode, ApiError> {
@@ -137,7 +136,10 @@ async fn delete_recording(
     params(("id" = String, Path)),
     responses((status = OK, body = Vec<u8>, content_type = "application/octet-stream"),
               (status = "default", body = ApiError)))]
-async fn get_manifest(State(node): Shared, Path(id): Path<String>) -> Result<Bytes, ApiError> {
+async fn get_manifest(
+    State(node): State<Arc<Node>>,
+    Path(id): Path<String>,
+) -> Result<Bytes, ApiError> {
     node.storage.catalog.read_manifest(parse("recording ID", &id)?).await.map_err(refusal)
 }
 
@@ -147,7 +149,7 @@ async fn get_manifest(State(node): Shared, Path(id): Path<String>) -> Result<Byt
     responses((status = OK, body = Vec<u8>, content_type = "application/octet-stream"),
               (status = "default", body = ApiError)))]
 async fn get_chunk(
-    State(node): Shared,
+    State(node): State<Arc<Node>>,
     Path((id, hash)): Path<(String, String)>,
 ) -> Result<Bytes, ApiError> {
     let (id, hash) = (parse("recording ID", &id)?, parse("chunk's hash", &hash)?);
@@ -157,7 +159,10 @@ async fn get_chunk(
 /// Brings the catalog in line with the store, after etcd's data was lost. For administrators.
 #[utoipa::path(post, path = "/v1/catalog/rebuild", tag = "recordings",
     responses((status = OK, body = Rebuild), (status = "default", body = ApiError)))]
-async fn rebuild_catalog(State(node): Shared, _: Administrator) -> Result<Json<Rebuild>, ApiError> {
+async fn rebuild_catalog(
+    State(node): State<Arc<Node>>,
+    _: Administrator,
+) -> Result<Json<Rebuild>, ApiError> {
     let findings = node.storage.catalog.rebuild().await.map_err(refusal)?;
     let restored = findings.restored.into_iter().map(saved).collect();
     Ok(Json(Rebuild { restored, problems: findings.problems }))
@@ -203,7 +208,7 @@ fn user(Caller(token): Caller) -> User {
     User { name: token.user, administrator: token.administrator }
 }
 
-fn saved(Entry { id, label, facts, chunks, stored_bytes, .. }: Entry) -> SavedRecording {
+pub(crate) fn saved(Entry { id, label, facts, chunks, stored_bytes, .. }: Entry) -> SavedRecording {
     SavedRecording {
         id: id.to_string(),
         name: label.name,
@@ -211,17 +216,21 @@ fn saved(Entry { id, label, facts, chunks, stored_bytes, .. }: Entry) -> SavedRe
         uploaded_unix_seconds: label.uploaded_unix_seconds,
         chunks,
         stored_bytes: Big(stored_bytes),
-        facts: RunFacts {
-            instructions: Big(facts.instructions.0),
-            inputs: Big(facts.inputs),
-            input_bytes: Big(facts.input_bytes),
-            outputs: Big(facts.outputs),
-            output_bytes: Big(facts.output_bytes),
-            output_sha256: facts.output_sha256,
-            end: match facts.end {
-                Ending::Exit => "exit".into(),
-                Ending::Fault => "fault".into(),
-            },
+        facts: run_facts(facts),
+    }
+}
+
+pub(crate) fn run_facts(facts: Facts) -> RunFacts {
+    RunFacts {
+        instructions: Big(facts.instructions.0),
+        inputs: Big(facts.inputs),
+        input_bytes: Big(facts.input_bytes),
+        outputs: Big(facts.outputs),
+        output_bytes: Big(facts.output_bytes),
+        output_sha256: facts.output_sha256,
+        end: match facts.end {
+            Ending::Exit => "exit".into(),
+            Ending::Fault => "fault".into(),
         },
     }
 }

@@ -4,12 +4,14 @@
 //! running out or a connection being refused, only prompts somebody to try a fenced write. Two
 //! coordinators may therefore overlap, which is harmless: they produce the same text.
 
+mod alone;
 mod attempt;
 mod coordinator;
 mod leases;
 mod ledger;
 #[cfg(test)]
 mod ledger_tests;
+mod onlooker;
 mod record;
 mod results;
 mod steward;
@@ -22,7 +24,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use contrail_answers::Folder;
 use contrail_api::{
-    ApiError, ErrorCode, Progress, QueryFilter, QueryPage, QueryState, QueryStatus, Token,
+    ApiError, EpochList, ErrorCode, NodeLoad, Progress, QueryFilter, QueryPage, QueryState,
+    QueryStatus, Token,
 };
 use contrail_engine::{Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
@@ -36,12 +39,13 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub(crate) use self::alone::LocalQueries;
 use self::attempt::{Attempt, Feed};
 use self::leases::Leases;
 pub(crate) use self::ledger::unknown_query;
 use self::ledger::{Ledger, Standing};
+pub(crate) use self::onlooker::load_of;
 use self::record::Record;
-pub(crate) use self::results::Results;
 use crate::metrics::QueryMetrics;
 use crate::stored::unavailable;
 
@@ -137,12 +141,15 @@ impl Queries {
     }
 
     pub(crate) async fn list(&self, filter: QueryFilter) -> Result<QueryPage, ApiError> {
-        let after = filter.after.map(|id| id.parse().map_err(|_| unknown_query(id))).transpose()?;
+        let after = filter
+            .after
+            .as_ref()
+            .map(|id| id.parse().map_err(|_| unknown_query(id)))
+            .transpose()?;
         let records = self.ledger.page(after, PAGE_RECORDS).await?;
         let next = records.get(PAGE_RECORDS - 1).map(|(id, _)| id.to_string());
         let queries = (records.into_iter())
-            .filter(|(_, record)| filter.user.as_ref().is_none_or(|user| *user == record.user))
-            .filter(|(_, record)| filter.state.is_none_or(|state| state == record.state()))
+            .filter(|(_, record)| record.fits(&filter))
             .map(|(id, record)| record.status(id));
         Ok(QueryPage { queries: queries.collect(), next })
     }
@@ -208,6 +215,14 @@ impl Host for Queries {
 
     async fn inspect(&self, query: &str) -> Option<Progress> {
         Some(self.attempt(query.parse().ok()?)?.settled_progress().await)
+    }
+
+    fn epochs(&self, query: &str) -> EpochList {
+        query.parse().map(|id| self.epochs_here(id)).unwrap_or_default()
+    }
+
+    fn load(&self) -> NodeLoad {
+        load_of(&self.parts.engine)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use contrail_api::{AnswerSummary, ApiError, Progress, QueryState, QueryStatus, Spec};
+use contrail_api::{AnswerSummary, ApiError, Progress, QueryFilter, QueryState, QueryStatus, Spec};
 use contrail_engine::QueryId;
 use contrail_peers::{Member, PeerId};
 use contrail_query::Query;
@@ -126,6 +126,11 @@ impl Record {
 
     pub(super) fn state(&self) -> QueryState {
         self.ending.as_ref().map_or(QueryState::Running, |ending| state_of(&ending.outcome))
+    }
+
+    pub(super) fn fits(&self, filter: &QueryFilter) -> bool {
+        filter.user.as_ref().is_none_or(|user| *user == self.user)
+            && filter.state.is_none_or(|state| state == self.state())
     }
 
     pub(super) fn status(self, id: QueryId) -> QueryStatus {

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::Queries;
 use super::attempt::{Feed, HEARTBEAT};
 use super::ledger::{Owner, Standing};
+use crate::service::PieceSource;
 use crate::stored::unavailable;
 
 /// After this long with no source the client is sent to another node, which may be on the right
@@ -70,12 +71,14 @@ impl Queries {
     }
 }
 
-impl Results {
-    /// Whole rows that the client has not had, or a note. Stop after an end or an error.
-    pub(crate) async fn next(&mut self) -> Piece {
+#[async_trait::async_trait]
+impl PieceSource for Results {
+    async fn next(&mut self) -> Piece {
         self.try_next().await.unwrap_or_else(|error| Piece::Note(Note::Error(error)))
     }
+}
 
+impl Results {
     async fn try_next(&mut self) -> Result<Piece, ApiError> {
         let mut deadline = Instant::now() + SEARCH_PATIENCE;
         loop {

@@ -111,13 +111,21 @@ impl Queries {
     }
 
     async fn repeat(&self, earlier: QueryId, record: &Record) -> Result<QueryStatus, ApiError> {
-        let saved = self.ledger.read(earlier).await?.record;
-        if (saved.recording, &saved.query) != (record.recording, &record.query) {
-            let conflict = format!("the idempotency key belongs to another query, {earlier}");
-            return Err(ApiError::new(ErrorCode::IdempotencyConflict, conflict));
-        }
-        Ok(saved.status(earlier))
+        repeated(earlier, self.ledger.read(earlier).await?.record, record)
     }
+}
+
+/// The reply to a request whose key has made the query `earlier` already.
+pub(super) fn repeated(
+    earlier: QueryId,
+    saved: Record,
+    record: &Record,
+) -> Result<QueryStatus, ApiError> {
+    if (saved.recording, &saved.query) != (record.recording, &record.query) {
+        let conflict = format!("the idempotency key belongs to another query, {earlier}");
+        return Err(ApiError::new(ErrorCode::IdempotencyConflict, conflict));
+    }
+    Ok(saved.status(earlier))
 }
 
 /// A user's first query always fits, or a small cluster would serve nobody.
@@ -128,7 +136,7 @@ fn fits(limits: &Limits, running: &[Share], new: Share) -> bool {
             && total * 100.0 <= f64::from(limits.share_per_user_percent)
 }
 
-fn busy(reason: &str) -> ApiError {
+pub(super) fn busy(reason: &str) -> ApiError {
     let seconds = rand::random_range(RETRY_AFTER_SECONDS);
     ApiError::busy(format!("{reason}; try again in {seconds} s"), seconds)
 }

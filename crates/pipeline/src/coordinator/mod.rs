@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use contrail_query::Row;
 
-pub use self::plan::Layout;
 use self::{crew::Crew, gather::Gather, plan::Candidate};
+pub use self::{crew::EpochView, plan::Layout};
 use crate::{
     Effect, Failure, Job, Member, NodeId, Owner,
     message::{Body, Findings, Holdings, Report},
@@ -129,6 +129,13 @@ impl Coordinator {
         match &self.phase {
             Phase::Running(crew, _) => crew.progress(),
             Phase::Surveying(_) | Phase::Waiting(_) | Phase::Failed(_) => Progress::default(),
+        }
+    }
+
+    pub(crate) fn epochs(&self) -> Vec<EpochView> {
+        match &self.phase {
+            Phase::Running(crew, _) => crew.view(),
+            _ => Vec::new(),
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod placement;
 mod sharing;
+mod view;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,6 +13,7 @@ use std::{
 
 use contrail_machine::{InstructionCount, Span};
 
+pub use self::view::EpochView;
 use super::gather::Gather;
 use crate::{
     Admission, Failure, Job, Member, NodeId, Owner, Progress,
@@ -53,6 +55,8 @@ struct Epoch {
     worker: NodeId,
     duty: Duty,
     attempt: u32,
+    /// The attempts that began with a handover to an idle worker. It is only ever shown.
+    thefts: u32,
     status: EpochStatus,
     /// Whether it was sealed already at the first report.
     reused: Option<bool>,
@@ -114,6 +118,7 @@ impl Crew {
             worker,
             duty: Duty::Prepare,
             attempt: 0,
+            thefts: 0,
             status: EpochStatus::default(),
             reused: None,
             errors: 0,
@@ -291,10 +296,7 @@ impl Crew {
         let count =
             |test: &dyn Fn(&Epoch) -> bool| self.epochs.iter().filter(|epoch| test(epoch)).count();
         let crossed = |forward: bool| {
-            let earlier = self.job.passes().iter().position(|pass| pass.is_forward() == forward)?;
-            Some(count(&|epoch| {
-                usize::from(epoch.status.crossings) > earlier || epoch.duty == Duty::Rest
-            }))
+            self.place_of_pass(forward).map(|pass| count(&|epoch| epoch.is_past(pass)))
         };
         Progress {
             epochs: self.epochs.len(),

@@ -69,6 +69,9 @@ impl Crew {
             if epoch.worker == from && !epoch.status.sealed {
                 let (start, end) = (span.start.max(epoch.span.start), span.end.min(epoch.span.end));
                 self.reassign(&[(Span { start, end }, to)], gather, context);
+                if let Some(taken) = self.index_of(Span { start, end }) {
+                    self.epochs[taken].thefts += u32::from(self.epochs[taken].worker == to);
+                }
             }
         }
     }

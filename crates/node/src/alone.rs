@@ -1,0 +1,214 @@
+//! `contrail ui`: the web page and its routes, for one recording on one machine.
+//!
+//! Listening on loopback keeps out other machines, but not other users of this one, nor pages that
+//! the user's own browser has open. So there are three guards. Every API request needs a random
+//! token, which only the printed link holds. A request must be addressed to a loopback name, which a
+//! page that has rebound its own name to 127.0.0.1 cannot do. And it must come from no other origin.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use axum::extract::Request;
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, header};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use contrail_api::{
+    ApiError, ClusterView, EpochList, ErrorCode, LoadPage, LoadedNode, NodeView, QueryFilter,
+    QueryPage, QueryStatus, SavedRecording, Token,
+};
+use contrail_engine::{Config, Engine, QueryId};
+use contrail_query::Query;
+use contrail_recording::{Recording, RecordingId};
+use contrail_settings::Secret;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use crate::http::recordings::run_facts;
+use crate::queries::{LocalQueries, load_of};
+use crate::service::{Pieces, Service};
+
+/// What the one user and the one node are called.
+const NAME: &str = "local";
+const LOOPBACK_NAMES: [&str; 3] = ["127.0.0.1", "localhost", "[::1]"];
+
+#[derive(Debug)]
+pub struct Machine {
+    pub recording: Recording,
+    /// The recording's, for people.
+    pub name: String,
+    pub config: Config,
+}
+
+/// A server that is listening, and not yet answering.
+pub struct Alone {
+    listener: TcpListener,
+    secret: Secret,
+    desk: Arc<Desk>,
+}
+
+struct Desk {
+    engine: Engine,
+    recording: Recording,
+    entry: SavedRecording,
+    node: NodeView,
+    secret_hash: String,
+    queries: LocalQueries,
+}
+
+impl Alone {
+    /// Port 0 stands for any that is free.
+    pub async fn listen(machine: Machine, port: u16) -> anyhow::Result<Alone> {
+        let Machine { recording, name, config } = machine;
+        let listener = crate::listen((Ipv4Addr::LOCALHOST, port).into()).await?;
+        let node = NodeView {
+            name: NAME.into(),
+            url: format!("http://{}", listener.local_addr()?),
+            cores: config.cores,
+            memory_bytes: config.memory_bytes.into(),
+        };
+        let entry = SavedRecording {
+            id: recording.id().to_string(),
+            name,
+            owner: NAME.into(),
+            uploaded_unix_seconds: 0,
+            chunks: recording.manifest().chunks().len() as u64,
+            stored_bytes: recording.manifest().stored_bytes().into(),
+            facts: run_facts(recording.facts().clone()),
+        };
+        let engine = Engine::alone(config, recording.clone()).context("cannot start the engine")?;
+        let queries = LocalQueries::new(engine.clone(), NAME).context("cannot keep answers")?;
+        let secret = Secret::generate();
+        let desk = Desk { engine, recording, entry, node, secret_hash: secret.hash(), queries };
+        Ok(Alone { listener, secret, desk: Arc::new(desk) })
+    }
+
+    /// The token is in the fragment, which a browser sends to nobody.
+    pub fn link(&self) -> String {
+        let Desk { node, entry, .. } = &*self.desk;
+        format!("{}/#/recordings/{}?token={}", node.url, entry.id, self.secret.reveal())
+    }
+
+    /// Serves until `stop` is cancelled, and then saves the summaries, if there is a cache.
+    pub async fn serve(self, stop: CancellationToken) -> anyhow::Result<()> {
+        let router =
+            crate::http::shared_router(self.desk.clone()).layer(middleware::from_fn(guard));
+        stop.run_until_cancelled(axum::serve(self.listener, router).into_future())
+            .await
+            .transpose()?;
+        self.desk.engine.save().context("cannot save the summaries")
+    }
+}
+
+impl std::fmt::Debug for Alone {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Alone({})", self.desk.node.url)
+    }
+}
+
+async fn guard(request: Request, next: Next) -> Result<Response, ApiError> {
+    if !is_from_own_page(request.headers()) {
+        let reason = "this server answers only its own page, at 127.0.0.1 or localhost";
+        return Err(ApiError::new(ErrorCode::Forbidden, reason));
+    }
+    Ok(next.run(request).await)
+}
+
+/// Any port will do, so that the page works through a tunnel.
+fn is_from_own_page(headers: &HeaderMap) -> bool {
+    let host = headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    host.is_some_and(|host| {
+        LOOPBACK_NAMES.contains(&host.host())
+            && headers.get(header::ORIGIN).is_none_or(|origin| *origin == format!("http://{host}"))
+    })
+}
+
+#[async_trait::async_trait]
+impl Service for Desk {
+    async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError> {
+        if secret.hash() != self.secret_hash {
+            let reason = "the token is not that of the link which `contrail ui` printed last";
+            return Err(ApiError::new(ErrorCode::Unauthenticated, reason));
+        }
+        Ok(Token { id: NAME.into(), user: NAME.into(), administrator: false, revoked: false })
+    }
+
+    async fn cluster(&self) -> Result<ClusterView, ApiError> {
+        let (running_queries, nodes) = (self.queries.running(), vec![self.node.clone()]);
+        Ok(ClusterView { served_by: NAME.into(), running_queries, nodes })
+    }
+
+    async fn load(&self, after: Option<String>) -> LoadPage {
+        let only = LoadedNode { node: self.node.clone(), load: Some(load_of(&self.engine)) };
+        LoadPage { nodes: Vec::from_iter(after.is_none().then_some(only)), next: None }
+    }
+
+    async fn recordings(&self) -> Result<Vec<SavedRecording>, ApiError> {
+        Ok(vec![self.entry.clone()])
+    }
+
+    async fn describe(&self, id: RecordingId) -> Result<SavedRecording, ApiError> {
+        self.open(id).await.map(|_| self.entry.clone())
+    }
+
+    async fn open(&self, id: RecordingId) -> Result<Recording, ApiError> {
+        (id == self.recording.id()).then(|| self.recording.clone()).ok_or_else(|| {
+            let reason = format!("this server has only {}, and not {id}", self.entry.name);
+            ApiError::new(ErrorCode::UnknownRecording, reason)
+        })
+    }
+
+    async fn submit(
+        &self,
+        _: &Token,
+        key: &[u8],
+        recording: RecordingId,
+        query: Query,
+    ) -> Result<QueryStatus, ApiError> {
+        self.open(recording).await?;
+        self.queries.submit(key, recording, query).await
+    }
+
+    async fn queries(&self, filter: QueryFilter) -> Result<QueryPage, ApiError> {
+        Ok(self.queries.list(&filter))
+    }
+
+    async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
+        self.queries.status(id)
+    }
+
+    async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError> {
+        self.queries.epochs(id)
+    }
+
+    async fn cancel(&self, id: QueryId, _: &Token) -> Result<QueryStatus, ApiError> {
+        self.queries.cancel(id)
+    }
+
+    async fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError> {
+        self.queries.results(id, after)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admits(host: &str, origin: Option<&str>) -> bool {
+        let mut headers = HeaderMap::from_iter([(header::HOST, host.parse().unwrap())]);
+        headers.extend(origin.map(|origin| (header::ORIGIN, origin.parse().unwrap())));
+        is_from_own_page(&headers)
+    }
+
+    #[test]
+    fn only_loopback_names_and_the_same_origin_get_in() {
+        assert!(admits("127.0.0.1:7400", None));
+        assert!(admits("localhost:8000", Some("http://localhost:8000")));
+        assert!(!admits("rebound.example:7400", Some("http://rebound.example:7400")));
+        assert!(!admits("127.0.0.1.example:7400", None));
+        assert!(!admits("127.0.0.1:7400", Some("http://127.0.0.1:3000")));
+        assert!(!admits("127.0.0.1:7400", Some("null")));
+        assert!(!is_from_own_page(&HeaderMap::new()));
+    }
+}

@@ -1,0 +1,192 @@
+//! Queries on one machine. Nothing takes over here, so they are kept in memory, and their answers in
+//! a temporary folder, for as long as the process lives.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use contrail_answers::{Cursor, Folder, Writer};
+use contrail_api::{
+    AnswerSummary, ApiError, EpochList, ErrorCode, Note, QueryFilter, QueryPage, QueryState,
+    QueryStatus,
+};
+use contrail_engine::{Engine, Failure, QueryId, Run};
+use contrail_peers::Piece;
+use contrail_query::Query;
+use contrail_recording::RecordingId;
+use contrail_settings::Limits;
+use object_store::ObjectStore;
+use object_store::local::LocalFileSystem;
+use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
+
+use super::attempt::{Attempt, Feed, Phase};
+use super::coordinator::explain;
+use super::ledger::idempotency_key;
+use super::onlooker::epochs_of;
+use super::record::{Record, new_id};
+use super::submit::{busy, repeated};
+use super::unknown_query;
+use crate::service::{PieceSource, Pieces};
+use crate::stored::unavailable;
+
+/// When there are this many, the oldest that has ended is forgotten.
+const QUERIES_KEPT: usize = 200;
+
+pub(crate) struct LocalQueries {
+    engine: Engine,
+    /// Stands for both the user and the node.
+    name: &'static str,
+    /// The newest first.
+    entries: Mutex<BTreeMap<QueryId, Arc<Entry>>>,
+    /// Held from looking for an idempotency key until its query is listed.
+    admission: tokio::sync::Mutex<()>,
+    store: Arc<dyn ObjectStore>,
+    _folder: TempDir,
+}
+
+struct Entry {
+    record: Mutex<Record>,
+    attempt: Arc<Attempt>,
+    cancellation: CancellationToken,
+}
+
+struct LocalResults {
+    feed: Feed,
+    cursor: Cursor,
+}
+
+impl LocalQueries {
+    pub(crate) fn new(engine: Engine, name: &'static str) -> anyhow::Result<LocalQueries> {
+        let _folder = tempfile::Builder::new().prefix("contrail-answers-").tempdir()?;
+        let store = Arc::new(LocalFileSystem::new_with_prefix(&_folder)?);
+        let (entries, admission) = Default::default();
+        Ok(LocalQueries { engine, name, entries, admission, store, _folder })
+    }
+
+    pub(crate) async fn submit(
+        &self,
+        key: &[u8],
+        recording: RecordingId,
+        query: Query,
+    ) -> Result<QueryStatus, ApiError> {
+        let key = idempotency_key(self.name, key);
+        let mut record = Record::new(self.name.into(), key, recording, query);
+        (record.coordinator, record.attempts) = (self.name.into(), 1);
+        let _admission = self.admission.lock().await;
+        let records = self.records();
+        let same_key = |(_, saved): &&(_, Record)| saved.idempotency_key == record.idempotency_key;
+        if let Some((earlier, saved)) = records.iter().find(same_key) {
+            return repeated(*earlier, saved.clone(), &record);
+        }
+        let ended = records.iter().rfind(|(_, saved)| saved.ending.is_some());
+        if let Some((oldest, _)) = ended.filter(|_| records.len() >= QUERIES_KEPT) {
+            self.entries.lock().unwrap().remove(oldest);
+            Folder::new(self.store.clone(), oldest).delete().await.map_err(unavailable)?;
+        }
+
+        let id = new_id();
+        let run = match self.engine.admit(id, recording, record.query.clone()).await {
+            Err(Failure::Busy) => return Err(busy("this machine is busy")),
+            other => other.map_err(explain)?,
+        };
+        let limit = Limits::default().answer_size.as_u64();
+        let writer = Writer::new(Folder::new(self.store.clone(), id), limit);
+        let attempt = Arc::new(Attempt::new(writer.answer()));
+        attempt.attach(run.progress());
+        let cancellation = CancellationToken::new();
+        let entry = Arc::new(Entry { record: record.clone().into(), attempt, cancellation });
+        self.entries.lock().unwrap().insert(id, entry.clone());
+        tokio::spawn(entry.answer(run, writer));
+        Ok(record.status(id))
+    }
+
+    /// They all fit on the first page.
+    pub(crate) fn list(&self, filter: &QueryFilter) -> QueryPage {
+        let wanted = |(_, record): &(_, Record)| filter.after.is_none() && record.fits(filter);
+        let listed = self.records().into_iter().filter(wanted);
+        QueryPage { queries: listed.map(|(id, record)| record.status(id)).collect(), next: None }
+    }
+
+    pub(crate) fn running(&self) -> u32 {
+        let filter = QueryFilter { state: Some(QueryState::Running), ..QueryFilter::default() };
+        self.list(&filter).queries.len() as u32
+    }
+
+    pub(crate) fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
+        let entry = self.entry(id)?;
+        let status = entry.record.lock().unwrap().clone().status(id);
+        Ok(QueryStatus { progress: Some(entry.attempt.progress()), ..status })
+    }
+
+    pub(crate) fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError> {
+        self.entry(id).map(|_| epochs_of(&self.engine, id, |_| self.name))
+    }
+
+    pub(crate) fn cancel(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
+        let entry = self.entry(id)?;
+        entry.end(Err(ApiError::new(ErrorCode::Cancelled, "the query was cancelled")));
+        entry.cancellation.cancel();
+        self.status(id)
+    }
+
+    pub(crate) fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError> {
+        let feed = Feed::new(self.entry(id)?.attempt.clone(), after);
+        Ok(Box::new(LocalResults { feed, cursor: Cursor::after(after) }))
+    }
+
+    fn entry(&self, id: QueryId) -> Result<Arc<Entry>, ApiError> {
+        self.entries.lock().unwrap().get(&id).cloned().ok_or_else(|| unknown_query(id))
+    }
+
+    fn records(&self) -> Vec<(QueryId, Record)> {
+        let entries = self.entries.lock().unwrap();
+        entries.iter().map(|(&id, entry)| (id, entry.record.lock().unwrap().clone())).collect()
+    }
+}
+
+impl Entry {
+    async fn answer(self: Arc<Self>, mut run: Run, mut writer: Writer) {
+        let unwritable = |error| match error {
+            contrail_answers::Error::TooLarge(_) => ApiError::new(ErrorCode::AnswerTooLarge, error),
+            _ => ApiError::new(ErrorCode::StoreFailed, error),
+        };
+        let produce = async {
+            while let Some(rows) = run.next().await.map_err(explain)? {
+                writer.append(&rows).await.map_err(unwritable)?;
+            }
+            let summary = writer.close();
+            writer.store().await.map(|_| summary).map_err(unwritable)
+        };
+        if let Some(outcome) = self.cancellation.run_until_cancelled(produce).await {
+            self.end(outcome);
+        }
+    }
+
+    /// Only the first ending counts.
+    fn end(&self, outcome: Result<AnswerSummary, ApiError>) {
+        let mut record = self.record.lock().unwrap();
+        if record.ending.is_none() {
+            *record = record.clone().ended(outcome.clone(), Some(self.attempt.progress()));
+            self.attempt.enter(Phase::Ended(outcome));
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl PieceSource for LocalResults {
+    async fn next(&mut self) -> Piece {
+        loop {
+            let rows = match self.feed.next().await {
+                Some(Piece::Text(text)) => self.cursor.feed(&text),
+                Some(note) => return note,
+                None => {
+                    let reason = "the answer's temporary files are gone; ask again";
+                    return Piece::Note(Note::Error(ApiError::new(ErrorCode::AnswerLost, reason)));
+                }
+            };
+            if !rows.is_empty() {
+                return Piece::Text(rows);
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! What the routes for people need of a server. A node gives it from its cluster, and
+//! [`Alone`](crate::Alone) from one machine, so the web page cannot tell them apart.
+
+use contrail_api::{
+    ApiError, ClusterView, EpochList, ErrorCode, LoadPage, QueryFilter, QueryPage, QueryStatus,
+    SavedRecording, Token,
+};
+use contrail_engine::QueryId;
+use contrail_peers::Piece;
+use contrail_query::Query;
+use contrail_recording::{Recording, RecordingId};
+use contrail_settings::Secret;
+
+use crate::Node;
+use crate::http::recordings::{refusal, saved};
+
+#[async_trait::async_trait]
+pub(crate) trait Service: Send + Sync {
+    async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError>;
+    async fn cluster(&self) -> Result<ClusterView, ApiError>;
+    async fn load(&self, after: Option<String>) -> LoadPage;
+
+    async fn recordings(&self) -> Result<Vec<SavedRecording>, ApiError>;
+    async fn describe(&self, id: RecordingId) -> Result<SavedRecording, ApiError>;
+    async fn open(&self, id: RecordingId) -> Result<Recording, ApiError>;
+
+    /// All of a user's requests with one `key` make one query.
+    async fn submit(
+        &self,
+        token: &Token,
+        key: &[u8],
+        recording: RecordingId,
+        query: Query,
+    ) -> Result<QueryStatus, ApiError>;
+    async fn queries(&self, filter: QueryFilter) -> Result<QueryPage, ApiError>;
+    async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError>;
+    async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError>;
+    async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError>;
+    /// The rows whose sinks are above `after`.
+    async fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError>;
+}
+
+pub(crate) type Pieces = Box<dyn PieceSource>;
+
+#[async_trait::async_trait]
+pub(crate) trait PieceSource: Send {
+    /// Whole rows, or a note. Stop after an end or an error.
+    async fn next(&mut self) -> Piece;
+}
+
+#[async_trait::async_trait]
+impl Service for Node {
+    async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError> {
+        self.tokens.check(secret).await
+    }
+
+    async fn cluster(&self) -> Result<ClusterView, ApiError> {
+        let running_queries = self.queries.running().await?;
+        let mut nodes: Vec<_> = self.roster.members().into_iter().map(|one| one.view).collect();
+        nodes.sort_by(|left, right| left.name.cmp(&right.name));
+        Ok(ClusterView { served_by: self.roster.me().view.name.clone(), running_queries, nodes })
+    }
+
+    async fn load(&self, after: Option<String>) -> LoadPage {
+        self.queries.loads(after).await
+    }
+
+    async fn recordings(&self) -> Result<Vec<SavedRecording>, ApiError> {
+        Ok(self.storage.catalog.list().await.map_err(refusal)?.into_iter().map(saved).collect())
+    }
+
+    async fn describe(&self, id: RecordingId) -> Result<SavedRecording, ApiError> {
+        self.storage.catalog.describe(id).await.map(saved).map_err(refusal)
+    }
+
+    async fn open(&self, id: RecordingId) -> Result<Recording, ApiError> {
+        // The shelf alone would still give a recording that has been deleted.
+        self.describe(id).await?;
+        self.storage.shelf.open(id).await.map_err(unreadable)
+    }
+
+    async fn submit(
+        &self,
+        token: &Token,
+        key: &[u8],
+        recording: RecordingId,
+        query: Query,
+    ) -> Result<QueryStatus, ApiError> {
+        self.queries.submit(token, key, recording, query).await
+    }
+
+    async fn queries(&self, filter: QueryFilter) -> Result<QueryPage, ApiError> {
+        self.queries.list(filter).await
+    }
+
+    async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
+        self.queries.status(id).await
+    }
+
+    async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError> {
+        self.queries.epochs_anywhere(id).await
+    }
+
+    async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError> {
+        self.queries.cancel(id, token).await
+    }
+
+    async fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError> {
+        Ok(Box::new(self.queries.results(id, after).await?))
+    }
+}
+
+pub(crate) fn unreadable(error: contrail_recording::Error) -> ApiError {
+    let code = if error.is_bad_input() { ErrorCode::BadRecording } else { ErrorCode::Unavailable };
+    ApiError::new(code, error)
+}
