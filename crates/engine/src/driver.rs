@@ -11,6 +11,7 @@ use std::{
     thread,
 };
 
+use contrail_disk::Reserve;
 use contrail_pipeline::{
     Build, Effect, Failure, Finished, Limits, Mishap, NodeId, Owner, Peer, Step, TICK, TaskId,
 };
@@ -59,7 +60,8 @@ impl Driver {
         transport: Arc<dyn Transport>,
     ) -> io::Result<Arc<Driver>> {
         let share = |percent| config.memory_bytes / 100 * percent;
-        let (shelf, saved) = Shelf::open(config.cache.as_deref(), share(SUMMARY_SHARE))?;
+        let (shelf, saved) =
+            Shelf::open(config.cache.as_deref(), share(SUMMARY_SHARE), Reserve::USUAL)?;
         // With no cache, unused summaries should be dropped before the shelf has to spill them.
         let disk_bytes = if config.cache.is_some() { config.cache_bytes } else { 0 };
         let summary_bytes = disk_bytes.max(share(SUMMARY_SHARE) / 4 * 3);
@@ -245,7 +247,11 @@ fn tick(driver: &Weak<Driver>, mut habit: Habit) {
             }
         }
         let watchers = lock(&driver.watchers).clone();
+        let shortage = driver.shelf.shortage();
         driver.with_peer(|peer| {
+            if let Some((bytes, largest)) = shortage {
+                peer.make_room(bytes, largest);
+            }
             peer.tick();
             watchers.iter().for_each(|(&owner, watcher)| watcher.refresh(peer, owner));
         });

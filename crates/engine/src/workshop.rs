@@ -230,6 +230,7 @@ fn over_budget(reason: String) -> Mishap {
 
 #[cfg(test)]
 mod tests {
+    use contrail_disk::Reserve;
     use contrail_machine::Span;
     use contrail_pipeline::{BuildControl, Series, TaskId};
     use contrail_query::Policy;
@@ -251,14 +252,14 @@ mod tests {
         assert_eq!(control.cut(kept.end), Span::new(6500, 9000));
 
         let cache = tempfile::tempdir().unwrap();
-        let (shelf, _) = Shelf::open(Some(cache.path()), 1 << 30).unwrap();
+        let (shelf, _) = Shelf::open(Some(cache.path()), 1 << 30, Reserve::USUAL).unwrap();
         let workshop = Workshop::new(1 << 30, 1, shelf.clone(), Arc::new(Meter::new()));
         let build = Build { id: TaskId::default(), series, span: asked, control };
         let _sealed = workshop.build(&recording, &build).unwrap();
         shelf.save().unwrap();
         shelf.close();
 
-        let (_, saved) = Shelf::open(Some(cache.path()), 1 << 30).unwrap();
+        let (_, saved) = Shelf::open(Some(cache.path()), 1 << 30, Reserve::USUAL).unwrap();
         let [(_, span, sealed)] = &saved[..] else { panic!("{saved:?}") };
         assert_eq!((*span, sealed.summary(0).unwrap().span), (kept, kept));
     }

@@ -131,6 +131,13 @@ impl Peer {
         self.context.store_in_reach = in_reach;
     }
 
+    /// For when `bytes` of summaries fit neither in memory nor on the disk. Those that no query
+    /// uses go first. If the shortage lasts, a query of the `largest` series loses its epochs here.
+    pub fn make_room(&mut self, bytes: u64, largest: Series) {
+        self.worker.make_room(bytes, largest, &mut self.context);
+        self.settle();
+    }
+
     /// Offers an epoch that was sealed before this peer began.
     pub fn adopt(&mut self, series: Series, span: Span, sealed: Arc<dyn Sealed>) {
         self.worker.adopt(series, span, sealed);

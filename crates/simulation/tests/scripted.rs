@@ -3,7 +3,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use contrail_pipeline::{Failure, Limits, NodeId, QueryId};
+use contrail_pipeline::{Failure, Limits, NodeId, QueryId, TICK};
 use contrail_query::Policy;
 use contrail_simulation::{
     Cluster, Cut, Ending, Fault, Question, Strategy, Subject, Tally, run_seeds,
@@ -63,6 +63,30 @@ fn a_crash_at_any_effect_costs_only_time() {
     });
     // The last fuses are longer than the runs, so no effect was left out.
     assert!((100..2 * EFFECTS).contains(&tally.count("fault: crash")), "{tally}");
+}
+
+#[test]
+fn a_shortage_of_room_evicts_what_is_unused_and_then_fails_only_the_query_to_blame() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1, 2);
+        cluster.pace.replay = Duration::from_secs(20);
+        let [old, large, small] = [(); 3].map(|()| question(&subject(&mut cluster, 10), seed));
+        let earlier = admit(&mut cluster, nodes[0], &old);
+        cluster.await_endings(DEADLINE);
+        cluster.run_for(DEADLINE);
+        let shortage = Fault::Shortage(nodes[0], u64::MAX, large.job.series);
+        let [large, small] = [large, small].map(|one| admit(&mut cluster, nodes[0], &one));
+
+        assert_ne!(cluster.load(nodes[0]).summary_bytes, 0);
+        cluster.strike(shortage.clone());
+        assert_eq!((cluster.load(nodes[0]).summary_bytes, cluster.running().len()), (0, 2));
+        for _ in 0..20 {
+            cluster.run_for(TICK);
+            cluster.strike(shortage.clone());
+        }
+        assert!(matches!(cluster.ending(large), Some(Ending::Failed(Failure::OverBudget(_)))));
+        finish_with_answers(cluster, &[earlier, small])
+    });
 }
 
 #[test]

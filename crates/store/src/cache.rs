@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use blake3::Hash;
 use bytes::Bytes;
+use contrail_disk::Reserve;
 use moka::notification::RemovalCause;
 use moka::policy::EvictionPolicy;
 use tokio::sync::Semaphore;
@@ -56,6 +57,7 @@ struct Counters {
 #[derive(Debug)]
 struct Disk {
     folder: PathBuf,
+    room: contrail_disk::Disk,
     budget_bytes: u64,
     /// The size of each file. Eviction from here removes the file.
     files: moka::sync::Cache<Hash, u64>,
@@ -70,7 +72,7 @@ impl ChunkCache {
             .max_capacity(memory_bytes)
             .weigher(|_, chunk: &Bytes| weight(chunk.len() as u64))
             .build();
-        let disk = Arc::new(Disk::open(folder, disk_bytes));
+        let disk = Arc::new(Disk::open(folder, disk_bytes, Reserve::USUAL));
         ChunkCache { memory, disk, counters: Arc::default() }
     }
 
@@ -128,7 +130,7 @@ impl ChunkCache {
 }
 
 impl Disk {
-    fn open(folder: PathBuf, budget_bytes: u64) -> Disk {
+    fn open(folder: PathBuf, budget_bytes: u64, reserve: Reserve) -> Disk {
         let owned = folder.clone();
         let files = moka::sync::Cache::builder()
             .eviction_policy(EvictionPolicy::lru())
@@ -148,7 +150,14 @@ impl Disk {
             }
         }
         files.run_pending_tasks();
-        Disk { folder, budget_bytes, files, writes: Arc::new(Semaphore::new(DISK_WRITES_MAX)) }
+        let room = contrail_disk::Disk::new(folder.clone(), reserve);
+        Disk {
+            folder,
+            room,
+            budget_bytes,
+            files,
+            writes: Arc::new(Semaphore::new(DISK_WRITES_MAX)),
+        }
     }
 
     fn read(&self, hash: Hash) -> Option<Bytes> {
@@ -167,7 +176,7 @@ impl Disk {
         std::fs::create_dir_all(&self.folder)?;
         // Chunks hold customer data, and this file is for its owner's eyes only.
         let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
-        draft.write_all(chunk)?;
+        self.room.with_room(chunk.len() as u64, || draft.write_all(chunk))?;
         draft.persist(self.folder.join(hash.to_hex().as_str()))?;
         self.files.insert(hash, chunk.len() as u64);
         self.files.run_pending_tasks();
@@ -252,6 +261,14 @@ mod tests {
         std::fs::remove_dir_all(&folder).unwrap();
         std::fs::write(&folder, "no folder can be made here").unwrap();
         assert_eq!([fetches(&cache, 0..2).await, fetches(&cache, 0..2).await], [2, 2]);
+    }
+
+    #[test]
+    fn the_disks_reserve_comes_before_the_budget() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::open(folder.path().to_owned(), 1 << 20, Reserve::EVERYTHING);
+        disk.write(blake3::hash(&chunk(0)), &chunk(0)).unwrap_err();
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
     }
 
     #[tokio::test]

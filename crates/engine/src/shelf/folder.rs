@@ -1,18 +1,19 @@
 //! Summaries as files.
 //!
-//! Each engine spills into a scratch folder of its own, which it holds locked so that a later one
-//! can tell what a crash left behind. Saving an epoch renames a folder of its files into the
-//! cache, so it is there whole or not at all. Nothing is synced: the hash finds what a power cut
-//! has spoilt.
+//! Those that memory has no room for are spilled to nameless files, which no crash leaves behind.
+//! Saving an epoch renames a folder of its files into the cache, so it is there whole or not at
+//! all. That folder is locked until then, so that a later engine can tell what a crash left.
+//! Nothing is synced: the hash finds what a power cut has spoilt.
 
 use std::{
     fs::{self, File},
     hash::{BuildHasher, RandomState},
     io::{self, BufReader, BufWriter, Read, Write},
     path::{Path, PathBuf},
-    sync::Mutex,
+    sync::Arc,
 };
 
+use contrail_disk::{Disk, Extent, Reserve, Scratch};
 use contrail_epoch::Summary;
 use contrail_machine::Span;
 use contrail_pipeline::Series;
@@ -20,13 +21,18 @@ use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use tempfile::TempDir;
 
-use crate::driver::lock;
-
 #[derive(Debug)]
 pub(super) struct Folder {
-    cache: Option<PathBuf>,
-    /// Made when first needed, with the open handle that holds its lock.
-    scratch: Mutex<Option<(TempDir, File)>>,
+    keeps_summaries: bool,
+    disk: Disk,
+    scratch: Scratch,
+}
+
+/// Where a summary is on the disk.
+#[derive(Debug)]
+pub(super) enum Place {
+    Spilled(Extent),
+    Saved(PathBuf),
 }
 
 /// Names one sealing of an epoch. Two sealings may differ in where their summaries end, so their
@@ -45,26 +51,34 @@ pub(super) struct Found {
     pub(super) files: Vec<(PathBuf, u64)>,
 }
 
-const SCRATCH_PREFIX: &str = "contrail-scratch-";
+const DRAFT_PREFIX: &str = "contrail-scratch-";
 const POLICIES: [Policy; 3] = [Policy::Copy, Policy::Data, Policy::Index];
 
 impl Folder {
-    pub(super) fn open(cache: Option<&Path>) -> io::Result<Folder> {
+    pub(super) fn open(cache: Option<&Path>, reserve: Reserve) -> io::Result<Folder> {
         if let Some(cache) = cache {
             fs::create_dir_all(cache)?;
-        }
-        let folder = Folder { cache: cache.map(Path::to_owned), scratch: Mutex::default() };
-        for (name, path) in entries(&folder.root()) {
-            let is_unlocked = || File::open(&path).is_ok_and(|handle| handle.try_lock().is_ok());
-            if name.starts_with(SCRATCH_PREFIX) && is_unlocked() {
-                _ = fs::remove_dir_all(&path);
+            for (name, path) in entries(cache) {
+                let is_unlocked = || File::open(&path).is_ok_and(|draft| draft.try_lock().is_ok());
+                if name.starts_with(DRAFT_PREFIX) && is_unlocked() {
+                    _ = fs::remove_dir_all(&path);
+                }
             }
         }
-        Ok(folder)
+        let root = cache.map_or_else(std::env::temp_dir, Path::to_owned);
+        Ok(Folder {
+            keeps_summaries: cache.is_some(),
+            scratch: Scratch::new(root.clone()),
+            disk: Disk::new(root, reserve),
+        })
     }
 
     pub(super) fn keeps_summaries(&self) -> bool {
-        self.cache.is_some()
+        self.keeps_summaries
+    }
+
+    pub(super) fn spare_bytes(&self) -> u64 {
+        self.disk.spare_bytes()
     }
 
     /// Oldest first.
@@ -82,72 +96,68 @@ impl Folder {
             }
             Some(Found { label, files: files?, path })
         };
-        let mut saved: Vec<Found> =
-            self.cache.iter().flat_map(|cache| entries(cache)).filter_map(found).collect();
+        let cache = self.keeps_summaries.then(|| entries(self.disk.folder()));
+        let mut saved: Vec<Found> = cache.into_iter().flatten().filter_map(found).collect();
         saved.sort_by_cached_key(|found| {
             found.path.metadata().and_then(|data| data.modified()).ok()
         });
         saved
     }
 
-    pub(super) fn write(&self, name: &str, summary: &Summary) -> io::Result<PathBuf> {
-        let path = self.scratch()?.join(name);
-        let attempt = || {
-            let mut file = Hashed::new(BufWriter::new(File::create(&path)?), name);
-            summary.write_to(&mut file)?;
-            file.inner.write_all(file.hasher.finalize().as_bytes())?;
-            file.flush()
-        };
-        attempt().inspect_err(|_| _ = fs::remove_file(&path))?;
-        Ok(path)
+    pub(super) fn spill(&self, name: &str, summary: &Summary) -> io::Result<Place> {
+        let append = || self.scratch.append(|file| write(file, name, summary));
+        self.disk.with_room(summary.memory_bytes() as u64, append).map(Place::Spilled)
     }
 
-    /// Moves an epoch's files into the cache, and updates their paths.
-    pub(super) fn save(&self, label: &Label, files: Vec<&mut PathBuf>) -> io::Result<PathBuf> {
-        let name = format!("{}-of-{}", label.text(), files.len());
-        let (staging, target) = (self.scratch()?.join(&name), self.root().join(&name));
-        fs::create_dir(&staging)?;
-        for (index, file) in files.into_iter().enumerate() {
-            fs::rename(&file, staging.join(index.to_string()))?;
-            *file = target.join(index.to_string());
-        }
-        fs::rename(staging, &target)?;
-        Ok(target)
-    }
-
-    pub(super) fn remove_if_scratch(&self, file: &Path) {
-        if lock(&self.scratch).as_ref().is_some_and(|(scratch, _)| file.starts_with(scratch)) {
-            _ = fs::remove_file(file);
-        }
-    }
-
-    fn root(&self) -> PathBuf {
-        self.cache.clone().unwrap_or_else(std::env::temp_dir)
-    }
-
-    /// Made afresh if something has removed it.
-    fn scratch(&self) -> io::Result<PathBuf> {
-        let mut scratch = lock(&self.scratch);
-        if let Some((folder, _)) = scratch.as_ref().filter(|(folder, _)| folder.path().is_dir()) {
-            return Ok(folder.path().to_owned());
-        }
-        fs::create_dir_all(self.root())?;
-        let folder = TempDir::with_prefix_in(SCRATCH_PREFIX, self.root())?;
-        let handle = File::open(&folder)?;
+    /// Writes an epoch into the cache. `summary` gives its parts, one at a time.
+    pub(super) fn save(
+        &self,
+        label: &Label,
+        count: usize,
+        summary: impl Fn(usize) -> Option<Arc<Summary>>,
+    ) -> io::Result<Found> {
+        let root = self.disk.folder();
+        let path = root.join(format!("{}-of-{count}", label.text()));
+        fs::create_dir_all(root)?;
+        let draft = TempDir::with_prefix_in(DRAFT_PREFIX, root)?;
+        let handle = File::open(&draft)?;
         handle.lock()?;
-        Ok(scratch.insert((folder, handle)).0.path().to_owned())
+        let save = |index: usize| {
+            let summary = summary(index).ok_or(io::ErrorKind::NotFound)?;
+            let bytes = summary.memory_bytes() as u64;
+            let file = File::create(draft.path().join(index.to_string()))?;
+            self.disk.with_room(bytes, || write(&file, &label.part(index), &summary))?;
+            Ok((path.join(index.to_string()), bytes))
+        };
+        let files = (0..count).map(save).collect::<io::Result<_>>()?;
+        fs::rename(&draft, &path)?;
+        Ok(Found { label: *label, path, files })
     }
 }
 
-pub(super) fn read(path: &Path, name: &str) -> io::Result<Summary> {
-    let file = File::open(path)?;
-    let len = file.metadata()?.len();
+impl Place {
+    pub(super) fn read(&self, name: &str) -> io::Result<Summary> {
+        match self {
+            Place::Spilled(extent) => read(extent.reader(), extent.bytes(), name),
+            Place::Saved(path) => read(File::open(path)?, path.metadata()?.len(), name),
+        }
+    }
+}
+
+fn write(file: &File, name: &str, summary: &Summary) -> io::Result<()> {
+    let mut file = Hashed::new(BufWriter::new(file), name);
+    summary.write_to(&mut file)?;
+    file.inner.write_all(file.hasher.finalize().as_bytes())?;
+    file.flush()
+}
+
+fn read(file: impl Read, len: u64, name: &str) -> io::Result<Summary> {
     let mut file = Hashed::new(BufReader::new(file), name);
     let summary = Summary::read_from(&mut file, len)?;
     let mut hash = [0; 32];
     file.inner.read_exact(&mut hash)?;
     if file.hasher.finalize() != hash {
-        return Err(io::Error::other(format!("{} does not match its hash", path.display())));
+        return Err(io::Error::other(format!("{name} does not match its hash")));
     }
     Ok(summary)
 }

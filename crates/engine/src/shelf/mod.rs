@@ -1,13 +1,17 @@
 //! Keeps sealed summaries in memory while they fit, and on the local disk when they do not.
 //!
 //! It is only a cache. A summary that cannot be written, or does not read back as it was, is
-//! reported lost, and the pipeline seals its epoch again.
+//! reported lost, and the pipeline seals its epoch again. When the disk has no room, summaries
+//! stay in memory beyond their share for a moment, while the pipeline gets rid of some.
 
 mod folder;
 
 use std::{
     collections::BTreeMap,
-    io,
+    io::{
+        self,
+        ErrorKind::{NotFound, StorageFull},
+    },
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, Weak,
@@ -16,12 +20,13 @@ use std::{
     thread,
 };
 
+use contrail_disk::Reserve;
 use contrail_epoch::Summary;
 use contrail_machine::{InstructionCount, Span};
 use contrail_pipeline::{Sealed, Series};
 use contrail_query::Policy;
 
-use self::folder::{Folder, Label};
+use self::folder::{Folder, Label, Place};
 use crate::driver::lock;
 
 #[derive(Debug)]
@@ -29,6 +34,8 @@ pub(crate) struct Shelf {
     folder: Folder,
     memory_bytes: u64,
     resident: Mutex<Resident>,
+    /// In memory or on the disk, the epochs that are still being sealed included.
+    bytes_by_series: Mutex<BTreeMap<Series, u64>>,
     /// The epochs that [`Shelf::save`] would write.
     unsaved: Mutex<Vec<Weak<Epoch>>>,
     /// Once closed, dropping an epoch leaves its saved files for the next engine.
@@ -61,10 +68,9 @@ struct Slot {
     /// Its file must have been written under this name, wherever it has moved since.
     name: String,
     bytes: u64,
-    /// Summaries under `index` are ten times the size, and would push out all the others.
-    is_bulky: bool,
+    series: Series,
     /// Locked for as long as the disk is in use, and before `summary` if both are.
-    file: Mutex<Option<PathBuf>>,
+    file: Mutex<Option<Place>>,
     /// Locked only for a moment, so that nobody waits for a write in order to read.
     summary: Mutex<Option<Arc<Summary>>>,
     /// Its key among the resident slots, or 0. It changes only under their lock.
@@ -73,6 +79,8 @@ struct Slot {
 
 /// When memory is full, bulky summaries leave first until they have only this percentage of it.
 const BULKY_SHARE: u64 = 25;
+/// While the disk has no room, summaries may pass their share of memory by this percentage.
+const OVERDRAFT: u64 = 30;
 /// A summary is read ahead only if this many would fit, or it might leave again before its turn.
 const LEAST_SUMMARIES_TO_READ_AHEAD: u64 = 16;
 
@@ -80,18 +88,23 @@ pub(crate) type Saved = Vec<(Series, Span, Arc<dyn Sealed>)>;
 
 impl Shelf {
     /// Also returns the epochs saved there before, oldest first.
-    pub(crate) fn open(cache: Option<&Path>, memory_bytes: u64) -> io::Result<(Arc<Shelf>, Saved)> {
+    pub(crate) fn open(
+        cache: Option<&Path>,
+        memory_bytes: u64,
+        reserve: Reserve,
+    ) -> io::Result<(Arc<Shelf>, Saved)> {
         let shelf = Arc::new(Shelf {
-            folder: Folder::open(cache)?,
+            folder: Folder::open(cache, reserve)?,
             memory_bytes,
             resident: Mutex::default(),
+            bytes_by_series: Mutex::default(),
             unsaved: Mutex::default(),
             closed: AtomicBool::new(false),
         });
         let adopt = |found: folder::Found| {
             let slot = |(index, (file, bytes))| {
                 let slot = shelf.slot(&found.label, index, bytes);
-                *lock(&slot.file) = Some(file);
+                *lock(&slot.file) = Some(Place::Saved(file));
                 slot
             };
             let slots = found.files.into_iter().enumerate().map(slot).collect();
@@ -138,17 +151,27 @@ impl Shelf {
         lock(&self.resident).bytes
     }
 
+    /// How much fits neither in memory nor on the disk, and the series that takes the most room.
+    pub(crate) fn shortage(&self) -> Option<(u64, Series)> {
+        let some = |bytes: &u64| *bytes > 0;
+        let excess = self.resident_bytes().checked_sub(self.memory_bytes).filter(some)?;
+        let shortage = excess.checked_sub(self.folder.spare_bytes()).filter(some)?;
+        let (&largest, _) = lock(&self.bytes_by_series).iter().max_by_key(|(_, bytes)| **bytes)?;
+        Some((shortage, largest))
+    }
+
     /// Moves every summary to the disk.
     pub(crate) fn shed(&self) {
         self.shrink_to(0);
     }
 
     fn slot(self: &Arc<Self>, label: &Label, index: usize, bytes: u64) -> Arc<Slot> {
+        *lock(&self.bytes_by_series).entry(label.series).or_default() += bytes;
         Arc::new(Slot {
             shelf: self.clone(),
             name: label.part(index),
             bytes,
-            is_bulky: label.series.policy == Policy::Index,
+            series: label.series,
             file: Mutex::default(),
             summary: Mutex::default(),
             used_at: AtomicU64::new(0),
@@ -164,7 +187,7 @@ impl Shelf {
         let now = resident.clock;
         slot.used_at.store(now, Relaxed);
         resident.slots.insert(now, Arc::downgrade(slot));
-        if slot.is_bulky {
+        if slot.is_bulky() {
             resident.bulky_slots.insert(now, Arc::downgrade(slot));
             resident.bulky_bytes += slot.bytes;
         }
@@ -173,18 +196,22 @@ impl Shelf {
     }
 
     fn shrink_to(&self, bytes: u64) {
-        loop {
+        while self.resident_bytes() > bytes {
+            let spare_bytes = self.folder.spare_bytes();
             let mut resident = lock(&self.resident);
-            if resident.bytes <= bytes {
-                return;
-            }
+            let must_shrink = resident.bytes > bytes + bytes / 100 * OVERDRAFT;
             let is_crowded = resident.bulky_bytes > self.memory_bytes / 100 * BULKY_SHARE;
             let bulky = resident.bulky_slots.values().take_while(|_| is_crowded);
-            let Some(oldest) = bulky.chain(resident.slots.values()).find_map(Weak::upgrade) else {
-                return;
-            };
-            resident.forget(&oldest);
+            // A slot's last handle takes this lock as it goes, so none is dropped until it is free.
+            let mut passed_over = Vec::new();
+            let mut slots = bulky.chain(resident.slots.values()).filter_map(Weak::upgrade);
+            let oldest = slots.find(|slot| {
+                passed_over.push(slot.clone());
+                must_shrink || slot.bytes <= spare_bytes || slot.is_on_disk()
+            });
+            oldest.iter().for_each(|oldest| resident.forget(oldest));
             drop(resident);
+            let Some(oldest) = oldest else { return };
 
             let mut file = lock(&oldest.file);
             if let Err(error) = oldest.write(&mut file) {
@@ -217,14 +244,21 @@ impl Epoch {
     }
 
     fn save(&self) -> io::Result<()> {
-        let mut files: Vec<_> = self.slots.iter().map(|slot| lock(&slot.file)).collect();
-        for (slot, file) in self.slots.iter().zip(&mut files) {
-            slot.write(file)?;
+        // Fetching them would push others out of memory, to be written twice.
+        let summary = |index: usize| {
+            let slot = &self.slots[index];
+            let read = || lock(&slot.file).as_ref()?.read(&slot.name).ok().map(Arc::new);
+            slot.in_memory().or_else(read)
+        };
+        let saved = match self.shelf.folder.save(&self.label, self.slots.len(), summary) {
+            // A summary that is lost, or has no room, only costs the next engine a replay.
+            Err(error) if matches!(error.kind(), NotFound | StorageFull) => return Ok(()),
+            saved => saved?,
+        };
+        for (slot, (file, _)) in self.slots.iter().zip(saved.files) {
+            *lock(&slot.file) = Some(Place::Saved(file));
         }
-        let files: Option<Vec<_>> = files.iter_mut().map(|file| file.as_mut()).collect();
-        if let Some(files) = files {
-            *lock(&self.saved) = Some(self.shelf.folder.save(&self.label, files)?);
-        }
+        *lock(&self.saved) = Some(saved.path);
         Ok(())
     }
 }
@@ -261,6 +295,15 @@ impl Drop for Epoch {
 }
 
 impl Slot {
+    /// Summaries under `index` are ten times the size, and would push out all the others.
+    fn is_bulky(&self) -> bool {
+        self.series.policy == Policy::Index
+    }
+
+    fn is_on_disk(&self) -> bool {
+        self.file.try_lock().is_ok_and(|file| file.is_some())
+    }
+
     fn in_memory(&self) -> Option<Arc<Summary>> {
         lock(&self.summary).clone()
     }
@@ -275,7 +318,7 @@ impl Slot {
         let file = lock(&self.file);
         // Another thread may have been reading it.
         self.in_memory().or_else(|| {
-            let read = folder::read(file.as_ref()?, &self.name);
+            let read = file.as_ref()?.read(&self.name);
             let read =
                 read.inspect_err(|error| tracing::warn!(%error, "a summary on the disk is lost"));
             let summary = Arc::new(read.ok()?);
@@ -283,9 +326,9 @@ impl Slot {
         })
     }
 
-    fn write(&self, file: &mut Option<PathBuf>) -> io::Result<()> {
+    fn write(&self, file: &mut Option<Place>) -> io::Result<()> {
         if let Some(summary) = self.in_memory().filter(|_| file.is_none()) {
-            *file = Some(self.shelf.folder.write(&self.name, &summary)?);
+            *file = Some(self.shelf.folder.spill(&self.name, &summary)?);
         }
         Ok(())
     }
@@ -294,8 +337,11 @@ impl Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         lock(&self.shelf.resident).forget(self);
-        if let Some(file) = &*lock(&self.file) {
-            self.shelf.folder.remove_if_scratch(file);
+        let mut bytes_by_series = lock(&self.shelf.bytes_by_series);
+        let bytes = bytes_by_series.entry(self.series).or_default();
+        *bytes -= self.bytes;
+        if *bytes == 0 {
+            bytes_by_series.remove(&self.series);
         }
     }
 }

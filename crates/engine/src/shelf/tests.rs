@@ -17,7 +17,7 @@ fn summary() -> Summary {
 }
 
 fn shelf() -> Arc<Shelf> {
-    Shelf::open(None, (SLOTS * summary().memory_bytes()) as u64).unwrap().0
+    Shelf::open(None, (SLOTS * summary().memory_bytes()) as u64, Reserve::USUAL).unwrap().0
 }
 
 fn epoch(shelf: &Arc<Shelf>, policy: Policy, summaries: usize) -> Epoch {
@@ -51,4 +51,29 @@ fn a_summary_that_is_read_ahead_comes_back_unasked() {
     });
     assert!(arrives);
     assert_eq!(epoch.slots[1].in_memory().as_deref(), Some(&summary()));
+}
+
+#[test]
+fn spilling_leaves_no_file_for_a_crash_to_strand() {
+    let cache = tempfile::tempdir().unwrap();
+    let (shelf, _) = Shelf::open(Some(cache.path()), 0, Reserve::USUAL).unwrap();
+    let epoch = epoch(&shelf, Policy::Data, 3);
+    assert_eq!((resident(&epoch), cache.path().read_dir().unwrap().count()), (0, 0));
+    assert_eq!(epoch.summary(1).as_deref(), Some(&summary()));
+}
+
+#[test]
+fn with_no_room_on_the_disk_the_largest_series_is_named_and_memory_stays_bounded() {
+    let bytes = summary().memory_bytes() as u64;
+    let (shelf, _) = Shelf::open(None, SLOTS as u64 * bytes, Reserve::EVERYTHING).unwrap();
+    let data = epoch(&shelf, Policy::Data, 2);
+    let index = epoch(&shelf, Policy::Index, SLOTS);
+    assert_eq!(shelf.shortage(), Some((2 * bytes, index.label.series)));
+    assert_eq!([&data, &index].map(resident), [2, SLOTS]);
+
+    let more = epoch(&shelf, Policy::Index, SLOTS);
+    assert!(shelf.resident_bytes() < SLOTS as u64 * bytes * 3 / 2);
+    assert_eq!((index.summary(0), resident(&data)), (None, 2));
+    drop((index, more));
+    assert_eq!(shelf.shortage(), None);
 }

@@ -24,6 +24,7 @@ use crate::{
     Finished, Mishap, NodeId, Owner, QueryId, Sealed, Series,
     message::{Body, Duties, FrontierName, Holdings, Orders, Piece, Report, Resume, Standing},
     peer::Context,
+    units::Tick,
 };
 
 #[derive(Debug, Default)]
@@ -35,6 +36,8 @@ pub(crate) struct Worker {
     pressure: f64,
     /// Kept apart from the assignments, because a neighbour may hear of a query first.
     requests: Requests,
+    /// Room that was made before this tick has had time to show.
+    room_shows_at: Tick,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,6 +65,9 @@ const MOST_QUERIES: usize = 64;
 /// Orders lapse after this many ticks unless they are repeated. That is long enough for a
 /// successor to find the work of a dead coordinator still under way.
 const ORDERS_LIFETIME: u64 = 100;
+
+/// Summaries are freed on other threads, so room that is made takes this many ticks to show.
+const FREEING_TIME: u64 = 3;
 
 /// How many queries of a kind a node can have at once.
 pub(crate) fn places_for(is_cold: bool, is_wide: bool) -> usize {
@@ -218,6 +224,24 @@ impl Worker {
         self.schedule_builds(context);
     }
 
+    pub(crate) fn make_room(&mut self, bytes: u64, largest: Series, context: &mut Context) {
+        let is_awaited = self.awaited();
+        let has_evicted = self.stock.evict_bytes(bytes, is_awaited, context);
+        if !has_evicted && context.now < self.room_shows_at {
+            return;
+        }
+        self.room_shows_at = Tick(context.now.0 + FREEING_TIME);
+        self.replays.forget_idle_work(largest);
+        let suspects = self.assignments.values_mut().filter(|one| one.job.series == largest);
+        if let Some(culprit) =
+            suspects.max_by_key(|one| one.instructions()).filter(|_| !has_evicted)
+        {
+            culprit.fail_for_want_of_room();
+            culprit.advance(&mut self.stock, &mut self.requests, context);
+            culprit.report(&self.stock, &self.replays, context);
+        }
+    }
+
     pub(crate) fn finish(&mut self, finished: Finished, context: &mut Context) {
         let Some((series, span)) =
             self.replays.finish(finished.id, finished.outcome.is_ok(), context)
@@ -302,10 +326,14 @@ impl Worker {
     }
 
     fn evict(&mut self, context: &mut Context) {
-        let wanted = self.wanted();
-        let is_awaited =
-            |(series, span): Key| wanted.iter().any(|key| key.0 == series && key.1.includes(span));
+        let is_awaited = self.awaited();
         self.stock.evict(is_awaited, context);
+    }
+
+    /// Picks the pieces of epochs that are wanted and not yet whole.
+    fn awaited(&self) -> impl Fn(Key) -> bool + use<> {
+        let wanted = self.wanted();
+        move |(series, span)| wanted.iter().any(|key| key.0 == series && key.1.includes(span))
     }
 
     fn schedule_builds(&mut self, context: &mut Context) {

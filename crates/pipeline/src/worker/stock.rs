@@ -94,9 +94,31 @@ impl Stock {
     /// `is_awaited` picks the pieces of epochs that are wanted and not yet whole.
     pub(super) fn evict(&mut self, is_awaited: impl Fn(Key) -> bool, context: &mut Context) {
         let budget = context.limits.summary_bytes;
-        if self.bytes <= budget {
-            return;
+        if self.bytes > budget {
+            self.evict_unused(self.bytes - budget, budget / 100 * RESERVE, is_awaited, context);
         }
+    }
+
+    /// Whatever the budget. Says whether there was anything to evict.
+    pub(super) fn evict_bytes(
+        &mut self,
+        bytes: u64,
+        is_awaited: impl Fn(Key) -> bool,
+        context: &mut Context,
+    ) -> bool {
+        let before = self.bytes;
+        self.evict_unused(bytes, 0, is_awaited, context);
+        self.bytes < before
+    }
+
+    fn evict_unused(
+        &mut self,
+        bytes: u64,
+        spared_bytes: u64,
+        is_awaited: impl Fn(Key) -> bool,
+        context: &mut Context,
+    ) {
+        let goal = self.bytes.saturating_sub(bytes);
         let mut unused: Vec<(Key, f64, u64)> = (self.pieces.iter())
             .filter(|(key, piece)| Arc::strong_count(&piece.sealed) == 1 && !is_awaited(**key))
             .map(|(&key, piece)| (key, piece.worth, piece.sealed.bytes()))
@@ -104,7 +126,7 @@ impl Stock {
         unused.sort_by(|one, other| one.1.total_cmp(&other.1));
         let mut unused_bytes: u64 = unused.iter().map(|piece| piece.2).sum();
         for (key, worth, bytes) in unused {
-            if self.bytes <= budget || unused_bytes <= budget / 100 * RESERVE {
+            if self.bytes <= goal || unused_bytes <= spared_bytes {
                 break;
             }
             unused_bytes -= bytes;

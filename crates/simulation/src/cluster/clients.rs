@@ -193,7 +193,9 @@ impl Cluster {
             Failure::Superseded => owner.fence < fence,
             Failure::Recording(_) => false,
             Failure::Unavailable(_) => failed_tasks >= EXCUSES,
-            Failure::OverBudget(_) => failed_tasks + count(&["fault: summary lost"]) >= EXCUSES,
+            Failure::OverBudget(_) => {
+                failed_tasks + count(&["fault: summary lost", "fault: no room"]) >= EXCUSES
+            }
             Failure::Crashed(_) => failed_tasks >= EXCUSES || count(&["fault: crash"]) >= EXCUSES,
         };
         assert!(is_excused, "failure: nothing excuses this end of {owner:?}: {failure}");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_pipeline::NodeId;
+use contrail_pipeline::{NodeId, Series};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Cluster, Event};
@@ -27,6 +27,8 @@ pub enum Fault {
     /// It is told of a random part of all the members that there have ever been.
     FalseMembers(NodeId),
     LoseSummary(NodeId),
+    /// This many bytes of its summaries fit nowhere, and that series has the most.
+    Shortage(NodeId, u64, Series),
     Weather(Weather),
 }
 
@@ -56,6 +58,9 @@ impl Cluster {
                 if let Some(stored) = held.choose(&mut self.random) {
                     stored.spoil(&mut self.random);
                 }
+            }
+            Fault::Shortage(id, bytes, largest) => {
+                self.with_peer(id, |peer| peer.make_room(bytes, largest));
             }
             Fault::Weather(weather) => self.network.weather = weather,
         }
@@ -121,6 +126,7 @@ impl Fault {
             Fault::Cut { cut: Cut::BulkLane, .. } => "fault: bulk lane cut",
             Fault::FalseMembers(_) => "fault: false list of members",
             Fault::LoseSummary(_) => "fault: summary lost",
+            Fault::Shortage(..) => "fault: no room",
             Fault::Weather(_) => "fault: change of weather",
         }
     }

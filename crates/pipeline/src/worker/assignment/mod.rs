@@ -48,6 +48,7 @@ enum Purpose {
 const REMIND_AFTER: u64 = 5;
 /// Sealing an epoch again and again would never end if there is nowhere to keep it.
 const MOST_LOSSES: u32 = 3;
+const NO_ROOM: &str = "its summaries fit neither in memory nor on the disk";
 
 impl Assignment {
     pub(super) fn new(
@@ -81,6 +82,10 @@ impl Assignment {
     /// The epochs that have to be replayed, most urgent first.
     pub(super) fn unsealed(&self) -> &[Span] {
         &self.unsealed
+    }
+
+    pub(super) fn instructions(&self) -> u64 {
+        self.epochs.iter().map(|epoch| epoch.order.span.len()).sum()
     }
 
     pub(super) fn runs(&self, task: TaskId) -> bool {
@@ -165,8 +170,7 @@ impl Assignment {
                 stock.discard((job.series, span), &trail.sealed);
                 epoch.losses += 1;
                 if epoch.losses.is_multiple_of(MOST_LOSSES) {
-                    let reason = "its summaries fit neither in memory nor on the disk";
-                    epoch.failure = Some(Failure::OverBudget(reason.into()));
+                    epoch.failure = Some(Failure::OverBudget(NO_ROOM.into()));
                 }
             }
             Err(Mishap::Failed(failure)) => {
@@ -180,6 +184,14 @@ impl Assignment {
         if let Some(epoch) = self.epoch_mut(span) {
             epoch.failure = Some(failure);
         }
+    }
+
+    /// The coordinator tries the epochs on other workers, which may have more room.
+    pub(super) fn fail_for_want_of_room(&mut self) {
+        for epoch in &mut self.epochs {
+            epoch.failure = Some(Failure::OverBudget(NO_ROOM.into()));
+        }
+        self.touch_all();
     }
 
     pub(super) fn remind_coordinator(
