@@ -1,13 +1,15 @@
 //! What is left of a query once it has ended.
 
-use contrail_api::ErrorCode;
+use contrail_api::{ErrorCode, QueryState};
+use contrail_launcher::testing::TestCluster;
 use contrail_settings::Limits;
 use contrail_store::Gateways;
-use object_store::ObjectStoreExt;
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::Value;
 
 use crate::api::code;
-use crate::harness::{Site, assert_answer, echo, ended, eventually, within_limit};
+use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually, within_limit};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_ended_query_leaves_a_log_and_an_answer() {
@@ -41,6 +43,31 @@ async fn an_answer_outlives_its_recording_until_it_is_lost_too(
     store.delete(&format!("answers/{id}/000001").into()).await.unwrap();
     let answer = within_limit("the error", site.through(1).answer(id)).await;
     assert_eq!(code(answer.map(|text| text.len())), ErrorCode::AnswerLost);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_vouched_answer_that_cannot_be_computed_again_is_lost_and_not_failed() {
+    let site = Site::start(1).await;
+    let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
+    ended(&site.client, &site.client.submit(&recording, &query).await.unwrap().id).await;
+    site.on(GATEWAYS, TestCluster::pause);
+    let id = site.client.submit(&recording, &query).await.unwrap().id;
+    assert_answer(&site.client, &id, &expected).await;
+    site.on(&["node-0"], TestCluster::kill);
+    site.on(GATEWAYS, TestCluster::resume);
+
+    let settings = site.cluster.node_settings(0).unwrap();
+    std::fs::remove_dir_all(settings.data.join("chunks")).unwrap();
+    let store = Gateways::connect(&settings.store).unwrap();
+    for object in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        if object.location.as_ref().contains("/chunks/") {
+            store.put(&object.location, "damage".into()).await.unwrap();
+        }
+    }
+    site.on(&["node-0"], TestCluster::start);
+    let answer = within_limit("the error", site.client.answer(&id)).await;
+    assert_eq!(code(answer.map(|text| text.len())), ErrorCode::AnswerLost);
+    assert_eq!(site.client.status(&id).await.unwrap().state, QueryState::Done);
 }
 
 #[tokio::test(flavor = "multi_thread")]

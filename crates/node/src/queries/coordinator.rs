@@ -132,6 +132,8 @@ impl Coordinator {
         };
         match stop {
             Stop::Answered { summary, index } => self.finish(Ok(summary), Some(&index)).await,
+            // Its user has been promised an answer, so other nodes get a try.
+            Stop::Failed(error) if self.record().is_owed_another_try() => self.suffer(error).await,
             Stop::Failed(error) => self.finish(Err(error), None).await,
             Stop::Setback(error) => self.suffer(error).await,
             Stop::LetGo => self.let_go().await,
@@ -169,7 +171,7 @@ impl Coordinator {
         if record.ending.as_ref().is_some_and(|first| first.outcome.as_ref() != Ok(&summary))
             || record.vouched.as_ref().is_some_and(|first| *first != summary)
         {
-            let problem = "the answer was lost, and computing it again gave a different one";
+            let problem = "it differs from the first answer";
             return Err(Stop::Failed(ApiError::new(ErrorCode::Internal, problem)));
         }
         self.attempt.enter(Phase::Complete(summary.clone()));
@@ -252,7 +254,7 @@ impl Coordinator {
             metrics.count_ending(record.state());
             metrics.measure(&progress, Duration::from_millis(milliseconds));
         }
-        self.attempt.enter(Phase::Ended(outcome));
+        self.attempt.enter(Phase::Ended(outcome.map_err(|error| record.told_to_readers(error))));
     }
 
     async fn suffer(&self, error: ApiError) {

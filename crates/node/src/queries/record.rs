@@ -2,7 +2,9 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use contrail_api::{AnswerSummary, ApiError, Progress, QueryFilter, QueryState, QueryStatus, Spec};
+use contrail_api::{
+    AnswerSummary, ApiError, ErrorCode, Progress, QueryFilter, QueryState, QueryStatus, Spec,
+};
 use contrail_engine::QueryId;
 use contrail_peers::{Member, PeerId};
 use contrail_query::Query;
@@ -14,6 +16,8 @@ use serde::{Deserialize, Serialize};
 pub(super) const DEATHS_TO_SUSPECT: usize = 3;
 pub(super) const DEATHS_TO_FAIL: usize = 6;
 const LOST_COORDINATORS_MAX: usize = 4 * DEATHS_TO_FAIL;
+/// How many setbacks a query that can only end as done may have before a failure is believed.
+const SECOND_TRIES_MAX: u32 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -59,7 +63,7 @@ pub(super) struct Troubles {
     holder: Option<PeerId>,
     /// Earlier ones that did not.
     lost: Vec<PeerId>,
-    /// Attempts that ended because the store was out of reach.
+    /// Attempts that ended in a way that the next may not, as when the store is out of reach.
     pub(super) setbacks: u32,
     furthest: Advance,
 }
@@ -122,6 +126,20 @@ impl Record {
             unix_milliseconds: unix_milliseconds(),
         });
         Record { repairing: false, troubles: Troubles::default(), ..self }
+    }
+
+    pub(super) fn is_owed_another_try(&self) -> bool {
+        (self.vouched.is_some() || self.repairing) && self.troubles.setbacks < SECOND_TRIES_MAX
+    }
+
+    /// A query that is done cannot fail any more. Its answer can only be lost.
+    pub(super) fn told_to_readers(&self, error: ApiError) -> ApiError {
+        if self.state() != QueryState::Done {
+            return error;
+        }
+        let reason =
+            format!("the answer is not in the store, and computing it again failed: {error}");
+        ApiError::new(ErrorCode::AnswerLost, reason)
     }
 
     pub(super) fn state(&self) -> QueryState {
@@ -193,7 +211,7 @@ impl Troubles {
 pub(super) fn state_of(outcome: &Result<AnswerSummary, ApiError>) -> QueryState {
     match outcome {
         Ok(_) => QueryState::Done,
-        Err(error) if error.code == contrail_api::ErrorCode::Cancelled => QueryState::Cancelled,
+        Err(error) if error.code == ErrorCode::Cancelled => QueryState::Cancelled,
         Err(_) => QueryState::Failed,
     }
 }
