@@ -57,11 +57,14 @@ async fn bad_requests_get_specific_errors(site: &Site, recording: &str) {
         (format!(r#"{{"recording": "{unknown}", "query": {{}}}}"#), UnknownRecording),
         (with(r#"{"sinks": [{"time": [2, 1]}]}"#), InvalidQuery),
         (with(r#"{"sinks": [], "sinks": []}"#), InvalidQuery),
-        (with(&format!("{{{}}}", " ".repeat(1 << 20))), RequestTooLarge),
     ] {
         let post = |node: &Node| node.request(Method::POST, "/v1/queries").body(body.clone());
         assert_eq!(code(site.client.json::<Value>(post).await), expected, "{body:.90}");
     }
+    let post = |node: &Node| node.request(Method::POST, "/v1/queries").body(" ".repeat(1 << 20));
+    let refusal = site.client.json::<Value>(post).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(RequestTooLarge));
+    assert!(refusal.to_string().contains("256 KiB"), "{refusal}");
     for (path, expected) in [
         ("/v1/queries/0123", UnknownQuery),
         ("/v1/queries/what/results", UnknownQuery),

@@ -1,6 +1,7 @@
 //! Extractors that refuse a request with an [`ApiError`], where axum's own would send plain text.
 
-use axum::extract::{FromRequest, FromRequestParts, Request, State};
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
@@ -11,14 +12,16 @@ use serde::de::DeserializeOwned;
 
 use super::Shared;
 
+const JSON_BYTES_MAX: u64 = 256 << 10;
+
 /// The token that the request came with.
 pub(crate) struct Caller(pub(crate) Token);
 
 /// Admits only an administrator's token.
 pub(crate) struct Administrator;
 
-/// A body, whole, within the route's `DefaultBodyLimit`.
-pub(crate) struct RawBody(pub(crate) axum::body::Bytes);
+/// A body, whole, of at most this many bytes.
+pub(crate) struct RawBody<const BYTES_MAX: u64>(pub(crate) Bytes);
 
 /// A JSON body, whatever its content type says.
 pub(crate) struct JsonBody<T>(pub(crate) T);
@@ -61,17 +64,17 @@ impl<S: Sync> FromRequestParts<S> for Administrator {
     }
 }
 
-impl<S: Send + Sync> FromRequest<S> for RawBody {
+impl<S: Send + Sync, const BYTES_MAX: u64> FromRequest<S> for RawBody<BYTES_MAX> {
     type Rejection = ApiError;
 
-    async fn from_request(request: Request, state: &S) -> Result<RawBody, ApiError> {
-        axum::body::Bytes::from_request(request, state).await.map(RawBody).map_err(|rejection| {
-            match rejection.status() {
-                StatusCode::PAYLOAD_TOO_LARGE => {
-                    ApiError::new(ErrorCode::RequestTooLarge, "the request's body is too large")
-                }
-                _ => malformed(rejection),
+    async fn from_request(mut request: Request, state: &S) -> Result<Self, ApiError> {
+        DefaultBodyLimit::max(BYTES_MAX as usize).apply(&mut request);
+        Bytes::from_request(request, state).await.map(RawBody).map_err(|rejection| {
+            if rejection.status() != StatusCode::PAYLOAD_TOO_LARGE {
+                return malformed(rejection);
             }
+            let reason = format!("the request's body is over the limit of {} KiB", BYTES_MAX >> 10);
+            ApiError::new(ErrorCode::RequestTooLarge, reason)
         })
     }
 }
@@ -80,7 +83,7 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &S) -> Result<JsonBody<T>, ApiError> {
-        let RawBody(body) = RawBody::from_request(request, state).await?;
+        let RawBody(body) = RawBody::<JSON_BYTES_MAX>::from_request(request, state).await?;
         let value = serde_json::from_slice(&body);
         value.map(JsonBody).map_err(|error| malformed(format!("the request's body: {error}")))
     }

@@ -9,7 +9,7 @@ mod tokens;
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, OriginalUri, State};
+use axum::extract::{OriginalUri, State};
 use axum::http::Method;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
@@ -21,9 +21,6 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::Node;
 use crate::service::Service;
-
-/// The limit on a request's body, where its route sets no other.
-const BODY_BYTES_MAX: usize = 256 << 10;
 
 /// Those that only a cluster has.
 type Routes = OpenApiRouter<Arc<Node>>;
@@ -82,7 +79,6 @@ fn assemble(service: Arc<dyn Service>, guarded: Router, open: Router) -> Router 
         .route("/openapi.json", get(Json(openapi())))
         .fallback(unknown_route)
         .method_not_allowed_fallback(unknown_route)
-        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
 }
 
 async fn unknown_route(method: Method, OriginalUri(uri): OriginalUri) -> ApiError {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
@@ -32,10 +32,9 @@ pub(super) fn shared_routes() -> SharedRoutes {
 
 pub(super) fn routes() -> Routes {
     let slots = Arc::new(Semaphore::new(TRANSFERS_MAX));
-    let limited = |bytes: u64, routes: Routes| routes.layer(DefaultBodyLimit::max(bytes as usize));
     let transfers = Routes::new()
-        .merge(limited(MAX_CHUNK_BYTES, Routes::new().routes(routes!(put_chunk))))
-        .merge(limited(MAX_MANIFEST_BYTES, Routes::new().routes(routes!(put_manifest))))
+        .routes(routes!(put_chunk))
+        .routes(routes!(put_manifest))
         .routes(routes!(get_chunk))
         .routes(routes!(get_manifest))
         .route_layer(axum::middleware::from_fn_with_state(slots, take_slot));
@@ -75,7 +74,7 @@ async fn put_chunk(
     State(node): State<Arc<Node>>,
     caller: Caller,
     Path((id, hash)): Path<(String, String)>,
-    RawBody(chunk): RawBody,
+    RawBody(chunk): RawBody<MAX_CHUNK_BYTES>,
 ) -> Result<StatusCode, ApiError> {
     let (upload, hash) = (parse("upload ID", &id)?, parse("chunk's hash", &hash)?);
     node.storage.catalog.put_chunk(upload, &user(caller), hash, chunk).await.map_err(refusal)?;
@@ -91,7 +90,7 @@ async fn put_manifest(
     State(node): State<Arc<Node>>,
     caller: Caller,
     Path(id): Path<String>,
-    RawBody(manifest): RawBody,
+    RawBody(manifest): RawBody<MAX_MANIFEST_BYTES>,
 ) -> Result<Json<SavedRecording>, ApiError> {
     let (upload, user) = (parse("upload ID", &id)?, user(caller));
     let entry = node.storage.catalog.finish(upload, &user, manifest).await.map_err(refusal)?;
