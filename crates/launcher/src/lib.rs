@@ -21,4 +21,5 @@ pub mod testing;
 mod tls;
 
 pub use crate::cluster_file::Role;
+pub use crate::local::host_names;
 pub use crate::process::{State, Status};

@@ -44,21 +44,25 @@ pub(crate) struct Shape {
     pub namespaces: bool,
 }
 
-/// Writes the cluster file, secrets and shares of a new local cluster.
-pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
-    let (block, first_port) = free_block(shape)?;
+/// The hosts of a cluster on one machine, each with its one role.
+pub fn host_names(nodes: usize) -> impl Iterator<Item = (Role, String)> {
     let counts = [
         (Role::Etcd, 3),
         (Role::Monitor, 3),
         (Role::Storage, 5),
         (Role::Gateway, 2),
-        (Role::Node, shape.nodes),
+        (Role::Node, nodes),
     ];
-    let names = counts
+    counts
         .into_iter()
-        .flat_map(|(role, count)| (0..count).map(move |index| (role, format!("{role}-{index}"))));
+        .flat_map(|(role, count)| (0..count).map(move |index| (role, format!("{role}-{index}"))))
+}
+
+/// Writes the cluster file, secrets and shares of a new local cluster.
+pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
+    let (block, first_port) = free_block(shape)?;
     // The first address of the block is the bridge's.
-    let hosts = names.zip(2..=u8::MAX).map(|((role, name), last)| Host {
+    let hosts = host_names(shape.nodes.into()).zip(2..=u8::MAX).map(|((role, name), last)| Host {
         address: Some(Ipv4Addr::new(block[0], block[1], block[2], last).to_string()),
         roles: [role].into(),
         namespace: shape.namespaces.then(|| format!("{}-{name}", bridge_name(block))),

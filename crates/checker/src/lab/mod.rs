@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
+pub(crate) use contrail_launcher::Role;
 pub(crate) use disk::Disk;
 pub(crate) use network::Cut;
 use network::Network;
@@ -54,15 +55,6 @@ pub(crate) struct Machine {
     pub disk: Disk,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Role {
-    Etcd,
-    Monitor,
-    Storage,
-    Gateway,
-    Node,
-}
-
 /// An entry of `contrail cluster status --json`.
 #[derive(Debug, Deserialize)]
 struct Process {
@@ -87,21 +79,10 @@ impl Lab {
             shape.cores_per_node * 2,
             lab.folder.join("logs"),
         );
-        let counts = [
-            (Role::Etcd, 3),
-            (Role::Monitor, 3),
-            (Role::Storage, 5),
-            (Role::Gateway, 2),
-            (Role::Node, shape.nodes),
-        ];
-        for (role, index) in
-            counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
-        {
-            let word = format!("{role:?}").to_lowercase();
-            let name = format!("{word}-{index}");
+        for (role, name) in contrail_launcher::host_names(shape.nodes) {
             let address = lab.network.add_host(&name)?;
             let disk = Disk::new(lab.folder.join("disks").join(&name), shape.isolated)?;
-            writeln!(text, "[[host]]\nname = '{name}'\naddress = '{address}'\nroles = ['{word}']")?;
+            writeln!(text, "[[host]]\nname = '{name}'\naddress = '{address}'\nroles = ['{role}']")?;
             writeln!(text, "resources.data = {:?}", disk.folder)?;
             if let Some(namespace) = lab.network.namespace(&name) {
                 writeln!(text, "namespace = '{namespace}'")?;
