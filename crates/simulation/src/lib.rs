@@ -9,6 +9,7 @@
 //! starts with the kind of promise: `exactness`, `progress`, `failure`, `leak` or `limit`.
 //! [`storm`], [`recovery`] and [`crowd`] drive one at random, and the tests drive one by hand.
 
+mod burst;
 mod cluster;
 mod crowd;
 mod network;
@@ -20,6 +21,7 @@ mod tally;
 mod timing;
 mod workshop;
 
+pub use burst::{Burst, burst};
 pub use cluster::{Cluster, Ending, Fault, Pace};
 pub use crowd::crowd;
 pub use network::{Cut, Weather};

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use contrail_simulation::{
-    Broken, Hindrance, Shape, Victim, beside_index, crowd, hindered, recovery, run_seeds, storm,
-    under_load,
+    Broken, Burst, Hindrance, Shape, Victim, beside_index, burst, crowd, hindered, recovery,
+    run_seeds, storm, under_load,
 };
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
@@ -23,6 +23,9 @@ struct Arguments {
     /// Time 3e12 instructions on 800 cores, in place of 1e11 on 32.
     #[arg(long)]
     large: bool,
+    /// How many nodes a burst has, if not as many as one query can use. The run keeps its length.
+    #[arg(long)]
+    nodes: Option<usize>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -49,11 +52,21 @@ enum Scenario {
     FullLoad,
     /// The waits when they come three times as fast.
     TripleLoad,
+    /// The waits of 50 queries in a minute on three cold recordings, with a failure every 30 s.
+    Burst,
+    /// The same with three times the queries.
+    TripleBurst,
+    /// The same with three times the queries and three times the recordings.
+    OverloadBurst,
+    /// The waits of 300 queries in six minutes on three recordings, with a failure every 30 s.
+    LongBurst,
 }
 
 fn main() -> ExitCode {
-    let Arguments { scenario, seed, seeds, large } = Arguments::parse();
+    let Arguments { scenario, seed, seeds, large, nodes } = Arguments::parse();
     let shape = if large { Shape::LARGE } else { Shape::SMALL };
+    let design_case = Burst { nodes: nodes.unwrap_or(shape.nodes), ..Burst::design_case(shape) };
+    let tripled = Burst { queries: 150, ..design_case };
     if seeds > 1 {
         std::panic::set_hook(Box::new(|_| ()));
     }
@@ -69,6 +82,12 @@ fn main() -> ExitCode {
         Scenario::BesideIndex => beside_index(seed, shape),
         Scenario::FullLoad => under_load(seed, shape, 1.0, 40),
         Scenario::TripleLoad => under_load(seed, shape, 3.0, 120),
+        Scenario::Burst => burst(seed, design_case),
+        Scenario::TripleBurst => burst(seed, tripled),
+        Scenario::OverloadBurst => burst(seed, Burst { recordings: 9, ..tripled }),
+        Scenario::LongBurst => {
+            burst(seed, Burst { queries: 300, period: 6 * design_case.period, ..design_case })
+        }
     });
     print!("{tally}");
     for Broken { seed, promise } in &broken {

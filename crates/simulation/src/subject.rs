@@ -4,7 +4,7 @@ use std::{rc::Rc, sync::Arc};
 
 use contrail_machine::{Event, InstructionCount, Span};
 use contrail_pipeline::{Extent, Job, Layout, Sealed, Series};
-use contrail_query::{Policy, Query, Row, Selector};
+use contrail_query::{Policy, Query, Range, Row, Selector, Term};
 use contrail_testkit::{Guest, History, random_query};
 use rand::{Rng, rngs::StdRng};
 
@@ -110,6 +110,27 @@ impl Subject {
     pub fn whole_question(self: &Rc<Self>, policy: Policy, strategy: Strategy) -> Question {
         self.question(Query { policy, ..Query::default() }, strategy, [0; 2])
             .expect("some output depends on some input")
+    }
+
+    /// The inputs and the outputs that lie in two parts of the run, each given as fractions of it.
+    /// A part that has no event gets the nearest one. `None` if no source comes before a sink.
+    pub(crate) fn question_between(
+        self: &Rc<Self>,
+        [sources, sinks]: [[f64; 2]; 2],
+        policy: Policy,
+        strategy: Strategy,
+    ) -> Option<Question> {
+        let select = |events: &[Event], part: [f64; 2]| {
+            let [first, last] = part.map(|fraction| {
+                let at = InstructionCount((fraction * self.instructions() as f64) as u64);
+                let index = events.partition_point(|event| event.instruction < at);
+                events[index.min(events.len() - 1)].number.0
+            });
+            Selector { terms: vec![Term { events: Range { first, last }, ..Term::EVERYTHING }] }
+        };
+        let sources = select(&self.history.inputs, sources);
+        let sinks = select(&self.history.outputs, sinks);
+        self.question(Query { sources, sinks, policy, ..Query::default() }, strategy, [0; 2])
     }
 
     pub fn random_question(self: &Rc<Self>, random: &mut StdRng, policy: Policy) -> Question {

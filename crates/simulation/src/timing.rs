@@ -53,7 +53,7 @@ impl Shape {
         self.nodes as u32 * self.cores_per_node
     }
 
-    fn instructions(self) -> u64 {
+    pub(crate) fn instructions(self) -> u64 {
         INSTRUCTIONS_PER_CORE * u64::from(self.cores()).max(self.checkpoints / 4)
     }
 

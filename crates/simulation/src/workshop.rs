@@ -18,6 +18,8 @@ use rand::{Rng, rngs::StdRng};
 pub(crate) struct Stored {
     pub(crate) series: Series,
     pub(crate) span: Span,
+    /// Not the true size, which follows how the logger's buffers happened to grow before.
+    pub(crate) bytes: u64,
     /// Each with whether it has gone bad.
     summaries: Vec<(Arc<Summary>, AtomicBool)>,
 }
@@ -56,7 +58,7 @@ impl Stored {
             }
         });
         MEMORY.set(Some(machine.memory));
-        Stored { series, span, summaries }
+        Stored { series, span, bytes: span.len(), summaries }
     }
 
     pub(crate) fn spoil(&self, random: &mut StdRng) {
@@ -69,9 +71,8 @@ impl Sealed for Stored {
         self.summaries.len()
     }
 
-    /// Not the true size, which follows how the logger's buffers happened to grow before.
     fn bytes(&self) -> u64 {
-        self.span.len()
+        self.bytes
     }
 
     fn summary(&self, index: usize) -> Option<Arc<Summary>> {

@@ -19,6 +19,8 @@ pub(super) struct Client {
     /// Deposed coordinators run on, until they find out or the query ends.
     readers: BTreeMap<Fence, Reader>,
     ending: Option<Ending>,
+    /// From submission to the answer.
+    wait: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +56,7 @@ impl Cluster {
             fence: Fence(0),
             readers: BTreeMap::new(),
             ending: None,
+            wait: None,
         });
         self.coordinate(node, Owner { query, fence: Fence(0) }, Admission::Ask);
         query
@@ -82,6 +85,11 @@ impl Cluster {
 
     pub fn ending(&self, query: QueryId) -> Option<Ending> {
         self.clients[query.0 as usize].ending.clone()
+    }
+
+    /// `None` unless it has been answered.
+    pub fn wait(&self, query: QueryId) -> Option<Duration> {
+        self.clients[query.0 as usize].wait
     }
 
     /// As its rightful coordinator sees it, while that lives.
@@ -222,6 +230,7 @@ impl Cluster {
         if ending == Ending::Answered {
             let wait = self.now - self.client(query).submitted_at;
             self.tally.time("from submission to the answer", wait);
+            self.client(query).wait = Some(wait);
         }
         let client = self.client(query);
         client.ending = Some(ending);

@@ -64,6 +64,13 @@ pub struct Pace {
     /// These two are exact.
     pub restore: Duration,
     pub seal: Duration,
+    /// Sealing also takes this part of the time that the logging took.
+    pub seal_share: f64,
+    /// How many times faster plain replay is than logging.
+    pub plain_speedup: f64,
+    /// Under `index`, logging takes this many times as long, and so does each second's sealing. Its
+    /// summaries are as much larger.
+    pub index_factor: u32,
     pub step: Duration,
     /// For a client to come back for more rows.
     pub read: Duration,
@@ -116,6 +123,9 @@ impl Default for Pace {
             best_luck: 0.3,
             restore: Duration::ZERO,
             seal: Duration::ZERO,
+            seal_share: 0.0,
+            plain_speedup: 2.5,
+            index_factor: 1,
             step: millis(5),
             read: millis(1),
             news: millis(50),
@@ -164,6 +174,12 @@ impl Cluster {
 
     pub fn living(&self) -> Vec<NodeId> {
         self.nodes.keys().copied().collect()
+    }
+
+    /// The living that are not paused.
+    pub fn awake(&self) -> Vec<NodeId> {
+        let awake = self.nodes.iter().filter(|(_, node)| node.paused_until <= self.now);
+        awake.map(|(&id, _)| id).collect()
     }
 
     pub fn load(&self, node: NodeId) -> Load {

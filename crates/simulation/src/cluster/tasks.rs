@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use contrail_machine::{InstructionCount, Span};
 use contrail_pipeline::{Build, Failure, Finished, Mishap, NodeId, Sealed, Series, Step};
+use contrail_query::Policy;
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Cluster, Event, Fault};
@@ -37,8 +38,6 @@ pub(crate) struct Begun {
 /// How often a replay shows its progress, and sees whether it is still wanted.
 const SLICE: Duration = Duration::from_millis(50);
 const LEAST_SLICES: u64 = 8;
-/// As measured on the routing server.
-const PLAIN_SPEEDUP: f64 = 2.5;
 
 impl Cluster {
     pub(super) fn start_replay(&mut self, id: NodeId, build: Build) {
@@ -60,6 +59,7 @@ impl Cluster {
         let luck = self.random.random_range(self.pace.best_luck..=1.0);
         let pace = self.pace.replay.mul_f64(luck / instructions as f64);
         let restore = self.pace.restore * node.slowness;
+        self.tally.add("core-milliseconds of replay", restore.as_millis() as usize);
         let replay = Replay { build, pace, stage: Stage::Reaching(checkpoint) };
         self.schedule(restore, id, Event::Replay(replay));
     }
@@ -77,6 +77,7 @@ impl Cluster {
             }
             Stage::Reaching(now) => {
                 let (time, stage) = self.next_stage(&replay, now, self.nodes[&id].slowness);
+                self.tally.add("core-milliseconds of replay", time.as_millis() as usize);
                 return self.schedule(time, id, Event::Replay(Replay { stage, ..replay }));
             }
         };
@@ -98,10 +99,12 @@ impl Cluster {
     ) -> (Duration, Stage) {
         let Build { series, span, ref control, .. } = replay.build;
         if control.ends_at(now) {
-            return (self.pace.seal * slowness, Stage::Sealing);
+            let logged = (now.0 - span.start.0) as f64 * self.factor(series).powi(2);
+            let time = self.pace.seal + replay.pace.mul_f64(logged * self.pace.seal_share);
+            return (time * slowness, Stage::Sealing);
         }
         let (limit, effort) = match now < span.start {
-            true => (span.start, 1.0 / PLAIN_SPEEDUP),
+            true => (span.start, 1.0 / self.pace.plain_speedup),
             false => (span.end, self.effort(series, now)),
         };
         let pace = replay.pace.mul_f64(effort) * slowness;
@@ -115,7 +118,11 @@ impl Cluster {
         let covers = |(dear, span, _): &&(Series, Span, f64)| {
             *dear == series && (span.start..span.end).contains(&at)
         };
-        self.dear.iter().find(covers).map_or(1.0, |&(_, _, effort)| effort)
+        self.dear.iter().find(covers).map_or(1.0, |&(_, _, effort)| effort) * self.factor(series)
+    }
+
+    fn factor(&self, series: Series) -> f64 {
+        if series.policy == Policy::Index { self.pace.index_factor.into() } else { 1.0 }
     }
 
     pub(super) fn start_step(&mut self, id: NodeId, step: Step) {
@@ -140,7 +147,9 @@ impl Cluster {
         }
         let guest = &self.subject(build.series).guest.clone();
         let span = build.control.span();
-        let stored = Arc::new(Stored::seal(guest, build.series, span, &mut self.random));
+        let mut stored = Stored::seal(guest, build.series, span, &mut self.random);
+        stored.bytes *= self.factor(build.series) as u64;
+        let stored = Arc::new(stored);
         self.trace(format_args!("{id} seals {span}"));
         self.tally.add("epochs sealed", 1);
         self.tally.add("replays cut short", usize::from(span != build.span));
