@@ -24,6 +24,7 @@ use crate::{
     failure,
     meter::{Meter, thread_cpu},
     pool::Pool,
+    priority::Priority,
     run::Watcher,
     shelf::Shelf,
     workshop::Workshop,
@@ -37,7 +38,8 @@ pub(crate) struct Driver {
     watchers: Mutex<HashMap<Owner, Arc<Watcher>>>,
     transport: Arc<dyn Transport>,
     workshop: Arc<Workshop>,
-    pool: Pool,
+    /// For urgent steps, and for the others.
+    pools: [Pool; 2],
     meter: Arc<Meter>,
     runtime: Handle,
 }
@@ -48,9 +50,6 @@ const SUMMARY_SHARE: u64 = 30;
 /// Past the first, caches are emptied. Past the second, steps fail.
 const SHED_AT: u64 = 85;
 const FULL_AT: u64 = 93;
-
-/// Replays and wide steps fill every core, and must not delay heartbeats or the hops of warm queries.
-const BULK_NICENESS: i32 = 10;
 
 impl Driver {
     pub(crate) fn start(
@@ -78,6 +77,7 @@ impl Driver {
         let driver = Arc::new(Driver {
             workshop: Arc::new(Workshop::new(
                 share(REPLAY_SHARE),
+                config.memory_bytes,
                 cores,
                 shelf.clone(),
                 meter.clone(),
@@ -88,7 +88,10 @@ impl Driver {
             peer: Mutex::new(peer),
             watchers: Mutex::default(),
             transport,
-            pool: Pool::new(cores, meter.clone())?,
+            pools: [
+                Pool::new(cores, Priority::UrgentStep, meter.clone())?,
+                Pool::new(cores, Priority::Step, meter.clone())?,
+            ],
             meter,
             runtime: Handle::current(),
         });
@@ -154,11 +157,11 @@ impl Driver {
     fn run_steps(self: Arc<Self>, first: Step) {
         let mut next = Some(first);
         while let Some(step) = next.take() {
-            let (id, name, is_bulk_work) = (step.id, step.name(), step.is_bulk_work());
-            let helpers = self.pool.helpers();
+            let (id, name, is_urgent) = (step.id, step.name(), step.is_urgent);
+            let helpers = self.pools[usize::from(!is_urgent)].helpers();
             let run = || step.run(&|| self.is_out_of_memory(), &helpers);
             let timed = || guarded(id, || self.meter.time(name, run));
-            let mut finished = if is_bulk_work { at_low_priority(id, timed) } else { timed() };
+            let mut finished = if is_urgent { timed() } else { at_low_priority(id, timed) };
             finished.cpu += helpers.cpu();
             let ((), mut effects) = self.consult(|peer| peer.finish(finished));
             let is_on_chain =
@@ -183,7 +186,7 @@ impl Driver {
                     library.open(RecordingId(build.series.recording)).await.map_err(failure)?;
                 let (sender, receiver) = oneshot::channel();
                 let replay = move || {
-                    lower_priority();
+                    Priority::of_replay(build.series.policy).adopt();
                     _ = sender.send(guarded(id, || match workshop.build(&recording, &build) {
                         Ok(sealed) => Finished::sealed(id, sealed),
                         Err(mishap) => Finished::with_mishap(id, mishap),
@@ -258,15 +261,9 @@ fn tick(driver: &Weak<Driver>, mut habit: Habit) {
     }
 }
 
-/// A thread cannot regain its priority and passes it on to those that it starts, so each task has
-/// its own, which does nothing else.
-fn lower_priority() {
-    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BULK_NICENESS);
-}
-
 fn at_low_priority(id: TaskId, task: impl FnOnce() -> Finished + Send) -> Finished {
     let lowered = || {
-        lower_priority();
+        Priority::Step.adopt();
         task()
     };
     let outcome = thread::scope(|scope| {

@@ -6,8 +6,10 @@
 
 mod allocator;
 mod driver;
+mod lender;
 mod meter;
 mod pool;
+mod priority;
 mod run;
 mod shelf;
 mod workshop;

@@ -15,6 +15,7 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use crate::{
     driver::lock,
     meter::{Meter, thread_cpu},
+    priority::Priority,
 };
 
 pub(crate) struct Pool {
@@ -40,10 +41,11 @@ struct Borrowed<'a> {
 const LEAST_RUNS_PER_THREAD: usize = 16_384;
 
 impl Pool {
-    pub(crate) fn new(cores: u32, meter: Arc<Meter>) -> io::Result<Pool> {
+    pub(crate) fn new(cores: u32, priority: Priority, meter: Arc<Meter>) -> io::Result<Pool> {
         // The step's own thread takes one core.
         let others = cores as usize - 1;
         let builder = ThreadPoolBuilder::new().num_threads(others.max(1));
+        let builder = builder.start_handler(move |_| priority.adopt());
         let threads = builder.thread_name(|_| "helper".into()).build().map_err(io::Error::other)?;
         Ok(Pool { threads, idle: AtomicUsize::new(others), meter })
     }

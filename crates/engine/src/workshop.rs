@@ -1,45 +1,31 @@
 //! Replays epochs into summaries, within a budget of memory.
 
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::Arc;
 
 use contrail_epoch::{EventTooLarge, Logger};
 use contrail_jit::Native;
 use contrail_machine::{InstructionCount, Memory};
-use contrail_pipeline::{Build, Failure, Mishap, Sealed, TICK};
+use contrail_pipeline::{Build, Failure, Mishap, Sealed};
 use contrail_recording::{Recording, Replay};
 
-use crate::{driver::lock, failure, meter::Meter, shelf::Shelf};
+use crate::{
+    failure,
+    lender::{Lender, Loan, Slack},
+    meter::Meter,
+    shelf::Shelf,
+};
 
-#[derive(Debug)]
 pub(crate) struct Workshop {
     budget_bytes: u64,
     cores: u32,
-    benches: Mutex<Benches>,
-    bench_freed: Condvar,
+    lender: Lender<Bench>,
     shelf: Arc<Shelf>,
     meter: Arc<Meter>,
 }
 
-#[derive(Debug, Default)]
-struct Benches {
-    /// Kept between replays, because the first touch of fresh memory is slow.
-    idle: Vec<Bench>,
-    /// What the replays under way may use.
-    lent_bytes: u64,
-}
-
-#[derive(Debug)]
 struct Bench {
     memory: Memory,
     logger: Logger,
-    /// The most that it may have touched.
-    bytes: u64,
-}
-
-/// A replay's claim on the budget.
-struct Loan<'a> {
-    workshop: &'a Workshop,
-    bytes: u64,
 }
 
 /// Why a replay gave no summary.
@@ -55,18 +41,14 @@ const LEAST_GRAPH_BYTES: u64 = 8 << 20;
 impl Workshop {
     pub(crate) fn new(
         budget_bytes: u64,
+        limit_bytes: u64,
         cores: u32,
         shelf: Arc<Shelf>,
         meter: Arc<Meter>,
     ) -> Workshop {
-        Workshop {
-            budget_bytes,
-            cores,
-            benches: Mutex::default(),
-            bench_freed: Condvar::new(),
-            shelf,
-            meter,
-        }
+        let gauge = meter.clone();
+        let slack = move || Slack::new(gauge.resident_bytes(), limit_bytes, cores);
+        Workshop { budget_bytes, cores, lender: Lender::new(budget_bytes, slack), shelf, meter }
     }
 
     /// When memory is short for all the cores, fewer replays run at once.
@@ -113,19 +95,18 @@ impl Workshop {
         bytes: u64,
     ) -> Result<Arc<dyn Sealed>, Setback> {
         let graph_bytes = (bytes - recording.memory_needed()) as usize;
-        let (loan, Bench { memory, mut logger, .. }) = self.borrow(bytes, build)?;
+        let (loan, reused) = self.lender.lend(bytes, &build.control)?;
+        let Bench { memory, mut logger } = reused.map_or_else(Bench::new, Ok)?;
 
-        let mut replay = self.meter.time("restore", || restore(recording, memory, build))?;
-        let sealed = self.seal(&mut replay, &mut logger, graph_bytes, build);
-        lock(&self.benches).idle.push(Bench { memory: replay.into_memory(), logger, bytes });
-        drop(loan);
+        let mut replay = self.meter.time("restore", || restore(recording, memory, build, &loan))?;
+        let sealed = self.seal(&mut replay, &mut logger, graph_bytes, build, &loan);
+        loan.repay(Bench { memory: replay.into_memory(), logger });
         sealed
     }
 
     /// Gives back the memory that no replay is using.
     pub(crate) fn shed(&self) {
-        let idle = std::mem::take(&mut lock(&self.benches).idle);
-        drop(idle);
+        self.lender.shed();
     }
 
     fn seal(
@@ -134,40 +115,26 @@ impl Workshop {
         logger: &mut Logger,
         graph_bytes: usize,
         build: &Build,
+        loan: &Loan<'_, Bench>,
     ) -> Result<Arc<dyn Sealed>, Setback> {
         let mut epoch = self.shelf.begin(build.series, build.span);
         while !build.control.ends_at(replay.machine().cpu.instructions) {
             logger.begin(replay.machine(), build.series.policy, graph_bytes);
-            let end = self.meter.time("log", || log(replay, logger, build))?;
+            let end = self.meter.time("log", || log(replay, logger, build, loan))?;
             let summary = self.meter.time("seal", || logger.seal(end));
             self.meter.count_sealed(summary.span.len(), summary.memory_bytes() as u64);
             epoch.push(summary);
         }
         Ok(self.shelf.finish(epoch, replay.machine().cpu.instructions))
     }
+}
 
-    fn borrow(&self, bytes: u64, build: &Build) -> Result<(Loan<'_>, Bench), Mishap> {
-        let mut benches = lock(&self.benches);
-        while benches.lent_bytes + bytes > self.budget_bytes {
-            if build.control.is_abandoned() {
-                return Err(Mishap::Abandoned);
-            }
-            benches = self.bench_freed.wait_timeout(benches, TICK).expect("no holder panics").0;
-        }
-        benches.lent_bytes += bytes;
-        let fitting = benches.idle.iter().rposition(|bench| bench.bytes <= bytes);
-        let reused = fitting.map(|index| benches.idle.remove(index));
-        let mut spare = self.budget_bytes - benches.lent_bytes;
-        let does_not_fit =
-            |bench: &mut Bench| spare.checked_sub(bench.bytes).map(|left| spare = left).is_none();
-        let surplus: Vec<Bench> = benches.idle.extract_if(.., does_not_fit).collect();
-        drop(benches);
-        drop(surplus);
-
-        let loan = Loan { workshop: self, bytes };
-        let fresh = || Memory::new().map(|memory| Bench { memory, logger: Logger::new(), bytes });
-        let bench = reused.map_or_else(fresh, Ok);
-        Ok((loan, bench.map_err(|error| over_budget(format!("no room for a guest: {error}")))?))
+impl Bench {
+    fn new() -> Result<Bench, Mishap> {
+        let memory = Memory::new();
+        let memory =
+            memory.map_err(|error| over_budget(format!("no room for a guest: {error}")))?;
+        Ok(Bench { memory, logger: Logger::new() })
     }
 }
 
@@ -177,20 +144,18 @@ impl From<Mishap> for Setback {
     }
 }
 
-impl Drop for Loan<'_> {
-    fn drop(&mut self) {
-        lock(&self.workshop.benches).lent_bytes -= self.bytes;
-        self.workshop.bench_freed.notify_all();
-    }
-}
-
 /// Replays plainly from the checkpoint before the epoch, which may be far off.
-fn restore(recording: &Recording, memory: Memory, build: &Build) -> Result<Replay, Mishap> {
+fn restore(
+    recording: &Recording,
+    memory: Memory,
+    build: &Build,
+    loan: &Loan<'_, Bench>,
+) -> Result<Replay, Mishap> {
     let start = build.span.start;
     let checkpoint = recording.checkpoints().into_iter().rfind(|&checkpoint| checkpoint <= start);
     let mut replay = recording.replay_from(checkpoint.unwrap_or(start), memory).map_err(failed)?;
     while replay.machine().cpu.instructions < start {
-        replay.run_plainly(next_stop(&replay, build)?.min(start), &mut ()).map_err(failed)?;
+        replay.run_plainly(next_stop(&replay, build, loan)?.min(start), &mut ()).map_err(failed)?;
     }
     Ok(replay)
 }
@@ -200,10 +165,11 @@ fn log(
     replay: &mut Replay,
     logger: &mut Logger,
     build: &Build,
+    loan: &Loan<'_, Bench>,
 ) -> Result<InstructionCount, Setback> {
     let native = Native::of(replay.machine().program());
     loop {
-        replay.run(next_stop(replay, build)?, &mut native.logging(logger)).map_err(failed)?;
+        replay.run(next_stop(replay, build, loan)?, &mut native.logging(logger)).map_err(failed)?;
         let now = replay.machine().cpu.instructions;
         let has_room = logger.tidy().map_err(Setback::Cramped)?;
         if build.control.ends_at(now) || !has_room {
@@ -212,11 +178,13 @@ fn log(
     }
 }
 
-fn next_stop(replay: &Replay, build: &Build) -> Result<InstructionCount, Mishap> {
-    if build.control.is_abandoned() {
-        return Err(Mishap::Abandoned);
-    }
+fn next_stop(
+    replay: &Replay,
+    build: &Build,
+    loan: &Loan<'_, Bench>,
+) -> Result<InstructionCount, Mishap> {
     let now = replay.machine().cpu.instructions;
+    loan.await_turn(now)?;
     Ok(build.control.claim(now, InstructionCount(now.0 + Logger::STRIDE)))
 }
 
@@ -253,7 +221,7 @@ mod tests {
 
         let cache = tempfile::tempdir().unwrap();
         let (shelf, _) = Shelf::open(Some(cache.path()), 1 << 30, Reserve::USUAL).unwrap();
-        let workshop = Workshop::new(1 << 30, 1, shelf.clone(), Arc::new(Meter::new()));
+        let workshop = Workshop::new(1 << 30, 2 << 30, 1, shelf.clone(), Arc::new(Meter::new()));
         let build = Build { id: TaskId::default(), series, span: asked, control };
         let _sealed = workshop.build(&recording, &build).unwrap();
         shelf.save().unwrap();

@@ -17,8 +17,8 @@ pub struct Build {
 }
 
 /// Shared between a replay and its peer, which may bring the end forward at any time, to give the
-/// rest to an idle core or to free this one. The end never falls below what the replay has claimed,
-/// so both agree on what was sealed.
+/// rest to an idle core. The end never falls below what the replay has claimed, so both agree on
+/// what was sealed.
 #[derive(Debug)]
 pub struct BuildControl(Mutex<Course>);
 
@@ -29,16 +29,36 @@ pub(crate) struct Course {
     pub(crate) reached: Option<InstructionCount>,
     claimed: InstructionCount,
     pub(crate) is_abandoned: bool,
+    pub(crate) is_suspended: bool,
 }
 
 impl BuildControl {
     pub fn new(span: Span) -> BuildControl {
-        let course = Course { span, reached: None, claimed: span.start, is_abandoned: false };
-        BuildControl(Mutex::new(course))
+        BuildControl(Mutex::new(Course {
+            span,
+            reached: None,
+            claimed: span.start,
+            is_abandoned: false,
+            is_suspended: false,
+        }))
     }
 
     pub fn is_abandoned(&self) -> bool {
         self.lock().is_abandoned
+    }
+
+    /// Its core has gone to a more urgent replay. It should wait until that is no longer so, or
+    /// until it is abandoned. If it cannot keep its memory so long, it may cut itself short.
+    pub fn is_suspended(&self) -> bool {
+        self.lock().is_suspended
+    }
+
+    pub fn suspend(&self) {
+        self.lock().is_suspended = true;
+    }
+
+    pub fn resume(&self) {
+        self.lock().is_suspended = false;
     }
 
     pub fn span(&self) -> Span {

@@ -12,6 +12,7 @@ pub struct Job {
     sources: Span,
     sinks: Span,
     strategy: Strategy,
+    is_narrow: bool,
 }
 
 /// The summaries of one recording under one policy, which all its queries can share.
@@ -61,6 +62,8 @@ enum Strategy {
 /// it is over, and then gathers each row from every epoch, so it suits only a few sinks: a
 /// handful of replies at byte grain, or some seconds' worth at event grain.
 const NARROW: u64 = 16_384;
+/// A query about no more events than this, at one of its ends, is one that somebody sits and waits for.
+const FEW_EVENTS: u64 = 16;
 
 impl Job {
     /// `None` if no source comes before a sink, so that the answer is empty.
@@ -75,7 +78,10 @@ impl Job {
             _ => Strategy::Forward,
         };
         let series = Series { recording, policy: query.policy };
-        let job = Job { series, query, sources: sources.span, sinks: sinks.span, strategy };
+        let is_narrow = sources.events.min(sinks.events) <= FEW_EVENTS
+            && strategy != Strategy::PruneThenForward;
+        let job =
+            Job { series, query, sources: sources.span, sinks: sinks.span, strategy, is_narrow };
         (!job.span().is_empty()).then_some(job)
     }
 
@@ -94,6 +100,11 @@ impl Job {
 
     pub(crate) fn is_wide(&self) -> bool {
         self.strategy == Strategy::PruneThenForward
+    }
+
+    /// Whether its answer is expected within seconds, so that its work goes before all other.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.is_narrow && self.series.policy != Policy::Index
     }
 
     /// The pass that carries identities, and finds the answer.

@@ -48,7 +48,7 @@ pub struct Limits {
 pub enum Effect {
     /// Never to the peer itself.
     Send(NodeId, Message),
-    /// At most `cores` of these are outstanding.
+    /// At most `cores` of these are outstanding and not suspended.
     Build(Build),
     Step(Step),
     /// The query may have been admitted, have failed or have more rows.

@@ -46,6 +46,8 @@ pub(crate) struct Control {
 #[derive(Debug)]
 pub struct Step {
     pub id: TaskId,
+    /// Steps that are not urgent may fill every core for long, and should give way to replays that are.
+    pub is_urgent: bool,
     pub(crate) control: Arc<Control>,
     pub(crate) work: Work,
 }
@@ -137,16 +139,6 @@ impl Step {
     /// Whether other epochs are waiting for it.
     pub fn is_on_chain(&self) -> bool {
         matches!(self.work, Work::Carry { .. } | Work::Pack(_))
-    }
-
-    /// Whether it is one of many that may fill every core for long, as replays do.
-    pub fn is_bulk_work(&self) -> bool {
-        match &self.work {
-            Work::Launch(site) | Work::Prune { site, .. } | Work::Harvest { site, .. } => {
-                site.job.is_wide()
-            }
-            Work::Carry { .. } | Work::Pack(_) => false,
-        }
     }
 
     /// `out_of_memory` is asked now and then, and fails the step when it says yes.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use contrail_simulation::{
-    Broken, Burst, Hindrance, Shape, Victim, beside_index, burst, crowd, hindered, recovery,
+    Broken, Burst, Hindrance, Rival, Shape, Victim, beside, burst, crowd, hindered, recovery,
     run_seeds, storm, under_load,
 };
 
@@ -48,6 +48,8 @@ enum Scenario {
     LatePause,
     /// What an `index` query adds to another's wait.
     BesideIndex,
+    /// What an all-to-all query adds to it.
+    BesideAllToAll,
     /// The waits when cold queries come as fast as they can be answered.
     FullLoad,
     /// The waits when they come three times as fast.
@@ -79,7 +81,8 @@ fn main() -> ExitCode {
         Scenario::SlowMachine => hindered(seed, shape, Hindrance::SlowMachine),
         Scenario::LateKill => hindered(seed, shape, Hindrance::Kill),
         Scenario::LatePause => hindered(seed, shape, Hindrance::Pause),
-        Scenario::BesideIndex => beside_index(seed, shape),
+        Scenario::BesideIndex => beside(seed, shape, Rival::Index),
+        Scenario::BesideAllToAll => beside(seed, shape, Rival::AllToAll),
         Scenario::FullLoad => under_load(seed, shape, 1.0, 40),
         Scenario::TripleLoad => under_load(seed, shape, 3.0, 120),
         Scenario::Burst => burst(seed, design_case),

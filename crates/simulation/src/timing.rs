@@ -32,6 +32,13 @@ pub enum Hindrance {
     Pause,
 }
 
+/// A cold query whose answer is less urgent than a narrow one's.
+#[derive(Clone, Copy, Debug)]
+pub enum Rival {
+    Index,
+    AllToAll,
+}
+
 const DEADLINE: Duration = Duration::from_secs(20_000);
 const HANDICAP: u32 = 10;
 const INSTRUCTIONS_PER_CORE: u64 = 200;
@@ -132,27 +139,31 @@ pub fn hindered(seed: u64, shape: Shape, hindrance: Hindrance) -> Tally {
     cluster.finish(DEADLINE)
 }
 
-/// Asks a cold `data` query of an idle cluster, and another while an `index` query has every core.
-pub fn beside_index(seed: u64, shape: Shape) -> Tally {
+/// Asks a cold narrow `data` query of an idle cluster, and another while a rival has every core.
+pub fn beside(seed: u64, shape: Shape, rival: Rival) -> Tally {
     let (mut cluster, nodes) = shape.start(seed);
     let wait_for_narrow = |cluster: &mut Cluster| {
         let question = shape.question(cluster, Policy::Data);
         let (query, submitted_at) = (cluster.submit(nodes[0], &question), cluster.now());
         cluster.run_until(DEADLINE, |cluster| cluster.ending(query).is_some());
-        assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: beside index");
+        assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: beside {rival:?}");
         cluster.now() - submitted_at
     };
     let alone = wait_for_narrow(&mut cluster);
 
-    let dear = shape.question(&mut cluster, Policy::Index);
-    cluster.dear.push((dear.job.series, Span::new(0, u64::MAX), HANDICAP.into()));
-    let query = cluster.submit(nodes[0], &dear);
-    let head_start = cluster.draw(alone * HANDICAP / 2);
+    let subject = shape.question(&mut cluster, Policy::Data).subject;
+    let (question, effort) = match rival {
+        Rival::Index => (subject.whole_question(Policy::Index, Strategy::Backward), HANDICAP),
+        Rival::AllToAll => (subject.whole_question(Policy::Data, Strategy::PruneThenForward), 1),
+    };
+    cluster.dear.push((question.job.series, Span::new(0, u64::MAX), effort.into()));
+    let query = cluster.submit(nodes[0], &question);
+    let head_start = cluster.draw(alone * effort / 2);
     cluster.run_for(head_start);
     let wait = wait_for_narrow(&mut cluster);
     cluster.tally.time("wait for each second of the ideal", wait.div_f64(alone.as_secs_f64()));
     cluster.await_endings(DEADLINE);
-    assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: the index query");
+    assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: {rival:?}");
     cluster.finish(DEADLINE)
 }
 

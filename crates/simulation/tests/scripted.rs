@@ -279,3 +279,38 @@ fn a_tiny_query_takes_one_core_from_a_long_one_and_does_not_wait() {
         tally
     });
 }
+
+#[test]
+fn an_index_query_does_not_evict_what_narrow_ones_use() {
+    check(6, |seed| {
+        let mut cluster = Cluster::new(seed);
+        cluster.pace.index_factor = 5;
+        let subject = subject(&mut cluster, 4);
+        let budget = 2 * subject.layout().instructions.0;
+        let node = cluster.start([Limits::new(2, 800, budget)])[0];
+        let mut sealed = Vec::new();
+        for policy in [Policy::Data, Policy::Index, Policy::Data] {
+            cluster.submit(node, &subject.whole_question(policy, Strategy::PruneThenForward));
+            cluster.await_endings(DEADLINE);
+            sealed.push(cluster.tally.count("epochs sealed"));
+        }
+        assert_eq!(sealed[1], sealed[2]);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn an_index_query_ends_though_narrow_ones_never_leave_a_core_idle() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1, 2);
+        let index = subject(&mut cluster, 4).whole_question(Policy::Index, Strategy::Backward);
+        let index = admit(&mut cluster, nodes[0], &index);
+        while cluster.ending(index).is_none() {
+            assert!(cluster.now() < 2 * DEADLINE, "it starves");
+            let narrow = question(&subject(&mut cluster, 4), 0);
+            admit(&mut cluster, nodes[0], &narrow);
+            cluster.run_until(DEADLINE, |cluster| cluster.running().len() < 3);
+        }
+        finish_with_answers(cluster, &[index])
+    });
+}

@@ -2,7 +2,9 @@
 
 use std::{panic::RefUnwindSafe, time::Duration};
 
-use contrail_simulation::{Hindrance, Shape, Tally, beside_index, hindered, run_seeds, under_load};
+use contrail_simulation::{
+    Burst, Hindrance, Rival, Shape, Tally, beside, burst, hindered, run_seeds, under_load,
+};
 
 fn tally(seeds: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
     let (tally, broken) = run_seeds(0..seeds, run);
@@ -38,7 +40,22 @@ fn a_false_alarm_costs_little_more_than_the_pause() {
 
 #[test]
 fn an_index_query_gives_way_to_a_narrow_one() {
-    assert_adds_at_most(20, |seed| beside_index(seed, Shape::SMALL));
+    assert_adds_at_most(20, |seed| beside(seed, Shape::SMALL, Rival::Index));
+}
+
+#[test]
+fn an_all_to_all_query_gives_way_to_a_narrow_one() {
+    assert_adds_at_most(20, |seed| beside(seed, Shape::SMALL, Rival::AllToAll));
+}
+
+#[test]
+fn a_burst_on_three_cold_recordings_is_not_refused() {
+    let shape =
+        Shape { nodes: 16, cores_per_node: 2, replay: Duration::from_secs(80), ..Shape::SMALL };
+    let tally = tally(4, |seed| burst(seed, Burst::design_case(shape)));
+    assert_eq!(tally.count("queries refused"), 0, "{tally}");
+    // Six replays of about seven seconds each are urgent, and those under `index` take a minute.
+    assert!(tally.longest("wait of a narrow query").unwrap() < Duration::from_secs(42), "{tally}");
 }
 
 #[test]

@@ -164,7 +164,7 @@ async fn a_user_has_a_share_and_may_cancel(site: &Site, recording: &str) {
 /// Far more long replays are offered at once than two nodes have room for.
 async fn a_full_cluster_is_busy(site: &Site) {
     let mut recordings = Vec::new();
-    for seed in 0..4 {
+    for seed in 0..8 {
         recordings.push(site.generate(Guest::Routing, 300_000_000, seed).await.recording.id());
     }
     let offer = async |recording, policy| {

@@ -1,5 +1,6 @@
 //! A node's work for all the queries that use it.
 
+mod admission;
 mod assignment;
 mod epoch;
 mod exchange;
@@ -12,17 +13,18 @@ use std::{
 };
 
 use contrail_machine::Span;
-use contrail_query::Policy;
 
+pub(crate) use self::admission::places_for;
 use self::{
+    admission::Pressure,
     assignment::Assignment,
     exchange::Requests,
-    replays::Replays,
+    replays::{Replays, Want},
     stock::{Key, Stock},
 };
 use crate::{
     Finished, Mishap, NodeId, Owner, QueryId, Sealed, Series,
-    message::{Body, Duties, FrontierName, Holdings, Orders, Piece, Report, Resume, Standing},
+    message::{Body, Duties, FrontierName, Orders, Piece, Report, Resume, Standing},
     peer::Context,
     units::Tick,
 };
@@ -32,8 +34,7 @@ pub(crate) struct Worker {
     assignments: BTreeMap<QueryId, Assignment>,
     stock: Stock,
     replays: Replays,
-    /// Grows with each replay that there was no room for, and fades with each that is taken on.
-    pressure: f64,
+    pressure: Pressure,
     /// Kept apart from the assignments, because a neighbour may hear of a query first.
     requests: Requests,
     /// Room that was made before this tick has had time to show.
@@ -48,35 +49,12 @@ pub struct Load {
     pub summary_bytes: u64,
 }
 
-/// Replays take turns, so this bounds how many a query waits for. Queries that share one count once.
-const MOST_REPLAYS: usize = 4;
-/// A queue is for bursts. Under lasting overload it would only stay full and make everyone wait, so
-/// it is then kept just long enough for the cores to stay busy.
-const MOST_REPLAYS_IN_OVERLOAD: usize = 2;
-/// With this fading, the pressure passes the mark when more replays are refused than are taken on.
-const PRESSURE_FADING: f64 = 0.75;
-const OVERLOAD_PRESSURE: f64 = 3.0;
-const MOST_PRESSURE: f64 = 12.0;
-/// A wide query's passes can keep every core busy, as a replay does.
-const MOST_WIDE_QUERIES: usize = 4;
-/// A warm narrow query costs a node milliseconds, so this bounds memory more than time.
-const MOST_QUERIES: usize = 64;
-
 /// Orders lapse after this many ticks unless they are repeated. That is long enough for a
 /// successor to find the work of a dead coordinator still under way.
 const ORDERS_LIFETIME: u64 = 100;
 
 /// Summaries are freed on other threads, so room that is made takes this many ticks to show.
 const FREEING_TIME: u64 = 3;
-
-/// How many queries of a kind a node can have at once.
-pub(crate) fn places_for(is_cold: bool, is_wide: bool) -> usize {
-    match (is_cold, is_wide) {
-        (true, _) => MOST_REPLAYS,
-        (false, true) => MOST_WIDE_QUERIES,
-        (false, false) => MOST_QUERIES,
-    }
-}
 
 impl Worker {
     pub(crate) fn adopt(&mut self, series: Series, span: Span, sealed: Arc<dyn Sealed>) {
@@ -88,49 +66,6 @@ impl Worker {
             queries: self.assignments.len(),
             epochs_replaying: self.replays.count(),
             ..self.stock.load()
-        }
-    }
-
-    pub(crate) fn survey(&mut self, series: Series, span: Span, wide: bool) -> Holdings {
-        let holdings = self.holdings(series, span, wide);
-        if !holdings.room_for_replay && holdings.epochs.is_empty() {
-            self.pressure = MOST_PRESSURE.min(self.pressure + 1.0);
-        }
-        holdings
-    }
-
-    fn holdings(&self, series: Series, span: Span, wide: bool) -> Holdings {
-        let assignments = || self.assignments.values();
-        let replays: BTreeSet<Series> = (assignments().filter(|one| !one.unsealed().is_empty()))
-            .map(|assignment| assignment.job.series)
-            .collect();
-        let planned = assignments().filter(|assignment| assignment.job.series == series);
-        let mut epochs: BTreeSet<Span> = (planned.flat_map(|one| one.unsealed().iter().copied()))
-            .chain(self.stock.spans(series))
-            .chain(self.replays.spans(series))
-            .collect();
-        // The first and last of a query's epochs may stick out, and should stop short of these.
-        let before = epochs.iter().map(|one| one.end).filter(|&end| end <= span.start).max();
-        let after = epochs.iter().map(|one| one.start).find(|&start| start >= span.end);
-        epochs.retain(|one| {
-            one.overlaps(span) || Some(one.end) == before || Some(one.start) == after
-        });
-        let wide_queries = assignments().filter(|assignment| assignment.job.is_wide()).count();
-        // An `index` replay gives way to the others, so it takes no room from them.
-        let is_index = |series: &Series| series.policy == Policy::Index;
-        let is_rival =
-            |other: &&Series| **other != series && (is_index(&series) || !is_index(other));
-        let rivals = replays.iter().filter(is_rival).count();
-        let is_overloaded = self.pressure > OVERLOAD_PRESSURE;
-        let places = if is_overloaded { MOST_REPLAYS_IN_OVERLOAD } else { MOST_REPLAYS };
-        Holdings {
-            epochs: epochs.into_iter().collect(),
-            is_replaying: replays.contains(&series),
-            room_for_query: self.assignments.len() < MOST_QUERIES
-                && (!wide || wide_queries < MOST_WIDE_QUERIES),
-            room_for_replay: replays.contains(&series) || rivals < places,
-            room_at_a_pinch: replays.contains(&series) || rivals <= places,
-            rivals: rivals as u32,
         }
     }
 
@@ -215,6 +150,8 @@ impl Worker {
         }
         self.replays.tick(&self.assignments.values().map(|one| one.job.series).collect());
         self.evict(context);
+        self.ease_pressure();
+        self.give_wide_queries_turns();
         for assignment in self.assignments.values_mut() {
             assignment.touch_all();
             assignment.advance(&mut self.stock, &mut self.requests, context);
@@ -298,22 +235,15 @@ impl Worker {
             (None, _) => return Err(Standing::NeedsJob),
             (Some(job), _) => job,
         };
-        if orders.refusable {
-            let holdings = self.holdings(job.series, job.span(), job.is_wide());
-            let is_sealed = |span| self.stock.has((job.series, span));
-            let is_warm = orders.epochs.iter().all(|order| is_sealed(order.span));
-            if !holdings.room_for_query || !(is_warm || holdings.room_at_a_pinch) {
-                return Err(Standing::Refused);
-            }
-            if !is_warm && !holdings.is_replaying {
-                self.pressure *= PRESSURE_FADING;
-            }
+        if orders.refusable && !self.admit(job, orders) {
+            return Err(Standing::Refused);
         }
         self.replays.learn(job.series, orders.checkpoints.clone());
         let assignment = Assignment::new(job.clone(), orders.owner, from, context);
         if let Some(replaced) = self.assignments.insert(orders.owner.query, assignment) {
             replaced.end(context);
         }
+        self.give_wide_queries_turns();
         Ok(())
     }
 
@@ -333,22 +263,25 @@ impl Worker {
     /// Picks the pieces of epochs that are wanted and not yet whole.
     fn awaited(&self) -> impl Fn(Key) -> bool + use<> {
         let wanted = self.wanted();
-        move |(series, span)| wanted.iter().any(|key| key.0 == series && key.1.includes(span))
+        move |(series, span)| {
+            wanted.iter().any(|Want { key, .. }| key.0 == series && key.1.includes(span))
+        }
     }
 
     fn schedule_builds(&mut self, context: &mut Context) {
         self.replays.schedule(&self.wanted(), &self.stock, context);
     }
 
-    /// The epochs that queries lack, each once, senior queries and urgent epochs first.
-    fn wanted(&self) -> Vec<Key> {
+    /// The epochs that queries lack, each once. Urgent queries come first, and then senior ones.
+    fn wanted(&self) -> Vec<Want> {
         let mut waiting: Vec<&Assignment> =
             self.assignments.values().filter(|one| !one.unsealed().is_empty()).collect();
-        waiting.sort_by_key(|assignment| assignment.seniority);
-        let keys = waiting
-            .iter()
-            .flat_map(|one| one.unsealed().iter().map(|&span| (one.job.series, span)));
+        waiting.sort_by_key(|assignment| (!assignment.job.is_urgent(), assignment.seniority));
+        let wants = waiting.iter().flat_map(|one| {
+            let (series, is_urgent) = (one.job.series, one.job.is_urgent());
+            one.unsealed().iter().map(move |&span| Want { key: (series, span), is_urgent })
+        });
         let mut seen = BTreeSet::new();
-        keys.filter(|&key| seen.insert(key)).collect()
+        wants.filter(|want| seen.insert(want.key)).collect()
     }
 }

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use contrail_epoch::Summary;
 use contrail_machine::Span;
+use contrail_query::Policy;
 
 use crate::{Load, Sealed, Series, peer::Context};
 
@@ -42,6 +43,9 @@ pub(super) struct Cover {
 /// However much the running queries hold, the others' summaries keep this part of the budget, in
 /// percent. Otherwise one huge query would make every recording cold.
 const RESERVE: u64 = 25;
+/// One `index` query can hold more than the whole budget. While it runs, the summaries under other
+/// policies keep this part.
+const RESERVE_BESIDE_INDEX: u64 = 85;
 
 impl Stock {
     pub(super) fn load(&self) -> Load {
@@ -94,9 +98,16 @@ impl Stock {
     /// `is_awaited` picks the pieces of epochs that are wanted and not yet whole.
     pub(super) fn evict(&mut self, is_awaited: impl Fn(Key) -> bool, context: &mut Context) {
         let budget = context.limits.summary_bytes;
-        if self.bytes > budget {
-            self.evict_unused(self.bytes - budget, budget / 100 * RESERVE, is_awaited, context);
+        if self.bytes <= budget {
+            return;
         }
+        let is_index = |key: &Key| key.0.policy == Policy::Index;
+        let (index, others): (Vec<_>, Vec<_>) = self.pieces.iter().partition(|one| is_index(one.0));
+        let other_bytes: u64 = others.iter().map(|(_, piece)| piece.sealed.bytes()).sum();
+        let spares_others = other_bytes <= budget / 100 * RESERVE_BESIDE_INDEX
+            && index.iter().any(|(key, piece)| piece.is_pinned() || is_awaited(**key));
+        let is_kept = |key| is_awaited(key) || spares_others && !is_index(&key);
+        self.evict_unused(self.bytes - budget, budget / 100 * RESERVE, is_kept, context);
     }
 
     /// Whatever the budget. Says whether there was anything to evict.
@@ -120,7 +131,7 @@ impl Stock {
     ) {
         let goal = self.bytes.saturating_sub(bytes);
         let mut unused: Vec<(Key, f64, u64)> = (self.pieces.iter())
-            .filter(|(key, piece)| Arc::strong_count(&piece.sealed) == 1 && !is_awaited(**key))
+            .filter(|(key, piece)| !piece.is_pinned() && !is_awaited(**key))
             .map(|(&key, piece)| (key, piece.worth, piece.sealed.bytes()))
             .collect();
         unused.sort_by(|one, other| one.1.total_cmp(&other.1));
@@ -139,6 +150,12 @@ impl Stock {
         let Piece { sealed, .. } = self.pieces.remove(&key)?;
         self.bytes -= sealed.bytes();
         Some(sealed)
+    }
+}
+
+impl Piece {
+    fn is_pinned(&self) -> bool {
+        Arc::strong_count(&self.sealed) > 1
     }
 }
 

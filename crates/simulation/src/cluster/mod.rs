@@ -16,7 +16,8 @@ use std::{
 use bytes::Bytes;
 use contrail_machine::Span;
 use contrail_pipeline::{
-    Effect, Limits, Load, Member, Message, NodeId, Owner, Peer, Series, Step, TICK,
+    BuildControl, Effect, Limits, Load, Member, Message, NodeId, Owner, Peer, Series, Step, TICK,
+    TaskId,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -90,7 +91,7 @@ struct Node {
     paused_until: Duration,
     /// Its tasks take this many times as long.
     slowness: u32,
-    replays: u32,
+    replays: BTreeMap<TaskId, Arc<BuildControl>>,
     stored: Vec<Weak<Stored>>,
 }
 
@@ -210,7 +211,7 @@ impl Cluster {
     pub fn finish(mut self, limit: Duration) -> Tally {
         self.await_endings(limit);
         self.run_for(LINGERING);
-        let is_idle = |node: &Node| node.replays == 0;
+        let is_idle = |node: &Node| node.replays.is_empty();
         let rests = self.run_until(limit, |cluster| cluster.nodes.values().all(is_idle));
         assert!(rests, "leak: replays go on after the last query");
         self.run_for(TICK);
@@ -235,7 +236,14 @@ impl Cluster {
         let mut peer = Peer::new(id, limits);
         let stored = saved.iter().map(Arc::downgrade).collect();
         saved.into_iter().for_each(|epoch| peer.adopt(epoch.series, epoch.span, epoch));
-        let node = Node { peer, limits, paused_until: self.now, slowness: 1, replays: 0, stored };
+        let node = Node {
+            peer,
+            limits,
+            paused_until: self.now,
+            slowness: 1,
+            replays: BTreeMap::new(),
+            stored,
+        };
         self.nodes.insert(id, node);
         self.roster.push(Member { id, cores: limits.cores });
         self.schedule_within(TICK, id, Event::Tick);
@@ -303,6 +311,10 @@ impl Cluster {
                 Effect::Wake(owner) => self.wake(id, owner),
                 Effect::Discard(_) => {}
             }
+        }
+        if let Some(Node { replays, limits, .. }) = self.nodes.get(&id) {
+            let active = replays.values().filter(|control| !control.is_suspended()).count();
+            assert!(active <= limits.cores as usize, "limit: {id} has more replays than cores");
         }
         Some(result)
     }

@@ -54,8 +54,7 @@ impl Cluster {
         let subject = self.subject(series);
         let (instructions, checkpoint) = (subject.instructions(), subject.checkpoint_for(span));
         let node = self.nodes.get_mut(&id).expect("it has just asked");
-        node.replays += 1;
-        assert!(node.replays <= node.limits.cores, "limit: node {id} has more replays than cores");
+        node.replays.insert(build.id, build.control.clone());
         let luck = self.random.random_range(self.pace.best_luck..=1.0);
         let pace = self.pace.replay.mul_f64(luck / instructions as f64);
         let restore = self.pace.restore * node.slowness;
@@ -67,6 +66,9 @@ impl Cluster {
     pub(super) fn continue_replay(&mut self, id: NodeId, replay: Replay) {
         let Replay { ref build, stage, .. } = replay;
         let finished = match stage {
+            _ if build.control.is_suspended() && !build.control.is_abandoned() => {
+                return self.wait_for_core(id, replay);
+            }
             // A replay may be abandoned too late to notice.
             Stage::Sealing => self.conclude_replay(id, build),
             Stage::Reaching(now) if self.meets_poison(build, now) => {
@@ -81,8 +83,17 @@ impl Cluster {
                 return self.schedule(time, id, Event::Replay(Replay { stage, ..replay }));
             }
         };
-        self.nodes.get_mut(&id).expect("it is running").replays -= 1;
+        self.nodes.get_mut(&id).expect("it is running").replays.remove(&build.id);
         self.with_peer(id, |peer| peer.finish(finished));
+    }
+
+    fn wait_for_core(&mut self, id: NodeId, replay: Replay) {
+        self.tally.add("slices spent suspended", 1);
+        if self.random.random_bool(self.network.weather.task_failure / 4.0) {
+            // As the engine does when memory is short.
+            replay.build.control.cut(InstructionCount(0));
+        }
+        self.schedule(SLICE, id, Event::Replay(replay));
     }
 
     fn meets_poison(&self, build: &Build, now: InstructionCount) -> bool {

@@ -62,7 +62,9 @@ impl Assignment {
         let mut touched = std::mem::take(&mut self.agenda.touched);
         self.find_needs(&mut touched, context);
         let lacks_others = self.pin_summaries(&touched, stock, context);
-        self.start_steps(&mut touched, context);
+        if self.has_turn {
+            self.start_steps(&mut touched, context);
+        }
         self.send_pages(&touched, context);
         for name in requested {
             self.exchange.serve(name, requests, context);
@@ -190,7 +192,8 @@ impl Assignment {
     fn start(&mut self, purpose: Purpose, work: Work, context: &mut Context) {
         let (id, control) = (context.next_task(), Arc::new(Control::default()));
         self.steps.insert(id, (purpose, control.clone()));
-        context.effects.push(Effect::Step(Step { id, control, work }));
+        let is_urgent = self.job.is_urgent();
+        context.effects.push(Effect::Step(Step { id, is_urgent, control, work }));
     }
 
     fn send_pages(&mut self, touched: &BTreeSet<usize>, context: &mut Context) {

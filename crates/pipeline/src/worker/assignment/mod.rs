@@ -25,6 +25,8 @@ pub(super) struct Assignment {
     pub(super) ordered_at: Tick,
     /// Lower for assignments that came earlier.
     pub(super) seniority: u64,
+    /// Without it, its epochs are replayed but no step starts.
+    pub(super) has_turn: bool,
     pub(super) cpu: Duration,
     pub(super) exchange: Exchange,
     sequence: u64,
@@ -63,6 +65,7 @@ impl Assignment {
             coordinator,
             ordered_at: context.now,
             seniority: context.next_number(),
+            has_turn: true,
             cpu: Duration::ZERO,
             exchange: Exchange::default(),
             sequence: 0,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use contrail_machine::Span;
 
-use super::{Demand, Key, Replays, Stock};
+use super::{Demand, Replays, Stock, Tier, Want};
 use crate::{
     NodeId, Series, TaskId,
     forecast::{Stretch, Thief},
@@ -38,9 +38,10 @@ impl Replays {
         let ledger = self.ledgers.get(&series);
         // Until its own replays have been watched, it may yet need the cores for their tails. And
         // work that came straight back would meet the notice that had sent it away.
-        let is_settled = self.running.values().all(|replay| self.forecast(replay).is_some());
-        let idle_cores =
-            if is_settled && self.notices.is_empty() { self.spare_cores(context) } else { 0 };
+        let tier = ledger.map_or(Tier::Narrow, |ledger| ledger.tier);
+        let is_settled = self.holding_cores(tier).all(|replay| self.forecast(replay).is_some());
+        let is_free = is_settled && self.notices.is_empty();
+        let idle_cores = if is_free { self.spare_cores(tier, context) } else { 0 };
         Outlook {
             idle_cores: idle_cores as u32,
             costs: ledger.map(|ledger| ledger.costs).unwrap_or_default(),
@@ -57,12 +58,11 @@ impl Replays {
         &mut self,
         series: Series,
         volunteers: &[Volunteer],
-        wanted: &[Key],
+        wanted: &[Want],
         stock: &Stock,
         context: &Context,
     ) {
-        let mut demands = self.demands(wanted, stock, context);
-        self.rank(&mut demands, context);
+        let demands = self.demands(wanted, stock, context);
         let demand = demands.iter().find(|demand| demand.series == series);
         let (Some(demand), Some(ledger)) = (demand, self.ledgers.get(&series)) else { return };
         if context.now < ledger.paused_until || ledger.checkpoints.is_empty() {
@@ -87,7 +87,7 @@ impl Replays {
             checkpoints: &ledger.checkpoints.clone(),
         };
 
-        let mut chores = self.queue(&demands, series, context);
+        let mut chores = self.queue(&demands, demand, context);
         chores.extend(self.under_way(demand));
         // Nothing is gained by hastening what will end before the others anyway.
         let mut horizon = 0.0;
@@ -106,51 +106,64 @@ impl Replays {
     }
 
     /// Reckons how long each series has to go, and takes back what no coordinator has moved.
-    pub(in crate::worker) fn review(&mut self, wanted: &[Key], stock: &Stock, context: &Context) {
+    pub(in crate::worker) fn review(&mut self, wanted: &[Want], stock: &Stock, context: &Context) {
         let has_lapsed = |notice: &mut Notice| context.now.since(notice.since) >= NOTICE_LIFETIME;
         for Notice { series, handover, .. } in self.notices.extract_if(.., has_lapsed) {
-            let is_wanted = |key: &Key| key.0 == series && key.1.overlaps(handover.span);
+            let is_wanted =
+                |Want { key, .. }: &Want| key.0 == series && key.1.overlaps(handover.span);
             if let Some(ledger) = self.ledgers.get_mut(&series)
                 && wanted.iter().any(is_wanted)
             {
                 ledger.paused_until = Tick(context.now.0 + PAUSE_AFTER_REFUSAL);
             }
         }
-        let mut demands = self.demands(wanted, stock, context);
-        self.rank(&mut demands, context);
+        let demands = self.demands(wanted, stock, context);
         self.ledgers.values_mut().for_each(|ledger| ledger.ticks_left = 0);
         for demand in &demands {
-            let queued = self.queue(&demands, demand.series, context);
+            let queued = self.queue(&demands, demand, context);
             let times = queued.into_iter().chain(self.under_way(demand)).map(|one| one.1.time());
             let ticks_left = times.fold(0.0, f64::max) as u32;
             self.ledgers.entry(demand.series).and_modify(|ledger| ledger.ticks_left = ticks_left);
         }
     }
 
-    /// The gaps of a series, each with its wait for a core counted in.
+    /// The suspended replays and the gaps of a series, each with its wait for a core counted in.
     fn queue(
         &self,
         demands: &[Demand],
-        series: Series,
+        own: &Demand,
         context: &Context,
     ) -> Vec<(Option<TaskId>, Stretch)> {
-        let times = self.running.values().map(|replay| self.forecast(replay));
+        let times = self.holding_cores(own.tier).map(|replay| self.forecast(replay));
         let mut free_at: Vec<f64> = times.map(|one| one.map_or(0.0, |one| one.time())).collect();
         free_at.resize(context.limits.cores as usize, 0.0);
         let mut queued = Vec::new();
         for demand in demands {
-            let Some(ledger) = self.ledgers.get(&demand.series) else { continue };
-            let Some(pace) = ledger.costs.log.pace() else { continue };
-            for &rest in &demand.gaps {
-                let core = free_at.iter_mut().min_by(|one, other| one.total_cmp(other));
-                let Some(core) = core else { break };
-                let lead_in = *core + ledger.costs.lead_in(rest.start, &ledger.checkpoints);
-                let stretch = Stretch { rest, lead_in, lead_out: ledger.costs.sealing(), pace };
-                *core = stretch.time();
-                queued.extend((demand.series == series).then_some((None, stretch)));
+            queued = self.waiting(demand);
+            for (_, stretch) in &mut queued {
+                if let Some(core) = free_at.iter_mut().min_by(|one, other| one.total_cmp(other)) {
+                    stretch.lead_in += *core;
+                    *core = stretch.time();
+                }
+            }
+            if demand.series == own.series {
+                break;
             }
         }
         queued
+    }
+
+    fn waiting(&self, demand: &Demand) -> Vec<(Option<TaskId>, Stretch)> {
+        let Some(ledger) = self.ledgers.get(&demand.series) else { return Vec::new() };
+        let suspended = demand.replays.iter().filter(|task| !self.running[task].has_core());
+        let suspended =
+            suspended.filter_map(|task| Some((Some(*task), self.forecast(&self.running[task])?)));
+        let gaps = demand.gaps.iter().filter_map(|&rest| {
+            let (pace, lead_out) = (ledger.costs.log.pace()?, ledger.costs.sealing());
+            let lead_in = ledger.costs.lead_in(rest.start, &ledger.checkpoints);
+            Some((None, Stretch { rest, lead_in, lead_out, pace }))
+        });
+        suspended.chain(gaps).collect()
     }
 
     /// What the thief gets of a gap or of a replay, and when all of that will then be sealed.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use contrail_machine::{InstructionCount, Span};
 
+use super::Tier;
 use crate::{
     BuildControl, Series,
     forecast::{Costs, Mean, Stretch},
@@ -13,8 +14,7 @@ use crate::{
 pub(super) struct Replay {
     pub(super) series: Series,
     pub(super) control: Arc<BuildControl>,
-    /// It has been told to end at once, so its core will soon be free.
-    pub(super) is_yielding: bool,
+    pub(super) tier: Tier,
     /// It has been handed over whole, and goes on in case it still finishes first.
     pub(super) is_racing: bool,
     /// That of the replay whose tail it took. It stands in until its own is known.
@@ -30,11 +30,16 @@ pub(super) struct Replay {
 const FADING: f64 = 0.8;
 
 impl Replay {
-    pub(super) fn new(series: Series, span: Span, inherited_pace: Option<f64>) -> Replay {
+    pub(super) fn new(
+        series: Series,
+        span: Span,
+        inherited_pace: Option<f64>,
+        tier: Tier,
+    ) -> Replay {
         Replay {
             series,
             control: Arc::new(BuildControl::new(span)),
-            is_yielding: false,
+            tier,
             is_racing: false,
             inherited_pace,
             recent: Mean::default(),
@@ -50,10 +55,21 @@ impl Replay {
         (!course.is_abandoned).then_some(course.span)
     }
 
+    pub(super) fn has_core(&self) -> bool {
+        !self.control.is_suspended()
+    }
+
+    pub(super) fn is_advancing(&self) -> bool {
+        self.has_core() && self.span().is_some()
+    }
+
     /// Charges the tick to the stage that it was in when the tick began.
     pub(super) fn watch(&mut self, costs: &mut Costs) {
         let course = self.control.course();
         let before = std::mem::replace(&mut self.seen, course.reached);
+        if course.is_suspended {
+            return;
+        }
         let (Some(before), Some(now)) = (before, course.reached) else {
             costs.restore.add(1.0, u64::from(self.ticks_restoring == 0.0));
             self.ticks_restoring += 1.0;

@@ -1,0 +1,150 @@
+//! Whether a node has room for another query.
+//!
+//! It counts real work. Queries that share a replay count once, and work that gives way takes no
+//! room from what it gives way to.
+
+use std::collections::BTreeSet;
+
+use contrail_machine::Span;
+use contrail_query::Policy;
+
+use super::Worker;
+use crate::{
+    Job, Series,
+    message::{Holdings, Orders},
+};
+
+/// Grows with each replay that there was no room for, and fades with each that is taken on.
+#[derive(Debug, Default)]
+pub(super) struct Pressure {
+    index: f64,
+    others: f64,
+}
+
+/// Replays take turns, so this bounds how many a query waits for. A burst on three recordings needs
+/// six, and three under `index`, which has as many places of its own.
+const MOST_REPLAYS: usize = 6;
+/// A queue is for bursts. Under lasting overload it would only stay full and make everyone wait, so
+/// it is then kept just long enough for the cores to stay busy.
+const MOST_REPLAYS_IN_OVERLOAD: usize = 2;
+/// With this fading, the pressure passes the mark when more replays are refused than are taken on.
+const PRESSURE_FADING: f64 = 0.75;
+const OVERLOAD_PRESSURE: f64 = 3.0;
+const MOST_PRESSURE: f64 = 12.0;
+/// For each tick in which no query waits for a replay. An overload is forgotten in seven seconds.
+const IDLE_FADING: f64 = 0.98;
+/// A wide query's passes can keep every core busy and take much memory, so only a few run at once.
+/// The rest wait for their turn, or for their replays.
+const MOST_WIDE_QUERIES: usize = 48;
+const WIDE_QUERIES_AT_ONCE: usize = 4;
+/// A warm narrow query costs a node milliseconds, so this bounds memory more than time. Those under
+/// `index` may stay for an hour, so they get only half of the places.
+const MOST_QUERIES: usize = 256;
+
+/// How many queries of a kind a node can work on at once.
+pub(crate) fn places_for(is_cold: bool, is_wide: bool) -> usize {
+    match (is_cold, is_wide) {
+        (true, _) => MOST_REPLAYS,
+        (false, true) => WIDE_QUERIES_AT_ONCE,
+        (false, false) => MOST_QUERIES,
+    }
+}
+
+impl Worker {
+    pub(crate) fn survey(&mut self, series: Series, span: Span, wide: bool) -> Holdings {
+        let holdings = self.holdings(series, span, wide);
+        if !holdings.room_for_replay && holdings.epochs.is_empty() {
+            let pressure = self.pressure.of(series);
+            *pressure = MOST_PRESSURE.min(*pressure + 1.0);
+        }
+        holdings
+    }
+
+    /// The survey's answer may be out of date by the time the first orders come.
+    pub(super) fn admit(&mut self, job: &Job, orders: &Orders) -> bool {
+        let holdings = self.holdings(job.series, job.span(), job.is_wide());
+        let is_warm = orders.epochs.iter().all(|order| self.stock.has((job.series, order.span)));
+        let has_room = holdings.room_for_query && (is_warm || holdings.room_at_a_pinch);
+        if has_room && !is_warm && !holdings.is_replaying {
+            *self.pressure.of(job.series) *= PRESSURE_FADING;
+        }
+        has_room
+    }
+
+    pub(super) fn ease_pressure(&mut self) {
+        let replays = self.series_in_demand();
+        if replays.iter().all(is_index) {
+            self.pressure.others *= IDLE_FADING;
+        }
+        if !replays.iter().any(is_index) {
+            self.pressure.index *= IDLE_FADING;
+        }
+    }
+
+    /// Turns go by ID, since every node must agree: two queries that each had a turn on only some
+    /// of their nodes could wait for ever. Of two IDs that `node` made, the greater is the older.
+    pub(super) fn give_wide_queries_turns(&mut self) {
+        let mut ahead = [0; 2];
+        for assignment in self.assignments.values_mut().rev().filter(|one| one.job.is_wide()) {
+            let ahead = &mut ahead[usize::from(is_index(&assignment.job.series))];
+            assignment.has_turn = *ahead < WIDE_QUERIES_AT_ONCE;
+            *ahead += usize::from(assignment.unsealed().is_empty());
+        }
+    }
+
+    fn holdings(&self, series: Series, span: Span, wide: bool) -> Holdings {
+        let jobs = || self.assignments.values().map(|assignment| &assignment.job);
+        let replays = self.series_in_demand();
+        let is_replaying = replays.contains(&series);
+        let is_overloaded = self.pressure.others > OVERLOAD_PRESSURE
+            || is_index(&series) && self.pressure.index > OVERLOAD_PRESSURE;
+        let places = if is_overloaded { MOST_REPLAYS_IN_OVERLOAD } else { MOST_REPLAYS };
+        let others = || replays.iter().filter(|other| **other != series);
+        let alike = others().filter(|other| is_index(other) == is_index(&series)).count();
+        let rivals = if is_index(&series) { others().count() } else { alike };
+        // Under lasting overload an `index` replay would hardly get a core.
+        let queued = if is_overloaded { rivals } else { alike };
+        let under_index = jobs().filter(|job| is_index(&job.series)).count();
+        Holdings {
+            epochs: self.epochs_for(series, span),
+            is_replaying,
+            room_for_query: self.assignments.len() < MOST_QUERIES
+                && (!is_index(&series) || under_index < MOST_QUERIES / 2)
+                && (!wide || jobs().filter(|job| job.is_wide()).count() < MOST_WIDE_QUERIES),
+            room_for_replay: is_replaying || queued < places,
+            room_at_a_pinch: is_replaying || queued <= places,
+            rivals: rivals as u32,
+        }
+    }
+
+    /// Those that are sealed here, or are going to be.
+    fn epochs_for(&self, series: Series, span: Span) -> Vec<Span> {
+        let planned = self.assignments.values().filter(|one| one.job.series == series);
+        let mut epochs: BTreeSet<Span> = (planned.flat_map(|one| one.unsealed().iter().copied()))
+            .chain(self.stock.spans(series))
+            .chain(self.replays.spans(series))
+            .collect();
+        // The first and last of a query's epochs may stick out, and should stop short of these.
+        let before = epochs.iter().map(|one| one.end).filter(|&end| end <= span.start).max();
+        let after = epochs.iter().map(|one| one.start).find(|&start| start >= span.end);
+        epochs.retain(|one| {
+            one.overlaps(span) || Some(one.end) == before || Some(one.start) == after
+        });
+        epochs.into_iter().collect()
+    }
+
+    fn series_in_demand(&self) -> BTreeSet<Series> {
+        let waiting = self.assignments.values().filter(|one| !one.unsealed().is_empty());
+        waiting.map(|assignment| assignment.job.series).collect()
+    }
+}
+
+impl Pressure {
+    fn of(&mut self, series: Series) -> &mut f64 {
+        if is_index(&series) { &mut self.index } else { &mut self.others }
+    }
+}
+
+fn is_index(series: &Series) -> bool {
+    series.policy == Policy::Index
+}
