@@ -9,7 +9,10 @@ use std::hash::BuildHasher;
 use bytemuck::{Pod, Zeroable};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::pages;
+use crate::{
+    pages,
+    prefetch::{CACHE_LINE_BYTES, prefetch},
+};
 
 /// A list of numbers, in no particular order, for each of the keys from 0 up. Most vertices are
 /// leaves or roots, so an empty list takes only two bits.
@@ -45,6 +48,8 @@ const GROUP: usize = u64::BITS as usize;
 /// Marks an item that is relative to its own group's first key, less [`NEARNESS`].
 const NEAR: u32 = 1 << 31;
 const NEARNESS: u32 = 2 * GROUP as u32;
+/// Of one group's items. The processor fetches ahead by itself in longer lists.
+const MOST_LINES_PREFETCHED: usize = 16;
 
 impl Adjacency {
     #[inline]
@@ -58,6 +63,29 @@ impl Adjacency {
         }
         let bases = [base, near_base(number)];
         items.iter().map(move |item| bases[(item / NEAR) as usize].wrapping_add(item & !NEAR))
+    }
+
+    /// A bit for each key, of the 64 from `64 * group` on, whose list is not empty.
+    #[inline]
+    pub fn filled_in(&self, group: u32) -> u64 {
+        self.groups[group as usize].filled
+    }
+
+    /// A hint that the lists of these groups will soon be read.
+    pub fn prefetch(&self, groups: impl Iterator<Item = u32> + Clone) {
+        const LINE: usize = CACHE_LINE_BYTES / size_of::<u32>();
+        let lists = groups.map(|group| {
+            let Group { filled, first_list, .. } = self.groups[group as usize];
+            first_list as usize..(first_list + filled.count_ones()) as usize
+        });
+        for lists in lists.clone() {
+            (lists.start..lists.end + LINE).step_by(LINE).for_each(|at| prefetch(&self.starts, at));
+        }
+        for lists in lists.filter(|lists| !lists.is_empty()) {
+            let [start, end] = [lists.start, lists.end].map(|list| self.starts[list] as usize);
+            let lines = (start..end + LINE - 1).step_by(LINE).take(MOST_LINES_PREFETCHED);
+            lines.for_each(|at| prefetch(&self.items, at));
+        }
     }
 
     /// A counting sort of (key, item) pairs.

@@ -24,6 +24,7 @@ pub use adjacency::Adjacency;
 pub use events::Events;
 pub use logger::{EventTooLarge, Logger};
 pub use ports::{BLOCK, Port, Ports};
+pub use prefetch::{STEPS_AHEAD, prefetch};
 pub use raw::{RawShadow, RawTracker, RecentUnion};
 pub use summary::{Reach, Stretch, Summary, Vertex};
 pub use tag::{Lanes, Tag};

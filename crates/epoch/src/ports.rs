@@ -42,8 +42,10 @@ impl Ports {
         &self.ports
     }
 
-    pub fn in_block(&self, block: u32) -> impl Iterator<Item = &Port> {
-        self.by_block.of(block).map(|index| &self.ports[index as usize])
+    /// The indexes, among all by place, of the ports of a block of vertices.
+    #[inline]
+    pub fn in_block(&self, block: u32) -> impl Iterator<Item = u32> {
+        self.by_block.of(block)
     }
 
     pub(crate) fn index(mut ports: Vec<Port>, vertices: usize, workspace: &mut Workspace) -> Ports {
@@ -60,16 +62,28 @@ impl Port {
         self.place..self.place + u32::from(self.len)
     }
 
-    pub fn has_one_vertex(&self) -> bool {
-        self.shift == ALL_TOGETHER
-    }
-
     pub fn vertex_at(&self, place: u32) -> Vertex {
         Vertex(self.vertex.0 + ((place - self.place) >> self.shift))
     }
 
-    pub(crate) fn vertices(&self) -> Range<u32> {
-        self.vertex.0..self.vertex_at(self.places().end - 1).0 + 1
+    #[inline]
+    pub fn vertices(&self) -> Range<u32> {
+        self.vertices_at(self.places())
+    }
+
+    /// The vertices of some of its places, at least one.
+    #[inline]
+    pub fn vertices_at(&self, places: Range<u32>) -> Range<u32> {
+        self.vertex_at(places.start).0..self.vertex_at(places.end - 1).0 + 1
+    }
+
+    /// The places of some of its vertices.
+    #[inline]
+    pub fn places_of(&self, vertices: Range<u32>) -> Range<u32> {
+        let place_of = |vertex: u32| {
+            self.place + ((vertex - self.vertex.0) << self.shift).min(self.len.into())
+        };
+        place_of(vertices.start)..place_of(vertices.end)
     }
 
     /// Ties the places from `place` on to those of `tags` that are not clean, each standing in for

@@ -1,13 +1,13 @@
-//! Sealing and collecting jump about in arrays far larger than any cache. They know where they
+//! Sealing, collecting and sweeping jump about in arrays far larger than any cache. They know where they
 //! will go next, so they need not wait for one miss at a time.
 
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 /// How many steps of a loop it takes to cover the wait for memory.
-pub(crate) const STEPS_AHEAD: usize = 24;
+pub const STEPS_AHEAD: usize = 24;
 
 /// Only a hint. It does nothing if there is no such item.
 #[inline(always)]
-pub(crate) fn prefetch<T>(items: &[T], index: usize) {
+pub fn prefetch<T>(items: &[T], index: usize) {
     #[cfg(target_arch = "x86_64")]
     #[expect(unsafe_code, reason = "there is no safe way to give the hint")]
     // SAFETY: every x86-64 has the instruction, and it accepts any address without faulting.

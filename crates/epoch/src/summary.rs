@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use contrail_machine::Span;
 
-use crate::{Adjacency, Events, Ports};
+use crate::{Adjacency, BLOCK, Events, Ports};
 
 /// An acyclic graph whose vertices stand for sets of sources, each the union of its parents'.
 ///
@@ -58,6 +58,23 @@ impl Reach {
 
     pub fn has(self, kind: Reach) -> bool {
         self.0 & kind.0 != 0
+    }
+
+    /// A bit for each vertex of a block that has this kind, given the reach of all vertices.
+    #[inline]
+    pub fn in_block(self, all: &[Reach], block: u32) -> u64 {
+        /// Moves the highest bit of each of eight bytes into the highest byte.
+        const GATHER: u64 = 0x0002_0408_1020_4081;
+        let rest: &[u8] = bytemuck::cast_slice(&all[(block * BLOCK) as usize..]);
+        let Some(bytes) = rest.first_chunk::<{ BLOCK as usize }>() else {
+            return rest.iter().rfold(0, |bits, byte| bits << 1 | u64::from(byte & self.0 != 0));
+        };
+        let [kinds, carries, highest] =
+            [self.0, 0x7F, 0x80].map(|byte| u64::from_le_bytes([byte; 8]));
+        bytes.as_chunks().0.iter().rfold(0, |bits, &eight| {
+            let flags = ((u64::from_le_bytes(eight) & kinds) + carries) & highest;
+            bits << 8 | flags.wrapping_mul(GATHER) >> 56
+        })
     }
 }
 

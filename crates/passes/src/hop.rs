@@ -4,7 +4,7 @@ use std::fmt;
 
 use contrail_epoch::{Ports, Reach, Stretch, Summary};
 use contrail_machine::Span;
-use contrail_query::{Query, Range};
+use contrail_query::{Grain, Query, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,10 +12,11 @@ use crate::{
     helpers::map,
     id_set::IdSet,
     labels::Label,
+    marks::Vertices,
     repetition::Repetition,
     shard::Shard,
     side::Side,
-    sweep::{Route, Sweep, Vertices},
+    sweep::{Route, Sweep},
 };
 
 /// Identities travel from the narrower end of a query, and a pass from that end visits only what
@@ -87,12 +88,8 @@ impl<'a> Hop<'a> {
         let toward = if is_pruning { Reach::FROM_ANYWHERE } else { self.far_side().1 };
         let mut sweep = self.sweep(toward, self.should_stop);
         self.seed(&mut sweep);
-        let mut vertices = Vertices::default();
-        let frontier = self.leave(sweep, |block, reached| {
-            if is_pruning {
-                vertices.insert(block, reached);
-            }
-        })?;
+        let frontier = self.leave(&mut sweep, |_, _| {})?;
+        let vertices = if is_pruning { sweep.marks.to_vertices() } else { Vertices::default() };
         Ok(Launched { frontier, vertices })
     }
 
@@ -129,8 +126,8 @@ impl<'a> Hop<'a> {
         assert_eq!(self.pass, Pass::Prune);
         let mut sweep = self.sweep(Reach::FROM_ANYWHERE, self.should_stop);
         sweep.add_shards(&arrivals.frontier.shards, self.near_side());
-        let mut to_exits = Vertices::default();
-        sweep.run(|block, reached| to_exits.insert(block, reached))?;
+        sweep.run()?;
+        let to_exits = sweep.marks.to_vertices();
         let (exits, last_uses) = (arrivals.frontier.locations(), arrivals.last_uses.locations());
         Ok(Pruning { to_sinks: arrivals.to_sinks.clone(), to_exits, exits, last_uses })
     }
@@ -161,7 +158,7 @@ impl<'a> Hop<'a> {
             let swept = map(self.helpers, parts.len(), parts, |shards| {
                 let mut sweep = self.sweep(self.far_side().1, &should_stop);
                 sweep.add_shards(shards, self.near_side());
-                self.leave(sweep, |block, reached| repetition.note(block, reached))
+                self.leave(&mut sweep, |block, reached| repetition.note(block, reached))
             });
             swept.into_iter().collect()
         };
@@ -178,7 +175,7 @@ impl<'a> Hop<'a> {
     /// Sweeps to the far side.
     fn leave(
         &self,
-        mut sweep: Sweep<'_>,
+        sweep: &mut Sweep<'_>,
         visit: impl FnMut(u32, u64),
     ) -> Result<Frontier, Interrupted> {
         let runs = sweep.run_to(self.far_side().0, visit)?;
@@ -205,15 +202,21 @@ impl<'a> Hop<'a> {
     }
 
     fn seed(&self, sweep: &mut Sweep<'_>) {
-        let side = if self.pass.is_forward() { self.sources() } else { self.sinks() };
+        let mut side = if self.pass.is_forward() { self.sources() } else { self.sinks() };
+        if self.pass == Pass::Prune {
+            side.grain = Grain::Event;
+        }
         let (mut last_ids, mut label) = (None, Label::NONE);
-        side.for_each_seed(self.seeds, |vertex, ids| {
+        side.for_each_seed(self.seeds, |vertices, ids| {
+            if !sweep.admits_any(vertices.clone()) {
+                return;
+            }
             let ids = if self.pass == Pass::Prune { Range::only(0) } else { ids };
             if last_ids.replace(ids) != Some(ids) {
                 sweep.labels.release(label);
                 label = sweep.labels.insert(IdSet::from_range(ids));
             }
-            sweep.add(vertex, label);
+            sweep.add(vertices, label);
         });
     }
 

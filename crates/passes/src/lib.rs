@@ -17,6 +17,7 @@ mod helpers;
 mod hop;
 mod id_set;
 mod labels;
+mod marks;
 mod overlap;
 mod packing;
 mod repetition;

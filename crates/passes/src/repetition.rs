@@ -26,10 +26,10 @@ struct Sample {
 
 /// One block in this many is watched. A prime does not fall into step with a guest's records.
 const SAMPLE_EVERY: u32 = 61;
-/// The parts may together do this many times more than one sweep would.
-const MOST_REPEATS: u64 = 2;
+/// The parts may together do more than one sweep would, by one part in this many.
+const FIRST_VISITS_PER_REPEAT: u64 = 2;
 /// So few repeats, among the sampled vertices, are not worth starting again for.
-const REPEATS_OVERLOOKED: u64 = 4096;
+const REPEATS_OVERLOOKED: u64 = 256;
 
 impl Repetition {
     #[inline]
@@ -42,7 +42,8 @@ impl Repetition {
         sample.first_visits += u64::from((reached & !*swept).count_ones());
         sample.later_visits += u64::from((reached & *swept).count_ones());
         *swept |= reached;
-        if sample.later_visits > MOST_REPEATS * sample.first_visits + REPEATS_OVERLOOKED {
+        if sample.later_visits > sample.first_visits / FIRST_VISITS_PER_REPEAT + REPEATS_OVERLOOKED
+        {
             self.is_excessive.store(true, Relaxed);
         }
     }
@@ -65,9 +66,9 @@ mod tests {
     }
 
     #[test]
-    fn only_many_parts_on_the_same_vertices_are_stopped() {
+    fn only_parts_that_are_mostly_on_the_same_vertices_are_stopped() {
         assert!(is_excessive(8, |_| u64::MAX));
-        assert!(!is_excessive(2, |_| u64::MAX));
+        assert!(!is_excessive(4, |part| 0x3_FFFF << (15 * part)));
         assert!(!is_excessive(8, |part| 0xFF << (8 * part)));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range as Offsets;
 
-use contrail_epoch::{Events, Ports, Stretch, Vertex};
+use contrail_epoch::{Events, Ports, Stretch};
 use contrail_machine::{Event, Span};
 use contrail_query::{Grain, Range, Selector, Term};
 
@@ -31,8 +31,9 @@ struct Selection {
 }
 
 impl Side<'_> {
-    /// Visits the vertex and the identities of each selected byte of the events in `span`.
-    pub(crate) fn for_each_seed(&self, span: Span, mut visit: impl FnMut(Vertex, Range)) {
+    /// Visits the selected bytes of the events in `span`, as vertices of one block that have the
+    /// same identities.
+    pub(crate) fn for_each_seed(&self, span: Span, mut visit: impl FnMut(Offsets<u32>, Range)) {
         let (mut selection, mut ports) = (Selection::new(self.selector), self.ports.by_place());
         let [first, end] = [span.start, span.end].map(|at| self.events.count_before(at));
         for (event, offsets) in (first..end).map(|index| self.events.get(index)) {
@@ -42,9 +43,14 @@ impl Side<'_> {
             }
             ports = reaching_past(ports, offsets.start);
             overlaps(&selection.stretches, ports, |places, _, port| {
-                let width = if port.has_one_vertex() { places.len() } else { 1 };
-                for place in places.step_by(width) {
-                    visit(port.vertex_at(place), self.ids(&event, place..place + width as u32));
+                let vertices = port.vertices_at(places.clone());
+                if self.grain == Grain::Event {
+                    return visit(vertices, self.ids(&event, places));
+                }
+                for vertex in vertices {
+                    let Offsets { start, end } = port.places_of(vertex..vertex + 1);
+                    let own = start.max(places.start)..end.min(places.end);
+                    visit(vertex..vertex + 1, self.ids(&event, own));
                 }
             });
         }

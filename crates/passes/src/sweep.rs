@@ -1,14 +1,17 @@
 //! Pushes labels along a summary's edges, in topological order.
 //!
-//! Labels live in blocks of 64 vertices that exist only between being reached and being swept, and
-//! a bitmap finds the next such block. So a narrow frontier costs what it reaches, a wide one
-//! costs one sequential sweep, and nothing has to choose between the two.
+//! A sweep first finds what it reaches, in a bitmap, and notes the edges that it takes. Only then
+//! does it attach labels, in an array with no gaps. When all the seeds have one label, as in the
+//! pruning pass or a query about one event, there is no second part.
 
-use contrail_epoch::{Adjacency, BLOCK, Ports, Reach, Vertex};
+use std::ops::Range;
+
+use contrail_epoch::{Adjacency, BLOCK, Port, Ports, Reach, STEPS_AHEAD, prefetch};
 use rustc_hash::FxHashMap;
 
 use crate::{
     labels::{Label, Labels},
+    marks::{Marks, Vertices, bits_of, first_bit},
     overlap::overlaps,
     shard::{Run, Shard},
 };
@@ -19,8 +22,11 @@ pub struct Interrupted;
 
 pub(crate) struct Sweep<'a> {
     route: Route<'a>,
-    groups: Vec<Option<Box<Group>>>,
+    pub(crate) marks: Marks,
     pub(crate) labels: Labels,
+    /// Each is in one block, and holds its label.
+    seeds: Vec<(Range<u32>, Label)>,
+    has_several_labels: bool,
 }
 
 /// Which way a sweep goes, and which vertices are worth visiting.
@@ -35,29 +41,26 @@ pub(crate) struct Route<'a> {
     pub(crate) should_stop: &'a dyn Fn() -> bool,
 }
 
-/// A set of one summary's vertices, with a word for each block.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Vertices(Vec<u64>);
-
-/// Consecutive blocks, with a bit for each that is waiting to be swept.
-struct Group {
-    waiting: u64,
-    blocks: [Option<Box<Block>>; GROUP as usize],
+/// The edges that a sweep took, in its order.
+#[derive(Default)]
+struct Track {
+    /// Each vertex that has edges, and where its own end among the targets.
+    sources: Vec<(u32, u32)>,
+    targets: Vec<u32>,
 }
 
-struct Block {
-    reached: u64,
-    labels: [Label; BLOCK as usize],
-}
-
-const GROUP: u32 = u64::BITS;
-/// Blocks swept between two looks at whether to stop.
+/// How much is swept between two looks at whether to stop.
 const BLOCKS_PER_POLL: u32 = 256;
+const VERTICES_PER_POLL: usize = 16_384;
+/// In place of the rank of a target that was not worth visiting.
+const DROPPED: u32 = u32::MAX;
+/// Looking up the ports of one block costs about as much as scanning this many ports in order.
+const BLOCK_COST_IN_PORTS: usize = 64;
 
 impl<'a> Sweep<'a> {
     pub(crate) fn new(route: Route<'a>) -> Sweep<'a> {
-        let groups = (0..route.reach.len().div_ceil((BLOCK * GROUP) as usize)).map(|_| None);
-        Sweep { groups: groups.collect(), route, labels: Labels::new() }
+        let (marks, labels) = (Marks::new(route.reach.len()), Labels::new());
+        Sweep { route, marks, labels, seeds: Vec::new(), has_several_labels: false }
     }
 
     pub(crate) fn add_shards(&mut self, shards: &[Shard], ports: &Ports) {
@@ -69,149 +72,182 @@ impl<'a> Sweep<'a> {
                     let set = &shard.sets[run.label.index()];
                     *known.entry(set.identity()).or_insert_with(|| self.labels.insert(set.clone()))
                 });
-                let distinct = if port.has_one_vertex() { 1 } else { places.len() };
-                for place in places.take(distinct) {
-                    self.add(port.vertex_at(place), label);
-                }
+                self.add(port.vertices_at(places), label);
             });
         }
         known.into_values().for_each(|label| self.labels.release(label));
     }
 
+    /// Whether any of `vertices`, which are in one block, is worth a label.
+    pub(crate) fn admits_any(&self, vertices: Range<u32>) -> bool {
+        let Route { reach, toward, allowed, .. } = self.route;
+        let (block, bits) = (vertices.start / BLOCK, bits_of(vertices.clone()));
+        allowed.is_none_or(|allowed| allowed.in_block(block) & bits != 0)
+            && vertices.into_iter().any(|vertex| reach[vertex as usize].has(toward))
+    }
+
+    /// `vertices` are in one block.
     #[inline]
-    pub(crate) fn add(&mut self, vertex: Vertex, label: Label) {
-        if !self.route.admits(vertex) {
-            return;
+    pub(crate) fn add(&mut self, vertices: Range<u32>, label: Label) {
+        self.marks.mark(vertices.start / BLOCK, bits_of(vertices.clone()));
+        if let Some((last, own)) = self.seeds.last_mut() {
+            self.has_several_labels |= *own != label;
+            if *own == label && last.end == vertices.start && !last.end.is_multiple_of(BLOCK) {
+                last.end = vertices.end;
+                return;
+            }
         }
-        let number = vertex.0 / BLOCK;
-        let group = self.groups[(number / GROUP) as usize].get_or_insert_with(Group::new);
-        group.waiting |= 1 << (number % GROUP);
-        let block = group.blocks[(number % GROUP) as usize].get_or_insert_with(Block::new);
-        block.add(vertex, label, &mut self.labels);
+        self.seeds.push((vertices, self.labels.hold(label)));
     }
 
     /// Sweeps, and returns the labels that reach `ports`, in ascending order of place. `visit` is
-    /// as in [`Sweep::run`].
+    /// shown the number of each reached block, with a bit for each reached vertex.
     pub(crate) fn run_to(
         &mut self,
         ports: &Ports,
-        mut visit: impl FnMut(u32, u64),
+        visit: impl FnMut(u32, u64),
     ) -> Result<Vec<Run>, Interrupted> {
-        let (mut runs, mut found, ascending) = (Vec::new(), Vec::new(), self.route.ascending);
-        self.run_blocks(|number, block, labels| {
-            visit(number, block.reached);
-            for port in ports.in_block(number) {
-                let places = port.places();
-                let width = if port.has_one_vertex() { places.len() } else { 1 };
-                for place in places.step_by(width) {
-                    let label = block.labels[(port.vertex_at(place).0 % BLOCK) as usize];
-                    if label != Label::NONE {
-                        Run::append(&mut found, place..place + width as u32, label);
-                    }
+        let (mut track, mut runs) = (Track::default(), Vec::new());
+        let Some(&(_, only_label)) = self.seeds.first() else { return Ok(runs) };
+        if !self.has_several_labels {
+            self.spread::<false>(&mut track, visit)?;
+            for port in self.reached_ports(ports) {
+                let (block, mut bits) = self.reached_of(&port);
+                while bits != 0 {
+                    let low = bits.trailing_zeros();
+                    let first = block * BLOCK + low;
+                    let vertices = first..first + (bits >> low).trailing_ones();
+                    bits ^= bits_of(vertices.clone());
+                    Run::append(&mut runs, port.places_of(vertices), only_label);
                 }
             }
-            // Vertices mostly follow the order of their places, and the sort below notices that.
-            if !ascending {
-                found.reverse();
+            return Ok(runs);
+        }
+
+        self.spread::<true>(&mut track, visit)?;
+        let ports = self.reached_ports(ports);
+        let labels = self.attach_labels(track, &ports)?;
+        for port in ports {
+            let (block, mut bits) = self.reached_of(&port);
+            for &label in &labels[self.marks.ranks(port.vertices())] {
+                let vertex = block * BLOCK + bits.trailing_zeros();
+                bits &= bits - 1;
+                Run::append(&mut runs, port.places_of(vertex..vertex + 1), label);
             }
-            runs.extend(found.drain(..).inspect(|run| _ = labels.hold(run.label)));
-        })?;
-        runs.sort_unstable_by_key(|run| run.start);
+        }
         Ok(runs)
     }
 
-    /// Sweeps, and shows the number of each reached block with a bit for each reached vertex.
-    pub(crate) fn run(&mut self, mut visit: impl FnMut(u32, u64)) -> Result<(), Interrupted> {
-        self.run_blocks(|number, block, _| visit(number, block.reached))
+    /// Sweeps, for no more than the marks.
+    pub(crate) fn run(&mut self) -> Result<(), Interrupted> {
+        self.spread::<false>(&mut Track::default(), |_, _| {})
     }
 
-    fn run_blocks(
+    fn spread<const TRACKED: bool>(
         &mut self,
-        mut finished: impl FnMut(u32, &Block, &mut Labels),
+        track: &mut Track,
+        mut visit: impl FnMut(u32, u64),
     ) -> Result<(), Interrupted> {
-        let (groups, mut swept) = (self.groups.len(), 0_u32);
+        let (groups, ascending, mut swept) =
+            (self.marks.group_count(), self.route.ascending, 0_u32);
         for step in 0..groups {
-            let index = if self.route.ascending { step } else { groups - 1 - step };
-            while let Some((number, mut block)) = self.take_next_block(index) {
-                self.sweep_block(number, &mut block);
-                finished(number, &block, &mut self.labels);
-                while let Some(offset) = self.route.next_bit(block.reached) {
-                    self.labels.release(block.labels[offset as usize]);
-                    block.reached ^= 1 << offset;
-                }
+            let group = if ascending { step } else { groups - 1 - step };
+            let open = self.marks.open_blocks(group);
+            open.clone().for_each(|block| prefetch(self.route.reach, (block * BLOCK) as usize));
+            self.route.edges.prefetch(open);
+            while let Some(block) = self.marks.next_open(group, ascending) {
+                let reached = self.spread_from::<TRACKED>(block, track);
+                self.marks.close(block, reached);
+                visit(block, reached);
                 swept += 1;
                 if swept.is_multiple_of(BLOCKS_PER_POLL) && (self.route.should_stop)() {
                     return Err(Interrupted);
                 }
             }
-            self.groups[index] = None;
         }
         Ok(())
     }
 
-    fn take_next_block(&mut self, index: usize) -> Option<(u32, Box<Block>)> {
-        let group = self.groups[index].as_mut()?;
-        let bit = self.route.next_bit(group.waiting)?;
-        group.waiting ^= 1 << bit;
-        Some((index as u32 * GROUP + bit, group.blocks[bit as usize].take()?))
+    /// Marks go on all targets, and those not worth visiting are dropped a block at a time. Returns
+    /// the vertices that are left.
+    #[inline]
+    fn spread_from<const TRACKED: bool>(&mut self, block: u32, track: &mut Track) -> u64 {
+        let Route { edges, ascending, reach, toward, allowed, .. } = self.route;
+        let mut admitted = allowed.map_or(u64::MAX, |allowed| allowed.in_block(block));
+        if self.marks.reached(block) & admitted == 0 {
+            return 0;
+        }
+        admitted &= toward.in_block(reach, block);
+        let mut left = admitted & edges.filled_in(block);
+        while let Some(bit) = first_bit(self.marks.reached(block) & left, ascending) {
+            left ^= 1 << bit;
+            for target in edges.of(block * BLOCK + bit) {
+                self.marks.mark(target / BLOCK, 1 << (target % BLOCK));
+                if TRACKED {
+                    track.targets.push(target);
+                }
+            }
+            if TRACKED {
+                track.sources.push((block * BLOCK + bit, track.targets.len() as u32));
+            }
+        }
+        self.marks.reached(block) & admitted
     }
 
-    fn sweep_block(&mut self, number: u32, block: &mut Block) {
-        let mut done = 0;
-        while let Some(offset) = self.route.next_bit(block.reached & !done) {
-            done |= 1 << offset;
-            let label = block.labels[offset as usize];
-            for target in self.route.edges.of(number * BLOCK + offset) {
-                if target / BLOCK != number {
-                    self.add(Vertex(target), label);
-                } else if self.route.admits(Vertex(target)) {
-                    block.add(Vertex(target), label, &mut self.labels);
+    /// In ascending order of place.
+    fn reached_ports(&self, ports: &Ports) -> Vec<Port> {
+        let is_reached = |port: &Port| self.reached_of(port).1 != 0;
+        let all = ports.by_place();
+        if self.marks.blocks * BLOCK_COST_IN_PORTS > all.len() {
+            return all.iter().copied().filter(is_reached).collect();
+        }
+        // In separate loops, the reads of many ports can wait for memory at once.
+        let mut indexes = Vec::new();
+        self.marks.reached_blocks().for_each(|block| indexes.extend(ports.in_block(block)));
+        indexes.retain(|&index| is_reached(&all[index as usize]));
+        indexes.sort_unstable();
+        indexes.into_iter().map(|index| all[index as usize]).collect()
+    }
+
+    /// The block of a port, and the bits of its reached vertices.
+    #[inline]
+    fn reached_of(&self, port: &Port) -> (u32, u64) {
+        let block = port.vertex.0 / BLOCK;
+        (block, self.marks.reached(block) & bits_of(port.vertices()))
+    }
+
+    /// Returns a label for each rank. Only those of the vertices of `ports` are sure to be held.
+    fn attach_labels(&mut self, track: Track, ports: &[Port]) -> Result<Vec<Label>, Interrupted> {
+        let Sweep { route, marks, labels, seeds, .. } = self;
+        let mut by_rank = vec![Label::NONE; marks.count as usize];
+        for (vertices, label) in std::mem::take(seeds) {
+            by_rank[marks.ranks(vertices)].iter_mut().for_each(|held| labels.absorb(held, label));
+            labels.release(label);
+        }
+        let mut is_wanted = vec![false; by_rank.len()];
+        ports.iter().for_each(|port| is_wanted[marks.ranks(port.vertices())].fill(true));
+
+        let Track { sources, targets: mut ranks } = track;
+        ranks.iter_mut().for_each(|target| *target = marks.rank(*target).unwrap_or(DROPPED));
+        let mut start = 0;
+        for batch in sources.chunks(VERTICES_PER_POLL) {
+            if (route.should_stop)() {
+                return Err(Interrupted);
+            }
+            for &(source, end) in batch {
+                let source = marks.rank(source).expect("it was swept") as usize;
+                let label = by_rank[source];
+                for edge in std::mem::replace(&mut start, end as usize)..start {
+                    prefetch(&by_rank, *ranks.get(edge + STEPS_AHEAD).unwrap_or(&0) as usize);
+                    if let Some(held) = by_rank.get_mut(ranks[edge] as usize) {
+                        labels.absorb(held, label);
+                    }
+                }
+                if !is_wanted[source] {
+                    labels.release(label);
                 }
             }
         }
-    }
-}
-
-impl Route<'_> {
-    #[inline]
-    fn admits(&self, vertex: Vertex) -> bool {
-        self.allowed.is_none_or(|allowed| allowed.contains(vertex))
-            && self.reach[vertex.0 as usize].has(self.toward)
-    }
-
-    fn next_bit(&self, bits: u64) -> Option<u32> {
-        let highest = bits.checked_ilog2()?;
-        Some(if self.ascending { bits.trailing_zeros() } else { highest })
-    }
-}
-
-impl Vertices {
-    pub(crate) fn insert(&mut self, block: u32, bits: u64) {
-        self.0.resize(self.0.len().max(block as usize + 1), 0);
-        self.0[block as usize] = bits;
-    }
-
-    #[inline]
-    fn contains(&self, vertex: Vertex) -> bool {
-        let word = self.0.get((vertex.0 / BLOCK) as usize);
-        word.is_some_and(|word| word >> (vertex.0 % BLOCK) & 1 == 1)
-    }
-}
-
-impl Group {
-    fn new() -> Box<Group> {
-        Box::new(Group { waiting: 0, blocks: [const { None }; GROUP as usize] })
-    }
-}
-
-impl Block {
-    fn new() -> Box<Block> {
-        Box::new(Block { reached: 0, labels: [Label::NONE; BLOCK as usize] })
-    }
-
-    #[inline]
-    fn add(&mut self, vertex: Vertex, label: Label, labels: &mut Labels) {
-        self.reached |= 1 << (vertex.0 % BLOCK);
-        labels.absorb(&mut self.labels[(vertex.0 % BLOCK) as usize], label);
+        Ok(by_rank)
     }
 }
