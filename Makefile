@@ -23,7 +23,7 @@ cluster: build
 # Leaves in bundle/ a folder that runs a cluster on machines with nothing installed.
 bundle: build
 	@scripts/set-up cluster
-	cargo build --release --locked --bin contrail-checker
+	cargo build --release --locked --bin contrail-checker --bin contrail-bench
 	scripts/bundle target/release/contrail bundle
 
 lint:

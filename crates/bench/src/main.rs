@@ -1,12 +1,15 @@
 //! The main job's benchmark: see `bench/README.md`.
 
+mod fleet;
 mod load;
 mod local;
 mod mix;
 mod options;
 mod oracle;
 mod questions;
+mod region;
 mod report;
+mod trials;
 mod usage;
 
 use std::ops::ControlFlow;
@@ -18,6 +21,7 @@ use bytesize::ByteSize;
 use clap::Parser;
 use contrail_client::Client;
 use contrail_machine::InstructionCount;
+use contrail_recording::Recording;
 use contrail_settings::ClientSettings;
 use contrail_workload::{Dice, Workload};
 use futures::future::try_join_all;
@@ -25,9 +29,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
+use crate::fleet::Fleet;
 use crate::load::{End, Outcome, offer};
 use crate::local::LocalCluster;
-use crate::options::Options;
+use crate::options::{Options, OtherBenchmark};
 use crate::oracle::Solution;
 use crate::questions::{Question, Subject};
 use crate::report::Report;
@@ -76,8 +81,21 @@ async fn watch_disk(scratch: &Path) -> Result<()> {
 }
 
 async fn run(options: &Options, scratch: &Path) -> Result<()> {
+    if let Some(OtherBenchmark::Trials(arguments)) = &options.other {
+        return trials::run(arguments).await;
+    }
     let given = options.cluster.as_deref().map(ClientSettings::load).transpose()?;
-    let preparation = prepare(options, scratch).await?;
+    let (started, mut dice) = (Instant::now(), Dice::new(options.seed));
+    let subjects = generate(options, &mut dice, scratch).await?;
+    let recordings = (subjects.iter())
+        .map(|(folder, subject)| (folder.clone(), subject.recording.id().to_string()))
+        .collect::<Vec<_>>();
+    if let Some(settings) = given.as_ref().filter(|_| options.upload_only) {
+        return upload(&Client::new(settings)?, &recordings).await;
+    }
+    let subjects = subjects.into_iter().map(|(_, subject)| subject).collect();
+    let preparation = Preparation { recordings, questions: solve(options, dice, subjects).await? };
+    eprintln!("prepared in {:.0} s", started.elapsed().as_secs_f64());
     if options.digests_only {
         return Ok(());
     }
@@ -100,25 +118,48 @@ async fn run(options: &Options, scratch: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn prepare(options: &Options, scratch: &Path) -> Result<Preparation> {
-    let (started, mut dice) = (Instant::now(), Dice::new(options.seed));
-    eprintln!("generating {} recordings", options.recordings);
-    let (mut folders, mut generating) = (Vec::new(), Vec::new());
-    for rank in 0..options.recordings {
-        let length = InstructionCount(options.instructions as u64);
-        let workload = Workload::new(options.guest, length, dice.below(u32::MAX).into())?;
-        let folder = scratch.join(format!("{}-{}-{rank}", options.guest, options.seed));
-        let store = contrail_recording::create_folder(&folder)?;
-        folders.push(folder);
+/// Each recording, with its folder.
+async fn generate(
+    options: &Options,
+    dice: &mut Dice,
+    scratch: &Path,
+) -> Result<Vec<(PathBuf, Subject)>> {
+    let Options { guest, instructions, seed, recordings, .. } = *options;
+    eprintln!("generating {recordings} recordings");
+    let mut generating = Vec::new();
+    for rank in 0..recordings {
+        let length = InstructionCount(instructions as u64);
+        let workload = Workload::new(guest, length, dice.below(u32::MAX).into())?;
+        let parent = options.recordings_in.as_deref().unwrap_or(scratch);
+        let folder = parent.join(format!("{guest}-{}-{seed}-{rank}", length.0));
         generating.push(spawn_blocking(move || {
-            let go_on = &mut |_| ControlFlow::Continue(());
-            Subject::new(workload.record(store, &workload.options(), None, go_on)?)
+            find_or_record(workload, &folder).map(|subject| (folder, subject))
         }));
     }
-    let subjects = try_join_all(generating).await?.into_iter().collect::<Result<Vec<_>>>()?;
-    let ids = subjects.iter().map(|subject| subject.recording.id().to_string());
-    let recordings = folders.into_iter().zip(ids).collect();
+    try_join_all(generating).await?.into_iter().collect()
+}
 
+fn find_or_record(workload: Workload, folder: &Path) -> Result<Subject> {
+    let notes = folder.with_extension("planted.json");
+    if let Ok(text) = std::fs::read(&notes) {
+        let opening = || format!("cannot open {}", folder.display());
+        let planted: Vec<u64> = serde_json::from_slice(&text).with_context(opening)?;
+        return Subject::new(Recording::open_folder(folder).with_context(opening)?, &planted);
+    }
+    let store = contrail_recording::create_folder(folder)?;
+    let go_on = &mut |_| ControlFlow::Continue(());
+    let generated = workload.record(store, &workload.options(), None, go_on)?;
+    let planted = questions::planted_sinks(&generated.incidents);
+    std::fs::write(&notes, serde_json::to_vec(&planted)?)
+        .with_context(|| format!("cannot write {}", notes.display()))?;
+    Subject::new(generated.recording, &planted)
+}
+
+async fn solve(
+    options: &Options,
+    mut dice: Dice,
+    subjects: Vec<Subject>,
+) -> Result<Vec<(Question, Solution)>> {
     let period = Duration::from_secs_f64(f64::from(options.queries) / options.rate * 60.0);
     let slots = mix::slots(&mut dice, options.queries as usize, subjects.len(), period);
     let beside_program = std::env::current_exe()?.with_file_name("bench-digests");
@@ -126,11 +167,9 @@ async fn prepare(options: &Options, scratch: &Path) -> Result<Preparation> {
     let questions = spawn_blocking(move || {
         let mut questions = questions::ask(&mut dice, &slots, &subjects)?;
         let solutions = oracle::solve(&mut questions, &subjects, &digests)?;
-        anyhow::Ok(questions.into_iter().zip(solutions).collect())
+        Ok(questions.into_iter().zip(solutions).collect())
     });
-    let questions = questions.await??;
-    eprintln!("prepared in {:.0} s", started.elapsed().as_secs_f64());
-    Ok(Preparation { recordings, questions })
+    questions.await?
 }
 
 async fn measure(
@@ -139,20 +178,17 @@ async fn measure(
     settings: &ClientSettings,
     local: Option<&LocalCluster>,
 ) -> Result<Report> {
-    let client = Client::new(settings)?;
-    upload(&client, preparation).await?;
-    let nodes = client.cluster().await?.nodes;
+    let fleet = Fleet::find(settings).await?;
+    let client = &fleet.client;
+    upload(client, &preparation.recordings).await?;
+    if local.is_none() {
+        fleet.empty_caches().await?;
+    }
     let setting = format!(
-        "{} queries on {} recordings of {} ({:e} instructions, seed {}); {} nodes, {} cores in all",
-        options.queries,
-        options.recordings,
-        options.guest,
-        options.instructions,
-        options.seed,
-        nodes.len(),
-        nodes.iter().map(|node| node.cores).sum::<u32>(),
+        "{} queries on {} recordings of {} ({:e} instructions, seed {}); {fleet}",
+        options.queries, options.recordings, options.guest, options.instructions, options.seed,
     );
-    let meter = Meter::start(settings, nodes.into_iter().map(|node| node.url).collect()).await?;
+    let meter = Meter::start(&fleet).await?;
     eprintln!("offering {setting}");
 
     // Each query has a task of its own, so that a large answer holds up no other.
@@ -176,6 +212,8 @@ async fn measure(
         }
     };
     let outcomes = outcomes?;
+    // Whatever happens to a given cluster is done from outside, and only its signs can be counted.
+    let faults = if local.is_some() { faults } else { usage.outages };
 
     let mut repeats = Vec::new();
     let answered = (outcomes.iter().zip(&preparation.questions))
@@ -188,15 +226,11 @@ async fn measure(
     Ok(Report { setting, rate: options.rate, outcomes, repeats, usage, faults })
 }
 
-async fn upload(client: &Client, preparation: &Preparation) -> Result<()> {
+async fn upload(client: &Client, recordings: &[(PathBuf, String)]) -> Result<()> {
     let known = client.recordings().await?;
-    for (folder, id) in &preparation.recordings {
+    let is_new = |(_, id): &&(PathBuf, String)| known.iter().all(|saved| saved.id != *id);
+    for (folder, _) in recordings.iter().filter(is_new) {
         let name = folder.file_name().unwrap_or_default().to_string_lossy();
-        let is_fresh = known.iter().all(|recording| recording.id != *id);
-        ensure!(
-            is_fresh,
-            "the cluster has {name} already, so it may not be cold; use another seed"
-        );
         client.upload(&*contrail_recording::existing_folder(folder)?, &name, &|_, _| {}).await?;
     }
     Ok(())

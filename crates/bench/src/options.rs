@@ -7,8 +7,11 @@ use contrail_workload::Guest;
 
 /// Offers a mix of queries to a cluster at a fixed rate, checks every answer, and prints the waits.
 #[derive(Debug, clap::Parser)]
-#[command(name = "bench/run")]
+#[command(name = "bench/run", args_conflicts_with_subcommands = true)]
 pub(crate) struct Options {
+    #[command(subcommand)]
+    pub(crate) other: Option<OtherBenchmark>,
+
     /// Decides the recordings, the queries and their times
     #[arg(long, default_value_t = 1)]
     pub(crate) seed: u64,
@@ -34,7 +37,7 @@ pub(crate) struct Options {
     #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = count())]
     pub(crate) patience: u32,
 
-    /// Use this cluster, and start none
+    /// Use this cluster, and start none. Its nodes' caches are emptied first
     #[arg(long, value_name = "client.toml", conflicts_with_all = ["nodes", "cores_per_node", "fault_every"])]
     pub(crate) cluster: Option<PathBuf>,
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = count())]
@@ -54,9 +57,21 @@ pub(crate) struct Options {
     /// Stop once the digests are there
     #[arg(long)]
     pub(crate) digests_only: bool,
+    /// Keep the recordings here, and use those that are here already
+    #[arg(long, value_name = "FOLDER")]
+    pub(crate) recordings_in: Option<PathBuf>,
+    /// Stop once the cluster has the recordings
+    #[arg(long, requires = "cluster", conflicts_with = "digests_only")]
+    pub(crate) upload_only: bool,
     /// Also write each query and what became of it to this file, as JSON
     #[arg(long, value_name = "FILE")]
     pub(crate) details: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub(crate) enum OtherBenchmark {
+    /// One query at a time on a running cluster, for a recording of any size
+    Trials(crate::trials::Arguments),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -71,7 +86,7 @@ fn count() -> clap::builder::RangedI64ValueParser<u32> {
     clap::value_parser!(u32).range(1..=1_000_000)
 }
 
-fn positive(text: &str) -> Result<f64, &'static str> {
+pub(crate) fn positive(text: &str) -> Result<f64, &'static str> {
     let number = text.parse().ok().filter(|number| (1e-3..=1e18).contains(number));
     number.ok_or("expected a positive number, such as 20 or 1e10")
 }

@@ -1,9 +1,8 @@
 //! The digests of the right answers, from the sequential pass.
 //!
-//! One pass over 1e10 instructions takes minutes, so narrow queries share them. All the backward
-//! queries with one recording and policy have the same sources, and are answered by one pass with
-//! all their sinks. All the forward ones are answered by one pass with all their sources, because
-//! whether a source reaches a sink does not depend on what else is selected.
+//! One pass over 1e10 instructions takes minutes, so queries share them: a pass selects all that
+//! its queries do, and each takes its own [`Region`] of the rows. With one recording and policy,
+//! the backward queries share one pass, the forward ones a second, and the wide ones a third.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -12,16 +11,19 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use contrail_query::{Range, Row};
+use contrail_query::Policy;
 use contrail_sequential::Plan;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::mix::Class;
 use crate::questions::{Question, Subject};
+use crate::region::Region;
 
 /// No more passes run at once than can have this much each. The routing server's take under half.
 const PASS_BYTES_MIN: u64 = 4 << 30;
+/// Under `index` a pass gets slower with every source, so it serves only this many wide queries.
+const WIDE_INDEX_QUERIES_MAX: usize = 6;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Solution {
@@ -77,10 +79,15 @@ fn fingerprint(questions: &[Question], subjects: &[Subject]) -> Result<String> {
 }
 
 fn compute(questions: &[Question], subjects: &[Subject]) -> Result<Vec<Solution>> {
-    let mut jobs = BTreeMap::<_, Vec<usize>>::new();
+    let mut groups = BTreeMap::<_, Vec<usize>>::new();
     for (index, Question { slot, .. }) in questions.iter().enumerate() {
-        let alone = (!slot.class.is_narrow()).then_some(index);
-        jobs.entry((alone, slot.recording, slot.policy)).or_default().push(index);
+        let is_wide = !slot.class.is_narrow();
+        groups.entry((is_wide, slot.policy, slot.recording)).or_default().push(index);
+    }
+    let mut jobs = Vec::new();
+    for (&(is_wide, policy, _), group) in &groups {
+        let is_limited = is_wide && policy == Policy::Index;
+        jobs.extend(group.chunks(if is_limited { WIDE_INDEX_QUERIES_MAX } else { group.len() }));
     }
     let mut system = sysinfo::System::new();
     system.refresh_memory();
@@ -89,14 +96,14 @@ fn compute(questions: &[Question], subjects: &[Subject]) -> Result<Vec<Solution>
     let threads = (threads as u64).min(memory_bytes / PASS_BYTES_MIN).max(1);
     eprintln!("computing the oracle's digests: {} jobs on {threads} threads", jobs.len());
 
-    let jobs = Mutex::new(jobs.into_values());
+    let jobs = Mutex::new(jobs.into_iter());
     let next_job = || jobs.lock().ok()?.next();
     let work = || {
         let mut solved = Vec::new();
         while let Some(job) = next_job() {
             let own: Vec<_> = job.iter().map(|&index| questions[index].clone()).collect();
             let subject = &subjects[own[0].slot.recording];
-            solved.extend(job.into_iter().zip(solve_job(own, subject, memory_bytes / threads)?));
+            solved.extend(job.iter().zip(solve_job(own, subject, memory_bytes / threads)?));
         }
         anyhow::Ok(solved)
     };
@@ -108,7 +115,7 @@ fn compute(questions: &[Question], subjects: &[Subject]) -> Result<Vec<Solution>
     Ok(solved.into_iter().flatten().collect::<BTreeMap<_, _>>().into_values().collect())
 }
 
-/// One wide question, or the narrow ones that have one recording and policy, in their order.
+/// Wide questions or narrow ones, with one recording and policy, in their order.
 fn solve_job(
     mut job: Vec<Question>,
     subject: &Subject,
@@ -137,7 +144,7 @@ fn solve_job(
     Ok(tallies.into_iter().zip(leads).map(solution).collect())
 }
 
-/// Answers questions of one class in one pass.
+/// Answers questions of one grain in one pass.
 fn pass(
     mut askers: Vec<(&Question, &mut Tally)>,
     subject: &Subject,
@@ -145,17 +152,19 @@ fn pass(
 ) -> Result<()> {
     let Some((first, _)) = askers.first() else { return Ok(()) };
     let (mut query, slot, started) = (first.query.clone(), first.slot, Instant::now());
-    for (question, _) in &askers[1..] {
-        match question.slot.class {
-            Class::Forward => query.sources.terms.extend(&question.query.sources.terms),
-            _ => query.sinks.terms.extend(&question.query.sinks.terms),
+    let mut regions = Vec::new();
+    for (Question { query: own, .. }, _) in &askers {
+        for (all, own) in [(&mut query.sources, &own.sources), (&mut query.sinks, &own.sinks)] {
+            let new: Vec<_> = own.terms.iter().filter(|term| !all.terms.contains(term)).collect();
+            all.terms.extend(new);
         }
+        regions.push(Region::of(&subject.recording, own)?);
     }
     let (early_limit, mut text) = (subject.early_limit(query.grain), Vec::new());
     let plan = futures::executor::block_on(Plan::new(&subject.recording, &query))?;
     let outcome = plan.run(memory_bytes, &mut |rows, _| {
-        for (question, tally) in &mut askers {
-            for row in rows.iter().filter_map(|row| part(row, question)) {
+        for ((_, tally), region) in askers.iter_mut().zip(&regions) {
+            for row in rows.iter().filter_map(|row| region.clip(row)) {
                 text.clear();
                 row.write_canonical(&mut text);
                 tally.digest.update(&text);
@@ -172,29 +181,12 @@ fn pass(
     outcome.with_context(|| format!("the oracle cannot answer {}", query.to_json()))
 }
 
-/// What a row of a shared pass has to say to one question.
-fn part(row: &Row, question: &Question) -> Option<Row> {
-    match question.focus {
-        Some(focus) if question.slot.class == Class::Forward => {
-            let clip = |run: &Range| Range {
-                first: run.first.max(focus.first),
-                last: run.last.min(focus.last),
-            };
-            let sources: Vec<_> =
-                row.sources.iter().map(clip).filter(|run| run.first <= run.last).collect();
-            (!sources.is_empty()).then_some(Row { sink: row.sink, sources })
-        }
-        Some(focus) => focus.contains(row.sink).then(|| row.clone()),
-        None => Some(row.clone()),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
     use contrail_machine::InstructionCount;
-    use contrail_query::canonical_text;
+    use contrail_query::{Row, canonical_text};
     use contrail_workload::{Dice, Guest, Workload};
 
     use super::*;
@@ -204,7 +196,9 @@ mod tests {
     fn shared_passes_and_kept_digests_equal_a_pass_for_each_query() {
         let length = 10_000_000;
         let workload = Workload::new(Guest::Routing, InstructionCount(length), 3).unwrap();
-        let subjects = [Subject::new(workload.record_in_memory().unwrap()).unwrap()];
+        let generated = workload.record_in_memory().unwrap();
+        let planted = questions::planted_sinks(&generated.incidents);
+        let subjects = [Subject::new(generated.recording, &planted).unwrap()];
         let mut dice = Dice::new(3);
         let slots = mix::slots(&mut dice, 50, 1, Duration::ZERO);
         let mut questions = questions::ask(&mut dice, &slots, &subjects).unwrap();

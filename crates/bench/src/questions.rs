@@ -9,16 +9,16 @@ use anyhow::{Context, Result};
 use contrail_machine::{Event, EventNumber, InstructionCount, Position, RANDOM_CHANNEL};
 use contrail_query::{Grain, Policy, Query, Range, Selector, Term};
 use contrail_recording::{Recording, Side};
-use contrail_workload::{Dice, Generated};
+use contrail_workload::{Dice, Incident};
 use serde::Serialize;
 
 use crate::mix::{Class, Slot};
 
 const EDGE_SHARE: u64 = 20;
-const INDEX_SOURCE_EVENTS: u64 = 256;
-const MINUTE_NANOSECONDS: u64 = 60_000_000_000;
+pub(crate) const INDEX_SOURCE_EVENTS: u64 = 256;
+pub(crate) const MINUTE_NANOSECONDS: u64 = 60_000_000_000;
 /// How the routing server's statistics report begins. It draws on most of the heap.
-const REPORT: &[u8] = b"REPORT";
+pub(crate) const REPORT: &[u8] = b"REPORT";
 /// Of this many backward queries, one is about a report and one about a flow that slept.
 const BACKWARD_CYCLE: usize = 5;
 
@@ -29,9 +29,6 @@ pub(crate) struct Question {
     pub(crate) topic: &'static str,
     #[serde(with = "contrail_query::json")]
     pub(crate) query: Query,
-    /// For a narrow query, the numbers that its one event has in an answer.
-    #[serde(skip)]
-    pub(crate) focus: Option<Range>,
 }
 
 /// A recording, with the events that are worth asking about.
@@ -47,7 +44,7 @@ pub(crate) struct Subject {
 }
 
 impl Subject {
-    pub(crate) fn new(Generated { recording, incidents }: Generated) -> Result<Subject> {
+    pub(crate) fn new(recording: Recording, planted_sinks: &[u64]) -> Result<Subject> {
         let facts = recording.facts().clone();
         let edge = facts.instructions.0 / EDGE_SHARE;
         let (early, late) = (InstructionCount(edge), InstructionCount(facts.instructions.0 - edge));
@@ -65,12 +62,10 @@ impl Subject {
 
         let (mut bytes, mut reports, mut sleepers) =
             (recording.event_bytes(Side::Outputs), Vec::new(), Vec::new());
-        let planted: Vec<u64> =
-            incidents.iter().filter_map(|incident| Some(incident.answer.last()?.sink)).collect();
         for event in &late_outputs {
             if bytes.of(event)?.starts_with(REPORT) {
                 reports.push(*event);
-            } else if planted.iter().any(|&sink| numbers(event, Grain::Byte).contains(sink)) {
+            } else if planted_sinks.iter().any(|&sink| numbers(event, Grain::Byte).contains(sink)) {
                 sleepers.push(*event);
             }
         }
@@ -103,7 +98,7 @@ impl Subject {
         let sources =
             few_if_index(slot, &self.early_inputs[self.early_inputs.len() / 2], Term::EVERYTHING);
         let query = Query { sources, sinks: only(&output), policy: slot.policy, grain };
-        Question { slot, topic, query, focus: Some(numbers(&output, grain)) }
+        Question { slot, topic, query }
     }
 
     fn wide(&self, dice: &mut Dice, slot: Slot) -> Result<Question> {
@@ -137,8 +132,12 @@ impl Subject {
             _ => (everything(), everything()),
         };
         let query = Query { sources, sinks, policy: slot.policy, grain: Grain::Event };
-        Ok(Question { slot, topic: "", query, focus: None })
+        Ok(Question { slot, topic: "", query })
     }
+}
+
+pub(crate) fn planted_sinks(incidents: &[Incident]) -> Vec<u64> {
+    incidents.iter().filter_map(|incident| Some(incident.answer.last()?.sink)).collect()
 }
 
 /// Forward queries are about any early input, until [`Subject::follow_up`] finds a better one.
@@ -158,7 +157,7 @@ pub(crate) fn ask(dice: &mut Dice, slots: &[Slot], subjects: &[Subject]) -> Resu
 fn forward(slot: Slot, topic: &'static str, input: &Event) -> Question {
     let (policy, grain) = (slot.policy, narrow_grain(slot.policy));
     let query = Query { sources: only(input), sinks: Selector::everything(), policy, grain };
-    Question { slot, topic, query, focus: Some(numbers(input, grain)) }
+    Question { slot, topic, query }
 }
 
 fn few_if_index(slot: Slot, from: &Event, mut term: Term) -> Selector {
@@ -181,10 +180,10 @@ fn numbers(event: &Event, grain: Grain) -> Range {
     }
 }
 
-fn only(event: &Event) -> Selector {
+pub(crate) fn only(event: &Event) -> Selector {
     select(Term { events: Range::only(event.number.0), ..Term::EVERYTHING })
 }
 
-fn select(term: Term) -> Selector {
+pub(crate) fn select(term: Term) -> Selector {
     Selector { terms: vec![term] }
 }

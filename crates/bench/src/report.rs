@@ -71,8 +71,15 @@ impl Report {
     fn table(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             out,
-            "{:30}{:>8}{:>8}{:>7}{:>9}{:>9}{:>14}",
-            "waits in seconds", "queries", "refused", "failed", "median", "p99", "first result"
+            "{:30}{:>8}{:>8}{:>7}{:>9}{:>9}{:>14}{:>9}",
+            "waits in seconds",
+            "queries",
+            "refused",
+            "failed",
+            "median",
+            "p99",
+            "first result",
+            "its p99"
         )?;
         let of = |class| move |it: &Outcome| it.question.slot.class == class && !is_index(it);
         let groups: [(&str, Group<'_>); 6] = [
@@ -98,17 +105,8 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(out, "{}\n", self.setting)?;
         self.table(out)?;
-        let Usage { core_seconds, sent_bytes, node_peak_bytes, cluster_peak_bytes } = self.usage;
-        let size = |bytes: f64| ByteSize(bytes as u64);
         let answer_bytes = self.outcomes.iter().map(|outcome| outcome.answer_bytes).sum();
-        writeln!(
-            out,
-            "\npeak memory: {} on one node, {} on all\nsent: {} between nodes, {} of answers\n",
-            size(node_peak_bytes),
-            size(cluster_peak_bytes),
-            size(sent_bytes),
-            ByteSize(answer_bytes),
-        )?;
+        writeln!(out, "\n{}\nanswers: {}\n", self.usage, ByteSize(answer_bytes))?;
         let offered = self.outcomes.len();
         let refused = self.outcomes.iter().filter(|outcome| outcome.end == End::Refused).count();
         let is_overloaded = refused as f64 * 100.0 > REFUSED_PERCENT_MAX * offered as f64;
@@ -121,7 +119,7 @@ impl fmt::Display for Report {
             percentile(&headline, 50),
             self.rate,
             self.faults,
-            core_seconds / (offered - refused) as f64,
+            self.usage.core_seconds / (offered - refused) as f64,
             if is_overloaded { " (too many for the headline to count)" } else { "" },
             self.count(|end| matches!(end, End::Failed(_))),
             self.count(|end| *end == End::Wrong),
@@ -143,15 +141,17 @@ fn row(out: &mut fmt::Formatter<'_>, name: &str, outcomes: &[&Outcome]) -> fmt::
     }
     let waits = waits(outcomes);
     let firsts = outcomes.iter().filter_map(|outcome| Some(outcome.first_result?.as_secs_f64()));
+    let firsts: Vec<_> = firsts.collect();
     writeln!(
         out,
-        "{name:30}{:>8}{:>8}{:>7}{:>9.2}{:>9.2}{:>14.2}",
+        "{name:30}{:>8}{:>8}{:>7}{:>9.2}{:>9.2}{:>14.2}{:>9.2}",
         outcomes.len(),
         outcomes.len() - waits.len(),
         waits.iter().filter(|wait| wait.is_infinite()).count(),
         percentile(&waits, 50),
         percentile(&waits, 99),
-        percentile(&firsts.collect::<Vec<_>>(), 50),
+        percentile(&firsts, 50),
+        percentile(&firsts, 99),
     )
 }
 
@@ -189,7 +189,7 @@ mod tests {
         let mut query = Query { policy, ..Query::from_json(b"{}").unwrap() };
         query.sinks.terms[0].events = Range::only(output);
         Outcome {
-            question: Question { slot, topic: "any", query, focus: None },
+            question: Question { slot, topic: "any", query },
             id: (end != End::Refused).then(String::new),
             end,
             first_result: None,

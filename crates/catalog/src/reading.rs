@@ -93,6 +93,12 @@ impl Shelf {
         Ok(self.open.entry(id).or_insert(recording).await.into_value())
     }
 
+    /// After this, whatever is read comes from the store.
+    pub async fn clear(&self) {
+        self.open.invalidate_all();
+        self.chunks.clear().await;
+    }
+
     pub fn chunks(&self) -> &ChunkCache {
         &self.chunks
     }

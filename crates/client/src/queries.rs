@@ -44,6 +44,12 @@ impl Client {
         self.json(|node| node.request(Method::GET, "/v1/cluster")).await
     }
 
+    /// Empties one node's caches. To choose the node, list no other.
+    pub async fn empty_caches(&self) -> Result<(), Error> {
+        let request = |node: &crate::Node| node.request(Method::DELETE, "/v1/caches");
+        self.exchange(request, reqwest::Response::bytes).await.map(drop)
+    }
+
     /// One node's metrics, as Prometheus reads them. To choose the node, list no other.
     pub async fn metrics(&self) -> Result<String, Error> {
         self.exchange(|node| node.request(Method::GET, "/metrics"), reqwest::Response::text).await

@@ -134,6 +134,11 @@ impl Engine {
         self.0.statistics()
     }
 
+    /// Keeps only the summaries that running queries may need.
+    pub fn forget_summaries(&self) {
+        self.0.with_peer(|peer| peer.forget_summaries());
+    }
+
     /// Writes the summaries to the cache folder, if there is one, for a later engine to find.
     pub fn save(&self) -> io::Result<()> {
         self.0.shelf.save()

@@ -84,6 +84,7 @@ pub(crate) fn render(node: &Node) -> String {
     sheet.counter("chunk_reads", "From the cache or the store", chunks.reads);
     sheet.counter("chunk_fetches", "From the store", chunks.fetches);
     sheet.counter("chunk_fetched_bytes", "From the store", chunks.fetched_bytes);
+    sheet.counter("chunk_fetch_milliseconds", "Of all fetches", chunks.fetch_milliseconds);
     sheet.gauge("chunk_cache_bytes", "On disk", chunks.disk_bytes);
     sheet.counter("gateway_failovers", "Failed or overtaken", node.storage.gateways.failovers());
 

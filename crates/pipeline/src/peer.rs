@@ -143,6 +143,11 @@ impl Peer {
         self.worker.adopt(series, span, sealed);
     }
 
+    /// Keeps only the summaries that running queries may need.
+    pub fn forget_summaries(&mut self) {
+        self.worker.forget_summaries(&mut self.context);
+    }
+
     pub fn receive(&mut self, from: NodeId, message: Message) {
         self.dispatch(from, message.0);
         self.settle();

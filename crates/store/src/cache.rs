@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use blake3::Hash;
 use bytes::Bytes;
@@ -44,6 +45,8 @@ pub struct CacheStatistics {
     pub reads: u64,
     pub fetches: u64,
     pub fetched_bytes: u64,
+    /// Added up over all fetches, which overlap.
+    pub fetch_milliseconds: u64,
     pub disk_bytes: u64,
 }
 
@@ -52,6 +55,7 @@ struct Counters {
     reads: AtomicU64,
     fetches: AtomicU64,
     fetched_bytes: AtomicU64,
+    fetch_milliseconds: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -90,11 +94,24 @@ impl ChunkCache {
         chunk
     }
 
+    pub async fn clear(&self) {
+        self.memory.invalidate_all();
+        self.memory.run_pending_tasks().await;
+        let files = self.disk.files.clone();
+        let remove_files = move || {
+            files.iter().for_each(|(hash, _)| files.invalidate(&*hash));
+            files.run_pending_tasks();
+        };
+        // This fails only if the program is stopping.
+        let _ = tokio::task::spawn_blocking(remove_files).await;
+    }
+
     pub fn statistics(&self) -> CacheStatistics {
         CacheStatistics {
             reads: self.counters.reads.load(Ordering::Relaxed),
             fetches: self.counters.fetches.load(Ordering::Relaxed),
             fetched_bytes: self.counters.fetched_bytes.load(Ordering::Relaxed),
+            fetch_milliseconds: self.counters.fetch_milliseconds.load(Ordering::Relaxed),
             disk_bytes: self.disk.files.weighted_size(),
         }
     }
@@ -110,7 +127,10 @@ impl ChunkCache {
                 return Ok(chunk);
             }
         }
+        let asked = Instant::now();
         let chunk = fetch.await.map_err(CacheError::Fetch)?;
+        let milliseconds = asked.elapsed().as_millis() as u64;
+        self.counters.fetch_milliseconds.fetch_add(milliseconds, Ordering::Relaxed);
         self.counters.fetches.fetch_add(1, Ordering::Relaxed);
         self.counters.fetched_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
         if blake3::hash(&chunk) != hash {
@@ -269,6 +289,16 @@ mod tests {
         let disk = Disk::open(folder.path().to_owned(), 1 << 20, Reserve::EVERYTHING);
         disk.write(blake3::hash(&chunk(0)), &chunk(0)).unwrap_err();
         assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+
+    #[tokio::test]
+    async fn clearing_empties_both_the_memory_and_the_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let cache = ChunkCache::open(folder.path().to_owned(), 1 << 20, 1 << 20);
+        fetches(&cache, 0..4).await;
+        cache.clear().await;
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+        assert_eq!([fetches(&cache, 0..4).await, fetches(&cache, 0..4).await], [4, 0]);
     }
 
     #[tokio::test]

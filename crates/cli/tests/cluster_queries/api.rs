@@ -30,6 +30,7 @@ async fn the_api_keeps_its_rules() {
     an_answer_over_the_limit_fails(&site, &recording).await;
     a_replay_that_diverges_fails_its_query(&site, &recording).await;
     json_has_no_number_that_javascript_would_round(&site, &recording).await;
+    emptied_caches_make_a_recording_cold(&site, &recording).await;
     a_user_has_a_share_and_may_cancel(&site, &recording).await;
     a_full_cluster_is_busy(&site).await;
     the_node_describes_itself(&site).await;
@@ -75,6 +76,28 @@ async fn bad_requests_get_specific_errors(site: &Site, recording: &str) {
         assert_eq!(code(get(&site.client, path).await), expected, "{path}");
     }
     assert_eq!(site.run("status 0123", "").await.status.code(), Some(2));
+}
+
+async fn emptied_caches_make_a_recording_cold(site: &Site, recording: &str) {
+    let warmth = async || {
+        let (query, expected) = echo(3);
+        let id = site.client.submit(recording, &query).await.unwrap().id;
+        assert_answer(&site.client, &id, &expected).await;
+        ended(&site.client, &id).await.progress.unwrap().warmth
+    };
+    warmth().await;
+    assert_eq!(warmth().await, Warmth::Warm);
+    for node in [site.through(0), site.through(1)] {
+        eventually("the node is empty", async || {
+            node.empty_caches().await.unwrap();
+            let metrics = node.metrics().await.unwrap();
+            ["summaries", "chunk_cache_bytes"]
+                .iter()
+                .all(|name| metrics.contains(&format!("contrail_{name} 0\n")))
+        })
+        .await;
+    }
+    assert_eq!(warmth().await, Warmth::Cold);
 }
 
 async fn an_answer_over_the_limit_fails(site: &Site, recording: &str) {

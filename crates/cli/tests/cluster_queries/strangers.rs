@@ -48,6 +48,7 @@ async fn a_revoked_token_stops_working_everywhere(site: &Site) {
     for client in &ann {
         client.cluster().await.unwrap();
         assert_eq!(code(client.tokens().await), ErrorCode::Forbidden);
+        assert_eq!(code(client.empty_caches().await), ErrorCode::Forbidden);
     }
     let listed = site.ok("token list", "").await;
     assert!(!listed.contains(secret.trim()));

@@ -9,14 +9,14 @@ use axum::response::IntoResponse;
 use contrail_api::{ApiError, ClusterView, LoadPage, LoadRequest};
 use utoipa_axum::routes;
 
-use super::extract::Parameters;
+use super::extract::{Administrator, Parameters};
 use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
 use crate::stored::unavailable;
 
 /// Those that need a token.
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(metrics))
+    Routes::new().routes(routes!(metrics)).routes(routes!(empty_caches))
 }
 
 pub(super) fn shared_routes() -> SharedRoutes {
@@ -65,4 +65,15 @@ async fn cluster_load(
 async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&node))
+}
+
+/// Empties this node's caches of chunks and summaries, apart from the summaries that running
+/// queries may need. For administrators, who can so measure a cold query again.
+#[utoipa::path(delete, path = "/v1/caches", tag = "operations",
+    responses((status = OK), (status = "default", body = ApiError)))]
+async fn empty_caches(State(node): State<Arc<Node>>, _: Administrator) -> &'static str {
+    node.engine.forget_summaries();
+    node.storage.shelf.clear().await;
+    tracing::info!("emptied the caches");
+    "emptied\n"
 }

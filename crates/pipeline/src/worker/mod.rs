@@ -141,6 +141,11 @@ impl Worker {
         }
     }
 
+    pub(crate) fn forget_summaries(&mut self, context: &mut Context) {
+        let is_in_use = |series| self.assignments.values().any(|one| one.job.series == series);
+        self.stock.clear(is_in_use, context);
+    }
+
     pub(crate) fn tick(&mut self, context: &mut Context) {
         self.requests.expire(context.now);
         let now = context.now;

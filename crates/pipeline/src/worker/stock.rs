@@ -85,6 +85,13 @@ impl Stock {
         self.pieces.insert(key, Piece { worth: self.floor + density(key.1, &*sealed), sealed });
     }
 
+    /// Forgets every piece but those of the series that running queries use.
+    pub(super) fn clear(&mut self, is_in_use: impl Fn(Series) -> bool, context: &mut Context) {
+        let unused: Vec<Key> =
+            self.pieces.keys().filter(|key| !is_in_use(key.0)).copied().collect();
+        unused.into_iter().for_each(|key| context.discard(self.remove(key)));
+    }
+
     /// Forgets the pieces of a copy that has gone bad, unless they have been replaced already.
     pub(super) fn discard(&mut self, (series, _): Key, bad: &Arc<dyn Sealed>) {
         for span in self.spans(series).collect::<Vec<_>>() {
