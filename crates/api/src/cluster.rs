@@ -21,6 +21,8 @@ pub struct NodeView {
     pub url: String,
     pub cores: u32,
     pub memory_bytes: Big,
+    /// Nodes work together only if this is the same. It changes with the engine's code.
+    pub edition: String,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]

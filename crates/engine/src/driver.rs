@@ -134,7 +134,7 @@ impl Driver {
         for effect in effects {
             match effect {
                 Effect::Send(to, message) => {
-                    self.transport.send(to, message.lane(), message.encode())
+                    self.transport.send(to, message.lane(), message.encode(), message.mentions())
                 }
                 Effect::Build(build) => self.start_build(build),
                 Effect::Step(step) => {

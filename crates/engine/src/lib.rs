@@ -14,15 +14,15 @@ mod run;
 mod shelf;
 mod workshop;
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use contrail_pipeline::{Admission, Extent, Job, Layout, Message, Owner};
+use contrail_pipeline::{Admission, Extent, Job, Layout, Message, Owner, Series};
 pub use contrail_pipeline::{
-    EpochView, Failure, Fence, Lane, Load, Member, NodeId, Progress, QueryId,
+    EpochView, Failure, Fence, Lane, Load, Member, NodeId, Preference, Progress, QueryId,
 };
-use contrail_query::Query;
+use contrail_query::{Policy, Query};
 use contrail_recording::{Recording, RecordingId, Side};
 
 use crate::driver::Driver;
@@ -57,11 +57,15 @@ pub trait Library: Send + Sync {
 
 /// Best effort, and never blocking: the engine repeats whatever is lost.
 pub trait Transport: Send + Sync {
-    /// Messages are at most [`MOST_MESSAGE_BYTES`], and never to the sender.
-    fn send(&self, to: NodeId, lane: Lane, message: Bytes);
+    /// Messages are at most [`MOST_MESSAGE_BYTES`], and never to the sender. The receiver must
+    /// then be able to reach the sender, and the nodes that the message `mentions`.
+    fn send(&self, to: NodeId, lane: Lane, message: Bytes, mentions: BTreeSet<NodeId>);
 }
 
 pub const MOST_MESSAGE_BYTES: usize = 2 << 20;
+
+/// A hash of the engine's source. Engines may exchange messages and summaries only if theirs agree.
+pub const EDITION: &str = env!("CONTRAIL_EDITION");
 
 impl Engine {
     /// Must be called within a multi-threaded tokio runtime.
@@ -78,6 +82,11 @@ impl Engine {
     pub fn alone(config: Config, recording: Recording) -> io::Result<Engine> {
         let alone = Arc::new(Alone(recording));
         Engine::start(NodeId(0), config, alone.clone(), alone)
+    }
+
+    /// The members that [`Engine::set_members`] must include, for such a query to be coordinated.
+    pub fn preference(&self, recording: RecordingId, policy: Policy) -> Preference {
+        Preference::new(Series { recording: recording.0, policy }, self.0.config.cores_per_query)
     }
 
     pub fn set_members(&self, members: Vec<Member>) {
@@ -197,7 +206,7 @@ impl Library for Alone {
 }
 
 impl Transport for Alone {
-    fn send(&self, to: NodeId, _lane: Lane, _message: Bytes) {
+    fn send(&self, to: NodeId, _lane: Lane, _message: Bytes, _mentions: BTreeSet<NodeId>) {
         unreachable!("an engine with no members sent to {to}");
     }
 }

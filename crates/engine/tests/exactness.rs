@@ -131,4 +131,13 @@ fn saved_summaries_spare_a_replay_and_damaged_ones_are_made_again() {
     }
     assert_eq!(instructions_logged(), cold);
     assert_eq!(instructions_logged(), 0);
+
+    // What another edition saved is sound by its hash, and must be removed unread.
+    let saved = || std::fs::read_dir(cache.path()).unwrap().map(|entry| entry.unwrap().path());
+    for folder in Vec::from_iter(saved()) {
+        let foreign = folder.to_str().unwrap().replace(contrail_engine::EDITION, "other");
+        std::fs::rename(&folder, foreign).unwrap();
+    }
+    assert_eq!(instructions_logged(), cold);
+    assert!(saved().all(|folder| !folder.to_str().unwrap().contains("-other-")));
 }

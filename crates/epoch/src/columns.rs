@@ -11,9 +11,6 @@ use contrail_machine::{EventNumber, Position, Span};
 use crate::{Adjacency, Events, Ports, Summary, pages};
 
 impl Summary {
-    /// Must change with the layout, and with any change to what a summary means.
-    pub const FORMAT: u32 = 3;
-
     pub fn memory_bytes(&self) -> usize {
         self.columns().iter().map(|column| column.len()).sum()
     }

@@ -67,6 +67,7 @@ impl Alone {
             url: format!("http://{}", listener.local_addr()?),
             cores: config.cores,
             memory_bytes: config.memory_bytes.into(),
+            edition: contrail_engine::EDITION.into(),
         };
         let entry = SavedRecording {
             id: recording.id().to_string(),
@@ -139,9 +140,9 @@ impl Service for Desk {
         Ok(ClusterView { served_by: NAME.into(), running_queries, nodes })
     }
 
-    async fn load(&self, after: Option<String>) -> LoadPage {
+    async fn load(&self, after: Option<String>) -> Result<LoadPage, ApiError> {
         let only = LoadedNode { node: self.node.clone(), load: Some(load_of(&self.engine)) };
-        LoadPage { nodes: Vec::from_iter(after.is_none().then_some(only)), next: None }
+        Ok(LoadPage { nodes: Vec::from_iter(after.is_none().then_some(only)), next: None })
     }
 
     async fn recordings(&self) -> Result<Vec<SavedRecording>, ApiError> {

@@ -1,11 +1,12 @@
 //! Starting the engine, with the store and the network plugged in.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
 use contrail_catalog::Shelf;
-use contrail_engine::{Config, Engine, Lane, Library, Member, NodeId, Transport};
+use contrail_engine::{Config, EDITION, Engine, Lane, Library, Member, NodeId, Transport};
 use contrail_peers::{Links, PeerId, Roster};
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::NodeSettings;
@@ -37,12 +38,21 @@ pub(crate) fn start(
         .context("cannot start the engine")
 }
 
-pub(crate) fn set_members(engine: &Engine, roster: &Roster, members: &[contrail_peers::Member]) {
+/// What nodes must have in common to work together.
+pub(crate) fn edition(settings: &NodeSettings) -> String {
+    format!("{EDITION}.{}", settings.limits.generation)
+}
+
+pub(crate) fn set_members(engine: &Engine, roster: &Roster) {
     let member = |member: &contrail_peers::Member| Member {
         id: NodeId(member.peer.id.0),
         cores: member.view.cores,
     };
-    engine.set_members(members.iter().map(member).collect());
+    roster.with_known(|members| engine.set_members(members.into_iter().map(member).collect()));
+}
+
+pub(crate) fn bury_the_dead(engine: &Engine, roster: &Roster) {
+    set_members(engine, roster);
     roster.dead().for_each(|id| engine.bury(NodeId(id.0)));
 }
 
@@ -54,11 +64,11 @@ impl Library for Recordings {
 }
 
 impl Transport for Network {
-    fn send(&self, to: NodeId, lane: Lane, message: Bytes) {
+    fn send(&self, to: NodeId, lane: Lane, message: Bytes, mentions: BTreeSet<NodeId>) {
         let lane = match lane {
             Lane::Control => contrail_peers::Lane::Control,
             Lane::Bulk => contrail_peers::Lane::Bulk,
         };
-        self.0.send(PeerId(to.0), lane, message);
+        self.0.send(PeerId(to.0), lane, message, mentions.into_iter().map(|id| PeerId(id.0)));
     }
 }

@@ -56,7 +56,7 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
     tokio::select! {
         () = http::serve(api_listener, acceptor, http::router(node.clone()), leave) => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
-        () = roster.attend(|members| engine::set_members(engine, roster, &members)) => {}
+        () = roster.attend(|| engine::bury_the_dead(engine, roster)) => {}
         () = queries.act_as_steward() => {}
         () = node.storage.gateways.watch_reach(|in_reach| engine.set_store_in_reach(in_reach)) => {}
     }
@@ -105,7 +105,8 @@ fn introduce(settings: &NodeSettings) -> Member {
         url: format!("https://{}", settings.api.advertise),
         cores: settings.cores,
         memory_bytes: settings.memory.as_u64().into(),
+        edition: engine::edition(settings),
     };
-    let peer = Peer { id: PeerId(rand::random()), address: settings.peer.advertise.clone() };
+    let peer = Peer { id: PeerId::fresh(&settings.name), address: settings.peer.advertise.clone() };
     Member { peer, view }
 }

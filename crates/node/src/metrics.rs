@@ -69,7 +69,8 @@ pub(crate) fn render(node: &Node) -> String {
     let mut sheet = Sheet::default();
     sheet.process();
     node.queries.metrics.register(sheet.0.sub_registry_with_prefix("contrail"));
-    sheet.gauge("members", "Nodes on this node's list", node.roster.members().len() as u64);
+    let known = node.roster.with_known(|members| members.len());
+    sheet.gauge("members_known", "Read for the queries coordinated here", known as u64);
     sheet.gauge("queries_coordinated", "Running here", node.queries.coordinated() as u64);
     sheet.gauge("result_streams", "Open to clients", node.queries.streams() as u64);
 

@@ -18,7 +18,7 @@ use crate::http::recordings::{refusal, saved};
 pub(crate) trait Service: Send + Sync {
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError>;
     async fn cluster(&self) -> Result<ClusterView, ApiError>;
-    async fn load(&self, after: Option<String>) -> LoadPage;
+    async fn load(&self, after: Option<String>) -> Result<LoadPage, ApiError>;
 
     async fn recordings(&self) -> Result<Vec<SavedRecording>, ApiError>;
     async fn describe(&self, id: RecordingId) -> Result<SavedRecording, ApiError>;
@@ -56,12 +56,13 @@ impl Service for Node {
 
     async fn cluster(&self) -> Result<ClusterView, ApiError> {
         let running_queries = self.queries.running().await?;
-        let mut nodes: Vec<_> = self.roster.members().into_iter().map(|one| one.view).collect();
+        let members = self.roster.everyone().await.map_err(crate::stored::unavailable)?;
+        let mut nodes: Vec<_> = members.into_iter().map(|one| one.view).collect();
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
         Ok(ClusterView { served_by: self.roster.me().view.name.clone(), running_queries, nodes })
     }
 
-    async fn load(&self, after: Option<String>) -> LoadPage {
+    async fn load(&self, after: Option<String>) -> Result<LoadPage, ApiError> {
         self.queries.loads(after).await
     }
 

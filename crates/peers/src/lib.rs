@@ -1,7 +1,7 @@
 //! Which nodes a cluster has, and the gRPC links between them.
 //!
-//! A node knows every member's address, but connects only to those that it has something to say
-//! to, and hangs up when idle. Nothing here knows what the engines' messages mean.
+//! A node knows only of the members that its work involves, connects only to those that it has
+//! something to say to, and hangs up when idle. Nothing here knows what the engines' messages mean.
 
 mod dial;
 mod links;
@@ -26,12 +26,13 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::dial::{Dialer, Following};
 pub use crate::links::{Lane, Links, Traffic};
-pub use crate::roster::{Member, Roster};
+pub use crate::roster::{Member, Roster, Turnout};
 pub use crate::server::{Host, serve};
 
 const TO: &str = "contrail-to";
 const FROM: &str = "contrail-from";
 const ADDRESS: &str = "contrail-address";
+const EDITION: &str = "contrail-edition";
 /// HTTP/2 windows. A connection's is so much larger that stalled streams cannot block the rest.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -60,6 +61,24 @@ pub enum Piece {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Error(String);
+
+impl PeerId {
+    /// Its first two bytes come from the node's name, and the rest from chance. So a node that
+    /// starts again is asked about the recordings that its disk has cached.
+    pub fn fresh(name: &str) -> PeerId {
+        let mut bytes: [u8; 8] = rand::random();
+        bytes[..2].copy_from_slice(&blake3::hash(name.as_bytes()).as_bytes()[..2]);
+        PeerId(u64::from_be_bytes(bytes))
+    }
+
+    fn name_hash(self) -> u16 {
+        (self.0 >> 48) as u16
+    }
+
+    fn district(self) -> u8 {
+        self.0.to_be_bytes()[0]
+    }
+}
 
 impl fmt::Display for PeerId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream;
+use prost::Message;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
@@ -16,7 +17,7 @@ use tonic::transport::Channel;
 
 use crate::dial::addressed;
 use crate::wire::peer_client::PeerClient;
-use crate::{ADDRESS, Dialer, Error, FROM, Peer, PeerId, wire};
+use crate::{ADDRESS, Dialer, EDITION, Error, FROM, Member, Peer, PeerId, wire};
 
 const LINK_QUEUE_BYTES_MAX: usize = 32 << 20;
 /// For all of one lane's links together.
@@ -67,7 +68,7 @@ struct Link {
 
 #[derive(Debug)]
 struct Queued {
-    message: Bytes,
+    envelope: wire::Envelope,
     _room: [OwnedSemaphorePermit; 2],
 }
 
@@ -86,9 +87,18 @@ impl Links {
         }))
     }
 
-    /// Never blocks. Messages may be lost, and reordered when a connection breaks.
-    pub fn send(&self, to: PeerId, lane: Lane, message: Bytes) {
-        if self.enqueue(to, lane, message).is_none() {
+    /// Never blocks. Messages may be lost, and reordered when a connection breaks. The receiver is
+    /// told the addresses of the peers that the message `mentions`.
+    pub fn send(
+        &self,
+        to: PeerId,
+        lane: Lane,
+        message: Bytes,
+        mentions: impl Iterator<Item = PeerId>,
+    ) {
+        let peers = mentions.filter(|&id| id != to).filter_map(|id| self.0.dialer.roster.find(id));
+        let addresses = peers.map(|peer| (peer.id.0, peer.address)).collect();
+        if self.enqueue(to, lane, wire::Envelope { message, addresses }).is_none() {
             self.0.traffic.dropped_messages.fetch_add(1, Ordering::Relaxed);
         }
     }
@@ -101,8 +111,8 @@ impl Links {
         self.0.links.lock().unwrap().len()
     }
 
-    fn enqueue(&self, to: PeerId, lane: Lane, message: Bytes) -> Option<()> {
-        let cost = u32::try_from(message.len() + MESSAGE_OVERHEAD_BYTES).ok()?;
+    fn enqueue(&self, to: PeerId, lane: Lane, envelope: wire::Envelope) -> Option<()> {
+        let cost = u32::try_from(envelope.encoded_len() + MESSAGE_OVERHEAD_BYTES).ok()?;
         let take = |room: &Arc<Semaphore>| room.clone().try_acquire_many_owned(cost).ok();
         let lane_room = take(&self.0.lane_room[lane as usize])?;
         let mut links = self.0.links.lock().unwrap();
@@ -115,7 +125,7 @@ impl Links {
                 vacancy.insert(Link { queue, room: Arc::new(Semaphore::new(LINK_QUEUE_BYTES_MAX)) })
             }
         };
-        link.queue.send(Queued { message, _room: [lane_room, take(&link.room)?] }).ok()
+        link.queue.send(Queued { envelope, _room: [lane_room, take(&link.room)?] }).ok()
     }
 
     /// Runs a link until it is idle, or its peer cannot be reached and nothing more is sent to it.
@@ -173,16 +183,18 @@ impl Links {
         let envelopes = stream::unfold((self.clone(), queue, over), |state| async move {
             let (links, queue, over) = &state;
             let next = timeout(IDLE_MAX, async { queue.lock().await.recv().await });
-            let Queued { message, .. } = over.run_until_cancelled(next).await?.ok()??;
+            let Queued { envelope, .. } = over.run_until_cancelled(next).await?.ok()??;
             links.0.traffic.sent_messages.fetch_add(1, Ordering::Relaxed);
-            links.0.traffic.sent_bytes.fetch_add(message.len() as u64, Ordering::Relaxed);
-            Some((wire::Envelope { message }, state))
+            links.0.traffic.sent_bytes.fetch_add(envelope.encoded_len() as u64, Ordering::Relaxed);
+            Some((envelope, state))
         });
-        let me = &self.0.dialer.roster.me().peer;
+        let Member { peer: me, view } = self.0.dialer.roster.me();
         let mut request = addressed(peer, envelopes);
         request.metadata_mut().insert(FROM, me.id.0.into());
-        if let Ok(address) = me.address.parse() {
-            request.metadata_mut().insert(ADDRESS, address);
+        for (name, value) in [(ADDRESS, &me.address), (EDITION, &view.edition)] {
+            if let Ok(value) = value.parse() {
+                request.metadata_mut().insert(name, value);
+            }
         }
         client.deliver(request).await.map(drop).map_err(|status| self.0.dialer.failed(peer, status))
     }

@@ -1,21 +1,21 @@
-//! Membership: one leased key for each node, and every node's copy of the list.
+//! The list of members, which is in etcd. No node watches it, and none needs all of it.
 //!
-//! The list changes only when a node comes or goes, so watching it costs nothing while queries
-//! run. It is a hint, and no promise rests on it. The lease is long because thousands of nodes
-//! renew theirs; a crash is usually known much sooner, from a refused connection.
+//! A node that only works keeps its own entry alive, and learns addresses from those who call it.
+//! One that coordinates reads the few *districts* that its queries prefer. A district is the
+//! members whose IDs begin with one byte, which is one range of etcd's keys.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use contrail_api::NodeView;
-use contrail_etcd::{
-    Error, Etcd, EventType, GetOptions, KeyValue, Lease, LeaseId, Txn, TxnOp, WatchOptions,
-};
+use contrail_etcd::{Error, Etcd, GetOptions, KeyValue, Lease, LeaseId, Txn, TxnOp, reads};
+use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use crate::{Peer, PeerId};
 
@@ -23,11 +23,19 @@ const PREFIX: &str = "/contrail/members/";
 const LEASE_LIFE: Duration = Duration::from_secs(10);
 /// A node that etcd has not answered for this long is not ready.
 const READY_SILENCE_MAX: Duration = Duration::from_secs(6);
-/// Watches can lose events, so the list is read again: by a small cluster's nodes this often,
-const REREAD_INTERVAL_MIN: Duration = Duration::from_secs(3);
-/// and by a large one's so seldom that etcd sends this many entries a second to all together.
-const REREAD_ENTRIES_PER_SECOND: f64 = 20_000.0;
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The pause before a node tries again to join doubles, so that thousands cannot keep etcd down.
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(200);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
+/// A node checks its place after this long for each member ahead of it. Counting those is work for
+/// etcd in proportion to their number, so every node then costs it the same.
+const PLACE_CHECK_PAUSE_PER_MEMBER: Duration = Duration::from_millis(250);
+const PLACE_CHECK_PAUSE_MIN: Duration = Duration::from_secs(1);
+/// The most operations that etcd takes in a transaction. Beyond it the whole list is read.
+const DISTRICTS_PER_READ_MAX: usize = 128;
+const DISTRICTS_IN_FIRST_READ: usize = 16;
+/// A read takes this much more than the last one would have needed, so that one usually does.
+const READ_MARGIN: f64 = 1.25;
+const DISTRICT_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// A refusal is believed only this long and only once for each process, since a process dies only
 /// once. So a firewall that rejects connections cannot make two nodes depose each other for ever.
 const REFUSAL_BELIEVED_FOR: Duration = Duration::from_secs(3);
@@ -42,46 +50,58 @@ pub struct Member {
 pub struct Roster {
     etcd: Etcd,
     me: Member,
-    listed: watch::Sender<BTreeMap<PeerId, Listing>>,
     lease: Mutex<Option<Arc<Lease>>>,
-    /// The addresses of peers that have called us, which the list may not have yet.
-    callers: Cache<PeerId, String>,
+    place: Mutex<Option<usize>>,
+    districts: Mutex<BTreeMap<u8, District>>,
+    districts_to_read: AtomicUsize,
+    addresses: Cache<PeerId, Arc<str>>,
     first_refusals: Cache<PeerId, Instant>,
+    refused: Notify,
 }
 
-#[derive(Clone, Debug, PartialEq)]
-struct Listing {
-    member: Member,
-    lease: LeaseId,
-    joined_at_revision: i64,
+/// The cores that some districts have.
+#[derive(Clone, Copy, Debug)]
+pub struct Turnout {
+    /// On nodes of this node's edition, which are the only ones that it can work with.
+    pub usable: u64,
+    /// On nodes of the edition that has most.
+    pub largest: u64,
+}
+
+struct District {
+    members: Vec<Member>,
+    /// When the read began.
+    read_at: Instant,
 }
 
 impl Roster {
     pub fn new(etcd: Etcd, me: Member) -> Arc<Roster> {
+        let addresses = Cache::builder()
+            .max_capacity(PEERS_REMEMBERED_MAX)
+            .eviction_policy(EvictionPolicy::lru());
         Arc::new(Roster {
             etcd,
             me,
-            listed: watch::Sender::default(),
             lease: Mutex::default(),
-            callers: Cache::new(PEERS_REMEMBERED_MAX),
+            place: Mutex::default(),
+            districts: Mutex::default(),
+            districts_to_read: DISTRICTS_IN_FIRST_READ.into(),
+            addresses: addresses.build(),
             first_refusals: Cache::new(PEERS_REMEMBERED_MAX),
+            refused: Notify::new(),
         })
     }
 
-    /// Keeps this node on the list and its copy fresh, and calls `on_change` after each change.
-    /// The node must be listening already. Never returns.
-    pub async fn attend(&self, on_change: impl Fn(Vec<Member>)) {
+    /// Keeps this node on the list, and calls `on_death` whenever a peer turns out to be gone. The
+    /// node must be listening already. Never returns.
+    pub async fn attend(&self, on_death: impl Fn()) {
         let announce = async {
-            let mut changes = self.listed.subscribe();
-            while changes.changed().await.is_ok() {
-                on_change(self.members());
+            loop {
+                self.refused.notified().await;
+                on_death();
             }
         };
-        tokio::join!(
-            repeat("stay on the list of members", || self.stay_listed()),
-            repeat("follow the list of members", || self.follow()),
-            announce,
-        );
+        tokio::join!(self.stay_listed(), announce);
     }
 
     /// Takes this node off the list at once. Call it after dropping [`Roster::attend`].
@@ -95,26 +115,69 @@ impl Roster {
         &self.me
     }
 
-    pub fn members(&self) -> Vec<Member> {
-        self.listed.borrow().values().map(|listing| listing.member.clone()).collect()
+    /// Learns the members of the first of `districts` that together have `cores`, or of all of
+    /// them. What was read after `since` is not read again.
+    pub async fn canvass(
+        &self,
+        districts: &[u8],
+        cores: u64,
+        since: Instant,
+    ) -> Result<Turnout, Error> {
+        let mut count = self.districts_to_read.load(Relaxed);
+        loop {
+            let first =
+                if count > DISTRICTS_PER_READ_MAX { districts } else { &districts[..count] };
+            self.read(first, since).await?;
+            let turnout = self.turnout(first);
+            // The first nodes of a new edition must not search the whole list for one another.
+            let found = turnout.usable.max(turnout.largest / 2);
+            let shortfall = cores as f64 / found.max(1) as f64;
+            count = (first.len() as f64 * shortfall * READ_MARGIN).ceil() as usize;
+            self.districts_to_read.store(count, Relaxed);
+            if found >= cores || first.len() == districts.len() {
+                return Ok(turnout);
+            }
+        }
     }
 
-    pub fn contains(&self, id: PeerId) -> bool {
-        self.listed.borrow().contains_key(&id)
+    /// Shows the members that this node knows of and can work with. Calls take turns, so an older
+    /// list is never shown after a newer one.
+    pub fn with_known<T>(&self, look: impl FnOnce(Vec<&Member>) -> T) -> T {
+        let districts = self.districts.lock().unwrap();
+        let members = districts.values().flat_map(|district| &district.members);
+        let is_usable = |member: &&Member| {
+            member.view.edition == self.me.view.edition && !self.is_dead(member.peer.id)
+        };
+        look(members.filter(is_usable).collect())
     }
 
-    /// How many members joined before this node, if it is on the list.
-    pub fn seniority(&self) -> Option<usize> {
-        let listed = self.listed.borrow();
-        let joined = listed.get(&self.me.peer.id)?.joined_at_revision;
-        Some(listed.values().filter(|other| other.joined_at_revision < joined).count())
+    /// The part of the cluster that this node knows of, from 0 to 1.
+    pub fn coverage(&self) -> f64 {
+        self.districts.lock().unwrap().len() as f64 / (f64::from(u8::MAX) + 1.0)
+    }
+
+    /// Reads the whole list, which only an operator has a use for.
+    pub async fn everyone(&self) -> Result<Vec<Member>, Error> {
+        Ok(self.etcd.list(PREFIX).await?.iter().filter_map(member).collect())
+    }
+
+    /// Those of a few processes that are not on the list.
+    pub async fn departed(&self, ids: &[PeerId]) -> Result<Vec<PeerId>, Error> {
+        let gets: Vec<TxnOp> = ids.iter().map(|&id| TxnOp::get(key(id), None)).collect();
+        let entries = reads(&self.etcd.txn(Txn::new().and_then(gets)).await?);
+        let is_gone = |(id, entry): &(&PeerId, Vec<_>)| entry.is_empty() || self.is_dead(**id);
+        Ok(ids.iter().zip(entries).filter(is_gone).map(|(&id, _)| id).collect())
+    }
+
+    /// How many members had lower IDs than this node when it last looked, once it has joined.
+    pub fn place(&self) -> Option<usize> {
+        *self.place.lock().unwrap()
     }
 
     /// Whether this node is on the list, and has heard from etcd lately.
     pub fn is_ready(&self) -> bool {
         let lease = self.lease.lock().unwrap().clone();
         lease.is_some_and(|lease| lease.confirmed_within(READY_SILENCE_MAX))
-            && self.contains(self.me.peer.id)
     }
 
     /// Whether the peer's port has just turned out to be closed, or held by another process.
@@ -127,112 +190,130 @@ impl Roster {
     }
 
     pub(crate) fn find(&self, id: PeerId) -> Option<Peer> {
-        let listed = self.listed.borrow().get(&id).map(|listing| listing.member.peer.clone());
-        listed.or_else(|| Some(Peer { id, address: self.callers.get(&id)? }))
+        Some(Peer { id, address: self.addresses.get(&id)?.to_string() })
     }
 
-    pub(crate) fn note_caller(&self, peer: Peer) {
-        self.callers.insert(peer.id, peer.address);
+    pub(crate) fn note_address(&self, id: PeerId, address: &str) {
+        self.addresses.get_with(id, || address.into());
     }
 
-    /// Ends the peer's lease for it, so that the whole cluster knows within milliseconds.
+    /// Ends the peer's lease for it, so that no later query asks it.
     pub(crate) fn note_refusal(&self, id: PeerId) {
         if !self.first_refusals.entry(id).or_insert_with(Instant::now).is_fresh() {
             return;
         }
-        self.listed.send_if_modified(|listed| {
-            let Some(listing) = listed.remove(&id) else { return false };
-            tracing::info!(node = listing.member.view.name, "a node's process is gone");
-            let etcd = self.etcd.clone();
-            // If this fails, the lease runs out by itself.
-            tokio::spawn(async move { etcd.revoke(listing.lease).await });
-            true
+        self.refused.notify_one();
+        let etcd = self.etcd.clone();
+        // If this fails, the lease runs out by itself.
+        tokio::spawn(async move {
+            let entry = etcd.get(&key(id)).await.ok()??;
+            tracing::info!(node = member(&entry)?.view.name, "a node's process is gone");
+            etcd.revoke(LeaseId(entry.lease())).await.ok()
         });
     }
 
-    /// Returns when the lease has ended.
-    async fn stay_listed(&self) -> Result<(), Error> {
+    async fn stay_listed(&self) {
+        let mut pause = RETRY_PAUSE_MIN;
+        loop {
+            match self.join().await {
+                Ok(lease) => {
+                    tokio::select! {
+                        () = lease.expired() => {}
+                        () = self.follow_place() => {}
+                    }
+                    tracing::warn!("dropped from the list of members; joining again");
+                    pause = RETRY_PAUSE_MIN;
+                }
+                Err(error) => tracing::warn!(%error, "cannot join the cluster yet"),
+            }
+            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+            pause = RETRY_PAUSE_MAX.min(pause * 2);
+        }
+    }
+
+    async fn join(&self) -> Result<Arc<Lease>, Error> {
+        let Member { peer: me, view } = &self.me;
         let lease = Arc::new(Lease::hold(&self.etcd, LEASE_LIFE).await?);
         let value = serde_json::to_vec(&self.me).expect("a member is JSON");
-        let put = TxnOp::put(format!("{PREFIX}{}", self.me.peer.id), value, lease.attach());
-        self.etcd.txn(Txn::new().and_then([put])).await?;
+        let put = TxnOp::put(key(me.id), value, lease.attach());
+        let namesakes = get_prefix(format!("{PREFIX}{:04x}", me.id.name_hash()));
+        let response = self.etcd.txn(Txn::new().and_then([put, namesakes])).await?;
+        for Member { peer, .. } in reads(&response).iter().flatten().filter_map(member) {
+            if peer.address == me.address && peer.id != me.id {
+                self.note_refusal(peer.id);
+            }
+        }
         *self.lease.lock().unwrap() = Some(lease.clone());
-        tracing::info!(id = %self.me.peer.id, node = self.me.view.name, "joined the cluster");
-        lease.expired().await;
-        Err(Error::LeaseExpired)
+        tracing::info!(id = %me.id, node = view.name, edition = view.edition, "joined the cluster");
+        Ok(lease)
     }
 
-    /// Reads the list, and applies changes until it is time to read it again.
-    async fn follow(&self) -> Result<(), Error> {
-        let response = self.etcd.range(PREFIX, GetOptions::new().with_prefix()).await?;
-        let fresh: BTreeMap<_, _> = response.kvs().iter().filter_map(listing).collect();
-        let predecessors: Vec<PeerId> = (fresh.values().map(|listing| &listing.member.peer))
-            .filter(|peer| peer.address == self.me.peer.address && peer.id != self.me.peer.id)
-            .map(|peer| peer.id)
-            .collect();
-        let interval = (fresh.len() as f64).powi(2) / REREAD_ENTRIES_PER_SECOND;
-        let interval = Duration::from_secs_f64(interval).max(REREAD_INTERVAL_MIN);
-        self.listed.send_if_modified(|listed| std::mem::replace(listed, fresh) != *listed);
-        predecessors.into_iter().for_each(|id| self.note_refusal(id));
-        let revision = response.header().map_or(0, |header| header.revision());
-        let spread = interval.mul_f64(rand::random_range(0.75..1.25));
-        timeout(spread, self.watch_from(revision + 1)).await.unwrap_or(Ok(()))
-    }
-
-    async fn watch_from(&self, mut revision: i64) -> Result<(), Error> {
+    async fn follow_place(&self) {
+        let ahead = GetOptions::new().with_range(key(self.me.peer.id)).with_count_only();
         loop {
-            let options = WatchOptions::new().with_prefix().with_start_revision(revision);
-            let mut events = self.etcd.watch(PREFIX, options).await?;
-            let mut failovers = self.etcd.failovers();
-            loop {
-                let response = tokio::select! {
-                    response = events.message() => response,
-                    _ = failovers.changed() => break,
-                };
-                let Ok(Some(response)) = response else {
-                    sleep(RETRY_PAUSE).await;
-                    break;
-                };
-                if response.canceled() {
-                    return Err(Error::Refused("the watch fell behind etcd's history".into()));
-                }
-                for event in response.events() {
-                    if let Some(entry) = event.kv().filter(|entry| entry.mod_revision() >= revision)
-                    {
-                        self.apply(event.event_type(), entry);
-                        revision = entry.mod_revision();
-                    }
-                }
+            if let Ok(response) = self.etcd.range(PREFIX, ahead.clone()).await {
+                *self.place.lock().unwrap() = Some(response.count() as usize);
             }
+            let pause = PLACE_CHECK_PAUSE_PER_MEMBER * self.place().unwrap_or(0) as u32;
+            sleep(pause.max(PLACE_CHECK_PAUSE_MIN)).await;
         }
     }
 
-    fn apply(&self, change: EventType, entry: &KeyValue) {
-        self.listed.send_modify(|listed| match change {
-            EventType::Put => listed.extend(listing(entry)),
-            EventType::Delete => {
-                let digits = entry.key_str().unwrap_or_default().trim_start_matches(PREFIX);
-                if let Ok(id) = u64::from_str_radix(digits, 16) {
-                    listed.remove(&PeerId(id));
-                }
+    async fn read(&self, districts: &[u8], since: Instant) -> Result<(), Error> {
+        let mut stale = districts.to_vec();
+        {
+            let known = self.districts.lock().unwrap();
+            stale.retain(|number| known.get(number).is_none_or(|one| one.read_at < since));
+        }
+        let gets = match stale.len() {
+            0 => return Ok(()),
+            1..=DISTRICTS_PER_READ_MAX => {
+                stale.iter().map(|number| get_prefix(format!("{PREFIX}{number:02x}"))).collect()
             }
-        });
+            _ => vec![get_prefix(PREFIX.into())],
+        };
+        let read_at = Instant::now();
+        let entries = reads(&self.etcd.txn(Txn::new().and_then(gets)).await?);
+        let mut found: BTreeMap<u8, Vec<Member>> = BTreeMap::new();
+        for member in entries.iter().flatten().filter_map(member) {
+            self.note_address(member.peer.id, &member.peer.address);
+            found.entry(member.peer.id.district()).or_default().push(member);
+        }
+        let mut known = self.districts.lock().unwrap();
+        known.retain(|_, district| district.read_at.elapsed() < DISTRICT_FORGOTTEN_AFTER);
+        for number in stale {
+            if known.get(&number).is_none_or(|district| district.read_at < read_at) {
+                let members = found.remove(&number).unwrap_or_default();
+                known.insert(number, District { members, read_at });
+            }
+        }
+        Ok(())
     }
-}
 
-fn listing(entry: &KeyValue) -> Option<(PeerId, Listing)> {
-    let member: Member = serde_json::from_slice(entry.value()).ok()?;
-    let (lease, joined_at_revision) = (LeaseId(entry.lease()), entry.create_revision());
-    Some((member.peer.id, Listing { member, lease, joined_at_revision }))
-}
-
-async fn repeat<F: Future<Output = Result<(), Error>>>(task: &str, attempt: impl Fn() -> F) {
-    loop {
-        if let Err(error) = attempt().await {
-            tracing::warn!(%error, "failed to {task}; trying again");
-            sleep(RETRY_PAUSE).await;
+    fn turnout(&self, districts: &[u8]) -> Turnout {
+        let known = self.districts.lock().unwrap();
+        let mut editions: BTreeMap<&str, u64> = BTreeMap::new();
+        let districts = districts.iter().filter_map(|number| known.get(number));
+        for Member { view, .. } in districts.flat_map(|district| &district.members) {
+            *editions.entry(&view.edition).or_default() += u64::from(view.cores);
+        }
+        Turnout {
+            usable: editions.get(&self.me.view.edition[..]).copied().unwrap_or(0),
+            largest: editions.into_values().max().unwrap_or(0),
         }
     }
+}
+
+fn key(id: PeerId) -> String {
+    format!("{PREFIX}{id}")
+}
+
+fn get_prefix(prefix: String) -> TxnOp {
+    TxnOp::get(prefix, Some(GetOptions::new().with_prefix()))
+}
+
+fn member(entry: &KeyValue) -> Option<Member> {
+    serde_json::from_slice(entry.value()).ok()
 }
 
 impl std::fmt::Debug for Roster {

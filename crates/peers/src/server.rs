@@ -15,8 +15,8 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::wire::peer_server::PeerServer;
 use crate::{
-    ADDRESS, CONNECTION_WINDOW_BYTES, FROM, Peer, PeerId, Piece, Roster, STREAM_WINDOW_BYTES, TO,
-    wire,
+    ADDRESS, CONNECTION_WINDOW_BYTES, EDITION, FROM, PeerId, Piece, Roster, STREAM_WINDOW_BYTES,
+    TO, wire,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -77,9 +77,15 @@ impl wire::peer_server::Peer for Service {
         request: Request<Streaming<wire::Envelope>>,
     ) -> Result<Response<wire::Nothing>, Status> {
         let from = peer_id(&request, FROM)?;
-        self.roster.note_caller(Peer { id: from, address: header(&request, ADDRESS)?.into() });
+        if header(&request, EDITION)? != self.roster.me().view.edition {
+            return Err(Status::aborted("this node is of another edition"));
+        }
+        self.roster.note_address(from, header(&request, ADDRESS)?);
         let mut envelopes = request.into_inner();
         while let Some(envelope) = envelopes.message().await? {
+            for (id, address) in &envelope.addresses {
+                self.roster.note_address(PeerId(*id), address);
+            }
             self.host.deliver(from, envelope.message);
         }
         Ok(Response::new(wire::Nothing {}))

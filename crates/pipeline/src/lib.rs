@@ -16,6 +16,7 @@
 
 mod build;
 mod coordinator;
+mod district;
 mod forecast;
 mod job;
 mod message;
@@ -27,6 +28,7 @@ mod worker;
 pub use build::{Build, BuildControl};
 pub use contrail_passes::{Helpers, InTurn};
 pub use coordinator::{Admission, Answer, EpochView, Layout, Progress};
+pub use district::Preference;
 pub use job::{Extent, Failure, Job, Series};
 pub use message::{Lane, Message};
 pub use peer::{Effect, Limits, Litter, Member, Peer};

@@ -1,6 +1,6 @@
 //! What peers say to each other.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use contrail_machine::{InstructionCount, Span};
@@ -222,6 +222,21 @@ impl Message {
         match self.0 {
             Body::Findings(_) | Body::Piece { .. } => Lane::Bulk,
             _ => Lane::Control,
+        }
+    }
+
+    /// The nodes that this may lead its receiver to call. A worker has no list of members, so the
+    /// transport must tell it where they are.
+    pub fn mentions(&self) -> BTreeSet<NodeId> {
+        match &self.0 {
+            Body::Orders(Orders { epochs, volunteers, .. }) => {
+                let neighbours = epochs.iter().flat_map(|order| order.neighbours).flatten();
+                neighbours.chain(volunteers.iter().map(|volunteer| volunteer.node)).collect()
+            }
+            Body::Report(Report { standing: Standing::Working(status), .. }) => {
+                status.handovers.iter().map(|handover| handover.to).collect()
+            }
+            _ => BTreeSet::new(),
         }
     }
 

@@ -67,7 +67,7 @@ pub(crate) struct Context {
     pub(crate) id: NodeId,
     pub(crate) limits: Limits,
     pub(crate) now: Tick,
-    /// Always includes this node.
+    /// Those that this node's queries prefer, and always this node.
     pub(crate) members: Vec<Member>,
     /// Members that some query found silent, and that have not answered since. Other queries
     /// still ask them, but do not wait for them.
@@ -108,8 +108,9 @@ impl Peer {
         Peer { context, worker: Worker::default(), coordinators: BTreeMap::new() }
     }
 
-    /// Where work may be sent. A member that leaves the list keeps its work while it answers, but
-    /// is given up on sooner.
+    /// Where work may be sent: at least the [`Preference`](crate::Preference) of each query that is
+    /// coordinated here. A member that leaves the list keeps its work while it answers, but is
+    /// given up on sooner.
     pub fn set_members(&mut self, mut members: Vec<Member>) {
         let Context { id, limits, doubted, .. } = &mut self.context;
         members.retain(|member| member.id != *id && member.cores > 0);
@@ -197,7 +198,7 @@ impl Peer {
         latest.map_or_else(Vec::new, |(_, coordinator)| coordinator.epochs())
     }
 
-    /// The part of the cluster's room for queries that this one took, from 0 to 1.
+    /// The part of the known members' room for queries that this one took, from 0 to 1.
     pub fn share(&self, owner: Owner) -> f64 {
         self.coordinators.get(&owner).map_or(0.0, Coordinator::share)
     }

@@ -111,6 +111,9 @@ pub struct Limits {
     pub queries_kept: u64,
     /// An upload that receives nothing for this long is removed.
     pub abandoned_upload_seconds: u64,
+    /// Nodes of different generations keep apart as those of different builds do. So raising it
+    /// rehearses an upgrade.
+    pub generation: u32,
 }
 
 impl Default for Limits {
@@ -123,6 +126,7 @@ impl Default for Limits {
             query_retention_seconds: 7 * 86_400,
             queries_kept: 20_000,
             abandoned_upload_seconds: 86_400,
+            generation: 0,
         }
     }
 }

@@ -18,13 +18,13 @@ pub(crate) async fn run(Arguments { json, cluster }: Arguments) -> anyhow::Resul
     if json {
         return output::json(&view);
     }
-    let line = |[name, cores, memory, url]: [&str; 4]| {
-        output::line(format!("{name:16}  {cores:>5}  {memory:>10}  {url}"))
+    let line = |[name, cores, memory, edition, url]: [&str; 5]| {
+        output::line(format!("{name:16}  {cores:>5}  {memory:>10}  {edition:14}  {url}"))
     };
-    line(["NAME", "CORES", "MEMORY", "URL"])?;
+    line(["NAME", "CORES", "MEMORY", "EDITION", "URL"])?;
     for node in &view.nodes {
         let memory = ByteSize(node.memory_bytes.0).to_string();
-        line([&node.name, &node.cores.to_string(), &memory, &node.url])?;
+        line([&node.name, &node.cores.to_string(), &memory, &node.edition, &node.url])?;
     }
     output::line(format!("Queries running: {}", view.running_queries))
 }

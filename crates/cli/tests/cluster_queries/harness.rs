@@ -45,7 +45,7 @@ impl Site {
         Site::around(cluster, nodes).await
     }
 
-    async fn around(cluster: TestCluster, nodes: u8) -> Site {
+    pub(crate) async fn around(cluster: TestCluster, nodes: u8) -> Site {
         let client = Client::new(&cluster.client_settings().unwrap()).unwrap();
         let site = Site { cluster, client };
         for index in 0..nodes {

@@ -8,3 +8,4 @@ mod exactness;
 mod faults;
 mod harness;
 mod strangers;
+mod upgrades;

@@ -21,6 +21,8 @@ use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use tempfile::TempDir;
 
+use crate::EDITION;
+
 #[derive(Debug)]
 pub(super) struct Folder {
     keeps_summaries: bool,
@@ -52,6 +54,8 @@ pub(super) struct Found {
 }
 
 const DRAFT_PREFIX: &str = "contrail-scratch-";
+/// The edition follows. What another edition saved may mean something else, and is never read.
+const SAVED_PREFIX: &str = "contrail-summaries-";
 const POLICIES: [Policy; 3] = [Policy::Copy, Policy::Data, Policy::Index];
 
 impl Folder {
@@ -60,7 +64,8 @@ impl Folder {
             fs::create_dir_all(cache)?;
             for (name, path) in entries(cache) {
                 let is_unlocked = || File::open(&path).is_ok_and(|draft| draft.try_lock().is_ok());
-                if name.starts_with(DRAFT_PREFIX) && is_unlocked() {
+                let is_outdated = name.starts_with(SAVED_PREFIX) && Label::parse(&name).is_none();
+                if is_outdated || name.starts_with(DRAFT_PREFIX) && is_unlocked() {
                     _ = fs::remove_dir_all(&path);
                 }
             }
@@ -175,13 +180,14 @@ impl Label {
 
     fn text(&self) -> String {
         let Label { series: Series { recording, policy }, span, nonce } = *self;
-        format!("{}-{}-{}-{}-{nonce}", RecordingId(recording), policy as u8, span.start, span.end)
+        let (recording, policy, Span { start, end }) = (RecordingId(recording), policy as u8, span);
+        format!("{SAVED_PREFIX}{EDITION}-{recording}-{policy}-{start}-{end}-{nonce}")
     }
 
     /// From the name of a saved epoch's folder, which also says how many files it has.
     fn parse(name: &str) -> Option<(Label, usize)> {
-        let [recording, policy, start, end, nonce, "of", count] =
-            name.split('-').collect::<Vec<_>>()[..]
+        let [EDITION, recording, policy, start, end, nonce, "of", count] =
+            name.strip_prefix(SAVED_PREFIX)?.split('-').collect::<Vec<_>>()[..]
         else {
             return None;
         };
@@ -209,7 +215,7 @@ struct Hashed<T> {
 impl<T> Hashed<T> {
     fn new(inner: T, name: &str) -> Hashed<T> {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&Summary::FORMAT.to_ne_bytes()).update(name.as_bytes());
+        hasher.update(name.as_bytes());
         Hashed { inner, hasher }
     }
 }

@@ -55,8 +55,8 @@ async fn view_cluster(State(service): Shared) -> Result<Json<ClusterView>, ApiEr
 async fn cluster_load(
     State(service): Shared,
     Parameters(LoadRequest { after }): Parameters<LoadRequest>,
-) -> Json<LoadPage> {
-    Json(service.load(after).await)
+) -> Result<Json<LoadPage>, ApiError> {
+    Ok(Json(service.load(after).await?))
 }
 
 /// This node's metrics, for Prometheus.

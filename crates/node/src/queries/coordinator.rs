@@ -66,14 +66,18 @@ impl Queries {
         if self.parts.leave.is_cancelled() {
             return Err(unavailable("this node is leaving"));
         }
-        if standing.record.troubles.setbacks > 0
-            && standing.record.coordinator == roster.me().view.name
-        {
-            // Any other node that wants the query gets there first, and may reach the store.
+        let has_failed_here = standing.record.troubles.setbacks > 0
+            && standing.record.coordinator == roster.me().view.name;
+        if !self.find_workers(&standing.record).await? || has_failed_here {
+            // Any other node that wants the query gets there first, and may do better.
             sleep(SETBACK_PAUSE).await;
         }
         let record = standing.record.clone().taken_by(roster.me());
-        let deaths = record.troubles.deaths(|node| roster.contains(node));
+        let departed = match record.troubles.lost() {
+            few if few.len() < DEATHS_TO_SUSPECT => Vec::new(),
+            lost => roster.departed(lost).await.map_err(unavailable)?,
+        };
+        let deaths = record.troubles.deaths(|node| !departed.contains(&node));
         if deaths >= DEATHS_TO_FAIL {
             let reason = format!("{deaths} coordinators died in a row while it made no progress");
             let error =
@@ -127,6 +131,7 @@ impl Coordinator {
                 Err(_) => Stop::Failed(ApiError::new(ErrorCode::Crashed, "its coordinator panicked")),
             },
             () = self.watch_claim() => Stop::LetGo,
+            () = self.queries.follow_workers(&self.claim.record) => Stop::LetGo,
             () = self.attempt.abandoned() => Stop::LetGo,
             () = leave.cancelled() => Stop::LetGo,
         };

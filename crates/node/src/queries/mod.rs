@@ -11,6 +11,7 @@ mod leases;
 mod ledger;
 #[cfg(test)]
 mod ledger_tests;
+mod members;
 mod onlooker;
 mod record;
 mod results;

@@ -30,13 +30,14 @@ impl Queries {
     }
 
     pub(super) fn epochs_here(&self, id: QueryId) -> EpochList {
-        let named = |member: Member| (NodeId(member.peer.id.0), member.view.name);
-        let names: HashMap<_, _> = self.parts.roster.members().into_iter().map(named).collect();
+        let named = |member: &Member| (NodeId(member.peer.id.0), member.view.name.clone());
+        let names: HashMap<_, _> =
+            self.parts.roster.with_known(|members| members.into_iter().map(named).collect());
         epochs_of(&self.parts.engine, id, |node| names.get(&node).map_or("gone", String::as_str))
     }
 
-    pub(crate) async fn loads(&self, after: Option<String>) -> LoadPage {
-        let mut members = self.parts.roster.members();
+    pub(crate) async fn loads(&self, after: Option<String>) -> Result<LoadPage, ApiError> {
+        let mut members = self.parts.roster.everyone().await.map_err(crate::stored::unavailable)?;
         members.retain(|member| Some(&member.view.name) > after.as_ref());
         members.sort_by(|left, right| left.view.name.cmp(&right.view.name));
         let next =
@@ -45,7 +46,8 @@ impl Queries {
             let reply = timeout(INSPECTION_TIMEOUT, self.parts.dialer.load(&member.peer)).await;
             LoadedNode { node: member.view, load: reply.ok().and_then(Result::ok) }
         };
-        LoadPage { nodes: join_all(members.into_iter().take(NODES_PER_PAGE).map(ask)).await, next }
+        let nodes = join_all(members.into_iter().take(NODES_PER_PAGE).map(ask)).await;
+        Ok(LoadPage { nodes, next })
     }
 }
 

@@ -171,6 +171,10 @@ impl Record {
 }
 
 impl Troubles {
+    pub(super) fn lost(&self) -> &[PeerId] {
+        &self.lost
+    }
+
     /// The lost coordinators that are no longer members. One that was only paused is no death.
     pub(super) fn deaths(&self, is_member: impl Fn(PeerId) -> bool) -> usize {
         self.lost.iter().filter(|&&node| !is_member(node)).count()

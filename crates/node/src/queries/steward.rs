@@ -1,6 +1,6 @@
 //! Looking after the queries that nobody is waiting for: adopting orphans, and expiry.
 //!
-//! The few members that joined first do this, so its cost does not grow with the cluster. They
+//! The few members with the lowest IDs do this, so its cost does not grow with the cluster. They
 //! poll, which needs no trust in a watch, and they need no election, since each step is fenced.
 
 use std::sync::Arc;
@@ -40,7 +40,7 @@ struct Calendar {
 impl Queries {
     /// Never returns.
     pub(crate) async fn act_as_steward(self: &Arc<Self>) {
-        let is_among = |first| self.parts.roster.seniority().is_some_and(|rank| rank < first);
+        let is_among = |first| self.parts.roster.place().is_some_and(|place| place < first);
         let adopt = async {
             loop {
                 sleep(ORPHAN_POLL_INTERVAL).await;

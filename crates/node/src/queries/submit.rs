@@ -49,12 +49,16 @@ impl Queries {
         token: &Token,
         mut record: Record,
     ) -> Result<QueryStatus, ApiError> {
-        let mut outlook = self.ledger.outlook(&record).await?;
+        let (mut outlook, has_workers) =
+            tokio::try_join!(self.ledger.outlook(&record), self.find_workers(&record))?;
         if let Some(earlier) = self.judge(&outlook, token, &record)? {
             return self.repeat(earlier, &record).await;
         }
         if self.coordinated() >= COORDINATED_MAX || self.parts.leave.is_cancelled() {
             return Err(unavailable("this node cannot coordinate another query now"));
+        }
+        if !has_workers {
+            return Err(unavailable("too few nodes run this node's edition; ask another"));
         }
         let admission = self.parts.engine.admit(id, record.recording, record.query.clone());
         let run = match admission.await {
@@ -66,7 +70,7 @@ impl Queries {
                 return self.repeat(earlier.ok_or_else(|| explain(failure))?, &record).await;
             }
         };
-        record.share = Share(run.share());
+        record.share = Share(run.share() * self.parts.roster.coverage());
         let lease = self.leases.take().await?;
         for _ in 0..CONFLICTS_MAX {
             if let Some(earlier) = self.judge(&outlook, token, &record)? {

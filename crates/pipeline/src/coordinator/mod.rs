@@ -13,7 +13,7 @@ use contrail_query::Row;
 use self::{crew::Crew, gather::Gather, plan::Candidate};
 pub use self::{crew::EpochView, plan::Layout};
 use crate::{
-    Effect, Failure, Job, Member, NodeId, Owner,
+    Effect, Failure, Job, Member, NodeId, Owner, Preference,
     message::{Body, Findings, Holdings, Report},
     peer::Context,
     units::Tick,
@@ -291,9 +291,8 @@ impl Coordinator {
 
 impl Survey {
     fn start(owner: Owner, job: &Job, context: &mut Context) -> Survey {
-        // Twice what it can use leaves a choice of workers, and spares to replace them.
-        let ranked = plan::ranked(&context.members, job.series);
-        let asked = plan::enough(ranked, 2 * u64::from(context.limits.cores_per_query));
+        let preference = Preference::new(job.series, context.limits.cores_per_query);
+        let asked = plan::enough(preference.rank(&context.members), preference.cores);
         let survey = Survey { asked, answers: BTreeMap::new(), started_at: context.now };
         survey.ask(owner, job, context);
         survey

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use contrail_machine::{InstructionCount, Span};
 
 use super::grid::Grid;
-use crate::{Member, NodeId, Series, message::Holdings};
+use crate::{Member, NodeId, message::Holdings};
 
 /// What the planner needs to know of a recording.
 #[derive(Clone, Debug)]
@@ -33,18 +33,6 @@ impl Layout {
         let told = self.checkpoints.iter().copied().step_by(step);
         told.filter(|_| self.fixed_stride.is_none()).collect()
     }
-}
-
-/// The members in the order in which a series prefers them. Every coordinator agrees on it, and a
-/// change of membership hardly moves it, so a later query looks where the summaries are.
-pub(super) fn ranked(members: &[Member], series: Series) -> Vec<Member> {
-    let mut members = members.to_vec();
-    members.sort_by_cached_key(|member| {
-        let mut hasher = blake3::Hasher::new_keyed(&series.recording);
-        hasher.update(&[series.policy as u8]).update(&member.id.0.to_le_bytes());
-        *hasher.finalize().as_bytes()
-    });
-    members
 }
 
 /// The first of `members` that together have `cores`, or all of them.

@@ -158,6 +158,7 @@ impl Cluster {
         let client = self.client(owner.query);
         client.readers.insert(owner.fence, Reader { node, rows_read: 0, is_waiting: true });
         let (job, layout) = (client.question.job.clone(), client.question.subject.layout());
+        self.canvass(node, job.series);
         self.wake(node, owner);
         self.with_peer(node, |peer| peer.coordinate(owner, job, layout, admission));
     }

@@ -50,7 +50,7 @@ impl Cluster {
             Fault::FalseMembers(id) => {
                 let everyone = self.roster.iter().chain(&self.departed).copied();
                 let members = everyone.filter(|_| self.random.random()).collect();
-                self.with_peer(id, |peer| peer.set_members(members));
+                self.tell_of_members(id, members);
             }
             Fault::LoseSummary(id) => {
                 let held: Vec<_> =

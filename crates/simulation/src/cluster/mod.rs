@@ -2,6 +2,7 @@
 
 mod clients;
 mod faults;
+mod members;
 mod tasks;
 
 use std::{
@@ -21,7 +22,7 @@ use contrail_pipeline::{
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use self::{clients::Client, tasks::Replay};
+use self::{clients::Client, members::Acquaintance, tasks::Replay};
 pub use self::{clients::Ending, faults::Fault};
 use crate::{Subject, Tally, network::Network, workshop::Stored};
 
@@ -93,6 +94,7 @@ struct Node {
     slowness: u32,
     replays: BTreeMap<TaskId, Arc<BuildControl>>,
     stored: Vec<Weak<Stored>>,
+    acquaintance: Acquaintance,
 }
 
 #[derive(Debug)]
@@ -161,7 +163,6 @@ impl Cluster {
         }
     }
 
-    /// Starts nodes, and waits until all know of each other.
     pub fn start(&mut self, nodes: impl IntoIterator<Item = Limits>) -> Vec<NodeId> {
         let ids = nodes.into_iter().map(|limits| self.start_node(limits, Vec::new())).collect();
         self.announce_members();
@@ -243,17 +244,12 @@ impl Cluster {
             slowness: 1,
             replays: BTreeMap::new(),
             stored,
+            acquaintance: Acquaintance::default(),
         };
         self.nodes.insert(id, node);
         self.roster.push(Member { id, cores: limits.cores });
         self.schedule_within(TICK, id, Event::Tick);
         id
-    }
-
-    fn announce_members(&mut self) {
-        for node in self.living() {
-            self.schedule_within(self.pace.news, node, Event::Members);
-        }
     }
 
     fn handle(&mut self, id: NodeId, event: Event) {
@@ -276,16 +272,10 @@ impl Cluster {
             Event::Message(from, bytes) => {
                 let message = Message::decode(&bytes).expect("limit: a message does not decode");
                 self.trace(format_args!("{id} hears from {from}: {message:?}"));
+                self.acquaint(id, message.mentions().into_iter().chain([from]));
                 self.with_peer(id, |peer| peer.receive(from, message));
             }
-            Event::Members => {
-                let members = self.roster.clone();
-                self.with_peer(id, |peer| peer.set_members(members));
-                if let Some(dead) = self.departed.last().filter(|_| self.pace.lease < TICK).copied()
-                {
-                    self.with_peer(id, |peer| peer.bury(dead.id));
-                }
-            }
+            Event::Members => self.refresh_members(id),
             Event::Replay(replay) => self.continue_replay(id, replay),
             Event::Step(step) => self.finish_step(id, step),
             Event::Read(owner) => self.read(id, owner),
@@ -323,6 +313,7 @@ impl Cluster {
         let bytes = message.encode();
         assert!(from != to, "limit: node {from} sends to itself");
         assert!(bytes.len() <= MOST_MESSAGE_BYTES, "limit: a message of {} bytes", bytes.len());
+        self.check_addresses(from, to, message);
         (self.now, from, to, &bytes).hash(&mut self.course);
         let delays = self.network.delays((from, to), message.lane(), self.now, &mut self.random);
         self.tally.add("messages", 1);

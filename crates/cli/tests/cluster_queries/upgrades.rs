@@ -1,0 +1,79 @@
+//! A rolling upgrade. One program plays both editions, by being given two generations.
+
+use std::time::Duration;
+
+use contrail_api::Warmth;
+use contrail_client::Piece;
+use contrail_launcher::testing::TestCluster;
+use tokio::task::{JoinHandle, block_in_place};
+use tokio_util::sync::CancellationToken;
+
+use crate::harness::{Site, assert_answer, echo, ended, eventually, within_limit};
+
+const NODES: u8 = 3;
+
+struct Node {
+    leave: CancellationToken,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(NODES)).unwrap();
+    let mut nodes = Vec::from_iter((0..NODES).map(|index| Node::start(&cluster, index, 0)));
+    let site = Site::around(cluster, NODES).await;
+    let recording = site.record_echo(4000).await;
+    let ask = async |node: u8, messages| {
+        let (client, (query, expected)) = (site.through(node), echo(messages));
+        let id = client.submit(&recording, &query).await.unwrap().id;
+        assert_answer(&client, &id, &expected).await;
+        ended(&client, &id).await.progress.unwrap()
+    };
+
+    // The first upgraded node leaves new queries to the others, and is given no part in them.
+    nodes[0].upgrade(&site, 0).await;
+    let impatient = site.through(0).with_patience(Duration::ZERO);
+    let refusal = impatient.submit(&recording, &echo(1).0).await.unwrap_err();
+    assert!(refusal.to_string().contains("edition"), "{refusal}");
+    assert_eq!(ask(1, 100).await.warmth, Warmth::Cold);
+    assert_eq!(ask(2, 99).await.warmth, Warmth::Warm);
+    assert!(site.through(0).metrics().await.unwrap().contains("\ncontrail_summaries 0\n"));
+
+    // An answer of 62 MB, which an old node begins, is read through a new one while the rest go.
+    let (query, expected) = echo(4000);
+    let id = site.through(1).submit(&recording, &query).await.unwrap().id;
+    let (mut results, mut text) = (site.through(0).results(&id, None), Vec::new());
+    let mut old = 1..NODES;
+    loop {
+        match within_limit("a piece", results.next()).await.unwrap() {
+            Piece::Rows(rows) => text.extend_from_slice(&rows),
+            Piece::Progress(_) => continue,
+            Piece::End(_) => break,
+        }
+        if let Some(index) = old.next() {
+            nodes[usize::from(index)].upgrade(&site, index).await;
+        }
+    }
+    assert!(text == expected.as_bytes() && old.is_empty());
+    ask(0, 98).await;
+}
+
+impl Node {
+    fn start(cluster: &TestCluster, index: u8, generation: u32) -> Node {
+        let mut settings = cluster.node_settings(index).unwrap();
+        settings.limits.generation = generation;
+        let leave = CancellationToken::new();
+        Node { task: tokio::spawn(contrail_node::run(settings, leave.clone())), leave }
+    }
+
+    async fn upgrade(&mut self, site: &Site, index: u8) {
+        self.leave.cancel();
+        (&mut self.task).await.unwrap().unwrap();
+        *self = Node::start(&site.cluster, index, 1);
+        let is_back = async || {
+            let nodes = site.client.cluster().await.unwrap().nodes;
+            nodes.get(usize::from(index)).is_some_and(|node| node.edition.ends_with(".1"))
+        };
+        eventually("the node is back", is_back).await;
+    }
+}

@@ -1,0 +1,178 @@
+//! The list of members and the links, on a real etcd.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use contrail_api::{EpochList, NodeLoad, NodeView, Progress};
+use contrail_etcd::{Credentials, Etcd, Txn, TxnOp};
+use contrail_launcher::testing::TestCluster;
+use contrail_peers::{Dialer, Host, Lane, Links, Member, Peer, PeerId, Piece, Roster};
+use futures::stream::BoxStream;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::block_in_place;
+use tokio::time::{sleep, timeout};
+
+const CORES_PER_NODE: u32 = 8;
+const CORES_WANTED: u64 = 1600;
+const REPEAT_EVERY: Duration = Duration::from_millis(20);
+/// Only there to turn a hang into a failure.
+const LIMIT: Duration = Duration::from_secs(120);
+
+struct Site {
+    _cluster: TestCluster,
+    etcd: Etcd,
+    credentials: Credentials,
+    host: String,
+}
+
+struct Node {
+    roster: Arc<Roster>,
+    links: Links,
+    inbox: mpsc::UnboundedReceiver<PeerId>,
+}
+
+struct Inbox(mpsc::UnboundedSender<PeerId>);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_reads_no_more_of_a_larger_cluster() {
+    let site = Site::start().await;
+    let mut listed = 0;
+    for size in [100, 1000, 5000] {
+        site.list((listed..size).map(|index| member(&format!("node-{index}"), "", "old"))).await;
+        listed = size;
+        let (known, usable) = site.canvass_as("old").await;
+        assert!(usable >= CORES_WANTED.min(size * u64::from(CORES_PER_NODE)), "{usable} cores");
+        assert!(known <= 400, "{known} of {size} members were read");
+    }
+    // Nor does the first node of a new edition, which finds nobody to work with.
+    assert_eq!(site.canvass_as("new").await, (0, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workers_are_introduced_to_each_other_and_hear_only_their_own_edition() {
+    let site = Site::start().await;
+    let (coordinator, stranger) = (site.node("c", "old").await, site.node("s", "new").await);
+    let (mut first, mut second) = (site.node("1", "old").await, site.node("2", "old").await);
+    for node in [&coordinator, &stranger] {
+        node.roster.canvass(&districts(), CORES_WANTED, Instant::now()).await.unwrap();
+    }
+    let known = coordinator.roster.with_known(|members| members.len());
+    assert_eq!((known, first.roster.coverage()), (3, 0.0));
+
+    let mut heard = BTreeSet::new();
+    let talk = async {
+        // The stranger tries for long enough to have connected several times.
+        while !heard.contains(&first.id()) || stranger.connections() < 3 {
+            stranger.send(&second, None);
+            coordinator.send(&first, Some(second.id()));
+            first.send(&second, None);
+            sleep(REPEAT_EVERY).await;
+            heard.extend(std::iter::from_fn(|| second.inbox.try_recv().ok()));
+        }
+    };
+    timeout(LIMIT, talk).await.unwrap();
+    assert_eq!(heard, [first.id()].into());
+    assert_eq!(first.inbox.recv().await, Some(coordinator.id()));
+    assert!(!stranger.roster.is_dead(second.id()));
+}
+
+impl Site {
+    async fn start() -> Site {
+        let cluster = block_in_place(|| TestCluster::etcd(1)).unwrap();
+        let settings = cluster.node_settings(0).unwrap();
+        let files = [&settings.tls.ca, &settings.tls.certificate, &settings.tls.key];
+        let [authority, certificate, key] = files.map(|file| std::fs::read(file).unwrap());
+        let credentials = Credentials { authority, certificate, key };
+        let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap();
+        Site { _cluster: cluster, etcd, credentials, host: settings.peer.listen.ip().to_string() }
+    }
+
+    /// Enters members that have no process.
+    async fn list(&self, members: impl Iterator<Item = Member>) {
+        let put = |member: Member| {
+            let key = format!("/contrail/members/{}", member.peer.id);
+            TxnOp::put(key, serde_json::to_vec(&member).unwrap(), None)
+        };
+        for puts in Vec::from_iter(members.map(put)).chunks(100) {
+            self.etcd.txn(Txn::new().and_then(puts)).await.unwrap();
+        }
+    }
+
+    /// How many members a new node comes to know, and their cores.
+    async fn canvass_as(&self, edition: &str) -> (usize, u64) {
+        let roster = Roster::new(self.etcd.clone(), member("reader", "", edition));
+        let turnout = roster.canvass(&districts(), CORES_WANTED, Instant::now()).await.unwrap();
+        let read = roster.coverage() * roster.everyone().await.unwrap().len() as f64;
+        assert!(read < 800.0, "about {read} entries were read");
+        (roster.with_known(|members| members.len()), turnout.usable)
+    }
+
+    async fn node(&self, name: &str, edition: &str) -> Node {
+        let listener = TcpListener::bind((&self.host[..], 0)).await.unwrap();
+        let me = member(name, &listener.local_addr().unwrap().to_string(), edition);
+        self.list([me.clone()].into_iter()).await;
+        let (roster, credentials) = (Roster::new(self.etcd.clone(), me), self.credentials.clone());
+        let links = Links::new(Dialer::new(roster.clone(), &credentials));
+        let (sender, inbox) = mpsc::unbounded_channel();
+        let (served, host) = (roster.clone(), Arc::new(Inbox(sender)));
+        tokio::spawn(
+            async move { contrail_peers::serve(listener, &credentials, served, host).await },
+        );
+        Node { roster, links, inbox }
+    }
+}
+
+impl Node {
+    fn id(&self) -> PeerId {
+        self.roster.me().peer.id
+    }
+
+    fn send(&self, to: &Node, mentions: Option<PeerId>) {
+        self.links.send(to.id(), Lane::Control, Bytes::new(), mentions.into_iter());
+    }
+
+    fn connections(&self) -> u64 {
+        self.links.traffic().connections.load(std::sync::atomic::Ordering::Relaxed)
+    }
+}
+
+#[async_trait::async_trait]
+impl Host for Inbox {
+    fn deliver(&self, from: PeerId, _: Bytes) {
+        _ = self.0.send(from);
+    }
+
+    fn follow(&self, _: &str, _: Option<u64>) -> Option<BoxStream<'static, Piece>> {
+        None
+    }
+
+    async fn inspect(&self, _: &str) -> Option<Progress> {
+        None
+    }
+
+    fn epochs(&self, _: &str) -> EpochList {
+        EpochList::default()
+    }
+
+    fn load(&self) -> NodeLoad {
+        unreachable!("nobody asks")
+    }
+}
+
+fn member(name: &str, address: &str, edition: &str) -> Member {
+    let view = NodeView {
+        name: name.into(),
+        url: String::new(),
+        cores: CORES_PER_NODE,
+        memory_bytes: 0.into(),
+        edition: edition.into(),
+    };
+    Member { peer: Peer { id: PeerId::fresh(name), address: address.into() }, view }
+}
+
+fn districts() -> Vec<u8> {
+    (0..=u8::MAX).collect()
+}
