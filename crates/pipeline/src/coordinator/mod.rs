@@ -271,6 +271,8 @@ impl Coordinator {
 
         let is_under_way = is_cold && candidates.iter().any(|one| one.holdings.is_replaying);
         let joined = is_under_way.then(|| plan::join(&epochs, &team)).flatten();
+        // A successor's predecessor may have been killed by an epoch that nobody holds now.
+        let team = if is_asking { team } else { plan::sparing(context.id, team, &epochs) };
         let epochs = joined.unwrap_or_else(|| plan::deal(epochs, &team));
         let forward = self.job.last_pass().is_forward();
         let mut gather = Gather::new(forward, epochs.len(), cores, context.limits.page_runs);

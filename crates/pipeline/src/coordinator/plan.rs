@@ -95,6 +95,17 @@ pub(super) fn tile(
     epochs
 }
 
+/// The team without `node`, if the others have a core for each epoch that nobody holds.
+pub(super) fn sparing(
+    node: NodeId,
+    team: Vec<Member>,
+    epochs: &[(Span, Option<NodeId>)],
+) -> Vec<Member> {
+    let others: Vec<Member> = team.iter().copied().filter(|member| member.id != node).collect();
+    let unheld = epochs.iter().filter(|epoch| epoch.1.is_none()).count() as u64;
+    if cores(&others) >= unheld { others } else { team }
+}
+
 /// Deals out the epochs that nobody holds, by cores and in unbroken blocks, so that most frontiers
 /// never leave their node. They go by number, since the grid has made them equally dear.
 pub(super) fn deal(epochs: Vec<(Span, Option<NodeId>)>, team: &[Member]) -> Vec<(Span, NodeId)> {
