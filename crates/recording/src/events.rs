@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use contrail_machine::{Event, EventNumber, Position};
+use contrail_machine::{Event, EventNumber, InstructionCount, Position, Time};
 use contrail_query::{Range, Selector, Term};
 
 use crate::{
@@ -77,6 +77,30 @@ impl Recording {
             });
             found.inspect_err(|_| cursor = None).transpose()
         })
+    }
+
+    /// For each of `moments`, which ascend, the time of the latest event whose call is no later.
+    pub fn times_at(&self, moments: &[InstructionCount]) -> Result<Vec<Time>, Error> {
+        let mut times = vec![Time(0); moments.len()];
+        for side in [Side::Inputs, Side::Outputs] {
+            let index = &self.contents().log(side).index;
+            let block_of = |moment: &InstructionCount| {
+                let later =
+                    index.partition_point(|block| block.summary.instructions.first <= moment.0);
+                index[..later].last().map(|block| block.summary.numbers)
+            };
+            let blocks: Vec<Range> = moments.iter().filter_map(block_of).collect();
+            let mut cursor =
+                Cursor::new(self, side, |block| blocks.contains(&block.summary.numbers));
+            let (mut next, mut latest) = (cursor.find(|_| true)?, Time(0));
+            for (&moment, time) in moments.iter().zip(&mut times) {
+                while let Some(event) = next.filter(|event| event.instruction <= moment) {
+                    (latest, next) = (event.time, cursor.find(|_| true)?);
+                }
+                *time = latest.max(*time);
+            }
+        }
+        Ok(times)
     }
 
     pub fn event_bytes(&self, side: Side) -> EventBytes {

@@ -20,6 +20,7 @@ mod manifest;
 mod recorder;
 mod recording;
 mod replay;
+mod search;
 mod state_hash;
 mod storage;
 mod stream;
@@ -36,5 +37,6 @@ pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest, S
 pub use recorder::{Cadence, Options, Progress, record, record_in_memory};
 pub use recording::Recording;
 pub use replay::Replay;
+pub use search::Search;
 pub use storage::{create_folder, existing_folder};
 pub use traffic::{Message, Messages, Traffic, TrafficError, TrafficReader, TrafficWriter};

@@ -5,7 +5,7 @@ use std::iter::Peekable;
 use clap::builder::NonEmptyStringValueParser;
 use contrail_machine::Event;
 use contrail_query::{Range, Selector, Term};
-use contrail_recording::{EventBytes, Events, Recording, Side};
+use contrail_recording::{EventBytes, Recording, Side};
 use memchr::memmem::Finder;
 
 use crate::{
@@ -41,7 +41,7 @@ pub(crate) struct Arguments {
 /// What is left of one side's events.
 struct Queue {
     side: Side,
-    events: Peekable<Events>,
+    events: Peekable<Box<dyn Iterator<Item = Result<Event, contrail_recording::Error>>>>,
     bytes: EventBytes,
 }
 
@@ -52,7 +52,9 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut queues: Vec<Queue> = [(Side::Inputs, inputs), (Side::Outputs, outputs)]
         .into_iter()
         .filter_map(|(side, numbers)| Some((side, numbers.or(both)?)))
-        .map(|(side, events)| Queue::new(&recording, side, Term { events, ..term }))
+        .map(|(side, events)| {
+            Queue::new(&recording, side, Term { events, ..term }, contains.as_deref())
+        })
         .collect();
     let wanted = contains.as_ref().map(Finder::new);
     let bar = progress::bar("searching", Some(recording.facts().instructions.0));
@@ -63,9 +65,6 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         bar.set_position(event.instruction.0);
         let bytes = queue.bytes.of(&event)?;
         let marked = wanted.as_ref().map_or(Vec::new(), |wanted| occurrences(wanted, bytes));
-        if wanted.is_some() && marked.is_empty() {
-            continue;
-        }
         more = listed == style.limit();
         if more {
             break;
@@ -88,9 +87,13 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 impl Queue {
-    fn new(recording: &Recording, side: Side, term: Term) -> Queue {
-        let events = recording.events(side, &Selector { terms: vec![term] }).peekable();
-        Queue { side, events, bytes: recording.event_bytes(side) }
+    fn new(recording: &Recording, side: Side, term: Term, text: Option<&str>) -> Queue {
+        let selector = Selector { terms: vec![term] };
+        let events: Box<dyn Iterator<Item = _>> = match text {
+            Some(text) => Box::new(recording.search(side, &selector, text.as_bytes())),
+            None => Box::new(recording.events(side, &selector)),
+        };
+        Queue { side, events: events.peekable(), bytes: recording.event_bytes(side) }
     }
 }
 

@@ -4,6 +4,7 @@ mod cadence;
 mod failures;
 mod index;
 mod round_trip;
+mod search;
 mod traffic;
 
 use std::{ops::ControlFlow, sync::Arc};
