@@ -2,6 +2,7 @@
 
 mod cluster;
 mod error;
+mod explanations;
 mod number;
 mod queries;
 mod recordings;
@@ -10,6 +11,7 @@ mod tokens;
 
 pub use cluster::{ClusterView, LoadPage, LoadRequest, LoadedNode, NodeLoad, NodeView};
 pub use error::{ApiError, ErrorCode};
+pub use explanations::{Code, Explanation, ExplanationRequest, Place, Repeats, Step, StepKind};
 pub use number::Big;
 pub use queries::{
     AnswerSummary, EpochList, EpochProgress, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery, Note,

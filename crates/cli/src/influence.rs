@@ -99,7 +99,11 @@ pub(crate) async fn run(
 }
 
 /// A script's query may reach past the end, but a person who names no real byte has mistyped.
-fn first_selected(recording: &Recording, side: Side, term: Term) -> anyhow::Result<Entry> {
+pub(crate) fn first_selected(
+    recording: &Recording,
+    side: Side,
+    term: Term,
+) -> anyhow::Result<Entry> {
     let Some(event) = recording.events(side, &Selector { terms: vec![term] }).next() else {
         let (facts, noun, number) = (recording.facts(), noun(side), term.events.first);
         let count = if side == Side::Inputs { facts.inputs } else { facts.outputs };

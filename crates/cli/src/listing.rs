@@ -66,14 +66,24 @@ impl Style {
 
     /// A heading and the bytes, each line with its newline.
     pub(crate) fn text(&self, entry: &Entry) -> String {
-        let Entry { side, event, bytes, marked } = entry;
+        if self.all { entry.text_within(usize::MAX) } else { entry.text() }
+    }
+}
+
+impl Entry {
+    pub(crate) fn text(&self) -> String {
+        self.text_within(LINES_MAX)
+    }
+
+    fn text_within(&self, lines_max: usize) -> String {
+        let Entry { side, event, bytes, marked } = self;
         let size = match marked[..] {
             [] => words::counted(event.len.into(), "byte"),
             [only] if only.first == only.last => format!("byte {} of {}", only.first, event.len),
             _ => format!("bytes {} of {}", words::runs(marked), event.len),
         };
         let (time, channel) = (words::time(event.time), words::channel(event.channel));
-        let excerpt = words::excerpt(bytes, marked, if self.all { usize::MAX } else { LINES_MAX });
+        let excerpt = words::excerpt(bytes, marked, lines_max);
         format!("{} {}  {time}  {channel}  {size}\n{excerpt}", noun(*side), event.number)
     }
 }

@@ -95,27 +95,26 @@ impl Resources {
         query: &Query,
         deliver: Deliver<'_>,
     ) -> anyhow::Result<Statistics> {
-        let cannot_cache = || format!("cannot keep summaries in {}", self.cache.display());
-        let engine = Engine::alone(self.config(), recording.clone()).with_context(cannot_cache)?;
-        let run = engine.admit(QueryId(0), recording.id(), query.clone()).await;
-        let mut run = run.map_err(explain)?;
-        let (bar, mut progress) = (progress::bar("tracing", Some(1)), run.progress());
-        loop {
-            tokio::select! {
-                rows = run.next() => match rows.map_err(explain)? {
-                    Some(rows) => deliver(&rows)?,
-                    None => break,
-                },
-                Ok(()) = progress.changed() => show(&bar, &progress.borrow_and_update()),
-            }
-        }
-        drop(run);
-        bar.set_message("saving summaries");
-        // The answer is whole, so a cache that cannot be written costs only later queries' time.
-        if let Err(error) = engine.save() {
-            bar.suspend(|| eprintln!("warning: {}: {error}", cannot_cache()));
-        }
+        let engine = self.start(self.config(), recording)?;
+        answer_on(&engine, recording, query, deliver).await?;
+        self.save(&engine);
         Ok(engine.statistics())
+    }
+
+    pub(crate) fn start(&self, config: Config, recording: &Recording) -> anyhow::Result<Engine> {
+        Engine::alone(config, recording.clone()).with_context(|| self.cannot_cache())
+    }
+
+    /// The answer is whole by now, so a cache that cannot be written costs only later queries' time.
+    pub(crate) fn save(&self, engine: &Engine) {
+        let bar = progress::bar("saving summaries", None);
+        if let Err(error) = engine.save() {
+            bar.suspend(|| eprintln!("warning: {}: {error}", self.cannot_cache()));
+        }
+    }
+
+    fn cannot_cache(&self) -> String {
+        format!("cannot keep summaries in {}", self.cache.display())
     }
 
     pub(crate) fn config(&self) -> Config {
@@ -142,8 +141,28 @@ impl Jobs {
     }
 }
 
+pub(crate) async fn answer_on(
+    engine: &Engine,
+    recording: &Recording,
+    query: &Query,
+    deliver: Deliver<'_>,
+) -> anyhow::Result<()> {
+    let run = engine.admit(QueryId(0), recording.id(), query.clone()).await;
+    let mut run = run.map_err(explain)?;
+    let (bar, mut progress) = (progress::bar("tracing", Some(1)), run.progress());
+    loop {
+        tokio::select! {
+            rows = run.next() => match rows.map_err(explain)? {
+                Some(rows) => deliver(&rows)?,
+                None => return Ok(()),
+            },
+            Ok(()) = progress.changed() => show(&bar, &progress.borrow_and_update()),
+        }
+    }
+}
+
 /// The bar follows the replay, which is most of a cold query's time.
-fn show(bar: &ProgressBar, progress: &Progress) {
+pub(crate) fn show(bar: &ProgressBar, progress: &Progress) {
     let Progress { epochs, epochs_sealed, backward, forward, .. } = progress;
     let passes = [("backward", backward), ("forward", forward)]
         .map(|(name, crossed)| crossed.map_or(String::new(), |count| format!(", {count} {name}")));
@@ -152,7 +171,7 @@ fn show(bar: &ProgressBar, progress: &Progress) {
     bar.set_message(format!("{epochs} epochs: {epochs_sealed} replayed{}", passes.concat()));
 }
 
-fn explain(failure: Failure) -> anyhow::Error {
+pub(crate) fn explain(failure: Failure) -> anyhow::Error {
     match failure {
         Failure::Recording(_) => bad_input(failure),
         Failure::OverBudget(_) => over_budget(failure),

@@ -12,6 +12,7 @@ mod local;
 mod output;
 mod progress;
 mod remote;
+mod story;
 mod target;
 mod values;
 mod words;

@@ -37,7 +37,7 @@ impl Target {
     }
 
     /// `None` for a folder. A folder here wins over a recording of the same name on the cluster.
-    async fn on_cluster(&self) -> anyhow::Result<Option<(Client, RecordingId)>> {
+    pub(crate) async fn on_cluster(&self) -> anyhow::Result<Option<(Client, RecordingId)>> {
         let name = self.recording.to_string_lossy();
         let may_be_remote = self.cluster.is_named() || name.parse::<RecordingId>().is_ok();
         if !may_be_remote || name.contains('/') || self.recording.is_dir() {

@@ -4,7 +4,7 @@ use std::{num::NonZeroU64, path::PathBuf};
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use contrail_machine::Time;
-use contrail_query::{Policy, Range};
+use contrail_query::{Policy, Range, Term};
 use contrail_recording::Cadence;
 
 /// A whole number, written plainly, with underscores, or like `1e10` or `2.5e9`.
@@ -34,6 +34,15 @@ pub(crate) fn range(text: &str) -> Result<Range, String> {
         return Err("the range ends before it begins".into());
     }
     Ok(range)
+}
+
+/// An event's number, or `NUMBER:OFFSET` for one of its bytes.
+pub(crate) fn event_byte(text: &str) -> Result<Term, String> {
+    let (number, bytes) = match text.split_once(':') {
+        Some((number, offset)) => (number, Range::only(count(offset)?)),
+        None => (text, Range::ALL),
+    };
+    Ok(Term { events: Range::only(count(number)?), bytes, ..Term::EVERYTHING })
 }
 
 /// Nanoseconds since 1970, or a date and time, which is in UTC unless it gives an offset.

@@ -1,9 +1,11 @@
 //! Submitting, watching and cancelling queries.
 
 use contrail_api::{
-    ClusterView, IDEMPOTENCY_KEY, NewQuery, QueryFilter, QueryPage, QueryStatus, Spec,
+    ClusterView, Explanation, ExplanationRequest, IDEMPOTENCY_KEY, NewQuery, QueryFilter,
+    QueryPage, QueryStatus, Spec,
 };
 use contrail_query::Query;
+use contrail_recording::RecordingId;
 
 use crate::{Client, Error, Method};
 
@@ -38,6 +40,16 @@ impl Client {
 
     pub async fn queries(&self, filter: &QueryFilter) -> Result<QueryPage, Error> {
         self.json(|node| node.request(Method::GET, "/v1/queries").query(filter)).await
+    }
+
+    /// It waits for as long as the node works on it, and starts again elsewhere if that one fails.
+    pub async fn explain(
+        &self,
+        recording: RecordingId,
+        request: ExplanationRequest,
+    ) -> Result<Explanation, Error> {
+        let path = format!("/v1/recordings/{recording}/explanation");
+        self.json(|node| node.stream(&path).query(&request)).await
     }
 
     pub async fn cluster(&self) -> Result<ClusterView, Error> {

@@ -20,7 +20,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_pipeline::{Admission, Extent, Job, Layout, Message, Owner, Series};
 pub use contrail_pipeline::{
-    EpochView, Failure, Fence, Lane, Load, Member, NodeId, Preference, Progress, QueryId,
+    EpochView, Failure, Fence, Lane, Leg, Load, Member, NodeId, Preference, Progress, QueryId,
 };
 use contrail_query::{Policy, Query};
 use contrail_recording::{Recording, RecordingId, Side};
@@ -116,10 +116,18 @@ impl Engine {
         recording: RecordingId,
         query: Query,
     ) -> Result<Run, Failure> {
-        let owner = Owner { query: id, fence: Fence(0) };
-        let run = self.coordinate(owner, recording, query, Admission::Ask).await?;
-        run.admitted().await?;
-        Ok(run)
+        self.ask(id, self.prepare(recording, query).await?).await
+    }
+
+    /// Like [`Engine::admit`] for a query of one source and one sink, but each row is a [`Leg`].
+    pub async fn admit_trail(
+        &self,
+        id: QueryId,
+        recording: RecordingId,
+        query: Query,
+    ) -> Result<Run, Failure> {
+        let work = self.prepare(recording, query).await?;
+        self.ask(id, work.map(|(job, layout)| (job.into_trail(), layout))).await
     }
 
     /// Takes over an acknowledged query, and gives its answer from the start. It is never refused,
@@ -131,7 +139,9 @@ impl Engine {
         recording: RecordingId,
         query: Query,
     ) -> Result<Run, Failure> {
-        self.coordinate(Owner { query: id, fence }, recording, query, Admission::Granted).await
+        let work = self.prepare(recording, query).await?;
+        let work = work.map(|(job, layout)| (job, layout, Admission::Granted));
+        Ok(Run::start(self.0.clone(), Owner { query: id, fence }, work))
     }
 
     /// Empty unless the query is being coordinated here.
@@ -153,13 +163,19 @@ impl Engine {
         self.0.shelf.save()
     }
 
-    async fn coordinate(
+    async fn ask(&self, id: QueryId, work: Option<(Job, Layout)>) -> Result<Run, Failure> {
+        let work = work.map(|(job, layout)| (job, layout, Admission::Ask));
+        let run = Run::start(self.0.clone(), Owner { query: id, fence: Fence(0) }, work);
+        run.admitted().await?;
+        Ok(run)
+    }
+
+    /// `None` if the answer is known to be empty.
+    async fn prepare(
         &self,
-        owner: Owner,
         id: RecordingId,
         query: Query,
-        admission: Admission,
-    ) -> Result<Run, Failure> {
+    ) -> Result<Option<(Job, Layout)>, Failure> {
         if query.sources.terms.len() + query.sinks.terms.len() > MOST_TERMS {
             return Err(Failure::OverBudget(format!("it has more than {MOST_TERMS} terms")));
         }
@@ -182,7 +198,7 @@ impl Engine {
             checkpoints: recording.checkpoints(),
             fixed_stride: self.0.config.epoch_instructions,
         };
-        Ok(Run::start(self.0.clone(), owner, job.map(|job| (job, layout, admission))))
+        Ok(job.map(|job| (job, layout)))
     }
 }
 

@@ -15,10 +15,11 @@ use axum::http::{HeaderMap, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use contrail_api::{
-    ApiError, ClusterView, EpochList, ErrorCode, LoadPage, LoadedNode, NodeView, QueryFilter,
-    QueryPage, QueryStatus, SavedRecording, Token,
+    ApiError, ClusterView, EpochList, ErrorCode, Explanation, ExplanationRequest, LoadPage,
+    LoadedNode, NodeView, QueryFilter, QueryPage, QueryStatus, SavedRecording, Token,
 };
 use contrail_engine::{Config, Engine, QueryId};
+use contrail_explain::{Explainer, Limits};
 use contrail_query::Query;
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
@@ -50,6 +51,7 @@ pub struct Alone {
 
 struct Desk {
     engine: Engine,
+    explainer: Explainer,
     recording: Recording,
     entry: SavedRecording,
     node: NodeView,
@@ -78,10 +80,13 @@ impl Alone {
             stored_bytes: recording.manifest().stored_bytes().into(),
             facts: run_facts(recording.facts().clone()),
         };
+        let limits = Limits::beside_queries(config.cores, config.memory_bytes);
         let engine = Engine::alone(config, recording.clone()).context("cannot start the engine")?;
         let queries = LocalQueries::new(engine.clone(), NAME).context("cannot keep answers")?;
         let secret = Secret::generate();
-        let desk = Desk { engine, recording, entry, node, secret_hash: secret.hash(), queries };
+        let explainer = Explainer::new(engine.clone(), limits);
+        let desk =
+            Desk { engine, explainer, recording, entry, node, secret_hash: secret.hash(), queries };
         Ok(Alone { listener, secret, desk: Arc::new(desk) })
     }
 
@@ -158,6 +163,14 @@ impl Service for Desk {
             let reason = format!("this server has only {}, and not {id}", self.entry.name);
             ApiError::new(ErrorCode::UnknownRecording, reason)
         })
+    }
+
+    async fn explain(
+        &self,
+        id: RecordingId,
+        request: ExplanationRequest,
+    ) -> Result<Explanation, ApiError> {
+        Ok(self.explainer.explain(&self.open(id).await?, request, &|_| ()).await?)
     }
 
     async fn submit(

@@ -20,6 +20,7 @@ use anyhow::Context;
 use contrail_api::NodeView;
 use contrail_engine::Engine;
 use contrail_etcd::{Credentials, Etcd};
+use contrail_explain::{Explainer, Limits};
 use contrail_peers::{Dialer, Links, Member, Peer, PeerId, Roster};
 use contrail_settings::NodeSettings;
 use tokio::net::TcpListener;
@@ -37,6 +38,7 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(3);
 /// What the routes share.
 struct Node {
     engine: Engine,
+    explainer: Explainer,
     links: Links,
     queries: Arc<Queries>,
     roster: Arc<Roster>,
@@ -91,7 +93,17 @@ impl Node {
             leave: leave.clone(),
         };
         let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
-        Ok(Node { engine, links, queries: Queries::new(etcd, parts), roster, storage, tokens })
+        let limits = Limits::beside_queries(settings.cores, settings.memory.as_u64());
+        let explainer = Explainer::new(engine.clone(), limits);
+        Ok(Node {
+            engine,
+            explainer,
+            links,
+            queries: Queries::new(etcd, parts),
+            roster,
+            storage,
+            tokens,
+        })
     }
 }
 

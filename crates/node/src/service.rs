@@ -2,8 +2,8 @@
 //! [`Alone`](crate::Alone) from one machine, so the web page cannot tell them apart.
 
 use contrail_api::{
-    ApiError, ClusterView, EpochList, ErrorCode, LoadPage, QueryFilter, QueryPage, QueryStatus,
-    SavedRecording, Token,
+    ApiError, ClusterView, EpochList, ErrorCode, Explanation, ExplanationRequest, LoadPage,
+    QueryFilter, QueryPage, QueryStatus, SavedRecording, Token,
 };
 use contrail_engine::QueryId;
 use contrail_peers::Piece;
@@ -13,6 +13,7 @@ use contrail_settings::Secret;
 
 use crate::Node;
 use crate::http::recordings::{refusal, saved};
+use crate::stored::unavailable;
 
 #[async_trait::async_trait]
 pub(crate) trait Service: Send + Sync {
@@ -23,6 +24,11 @@ pub(crate) trait Service: Send + Sync {
     async fn recordings(&self) -> Result<Vec<SavedRecording>, ApiError>;
     async fn describe(&self, id: RecordingId) -> Result<SavedRecording, ApiError>;
     async fn open(&self, id: RecordingId) -> Result<Recording, ApiError>;
+    async fn explain(
+        &self,
+        id: RecordingId,
+        request: ExplanationRequest,
+    ) -> Result<Explanation, ApiError>;
 
     /// All of a user's requests with one `key` make one query.
     async fn submit(
@@ -78,6 +84,22 @@ impl Service for Node {
         // The shelf alone would still give a recording that has been deleted.
         self.describe(id).await?;
         self.storage.shelf.open(id).await.map_err(unreadable)
+    }
+
+    async fn explain(
+        &self,
+        id: RecordingId,
+        request: ExplanationRequest,
+    ) -> Result<Explanation, ApiError> {
+        let (recording, has_workers) =
+            tokio::try_join!(self.open(id), self.queries.find_workers(id, request.policy))?;
+        if !has_workers {
+            return Err(unavailable("too few nodes run this node's edition; ask another"));
+        }
+        tokio::select! {
+            explanation = self.explainer.explain(&recording, request, &|_| ()) => Ok(explanation?),
+            () = self.queries.follow_workers(id, request.policy) => unreachable!("it never returns"),
+        }
     }
 
     async fn submit(

@@ -82,6 +82,12 @@ impl Findings {
         cuts.findings(lists)
     }
 
+    pub(crate) fn of_row(Row { sink, sources }: Row) -> Findings {
+        Findings {
+            found: vec![Found { sinks: Range::only(sink), sources: Sources::List(sources) }],
+        }
+    }
+
     /// Takes sinks, each with a label that indexes `sets`.
     pub(crate) fn by_sink(found: &[(Range, Label)], sets: &[IdSet]) -> Findings {
         let with_set = |&(sinks, label): &(Range, Label)| Found {

@@ -8,7 +8,7 @@ use contrail_query::{Grain, Query, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Findings, Frontier, Helpers, InTurn, Interrupted,
+    Findings, Frontier, Helpers, InTurn, Interrupted, Leg,
     helpers::map,
     id_set::IdSet,
     labels::Label,
@@ -60,6 +60,8 @@ pub struct Arrivals {
     last_uses: Frontier,
     /// In the pruning pass, what the launch used.
     to_sinks: Vertices,
+    /// On a trail, all that there is to harvest.
+    pub(crate) leg: Option<Leg>,
 }
 
 /// The parts of one summary that some sink uses.
@@ -118,7 +120,7 @@ impl<'a> Hop<'a> {
             outgoing.shards.extend(leaving);
             last_uses.shards.extend(last_used);
         }
-        Ok((outgoing, Arrivals { frontier, last_uses, to_sinks: launched.vertices }))
+        Ok((outgoing, Arrivals { frontier, last_uses, to_sinks: launched.vertices, leg: None }))
     }
 
     /// The pruning pass's last step, where the others harvest.
@@ -135,6 +137,9 @@ impl<'a> Hop<'a> {
     /// The part of the answer that has its sinks here, going forward, or else its sources.
     pub fn harvest(&self, arrivals: &Arrivals) -> Result<Findings, Interrupted> {
         assert_ne!(self.pass, Pass::Prune);
+        if let Some(leg) = arrivals.leg {
+            return Ok(leg.findings());
+        }
         let (side, toward) = match self.pass.is_forward() {
             true => (self.sinks(), Reach::TO_OUTPUT),
             false => (self.sources(), Reach::FROM_INPUT),
@@ -259,7 +264,7 @@ impl<'a> Hop<'a> {
 
 impl Arrivals {
     pub fn is_empty(&self) -> bool {
-        self.frontier.is_empty()
+        self.frontier.is_empty() && self.leg.is_none()
     }
 }
 

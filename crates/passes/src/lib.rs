@@ -24,6 +24,7 @@ mod repetition;
 mod shard;
 mod side;
 mod sweep;
+mod trail;
 
 pub use findings::{Cursor, Findings, Page};
 pub use frontier::Frontier;
@@ -31,3 +32,4 @@ pub use helpers::{Helpers, InTurn};
 pub use hop::{Arrivals, Hop, Launched, Pass, Pruning};
 pub use packing::MalformedFrontier;
 pub use sweep::Interrupted;
+pub use trail::Leg;

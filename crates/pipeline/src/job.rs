@@ -56,6 +56,7 @@ enum Strategy {
     Backward,
     Forward,
     PruneThenForward,
+    Trail,
 }
 
 /// An end with at most this many identities is narrow. A backward pass can report nothing until
@@ -85,6 +86,16 @@ impl Job {
         (!job.span().is_empty()).then_some(job)
     }
 
+    /// For one source and one sink: each row is then a [`Leg`](crate::Leg) of a path between them.
+    pub fn into_trail(self) -> Job {
+        Job { strategy: Strategy::Trail, ..self }
+    }
+
+    /// Whether `pass` follows a single location.
+    pub(crate) fn follows(&self, pass: Pass) -> bool {
+        self.strategy == Strategy::Trail && pass.is_forward()
+    }
+
     /// The only part of the run that can matter.
     pub fn span(&self) -> Span {
         Span { start: self.sources.start, end: self.sinks.end }
@@ -94,7 +105,7 @@ impl Job {
         match self.strategy {
             Strategy::Backward => &[Pass::Backward],
             Strategy::Forward => &[Pass::Forward],
-            Strategy::PruneThenForward => &[Pass::Prune, Pass::Forward],
+            Strategy::PruneThenForward | Strategy::Trail => &[Pass::Prune, Pass::Forward],
         }
     }
 

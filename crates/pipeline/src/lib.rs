@@ -26,7 +26,7 @@ mod units;
 mod worker;
 
 pub use build::{Build, BuildControl};
-pub use contrail_passes::{Helpers, InTurn};
+pub use contrail_passes::{Helpers, InTurn, Leg};
 pub use coordinator::{Admission, Answer, EpochView, Layout, Progress};
 pub use district::Preference;
 pub use job::{Extent, Failure, Job, Series};

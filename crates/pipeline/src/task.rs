@@ -178,8 +178,9 @@ impl Work {
                 let mut outgoing = None;
                 let arrivals = site.each(stop, helpers, |hop, index| {
                     let launched = std::mem::take(&mut launched[index]);
+                    let cross = if site.job.follows(site.pass) { Hop::follow } else { Hop::carry };
                     let (next, arrivals) =
-                        hop.carry(outgoing.as_ref().unwrap_or(&*incoming), launched)?;
+                        cross(&hop, outgoing.as_ref().unwrap_or(&*incoming), launched)?;
                     outgoing = Some(next);
                     Ok(arrivals)
                 })?;

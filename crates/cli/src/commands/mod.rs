@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 mod completions;
 mod events;
+mod explain;
 mod generate;
 mod info;
 mod node;
@@ -33,6 +34,8 @@ pub(crate) enum Command {
     Sources(sources::Arguments),
     /// Which outputs did this input touch?
     Sinks(sinks::Arguments),
+    /// How did this input reach that output? Show the instructions that carried it
+    Explain(explain::Arguments),
     /// Answer a query that is written as JSON
     Query(query::Arguments),
     /// Explore a recording in a web browser, on this machine
@@ -78,6 +81,7 @@ impl Command {
             Command::Events(arguments) => events::run(arguments).await,
             Command::Sources(arguments) => sources::run(arguments).await,
             Command::Sinks(arguments) => sinks::run(arguments).await,
+            Command::Explain(arguments) => explain::run(arguments).await,
             Command::Query(arguments) => query::run(arguments).await,
             Command::Ui(arguments) => ui::run(arguments).await,
             Command::Bench(arguments) => bench::run(arguments).await,

@@ -1,5 +1,6 @@
 //! The HTTP API: see `docs/api.md`.
 
+mod explanations;
 mod extract;
 mod operations;
 mod queries;
@@ -61,6 +62,7 @@ fn shared_routes() -> SharedRoutes {
     SharedRoutes::new()
         .merge(recordings::shared_routes())
         .merge(queries::routes())
+        .merge(explanations::routes())
         .merge(operations::shared_routes())
 }
 

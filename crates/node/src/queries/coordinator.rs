@@ -68,7 +68,9 @@ impl Queries {
         }
         let has_failed_here = standing.record.troubles.setbacks > 0
             && standing.record.coordinator == roster.me().view.name;
-        if !self.find_workers(&standing.record).await? || has_failed_here {
+        if !self.find_workers(standing.record.recording, standing.record.query.policy).await?
+            || has_failed_here
+        {
             // Any other node that wants the query gets there first, and may do better.
             sleep(SETBACK_PAUSE).await;
         }
@@ -131,7 +133,7 @@ impl Coordinator {
                 Err(_) => Stop::Failed(ApiError::new(ErrorCode::Crashed, "its coordinator panicked")),
             },
             () = self.watch_claim() => Stop::LetGo,
-            () = self.queries.follow_workers(&self.claim.record) => Stop::LetGo,
+            () = self.queries.follow_workers(self.claim.record.recording, self.claim.record.query.policy) => Stop::LetGo,
             () = self.attempt.abandoned() => Stop::LetGo,
             () = leave.cancelled() => Stop::LetGo,
         };

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use contrail_api::ApiError;
 use contrail_engine::Preference;
 use contrail_peers::Turnout;
+use contrail_query::Policy;
+use contrail_recording::RecordingId;
 use tokio::time::sleep;
 
 use super::Queries;
-use super::record::Record;
 use crate::stored::unavailable;
 
 /// A coordinator sees for itself when a worker dies, so the list need only keep its spares true.
@@ -17,25 +18,33 @@ const CANVASS_INTERVAL: Duration = Duration::from_secs(2);
 impl Queries {
     /// Call this before the engine is given the query. Returns false if another edition's nodes
     /// would serve it better, as in the first half of an upgrade.
-    pub(super) async fn find_workers(&self, record: &Record) -> Result<bool, ApiError> {
-        let Turnout { usable, largest } = self.canvass(record, Instant::now()).await?;
+    pub(crate) async fn find_workers(
+        &self,
+        recording: RecordingId,
+        policy: Policy,
+    ) -> Result<bool, ApiError> {
+        let Turnout { usable, largest } = self.canvass(recording, policy, Instant::now()).await?;
         Ok(usable >= largest.min(self.parts.limits.cores_per_query.into()))
     }
 
     /// Never returns.
-    pub(super) async fn follow_workers(&self, record: &Record) {
+    pub(crate) async fn follow_workers(&self, recording: RecordingId, policy: Policy) {
         loop {
             let since = Instant::now();
             sleep(CANVASS_INTERVAL).await;
             // Without etcd, the last list serves.
-            _ = self.canvass(record, since).await;
+            _ = self.canvass(recording, policy, since).await;
         }
     }
 
-    async fn canvass(&self, record: &Record, since: Instant) -> Result<Turnout, ApiError> {
+    async fn canvass(
+        &self,
+        recording: RecordingId,
+        policy: Policy,
+        since: Instant,
+    ) -> Result<Turnout, ApiError> {
         let (engine, roster) = (&self.parts.engine, &self.parts.roster);
-        let Preference { districts, cores, .. } =
-            engine.preference(record.recording, record.query.policy);
+        let Preference { districts, cores, .. } = engine.preference(recording, policy);
         let turnout = roster.canvass(&districts, cores, since).await.map_err(unavailable)?;
         crate::engine::set_members(engine, roster);
         Ok(turnout)

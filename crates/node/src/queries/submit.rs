@@ -49,8 +49,10 @@ impl Queries {
         token: &Token,
         mut record: Record,
     ) -> Result<QueryStatus, ApiError> {
-        let (mut outlook, has_workers) =
-            tokio::try_join!(self.ledger.outlook(&record), self.find_workers(&record))?;
+        let (mut outlook, has_workers) = tokio::try_join!(
+            self.ledger.outlook(&record),
+            self.find_workers(record.recording, record.query.policy)
+        )?;
         if let Some(earlier) = self.judge(&outlook, token, &record)? {
             return self.repeat(earlier, &record).await;
         }

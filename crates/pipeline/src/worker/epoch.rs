@@ -129,7 +129,7 @@ impl Epoch {
     ) -> Option<Work> {
         let trail = self.trail.as_mut()?;
         let pruning = if pass == Pass::Prune { None } else { trail.pruning.clone() };
-        if job.is_wide() && pass != Pass::Prune && pruning.is_none() {
+        if pass != job.passes()[0] && pruning.is_none() {
             return None;
         }
         let site = Site { job: job.clone(), pass, sealed: trail.sealed.clone(), pruning };

@@ -1,0 +1,95 @@
+//! One path from an input byte to an output byte.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::Big;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ExplanationRequest {
+    pub input_position: Big,
+    pub output_position: Big,
+    /// `copy`, `data` (the default) or `index`.
+    #[serde(default)]
+    #[param(value_type = Option<String>)]
+    pub policy: contrail_query::Policy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    pub flows: bool,
+    /// In time order, from the call that read the input to the call that sent the output. There
+    /// are none without a flow, and never more than 200.
+    pub steps: Vec<Step>,
+    /// How many instructions were replayed to find the steps.
+    pub instructions_traced: Big,
+}
+
+/// An instruction that carried the value, or a loop of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Step {
+    pub kind: StepKind,
+    /// How many instructions completed before it, or before a loop's first.
+    pub instruction: Big,
+    /// Nanoseconds since 1970, as of the latest event.
+    pub time: Big,
+    pub pc: u32,
+    /// Such as `lbu a5, 0(a1)`.
+    pub assembly: String,
+    pub code: Code,
+    /// Where the function was called, if that was seen. It tells one `memcpy` from another.
+    pub caller: Option<Code>,
+    /// Where the value was before. An `input` has none.
+    pub from: Option<Place>,
+    /// Where it was after, which is where the next step finds it. An `output` has none.
+    pub to: Option<Place>,
+    /// Present for a `loop`.
+    pub repeats: Option<Repeats>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum StepKind {
+    Input,
+    Load,
+    Store,
+    /// From one register to another, unchanged.
+    Copy,
+    Arithmetic,
+    /// The value was part of the address of a load or a store. Only `index` follows that.
+    Address,
+    Loop,
+    Output,
+}
+
+/// What the guest's ELF file says of an instruction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Code {
+    /// The innermost, if some were inlined.
+    pub function: Option<String>,
+    pub file: Option<String>,
+    pub line: Option<u32>,
+}
+
+/// One byte, of a register or of memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Place {
+    /// Such as `a0`. Absent for memory.
+    pub register: Option<String>,
+    /// The address in memory, or the register's lane from 0 to 3.
+    pub byte: u32,
+    /// Such as `count`, `buffer+12` or `road->seconds`.
+    pub variable: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Repeats {
+    /// How many instructions carried the value in all.
+    pub count: Big,
+    pub last_instruction: Big,
+    pub last_time: Big,
+    /// The functions that they were in, the busiest first, and at most eight.
+    pub functions: Vec<String>,
+}

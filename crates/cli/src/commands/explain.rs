@@ -1,0 +1,223 @@
+//! `contrail explain`
+
+use anyhow::anyhow;
+use contrail_api::{Big, Explanation, ExplanationRequest};
+use contrail_client::Client;
+use contrail_engine::Engine;
+use contrail_explain::{Activity, Error, Explainer, Limits};
+use contrail_machine::Position;
+use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term};
+use contrail_recording::{Recording, Side};
+use serde_json::Value;
+
+use crate::{
+    exit::bad_input,
+    influence::first_selected,
+    listing::Entry,
+    local::{self, Resources},
+    output, progress, remote, story,
+    target::Target,
+    values,
+    words::counted,
+};
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:\n  contrail explain day.rec --input 99 --output 1234\n  \
+                        contrail explain day.rec --input 99:12 --output 1234:4 --policy index")]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    target: Target,
+    /// The input's number, and perhaps the offset of a byte [default: its first that flows]
+    #[arg(long, value_name = "N[:OFFSET]", value_parser = values::event_byte)]
+    #[arg(required_unless_present = "input_position", conflicts_with = "input_position")]
+    input: Option<Term>,
+    /// The output's number, and perhaps the offset of a byte [default: its first that is reached]
+    #[arg(long, value_name = "N[:OFFSET]", value_parser = values::event_byte)]
+    #[arg(required_unless_present = "output_position", conflicts_with = "output_position")]
+    output: Option<Term>,
+    /// The input byte, by its position among the bytes of all inputs
+    #[arg(long, value_name = "P", value_parser = values::count)]
+    input_position: Option<u64>,
+    /// The output byte, by its position among the bytes of all outputs
+    #[arg(long, value_name = "Q", value_parser = values::count)]
+    output_position: Option<u64>,
+    /// What carries influence: copy (only moves), data (arithmetic too), or index (addresses too)
+    #[arg(long, value_parser = values::policy, default_value_t)]
+    policy: Policy,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "On this machine")]
+    resources: Resources,
+}
+
+/// Where the work is done.
+enum Venue {
+    Cluster(Client),
+    Here(Engine, Explainer),
+}
+
+/// The part of `--memory` that is for tracing. The engine has the rest.
+const TRACING_PERCENT: u64 = 40;
+/// The API writes these as strings, for JavaScript's sake. Scripts get numbers.
+const COUNTS: [&str; 4] = ["instruction", "last_instruction", "count", "instructions_traced"];
+
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { target, policy, resources, .. } = &arguments;
+    let recording = target.open().await?;
+    let mut input = named(&recording, Side::Inputs, arguments.input, arguments.input_position)?;
+    let mut output = named(&recording, Side::Outputs, arguments.output, arguments.output_position)?;
+    let venue = match target.on_cluster().await? {
+        Some((client, _)) => Venue::Cluster(client),
+        None => Venue::here(&recording, resources)?,
+    };
+    let explanation = match venue.choose(&recording, [&mut input, &mut output], *policy).await? {
+        Some(request) => venue.explain(&recording, request).await?,
+        None => Explanation { flows: false, steps: Vec::new(), instructions_traced: Big(0) },
+    };
+    if let Venue::Here(engine, _) = &venue {
+        resources.save(engine);
+    }
+    if arguments.json {
+        let mut json = serde_json::to_value(&explanation)?;
+        unquote_counts(&mut json);
+        return output::json(&json);
+    }
+    let verdict = match (explanation.flows, policy) {
+        (true, _) => {
+            let steps = counted(explanation.steps.len() as u64, "step");
+            format!(
+                "It flows under policy {policy}, in {steps}:\n\n{}",
+                story::tell(&explanation.steps)
+            )
+        }
+        (false, Policy::Copy) => {
+            "No flow under policy copy. --policy data follows arithmetic too.".into()
+        }
+        (false, Policy::Data) => {
+            "No flow under policy data. --policy index follows table look-ups too.".into()
+        }
+        (false, Policy::Index) => {
+            "No flow under any policy. None follows a value that only decides a branch.".into()
+        }
+    };
+    output::line(format!("{}{}\n{verdict}", input.text(), output.text()))
+}
+
+/// The event, with its byte marked if one was named.
+fn named(
+    recording: &Recording,
+    side: Side,
+    term: Option<Term>,
+    position: Option<u64>,
+) -> anyhow::Result<Entry> {
+    let term = match (term, position.unwrap_or_default()) {
+        (Some(term), _) => term,
+        (None, position) => {
+            let facts = recording.facts();
+            let bytes = if side == Side::Inputs { facts.input_bytes } else { facts.output_bytes };
+            let event = recording.event_at(side, Position(position))?;
+            let event =
+                event.ok_or_else(|| bad_input(Error::NoSuchByte { side, position, bytes }))?;
+            let (events, bytes) =
+                (Range::only(event.number.0), Range::only(position - event.position.0));
+            Term { events, bytes, ..Term::EVERYTHING }
+        }
+    };
+    let marked = Vec::from_iter(Some(term.bytes).filter(|&bytes| bytes != Range::ALL));
+    Ok(Entry { marked, ..first_selected(recording, side, term)? })
+}
+
+impl Venue {
+    fn here(recording: &Recording, resources: &Resources) -> anyhow::Result<Venue> {
+        let mut config = resources.config();
+        let limits = Limits::new(config.cores, config.memory_bytes / 100 * TRACING_PERCENT);
+        config.memory_bytes -= limits.memory_bytes;
+        let engine = resources.start(config, recording)?;
+        Ok(Venue::Here(engine.clone(), Explainer::new(engine, limits)))
+    }
+
+    /// Marks a byte in each event that has none marked. `None` if no choice has a flow.
+    async fn choose(
+        &self,
+        recording: &Recording,
+        mut ends: [&mut Entry; 2],
+        policy: Policy,
+    ) -> anyhow::Result<Option<ExplanationRequest>> {
+        if ends.iter().any(|end| end.marked.is_empty()) {
+            let [sources, sinks] = ends.each_ref().map(|Entry { event, marked, .. }| {
+                let bytes = marked.first().copied().unwrap_or(Range::ALL);
+                let term = Term { events: Range::only(event.number.0), bytes, ..Term::EVERYTHING };
+                Selector { terms: vec![term] }
+            });
+            let query = Query { sources, sinks, policy, grain: Grain::Byte };
+            let Some(row) = self.first_row(recording, &query).await? else { return Ok(None) };
+            for (end, position) in ends.iter_mut().zip([row.sources[0].first, row.sink]) {
+                end.marked = vec![Range::only(position - end.event.position.0)];
+            }
+        }
+        let [input_position, output_position] =
+            ends.map(|end| Big(end.event.position.0 + end.marked[0].first));
+        Ok(Some(ExplanationRequest { input_position, output_position, policy }))
+    }
+
+    async fn first_row(&self, recording: &Recording, query: &Query) -> anyhow::Result<Option<Row>> {
+        let mut first = None;
+        let mut keep = |rows: &[Row]| {
+            first = first.take().or_else(|| rows.first().cloned());
+            Ok(())
+        };
+        match self {
+            Venue::Here(engine, _) => local::answer_on(engine, recording, query, &mut keep).await?,
+            Venue::Cluster(client) => {
+                let keep = &mut |text: &[u8]| keep(&remote::rows(text)?);
+                remote::answer(client, recording.id(), query, keep).await?;
+            }
+        }
+        Ok(first)
+    }
+
+    async fn explain(
+        &self,
+        recording: &Recording,
+        request: ExplanationRequest,
+    ) -> anyhow::Result<Explanation> {
+        let explainer = match self {
+            Venue::Here(_, explainer) => explainer,
+            Venue::Cluster(client) => {
+                let _spinner = progress::bar("explaining", None);
+                return Ok(client.explain(recording.id(), request).await?);
+            }
+        };
+        let bar = progress::bar("explaining", Some(1));
+        let report = |activity| match activity {
+            Activity::FindingTrail(progress) => local::show(&bar, &progress),
+            Activity::Tracing { done, total } => {
+                bar.set_length(total.max(1));
+                bar.set_position(done);
+                bar.set_message("replaying where the value moved");
+            }
+        };
+        explainer.explain(recording, request, &report).await.map_err(|error| match error {
+            Error::Engine(failure) => local::explain(failure),
+            Error::Recording(error) => error.into(),
+            Error::OverBudget => anyhow!("{error}; allow more with --memory"),
+            _ => error.into(),
+        })
+    }
+}
+
+fn unquote_counts(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(unquote_counts),
+        Value::Object(fields) => {
+            for (key, field) in fields {
+                match field.as_str().and_then(|text| text.parse::<u64>().ok()) {
+                    Some(count) if COUNTS.contains(&key.as_str()) => *field = count.into(),
+                    _ => unquote_counts(field),
+                }
+            }
+        }
+        _ => {}
+    }
+}

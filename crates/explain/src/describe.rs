@@ -1,0 +1,123 @@
+//! From a folded path to steps that a person can read.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use contrail_api::{Big, Place, Repeats, Step, StepKind};
+use contrail_machine::{Address, Instruction, Program, Time};
+use contrail_query::Policy;
+use contrail_recording::Recording;
+
+use crate::{
+    Error,
+    assembly::{REGISTER_NAMES, assembly},
+    path::{Fold, Role},
+    rules::{load_width, operands, store_width},
+    shadow::Location,
+    symbols::Symbols,
+};
+
+const MOST_FUNCTIONS_IN_A_LOOP: usize = 8;
+
+pub(crate) fn steps(recording: &Recording, folds: &[Fold]) -> Result<Vec<Step>, Error> {
+    let program = recording.program();
+    let moments: Vec<_> =
+        folds.iter().flat_map(|fold| [fold.first.instruction, fold.last]).collect();
+    let times = recording.times_at(&moments)?;
+    let sites = |fold: &Fold| [Some(fold.first.pc), Some(after(fold.first.pc)), fold.first.caller];
+    let wanted = folds.iter().flat_map(sites).flatten().map(|pc| (pc, instruction_at(program, pc)));
+    let symbols = Symbols::read(recording.elf(), wanted);
+
+    let mut steps: Vec<Step> = Vec::new();
+    for (index, (fold, &times)) in folds.iter().zip(times.as_chunks().0).enumerate() {
+        let instruction = instruction_at(program, fold.first.pc).expect("it was executed");
+        let to = folds.get(index + 1).map(|next| next.first.from);
+        let mut step = step(fold, instruction, to, times, &symbols);
+        // A place is often named at only one of the two instructions that meet there.
+        if let Some((left, found)) =
+            steps.last_mut().and_then(|last| last.to.as_mut()).zip(step.from.as_mut())
+        {
+            found.variable = found.variable.take().or_else(|| left.variable.clone());
+            left.variable = left.variable.take().or_else(|| found.variable.clone());
+        }
+        steps.push(step);
+    }
+    Ok(steps)
+}
+
+fn step(
+    fold: &Fold,
+    instruction: &Instruction,
+    to: Option<Location>,
+    [time, last_time]: [Time; 2],
+    symbols: &Symbols<'_>,
+) -> Step {
+    let (first, kind) = (fold.first, kind(fold, instruction));
+    let place = |location: Location, register_at: Option<Address>, access_at: Option<Address>| {
+        let Some((register, lane)) = location.in_register() else {
+            let accessed = access_at.and_then(|pc| symbols.accessed_by(pc));
+            let variable = symbols.global(Address(location.0)).or(accessed);
+            return Place { register: None, byte: location.0, variable };
+        };
+        let variable = register_at.and_then(|pc| symbols.in_register(pc, register));
+        Place { register: Some(REGISTER_NAMES[register].into()), byte: lane as u32, variable }
+    };
+    let single = Some(first.pc).filter(|_| kind != StepKind::Loop);
+    let mut code = symbols.code(first.pc);
+    if matches!(kind, StepKind::Input | StepKind::Output) {
+        // The helper that was inlined to make the call says less than the function around it.
+        code.function = symbols.function(first.pc).or(code.function);
+    }
+    Step {
+        kind,
+        instruction: Big(first.instruction.0),
+        time: Big(time.0),
+        pc: first.pc.0,
+        assembly: assembly(instruction),
+        code,
+        caller: first.caller.map(|pc| symbols.code(pc)),
+        from: (kind != StepKind::Input).then(|| place(first.from, Some(first.pc), Some(first.pc))),
+        to: to.map(|to| place(to, single.map(after), single)),
+        repeats: (kind == StepKind::Loop).then(|| Repeats {
+            count: Big(fold.body.values().sum()),
+            last_instruction: Big(fold.last.0),
+            last_time: Big(last_time.0),
+            functions: busiest_functions(fold, symbols),
+        }),
+    }
+}
+
+fn kind(fold: &Fold, instruction: &Instruction) -> StepKind {
+    match fold.first.role {
+        _ if !fold.body.is_empty() => StepKind::Loop,
+        Role::Input => StepKind::Input,
+        Role::Output => StepKind::Output,
+        Role::Address => StepKind::Address,
+        Role::Data if load_width(instruction.op) > 0 => StepKind::Load,
+        Role::Data if store_width(instruction.op) > 0 => StepKind::Store,
+        Role::Data => {
+            let moves = |policy| (0..4).map(move |lane| operands(instruction, policy, lane));
+            let only_copies = moves(Policy::Copy).eq(moves(Policy::Data));
+            if only_copies { StepKind::Copy } else { StepKind::Arithmetic }
+        }
+    }
+}
+
+fn busiest_functions(fold: &Fold, symbols: &Symbols<'_>) -> Vec<String> {
+    let mut moves: BTreeMap<String, u64> = BTreeMap::new();
+    for (&(pc, _), count) in &fold.body {
+        if let Some(function) = symbols.function(pc) {
+            *moves.entry(function).or_default() += count;
+        }
+    }
+    let mut functions: Vec<_> = moves.into_iter().collect();
+    functions.sort_by_key(|&(_, count)| Reverse(count));
+    functions.into_iter().take(MOST_FUNCTIONS_IN_A_LOOP).map(|(name, _)| name).collect()
+}
+
+fn after(pc: Address) -> Address {
+    Address(pc.0 + 4)
+}
+
+fn instruction_at(program: &Program, pc: Address) -> Option<&Instruction> {
+    program.code().find_map(|(start, code)| code.get(pc.0.checked_sub(start.0)? as usize / 4))
+}
