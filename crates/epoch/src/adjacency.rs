@@ -1,27 +1,24 @@
-//! Many short lists in flat arrays.
+//! Many short lists of numbers, packed so that any one can be read in place.
 //!
-//! A loop in the guest leaves the same piece of graph over and over, each time further along. So
-//! items are stored relative to their group of keys, and groups of one shape share their lists.
-//! Nothing has to be unpacked before it is read.
+//! Most items are close to their key or to the item before them, so each is stored as a difference
+//! in one to five bytes. A loop in the guest leaves the same differences over and over, so groups of
+//! keys whose lists pack to the same bytes share one copy.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, ops::Range};
 
 use bytemuck::{Pod, Zeroable};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
-use crate::{
-    pages,
-    prefetch::{CACHE_LINE_BYTES, prefetch},
-};
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 
 /// A list of numbers, in no particular order, for each of the keys from 0 up. Most vertices are
 /// leaves or roots, so an empty list takes only two bits.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Adjacency {
     pub(crate) groups: Vec<Group>,
-    /// List `n` is `items[starts[n]..starts[n + 1]]`.
-    pub(crate) starts: Vec<u32>,
-    pub(crate) items: Vec<u32>,
+    /// For each shape, its lists and then their table. The table is one byte that gives the width
+    /// of its entries, and then how far before the table each list starts, and a 0.
+    pub(crate) bytes: Vec<u8>,
 }
 
 /// Consecutive keys.
@@ -30,39 +27,62 @@ pub struct Adjacency {
 pub(crate) struct Group {
     /// A bit for each whose list is not empty.
     filled: u64,
-    /// Its lists are numbered from this on.
-    first_list: u32,
-    /// What its items are relative to, except for those marked [`NEAR`].
+    table: u32,
+    /// What the first far item of each list is relative to.
     base: u32,
+}
+
+/// Takes lists in ascending order of key, a group at a time.
+pub(crate) struct Packer {
+    groups: Vec<Group>,
+    /// What lies past `len` is room to write in.
+    bytes: Vec<u8>,
+    len: usize,
+    /// By the hash of a shape, where one with that hash starts.
+    shapes: Vec<u32>,
 }
 
 /// Kept from one use to the next, because fresh memory costs more than the work.
 #[derive(Default)]
 pub(crate) struct Workspace {
-    cursors: Vec<u32>,
-    starts: Vec<u32>,
+    bounds: Vec<u32>,
     items: Vec<u32>,
 }
 
-const GROUP: usize = u64::BITS as usize;
-/// Marks an item that is relative to its own group's first key, less [`NEARNESS`].
-const NEAR: u32 = 1 << 31;
-const NEARNESS: u32 = 2 * GROUP as u32;
-/// Of one group's items. The processor fetches ahead by itself in longer lists.
-const MOST_LINES_PREFETCHED: usize = 16;
+struct Items<'a> {
+    bytes: &'a [u8],
+    rest: Range<usize>,
+    key: u32,
+    last_far: u32,
+}
+
+pub(crate) const GROUP: usize = u64::BITS as usize;
+/// An item this close to its key is *near*, and stored relative to it. A *far* one is relative to
+/// the far one before it.
+const NEARNESS: u32 = 1 << 12;
+const MOST_ITEM_BYTES: usize = 5;
+const USUAL_LIST_BYTES: usize = 8;
+const MOST_TABLE_BYTES: usize = 1 + (GROUP + 1) * size_of::<u32>();
+/// Everything is read and written this many bytes at a time, so as many follow the last table.
+const SLACK: usize = size_of::<u64>();
+/// Few enough to stay in the processor's cache.
+const MOST_SHAPES_KNOWN: usize = 1 << 16;
 
 impl Adjacency {
     #[inline]
     pub fn of(&self, key: u32) -> impl Iterator<Item = u32> {
-        let (number, bit) = (key / GROUP as u32, 1 << (key as usize % GROUP));
-        let Group { filled, first_list, base } = self.groups[number as usize];
-        let mut items = &self.items[..0];
+        let Group { filled, table, base } = self.groups[key as usize / GROUP];
+        let (bit, table) = (1 << (key as usize % GROUP), table as usize);
+        let mut rest = 0..0;
         if filled & bit != 0 {
-            let list = (first_list + (filled & (bit - 1)).count_ones()) as usize;
-            items = &self.items[self.starts[list] as usize..self.starts[list + 1] as usize];
+            let width = usize::from(self.bytes[table]);
+            let list = (filled & (bit - 1)).count_ones() as usize;
+            let entries = read(&self.bytes, table + 1 + list * width);
+            let mask = (1 << (8 * width)) - 1;
+            let [start, end] = [entries, entries >> (8 * width)];
+            rest = table - (start & mask) as usize..table - (end & mask) as usize;
         }
-        let bases = [base, near_base(number)];
-        items.iter().map(move |item| bases[(item / NEAR) as usize].wrapping_add(item & !NEAR))
+        Items { bytes: &self.bytes, rest, key, last_far: base }
     }
 
     /// A bit for each key, of the 64 from `64 * group` on, whose list is not empty.
@@ -72,137 +92,192 @@ impl Adjacency {
     }
 
     /// A hint that the lists of these groups will soon be read.
-    pub fn prefetch(&self, groups: impl Iterator<Item = u32> + Clone) {
-        const LINE: usize = CACHE_LINE_BYTES / size_of::<u32>();
-        let lists = groups.map(|group| {
-            let Group { filled, first_list, .. } = self.groups[group as usize];
-            first_list as usize..(first_list + filled.count_ones()) as usize
-        });
-        for lists in lists.clone() {
-            (lists.start..lists.end + LINE).step_by(LINE).for_each(|at| prefetch(&self.starts, at));
+    pub fn prefetch(&self, groups: impl Iterator<Item = u32>) {
+        for group in groups {
+            let Group { filled, table, .. } = self.groups[group as usize];
+            let (lists, table) = (filled.count_ones() as usize, table as usize);
+            let likely = table.saturating_sub(lists * USUAL_LIST_BYTES)..table + 2 * lists;
+            likely.step_by(CACHE_LINE_BYTES).for_each(|at| prefetch(&self.bytes, at));
         }
-        for lists in lists.filter(|lists| !lists.is_empty()) {
-            let [start, end] = [lists.start, lists.end].map(|list| self.starts[list] as usize);
-            let lines = (start..end + LINE - 1).step_by(LINE).take(MOST_LINES_PREFETCHED);
-            lines.for_each(|at| prefetch(&self.items, at));
+    }
+}
+
+impl Iterator for Items<'_> {
+    type Item = u32;
+
+    #[inline]
+    fn next(&mut self) -> Option<u32> {
+        if self.rest.is_empty() {
+            return None;
+        }
+        // From the lowest bit: the length in unary, whether it is far, the sign, and the rest.
+        let word = read(self.bytes, self.rest.start);
+        let len = word.trailing_zeros() + 1;
+        let code = word >> len & ((1 << (7 * len)) - 1);
+        self.rest.start += len as usize;
+        let difference = (code >> 2) as u32 ^ (code as u32 >> 1 & 1).wrapping_neg();
+        let is_far = code & 1 == 1;
+        let item = select(is_far, self.last_far, self.key).wrapping_add(difference);
+        self.last_far = select(is_far, item, self.last_far);
+        Some(item)
+    }
+}
+
+impl Packer {
+    /// `items` is how many there will be in all, so that the bytes never have to move.
+    pub(crate) fn new(keys: usize, items: usize) -> Packer {
+        let groups = keys.div_ceil(GROUP);
+        let tables = 2 * size_of::<u32>() * keys.min(items) + MOST_TABLE_BYTES;
+        Packer {
+            groups: Vec::with_capacity(groups),
+            bytes: Vec::with_capacity(items * MOST_ITEM_BYTES + tables + SLACK),
+            len: 0,
+            shapes: vec![0; groups.next_power_of_two().min(MOST_SHAPES_KNOWN)],
         }
     }
 
-    /// A counting sort of (key, item) pairs.
+    /// Adds the lists of `keys`, which are whole groups, by a counting sort of (key, item) pairs.
+    #[inline]
     pub(crate) fn gather(
-        keys: usize,
+        &mut self,
+        keys: Range<u32>,
         pairs: impl Iterator<Item = (u32, u32)> + Clone,
         workspace: &mut Workspace,
-    ) -> Adjacency {
-        let cursors = &mut workspace.cursors;
-        pages::refill(cursors, keys.next_multiple_of(GROUP));
-        let cursors = &mut cursors[..];
-        let len = pairs.clone().map(|(key, _)| cursors[key as usize] += 1).count();
-
-        let mut groups = Vec::with_capacity(cursors.len() / GROUP);
-        let [mut starts, mut items] =
-            [(&mut workspace.starts, keys.min(len) + 1), (&mut workspace.items, len)]
-                .map(|(spare, len)| with_room(spare, len));
-        let mut start = 0;
-        for counts in cursors.as_chunks_mut::<GROUP>().0 {
-            let (mut filled, mut found, mut found_starts) = (0, 0, [0; GROUP]);
-            if counts.iter().fold(0, |any, count| any | count) != 0 {
-                for (key, count) in counts.iter_mut().enumerate() {
-                    found_starts[found % GROUP] = start;
-                    found += usize::from(*count != 0);
-                    filled |= u64::from(*count != 0) << key;
-                    start += std::mem::replace(count, start);
-                }
-            }
-            groups.push(Group { filled, first_list: starts.len() as u32, base: 0 });
-            starts.extend_from_slice(&found_starts[..found]);
+    ) {
+        if keys.is_empty() {
+            return;
         }
-        starts.push(start);
-
-        items.resize(len, 0);
+        let Workspace { bounds, items } = workspace;
+        bounds.clear();
+        bounds.resize(keys.len() + 1, 0);
+        let cursors = &mut bounds[1..];
+        pairs.clone().for_each(|(key, _)| cursors[(key - keys.start) as usize] += 1);
+        let len = start_cursors(cursors);
+        items.resize(items.len().max(len), 0);
+        let items = &mut items[..];
         pairs.for_each(|(key, item)| {
-            let cursor = &mut cursors[key as usize];
+            let cursor = &mut cursors[(key - keys.start) as usize];
             items[*cursor as usize] = item;
             *cursor += 1;
         });
-        Adjacency { groups, starts, items }
+        self.extend(keys.start, bounds, items);
     }
 
-    /// Keeps one copy of the lists of all groups that have the same shape.
-    pub(crate) fn share_shapes(mut self) -> Adjacency {
-        let Adjacency { groups, starts, items } = &mut self;
-        let mut known = FxHashMap::<u64, u32>::default();
-        let (mut lists_kept, mut items_kept) = (0, 0);
-        let mut shape = Vec::with_capacity(GROUP + 1);
-        for (number, group) in (0..).zip(groups).filter(|(_, group)| group.filled != 0) {
-            // What is kept moves down, and so never overwrites a later group's lists.
-            let lists = group.filled.count_ones() as usize;
-            let bounds = &starts[group.first_list as usize..][..=lists];
-            let own = bounds[0] as usize..bounds[lists] as usize;
-            shape.clear();
-            shape.extend(bounds.iter().map(|bound| bound - bounds[0]));
-            group.base = make_relative(&mut items[own.clone()], near_base(number));
-
-            let hash = FxBuildHasher.hash_one((&shape, &items[own.clone()]));
-            let is_same = |&first_list: &u32| {
-                starts[..=lists_kept]
-                    .get(first_list as usize..=first_list as usize + lists)
-                    .is_some_and(|bounds| {
-                        bounds.iter().map(|bound| bound - bounds[0]).eq(shape.iter().copied())
-                            && items[bounds[0] as usize..bounds[lists] as usize]
-                                == items[own.clone()]
-                    })
-            };
-            if let Some(first_list) = known.get(&hash).copied().filter(is_same) {
-                group.first_list = first_list;
-                continue;
-            }
-            group.first_list = lists_kept as u32;
-            known.insert(hash, group.first_list);
-            for (start, offset) in starts[lists_kept..].iter_mut().zip(&shape) {
-                *start = items_kept as u32 + offset;
-            }
-            items.copy_within(own.clone(), items_kept);
-            (lists_kept, items_kept) = (lists_kept + lists, items_kept + own.len());
+    /// Adds whole groups from `first_key` on. List `n` is `items[bounds[n]..bounds[n + 1]]`.
+    pub(crate) fn extend(&mut self, first_key: u32, bounds: &[u32], items: &[u32]) {
+        assert!(self.groups.len() * GROUP <= first_key as usize, "keys come in ascending order");
+        assert!((first_key as usize | (bounds.len() - 1)).is_multiple_of(GROUP));
+        self.groups.resize(first_key as usize / GROUP, Group::zeroed());
+        for start in (0..bounds.len() - 1).step_by(GROUP) {
+            let bounds = bounds[start..].first_chunk().expect("the groups are whole");
+            let group = self.pack(first_key + start as u32, bounds, items);
+            self.groups.push(group);
         }
-        starts.truncate(lists_kept + 1);
-        items.truncate(items_kept);
-        self
     }
 
-    /// Gives up its spare room, which `workspace` takes if there is much.
-    pub(crate) fn trimmed(mut self, workspace: &mut Workspace) -> Adjacency {
-        for (array, spare) in
-            [(&mut self.starts, &mut workspace.starts), (&mut self.items, &mut workspace.items)]
-        {
-            if array.len() < array.capacity() / 4 && spare.capacity() < array.capacity() {
-                *spare = std::mem::replace(array, array.clone());
-            }
-            array.shrink_to_fit();
+    pub(crate) fn finish(mut self, keys: usize) -> Adjacency {
+        self.groups.resize(keys.div_ceil(GROUP), Group::zeroed());
+        self.bytes.truncate(self.len);
+        self.bytes.extend([0; SLACK]);
+        self.bytes.shrink_to_fit();
+        Adjacency { groups: self.groups, bytes: self.bytes }
+    }
+
+    #[inline]
+    fn pack(&mut self, first_key: u32, bounds: &[u32; GROUP + 1], items: &[u32]) -> Group {
+        let own = &items[bounds[0] as usize..bounds[GROUP] as usize];
+        if own.is_empty() {
+            return Group::zeroed();
         }
-        self
+        let filled = bits(std::array::from_fn(|key| bounds[key] != bounds[key + 1]));
+        let is_always_far = |item: &&u32| item.abs_diff(first_key) >= NEARNESS + GROUP as u32;
+        let base = *own.iter().find(is_always_far).unwrap_or(&own[0]);
+        let room = self.len + own.len() * MOST_ITEM_BYTES + MOST_TABLE_BYTES + SLACK;
+        if self.bytes.len() < room {
+            self.bytes.resize(room, 0);
+        }
+
+        let (bytes, mut len) = (&mut self.bytes[self.len..], 0);
+        let (mut starts, mut lists, mut rest) = ([0; GROUP], 0, filled);
+        while rest != 0 {
+            let offset = rest.trailing_zeros() as usize % GROUP;
+            let (key, mut last_far) = (first_key + offset as u32, base);
+            starts[lists % GROUP] = len;
+            for &item in &items[bounds[offset] as usize..bounds[offset + 1] as usize] {
+                let is_far = item.wrapping_sub(key).wrapping_add(NEARNESS) >= 2 * NEARNESS;
+                let difference = item.wrapping_sub(select(is_far, last_far, key)) as i32;
+                last_far = select(is_far, item, last_far);
+                let folded = (difference << 1 ^ difference >> 31) as u32;
+                let marked = u64::from(folded) << 2 | u64::from(is_far) << 1 | 1;
+                let more_bytes = usize::from(MORE_BYTES[marked.ilog2() as usize]);
+                write(bytes, len, marked << more_bytes);
+                len += more_bytes + 1;
+            }
+            (lists, rest) = (lists + 1, rest & (rest - 1));
+        }
+
+        let (table, width) = (len, len.ilog2() as usize / 8 + 1);
+        bytes[table] = width as u8;
+        len += 1;
+        for start in starts[..lists].iter().chain([&table]) {
+            write(bytes, len, (table - start) as u64);
+            len += width;
+        }
+        let table = u32::try_from(self.keep_shape(len) + table).expect("the log has a limit");
+        Group { filled, table, base }
+    }
+
+    /// Returns where a copy starts of the `len` bytes that have just been written.
+    fn keep_shape(&mut self, len: usize) -> usize {
+        let (kept, written) = self.bytes.split_at(self.len);
+        let slot = FxBuildHasher.hash_one(&written[..len]) as usize & (self.shapes.len() - 1);
+        let start = &mut self.shapes[slot];
+        if !kept[*start as usize..].starts_with(&written[..len]) {
+            *start = self.len as u32;
+            self.len += len;
+        }
+        *start as usize
     }
 }
 
-fn with_room(spare: &mut Vec<u32>, len: usize) -> Vec<u32> {
-    let mut array = std::mem::take(spare);
-    pages::empty_with_room(&mut array, len);
-    array
-}
-
-fn near_base(group: u32) -> u32 {
-    (group * GROUP as u32).wrapping_sub(NEARNESS)
-}
-
-/// Returns the base of the items that are not near.
-fn make_relative(items: &mut [u32], near_base: u32) -> u32 {
-    let is_near = |item: u32| item.wrapping_sub(near_base) < 2 * NEARNESS + GROUP as u32;
-    let base =
-        items.iter().fold(NEAR, |least, &item| least.min(if is_near(item) { NEAR } else { item }));
-    for item in items {
-        *item = if is_near(*item) { item.wrapping_sub(near_base) | NEAR } else { *item - base };
+/// By the highest bit of an item's code and its marker, how many bytes it needs after the first.
+const MORE_BYTES: [u8; 64] = {
+    let (mut table, mut bit) = ([0; 64], 1);
+    while bit < table.len() {
+        table[bit] = (bit as u8 - 1) / 7;
+        bit += 1;
     }
-    base
+    table
+};
+
+/// Turns the lengths of lists into their starts, and returns their sum.
+pub(crate) fn start_cursors(lengths: &mut [u32]) -> usize {
+    lengths.iter_mut().fold(0, |start, length| start + std::mem::replace(length, start)) as usize
+}
+
+/// A bit for each flag. Made from an array, the flags compile to vector instructions.
+#[inline]
+pub(crate) fn bits(flags: [bool; 64]) -> u64 {
+    /// Moves the lowest bit of each of eight bytes into the highest byte.
+    const GATHER: u64 = 0x0102_0408_1020_4080;
+    let flags = flags.map(u8::from);
+    let eights = flags.as_chunks().0.iter().rev();
+    eights.fold(0, |bits, &eight| bits << 8 | u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56)
+}
+
+#[inline(always)]
+fn select(condition: bool, then: u32, otherwise: u32) -> u32 {
+    std::hint::select_unpredictable(condition, then, otherwise)
+}
+
+#[inline(always)]
+fn read(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(bytes[at..at + SLACK].try_into().expect("the length is fixed"))
+}
+
+#[inline(always)]
+fn write(bytes: &mut [u8], at: usize, word: u64) {
+    bytes[at..at + SLACK].copy_from_slice(&word.to_le_bytes());
 }
 
 #[cfg(test)]
@@ -212,33 +287,48 @@ mod tests {
     fn check(keys: u32, list: impl Fn(u32) -> Vec<u32>) -> Adjacency {
         let pairs: Vec<_> =
             (0..keys).flat_map(|key| list(key).into_iter().map(move |item| (key, item))).collect();
-        let gathered =
-            Adjacency::gather(keys as usize, pairs.into_iter(), &mut Workspace::default());
-        let shared = gathered.share_shapes();
+        let mut packer = Packer::new(keys as usize, pairs.len());
+        packer.gather(0..keys, pairs.into_iter(), &mut Workspace::default());
+        let packed = packer.finish(keys as usize);
         for key in 0..keys {
-            assert_eq!(shared.of(key).collect::<Vec<_>>(), list(key), "key {key}");
+            assert_eq!(packed.of(key).collect::<Vec<_>>(), list(key), "key {key}");
         }
-        shared
+        packed
+    }
+
+    fn noise(seed: u32) -> u32 {
+        FxBuildHasher.hash_one(FxBuildHasher.hash_one(seed)) as u32
     }
 
     #[test]
-    fn a_loop_takes_the_room_of_a_few_turns() {
-        let shared = check(64_000, |key| match key % 2 {
+    fn a_loop_takes_the_room_of_one_turn() {
+        let packed = check(64_000, |key| match key % 2 {
             0 => vec![100_000 + key / 2, 100_001 + key / 2],
             _ => vec![key - 1],
         });
-        assert_eq!(shared.items.len(), 96);
+        assert!(packed.bytes.len() < 200, "{}", packed.bytes.len());
     }
 
     #[test]
     fn shapes_that_repeat_only_now_and_then_read_back() {
-        let noise = |seed: u32| FxBuildHasher.hash_one(seed) as u32 >> 8;
-        for kinds in [1, 3, 50, u32::MAX] {
-            check(20_000, |key| {
+        for kinds in [1, 3, 50, 1 << 20] {
+            check(20_480, |key| {
                 let seed = (noise(key / 64) % kinds) * 64 + key % 64;
                 let len = if noise(seed / 64) % 5 == 1 { 0 } else { noise(seed) % 4 };
-                (0..len).map(|item| key + noise(seed + item) % 400).collect()
+                (0..len).map(|item| key + noise(seed + item) % (2 * NEARNESS)).collect()
             });
         }
+    }
+
+    #[test]
+    fn differences_and_tables_of_every_width_read_back() {
+        let item = |key: u32, index: u32| match noise(key + index) % 64 {
+            bit @ ..32 => key.wrapping_add(noise(index) >> bit),
+            bit => key.wrapping_sub(noise(index) >> (bit - 32)),
+        };
+        check(1024, |key| {
+            let len = if key % 32 == 7 { 3_u32.pow(key / 64) / 5 } else { key % 2 };
+            (0..len).map(|index| item(key, index)).collect()
+        });
     }
 }

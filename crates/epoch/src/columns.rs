@@ -51,9 +51,9 @@ impl Summary {
     }
 
     fn columns(&self) -> Vec<&[u8]> {
-        fn lists(adjacency: &Adjacency) -> [&[u8]; 3] {
-            let Adjacency { groups, starts, items } = adjacency;
-            [cast_slice(groups), cast_slice(starts), cast_slice(items)]
+        fn lists(adjacency: &Adjacency) -> [&[u8]; 2] {
+            let Adjacency { groups, bytes } = adjacency;
+            [cast_slice(groups), bytes]
         }
         let mut columns = [lists(&self.parents), lists(&self.children)].concat();
         for ports in [&self.entries, &self.exits, &self.inputs, &self.outputs] {
@@ -84,7 +84,7 @@ impl Columns<'_> {
     }
 
     fn adjacency(&mut self) -> io::Result<Adjacency> {
-        Ok(Adjacency { groups: self.column()?, starts: self.column()?, items: self.column()? })
+        Ok(Adjacency { groups: self.column()?, bytes: self.column()? })
     }
 
     fn ports(&mut self) -> io::Result<Ports> {

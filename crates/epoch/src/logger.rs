@@ -58,9 +58,9 @@ const LARGEST_EVENT: u32 = (1 << 30) - MOST_EVENT_BYTES;
 const ALWAYS_ALLOWED_EVENT: u32 = 1 << 20;
 /// Each byte of an event may become a vertex, with its tag, its ports and its places in the edges.
 const BYTES_PER_EVENT_BYTE: u64 = 24;
-/// Sealing holds the log, a user and a cursor for each union, and its edges as a list and indexed
-/// in both directions, all at once.
-const BYTES_PER_SEALED_UNION: usize = 58;
+/// Sealing holds two edges for each union, as uses (16 bytes), in the order of their children (8)
+/// and packed in both directions (about 19 at worst), and a cursor and a reach.
+const BYTES_PER_SEALED_UNION: usize = 48;
 /// Under a smaller budget, the unused parts of huge pages could be too much of it.
 const LEAST_BUDGET_FOR_HUGE_PAGES: usize = 512 << 20;
 /// Of addresses, not of memory. The shadow and the log can still grow beyond it.
@@ -140,7 +140,8 @@ impl Logger {
     pub fn seal(&mut self, end: InstructionCount) -> Summary {
         assert!(self.refused.is_none(), "an epoch that refused an event has no true summary");
         let events = [&mut self.inputs, &mut self.outputs].map(std::mem::take);
-        self.sealer.seal(Span { start: self.start, end }, &self.tracker, &self.sent, events)
+        let sent = std::mem::take(&mut self.sent);
+        self.sealer.seal(Span { start: self.start, end }, &mut self.tracker, sent, events)
     }
 
     /// Whether the event can be logged. If not, the epoch is lost.

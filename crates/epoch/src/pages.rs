@@ -12,12 +12,6 @@ const LEAST_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 /// aligns only mappings of such sizes.
 const HEADER_BYTES: usize = 64;
 
-pub(crate) fn with_capacity<T>(capacity: usize) -> Vec<T> {
-    let mut items = Vec::new();
-    empty_with_room(&mut items, capacity);
-    items
-}
-
 pub(crate) fn zeroed<T: Pod>(len: usize) -> Vec<T> {
     let mut items = Vec::new();
     refill(&mut items, len);

@@ -4,7 +4,12 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::{Adjacency, Vertex, adjacency::Workspace, tag::Tag};
+use crate::{
+    Adjacency, Vertex,
+    adjacency::{GROUP, Packer, Workspace},
+    seal::BUCKET_TAGS,
+    tag::Tag,
+};
 
 /// Vertices are looked up, and swept, in aligned blocks of this many: one word of a bitmap.
 pub const BLOCK: u32 = 64;
@@ -51,9 +56,10 @@ impl Ports {
     pub(crate) fn index(mut ports: Vec<Port>, vertices: usize, workspace: &mut Workspace) -> Ports {
         ports.shrink_to_fit();
         let pairs = ports.iter().map(|port| port.vertex.0 / BLOCK).zip(0..);
-        let by_block = Adjacency::gather(vertices.div_ceil(BLOCK as usize), pairs, workspace)
-            .trimmed(workspace);
-        Ports { ports, by_block }
+        let blocks = (vertices / BLOCK as usize).next_multiple_of(GROUP);
+        let mut packer = Packer::new(blocks, ports.len());
+        packer.gather(0..blocks as u32, pairs, workspace);
+        Ports { ports, by_block: packer.finish(blocks) }
     }
 }
 
@@ -86,20 +92,28 @@ impl Port {
         place_of(vertices.start)..place_of(vertices.end)
     }
 
+    /// What stands in for the vertex until the port is sealed.
+    pub(crate) fn tag(&self) -> Tag {
+        Tag(self.vertex.0)
+    }
+
     /// Ties the places from `place` on to those of `tags` that are not clean, each standing in for
-    /// the vertex that it will become. Only the tags of bytes are sure to stay consecutive.
+    /// the vertex that it will become. Only the tags of one bucket's bytes stay consecutive.
     #[inline]
     pub(crate) fn append_tags(ports: &mut Vec<Port>, mut place: u32, mut tags: &[Tag]) {
+        let may_step_to = |tag: u32| tag < Tag::FIRST_WORD.0 && !tag.is_multiple_of(BUCKET_TAGS);
         while let [first, rest @ ..] = tags {
             let steps = *first != Tag::CLEAN
-                && *first < Tag::FIRST_WORD
-                && rest.first().is_some_and(|next| next.0 == first.0 + 1);
+                && rest.first().is_some_and(|next| next.0 == first.0 + 1 && may_step_to(next.0));
+            let most = if steps { BUCKET_TAGS - first.0 % BUCKET_TAGS } else { u32::MAX };
             let follows = |&(index, tag): &(u32, &Tag)| tag.0 == first.0 + index * u32::from(steps);
-            let len = 1 + (1..u32::from(u16::MAX)).zip(rest).take_while(follows).count();
+            let len = 1 + (1..most.min(u16::MAX.into())).zip(rest).take_while(follows).count();
             if *first != Tag::CLEAN {
                 let shift = if steps { BY_BYTE } else { ALL_TOGETHER };
                 let port = Port { place, vertex: Vertex(first.0), len: len as u16, shift };
-                port.append(ports, *first < Tag::FIRST_WORD);
+                if !ports.last_mut().is_some_and(|last| last.absorb(port, may_step_to(first.0))) {
+                    ports.push(port);
+                }
             }
             (place, tags) = (place + len as u32, &tags[len..]);
         }
@@ -114,18 +128,40 @@ impl Port {
         are_words: bool,
     ) {
         let shift = if are_words { BY_WORD } else { BY_BYTE };
-        Port { place: places.start, vertex, len: places.len() as u16, shift }
-            .append_moved(ports, vertex);
+        Port { place: places.start, vertex, len: places.len() as u16, shift }.cut(|piece| {
+            if !ports.last_mut().is_some_and(|last| last.absorb_within_block(piece)) {
+                ports.push(piece);
+            }
+        });
     }
 
-    /// Appends this port with its first vertex changed, cut wherever it leaves a block.
-    #[inline]
-    pub(crate) fn append_moved(mut self, ports: &mut Vec<Port>, vertex: Vertex) {
-        self.vertex = vertex;
+    /// Cuts ports wherever they leave a block, and joins those that have become consecutive.
+    pub(crate) fn within_blocks(mut ports: Vec<Port>) -> Vec<Port> {
+        let cuts = |port: &Port| (port.vertices().end - 1) / BLOCK - port.vertex.0 / BLOCK;
+        let room = ports.iter().map(cuts).sum::<u32>() as usize;
+        // This keeps the writing below from ever overtaking the reading.
+        ports.reserve_exact(room);
+        ports.splice(..0, std::iter::repeat_n(Port::zeroed(), room));
+        let mut len = 0_usize;
+        for index in room..ports.len() {
+            ports[index].cut(|piece| {
+                if len == 0 || !ports[len - 1].absorb_within_block(piece) {
+                    ports[len] = piece;
+                    len += 1;
+                }
+            });
+        }
+        ports.truncate(len);
+        ports
+    }
+
+    /// Visits the part of the port in each block.
+    #[inline(always)]
+    fn cut(mut self, mut visit: impl FnMut(Port)) {
         loop {
             let vertices_left = BLOCK - self.vertex.0 % BLOCK;
             let len = u32::from(self.len).min(vertices_left << self.shift) as u16;
-            Port { len, ..self }.append(ports, vertices_left < BLOCK);
+            visit(Port { len, ..self });
             if len == self.len {
                 return;
             }
@@ -135,26 +171,29 @@ impl Port {
         }
     }
 
-    /// Lengthens the last port if this one goes on where and as that leaves off.
-    #[inline]
-    fn append(self, ports: &mut Vec<Port>, may_step: bool) {
-        if let Some(last) = ports.last_mut()
-            && last.places().end == self.place
-            && let Some(len) = last.len.checked_add(self.len)
-        {
-            let shift = if self.vertex == last.vertex { ALL_TOGETHER } else { self.step_shift() };
-            let suits = |port: &Port| port.shift == shift || (port.len == 1 && shift != BY_WORD);
-            let joined = Port { len, shift, ..*last };
-            if (may_step || shift == ALL_TOGETHER)
-                && suits(last)
-                && suits(&self)
-                && joined.vertex_at(self.place) == self.vertex
-            {
-                *last = joined;
-                return;
-            }
+    #[inline(always)]
+    fn absorb_within_block(&mut self, next: Port) -> bool {
+        self.absorb(next, !next.vertex.0.is_multiple_of(BLOCK))
+    }
+
+    /// Lengthens this port if `next` goes on where and as it leaves off.
+    #[inline(always)]
+    fn absorb(&mut self, next: Port, may_step: bool) -> bool {
+        // Few ports pass this, so it is one branch that can be foreseen.
+        let steps = next.vertex.0.wrapping_sub(self.vertex.0);
+        let is_close = (self.places().end == next.place) & (steps <= u32::from(self.len));
+        let Some(len) = self.len.checked_add(next.len).filter(|_| is_close) else { return false };
+        let shift = if steps == 0 { ALL_TOGETHER } else { next.step_shift() };
+        let suits = |port: &Port| port.shift == shift || (port.len == 1 && shift != BY_WORD);
+        let joined = Port { len, shift, ..*self };
+        let fits = (may_step || shift == ALL_TOGETHER)
+            && suits(self)
+            && suits(&next)
+            && joined.vertex_at(next.place) == next.vertex;
+        if fits {
+            *self = joined;
         }
-        ports.push(self);
+        fits
     }
 
     fn step_shift(&self) -> u16 {

@@ -48,11 +48,4 @@ impl Tag {
         let is_word = first.0 & (Tag::FIRST_INPUT.0 | 3) == 0 && lanes == Tag::untouched(first.0);
         is_word.then_some(Tag(Tag::FIRST_WORD.0 + first.0 / 4))
     }
-
-    /// The inverse of [`Tag::word`].
-    pub(crate) fn as_word(self) -> Option<Lanes> {
-        (Tag::FIRST_WORD..Tag::FIRST_UNION)
-            .contains(&self)
-            .then(|| Tag::untouched((self.0 - Tag::FIRST_WORD.0) * 4))
-    }
 }

@@ -3,6 +3,7 @@
 use super::runs;
 use crate::{
     Port, Stretch,
+    adjacency::bits,
     prefetch::{CACHE_LINE_BYTES, STEPS_AHEAD, prefetch, with_later},
     rules::Tracker,
     shadow::LINE,
@@ -73,16 +74,8 @@ impl Changes {
     }
 }
 
-/// A bit for each tag that is not its own location. It is in two steps so that the first compiles
-/// to vector instructions.
+/// A bit for each tag that is not its own location.
 #[inline]
 fn changed(address: u32, line: &[Tag; LINE]) -> u64 {
-    /// Moves the lowest bit of each of eight bytes into the highest byte.
-    const GATHER: u64 = 0x0102_0408_1020_4080;
-    let mut flags = [0; LINE];
-    for (offset, flag) in flags.iter_mut().enumerate() {
-        *flag = u8::from(line[offset].0 != address + offset as u32);
-    }
-    let eights = flags.as_chunks().0.iter().rev();
-    eights.fold(0, |bits, &eight| bits << 8 | u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56)
+    bits(std::array::from_fn(|offset| line[offset].0 != address + offset as u32))
 }

@@ -3,26 +3,28 @@
 //! Most unions are steps on the way to one other value. Each of those is folded into the vertex
 //! that *owns* it, so a long chain or a knot of diamonds becomes one vertex with many parents.
 
-use super::{Edge, leaves::Leaves};
-use crate::{
-    pages,
-    prefetch::{STEPS_AHEAD, prefetch},
-    tag::Tag,
-};
+use super::uses::{BUCKET_TAGS, Buckets, Store};
+use crate::{BLOCK, Reach, pages, prefetch::prefetch, tag::Tag};
 
-/// Until [`Folder::number`], a vertex goes by its *rank*: 1 for the newest, and so on back.
+/// Until the leaves have been counted, a vertex goes by its *rank*: 1 for the newest, and so on
+/// back. A *user* is a rank, with the kinds of port that the vertex leads to in the bits above.
 #[derive(Default)]
 pub(super) struct Folder {
-    /// For a union that the sweep has not reached, the rank of the last vertex seen to use it or
-    /// else 0, and perhaps [`SHARED`]. For one that has become a vertex, its own rank.
-    users: Vec<u32>,
-    /// Both are in the order of the sweep, and may have a few repeats.
-    pub(super) union_edges: Vec<Edge>,
-    pub(super) leaf_edges: Vec<Edge>,
+    /// For a union that the sweep has not reached, the last user seen or else 0, and perhaps
+    /// [`SHARED`]. For one that has become a vertex, its own rank.
+    pub(super) users: Vec<u32>,
+    /// By rank.
+    pub(super) parent_counts: Vec<u32>,
+    /// For each bucket of unions, newest first, how many ranks it and the newer ones have. These
+    /// are whole blocks, so some ranks are unused.
+    pub(super) ranks_taken: Vec<u32>,
 }
 
 /// The union is a root or serves two vertices, and so will be one.
-const SHARED: u32 = 1 << 31;
+const SHARED: u32 = 1 << 28;
+const RANK: u32 = SHARED - 1;
+const REACH_SHIFT: u32 = 27;
+const LEADS_TO: u32 = !(SHARED | RANK);
 /// Repeated edges come close together, so this many catch most of them without a sort.
 const RECENT_EDGES: usize = 2048;
 /// Most unions are garbage and take no time, so the sweep looks further ahead than other loops.
@@ -31,90 +33,90 @@ const UNIONS_AHEAD: usize = 512;
 impl Folder {
     pub(super) fn reset(&mut self, unions: usize) {
         pages::refill(&mut self.users, unions);
-        pages::empty_with_room(&mut self.union_edges, 2 * unions);
-        pages::empty_with_room(&mut self.leaf_edges, 2 * unions);
+        pages::empty_with_room(&mut self.parent_counts, unions + unions / 64 + 2 * BLOCK as usize);
+        self.parent_counts.push(0);
+        self.ranks_taken.clear();
     }
 
-    pub(super) fn prefetch(&self, root: usize) {
-        prefetch(&self.users, root);
+    pub(super) fn keep(&mut self, root: usize, leads_to: Reach) {
+        self.users[root] |= SHARED | u32::from(leads_to.0) << REACH_SHIFT;
     }
 
-    pub(super) fn keep(&mut self, root: usize) {
-        self.users[root] = SHARED;
+    /// Files the edges, a few of them more than once. Those to a vertex's children come before
+    /// those to its parents.
+    pub(super) fn fold(&mut self, store: &mut Store<'_>, edges: &mut Buckets) {
+        let mut recent = [0; RECENT_EDGES];
+        while store.unswept > 0 {
+            self.fold_bucket(store, edges, &mut recent);
+            let ranks = (self.parent_counts.len() - 1).next_multiple_of(BLOCK as usize);
+            self.parent_counts.resize(ranks + 1, 0);
+            self.ranks_taken.push(ranks as u32);
+        }
     }
 
-    /// Returns how many unions are vertices.
-    pub(super) fn fold(&mut self, log: &[[Tag; 2]]) -> u32 {
-        let Folder { users, union_edges, leaf_edges } = self;
-        let users = &mut users[..log.len()];
-        let mut recent = [Edge::default(); RECENT_EDGES];
-        let mut add = |edges: &mut Vec<Edge>, child: u32, parent: Tag| {
-            let edge = Edge { child, parent: parent.0 };
-            let hash = (child.rotate_left(16) ^ parent.0).wrapping_mul(0x9E37_79B1);
-            let slot = &mut recent[(hash >> (32 - RECENT_EDGES.ilog2())) as usize];
-            if std::mem::replace(slot, edge) != edge {
-                edges.push(edge);
+    pub(super) fn ranks(&self) -> u32 {
+        self.parent_counts.len() as u32 - 1
+    }
+
+    fn fold_bucket(
+        &mut self,
+        store: &mut Store<'_>,
+        edges: &mut Buckets,
+        recent: &mut [u64; RECENT_EDGES],
+    ) {
+        let (users, parent_counts) = (&mut self.users[..], &mut self.parent_counts);
+        let mut add = |store: &mut Store<'_>, counts: &mut [u32], user: u32, parent: Tag| {
+            let edge = u64::from(rank(user)) << 32 | u64::from(parent.0);
+            let hash = edge.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - RECENT_EDGES.ilog2());
+            if std::mem::replace(&mut recent[hash as usize], edge) != edge {
+                edges.file(store, parent, user);
+                counts[rank(user) as usize] += 1;
             }
         };
-
-        let mut count = 0;
-        for (index, pair) in log.iter().enumerate().rev() {
-            prefetch(log, index.wrapping_sub(UNIONS_AHEAD));
+        let first = (store.unswept - 1) & !(BUCKET_TAGS as usize - 1);
+        for index in (first..store.unswept).rev() {
+            prefetch(store.entries, index.wrapping_sub(UNIONS_AHEAD));
             prefetch(users, index.wrapping_sub(UNIONS_AHEAD));
             let mut owner = users[index];
             if owner == 0 {
                 continue;
             }
+            let pair = store.entries[index];
+            store.unswept = index;
             if owner & SHARED != 0 {
-                if owner != SHARED {
-                    add(union_edges, owner & !SHARED, Tag::union(index));
+                if rank(owner) != 0 {
+                    add(store, parent_counts, owner, Tag::union(index));
                 }
-                count += 1;
-                (owner, users[index]) = (count, count);
+                users[index] = parent_counts.len() as u32;
+                owner = owner & LEADS_TO | users[index];
+                parent_counts.push(0);
             }
-            for &parent in pair {
+            for parent in pair {
                 let Some(user) = parent.as_union().map(|index| &mut users[index]) else {
-                    add(leaf_edges, owner, parent);
+                    add(store, parent_counts, owner, parent);
                     continue;
                 };
                 // A user's edge waits until another takes its place: it may be the only one.
-                let last = *user & !SHARED;
-                if last == 0 || last == owner {
+                let last = *user;
+                if rank(last) == 0 || rank(last) == rank(owner) {
                     *user |= owner;
                 } else {
-                    add(union_edges, last, parent);
-                    *user = owner | SHARED;
+                    add(store, parent_counts, last, parent);
+                    *user = last & LEADS_TO | owner | SHARED;
                 }
             }
         }
-        count
-    }
-
-    /// Turns ranks and tags into vertices, of which there are `count` in all.
-    pub(super) fn number(&mut self, count: u32, leaves: &Leaves) {
-        let index = |edge: &Edge| (edge.parent - Tag::FIRST_UNION.0) as usize;
-        rewrite(
-            &mut self.union_edges,
-            |edge| prefetch(&self.users, index(edge)),
-            |edge| Edge { child: count - edge.child, parent: count - self.users[index(edge)] },
-        );
-        rewrite(
-            &mut self.leaf_edges,
-            |edge| leaves.prefetch(Tag(edge.parent)),
-            |edge| Edge { child: count - edge.child, parent: leaves.vertex(Tag(edge.parent)) },
-        );
-    }
-
-    pub(super) fn vertex(&self, root: usize, count: u32) -> u32 {
-        count - self.users[root]
+        store.unswept = first;
     }
 }
 
-fn rewrite(edges: &mut [Edge], look_ahead: impl Fn(&Edge), rewritten: impl Fn(&Edge) -> Edge) {
-    for index in 0..edges.len() {
-        if let Some(later) = edges.get(index + STEPS_AHEAD) {
-            look_ahead(later);
-        }
-        edges[index] = rewritten(&edges[index]);
-    }
+#[inline(always)]
+pub(super) fn rank(user: u32) -> u32 {
+    user & RANK
+}
+
+/// Kinds of port that the vertex which is used leads to. Its users and ports together give all.
+#[inline(always)]
+pub(super) fn leads_to(user: u32) -> Reach {
+    Reach(((user & LEADS_TO) >> REACH_SHIFT) as u8)
 }

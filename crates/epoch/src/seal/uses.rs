@@ -1,0 +1,137 @@
+//! Files each use of a tag by the tag's neighbourhood.
+//!
+//! Uses come in the order of time, and their tags are all over memory. Once filed, each bucket can
+//! be numbered and sorted inside the processor's cache. They are kept in the part of the log that
+//! has been swept, because fresh memory costs more than the work.
+
+use crate::{
+    prefetch::{CACHE_LINE_BYTES, prefetch},
+    tag::Tag,
+};
+
+/// What is used, and its user. It has the type of an entry in the log.
+pub(super) type Use = [Tag; 2];
+
+/// The log, as it turns into chunks of uses from its end down.
+pub(super) struct Store<'a> {
+    pub(super) entries: &'a mut Vec<Use>,
+    /// The entries below this are still needed.
+    pub(super) unswept: usize,
+    /// The entries from this on have been given out.
+    taken: usize,
+}
+
+pub(super) struct Buckets {
+    /// For each bucket, where its next use goes. At the start of a chunk, it needs a new one.
+    ends: Box<[u32; BUCKETS]>,
+    /// Where each bucket's chunks start.
+    chunks: Vec<Vec<u32>>,
+}
+
+/// How many tags a bucket covers. A word is filed with its bytes.
+pub(crate) const BUCKET_TAGS: u32 = 1 << 17;
+const BUCKETS: usize = (u32::MAX / BUCKET_TAGS) as usize + 1;
+const CHUNK: usize = 64;
+
+impl Store<'_> {
+    pub(super) fn new(log: &mut Vec<Use>) -> Store<'_> {
+        let unswept = log.len();
+        log.resize(unswept.next_multiple_of(CHUNK), [Tag::CLEAN; 2]);
+        Store { taken: log.len(), entries: log, unswept }
+    }
+
+    fn take_chunk(&mut self) -> usize {
+        if self.taken >= self.unswept + CHUNK {
+            self.taken -= CHUNK;
+            return self.taken;
+        }
+        self.entries.extend([[Tag::CLEAN; 2]; CHUNK]);
+        self.entries.len() - CHUNK
+    }
+}
+
+impl Buckets {
+    pub(super) fn new() -> Buckets {
+        let ends = vec![0; BUCKETS].try_into().expect("the length is right");
+        Buckets { ends, chunks: vec![Vec::new(); BUCKETS] }
+    }
+
+    pub(super) fn reset(&mut self) {
+        self.ends.fill(0);
+        self.chunks.iter_mut().for_each(Vec::clear);
+    }
+
+    #[inline(always)]
+    pub(super) fn file(&mut self, store: &mut Store<'_>, tag: Tag, user: u32) {
+        let bucket = (first_byte(tag) / BUCKET_TAGS) as usize;
+        let mut end = self.ends[bucket] as usize;
+        if end.is_multiple_of(CHUNK) {
+            end = self.add_chunk(store, bucket);
+        }
+        store.entries[end] = [tag, Tag(user)];
+        self.ends[bucket] = end as u32 + 1;
+    }
+
+    pub(super) fn is_empty(&self, bucket: u32) -> bool {
+        self.ends[bucket as usize] == 0
+    }
+
+    /// Where a bucket's uses lie in the store, in the order of filing.
+    pub(super) fn chunks(
+        &self,
+        bucket: u32,
+    ) -> impl DoubleEndedIterator<Item = std::ops::Range<usize>> + Clone {
+        let end = self.ends[bucket as usize] as usize;
+        self.chunks[bucket as usize].iter().map(move |&start| {
+            let start = start as usize;
+            start..if end.wrapping_sub(start + 1) < CHUNK { end } else { start + CHUNK }
+        })
+    }
+
+    /// Visits a bucket's chunks in the order of filing, and fetches each before its turn.
+    #[inline(always)]
+    pub(super) fn visit(&self, entries: &mut [Use], bucket: u32, visit: impl FnMut(&mut [Use])) {
+        visit_chunks(self.chunks(bucket), entries, visit);
+    }
+
+    #[inline(always)]
+    pub(super) fn visit_back(
+        &self,
+        entries: &mut [Use],
+        bucket: u32,
+        visit: impl FnMut(&mut [Use]),
+    ) {
+        visit_chunks(self.chunks(bucket).rev(), entries, visit);
+    }
+
+    #[cold]
+    fn add_chunk(&mut self, store: &mut Store<'_>, bucket: usize) -> usize {
+        let start = store.take_chunk();
+        self.chunks[bucket].push(start as u32);
+        start
+    }
+}
+
+/// The tag itself, unless it is a word.
+#[inline(always)]
+pub(super) fn first_byte(tag: Tag) -> u32 {
+    let word = tag.0.wrapping_sub(Tag::FIRST_WORD.0);
+    let is_word = word < Tag::FIRST_UNION.0 - Tag::FIRST_WORD.0;
+    std::hint::select_unpredictable(is_word, word.wrapping_mul(4), tag.0)
+}
+
+#[inline(always)]
+fn visit_chunks(
+    chunks: impl Iterator<Item = std::ops::Range<usize>> + Clone,
+    entries: &mut [Use],
+    mut visit: impl FnMut(&mut [Use]),
+) {
+    let mut later = chunks.clone().skip(2);
+    for chunk in chunks {
+        let ahead = later.next().unwrap_or_default();
+        for index in ahead.step_by(CACHE_LINE_BYTES / size_of::<Use>()) {
+            prefetch(entries, index);
+        }
+        visit(&mut entries[chunk]);
+    }
+}
