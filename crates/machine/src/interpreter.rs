@@ -82,6 +82,9 @@ pub enum Fault {
     UnknownCall { number: u32 },
     #[error("a call whose buffer at {:#010x} cannot be wholly accessed", address.0)]
     CallBuffer { address: Address },
+    /// Only a recorder ends a run so, and never the machine.
+    #[error("it was stopped, and did not exit by itself")]
+    Stopped,
 }
 
 /// Why the inner loop cannot go on by itself.

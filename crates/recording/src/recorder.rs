@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use contrail_jit::Native;
-use contrail_machine::{End, InstructionCount, Machine, Memory, Program, Time};
+use contrail_machine::{End, Fault, InstructionCount, Machine, Memory, Program, Time};
 use object_store::{ObjectStore, memory::InMemory};
 use sha2::{Digest, Sha256};
 
@@ -139,6 +139,9 @@ impl Recorder<'_> {
                 };
                 if progress(report).is_break() {
                     return Err(Error::Cancelled);
+                }
+                if world.traffic.has_lost_patience() {
+                    return Ok(End::Fault(Fault::Stopped));
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use contrail_jit::Native;
 use contrail_machine::{
-    CLOCK_CHANNEL, Channel, Cpu, End, Event, InputCall, InstructionCount, Machine, Memory,
+    CLOCK_CHANNEL, Channel, Cpu, End, Event, Fault, InputCall, InstructionCount, Machine, Memory,
     Observer, RANDOM_CHANNEL, Received, Time, World,
 };
 
@@ -156,7 +156,9 @@ impl Replay {
             return Err(Error::diverged(now, "the guest uses more memory than was recorded"));
         }
         if now == contents.instructions {
-            if end.is_none() {
+            if contents.end == End::Fault(Fault::Stopped) {
+                end = end.or(Some(contents.end));
+            } else if end.is_none() {
                 // A faulting instruction is not counted, so it has yet to be tried.
                 end = self.machine.run(InstructionCount(now.0 + 1), &mut self.world, &mut ())?;
             }

@@ -1,4 +1,4 @@
-//! Traffic: the messages that a guest receives, from a file or from a generator.
+//! Traffic: the messages that a guest receives, from a file, a generator or live connections.
 
 use std::{
     fmt,
@@ -16,6 +16,24 @@ pub trait Traffic {
     /// From 1 to `capacity` bytes of the oldest waiting message, or `None` once none is left.
     /// Times must never decrease, and channels must be below those of the clock and random bytes.
     fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError>;
+
+    /// The guest sent these bytes.
+    fn send(&mut self, _channel: Channel, _bytes: &[u8]) {}
+
+    /// Live traffic has a clock, which never goes back. Otherwise time passes only with messages.
+    fn real_time(&mut self) -> Option<Time> {
+        None
+    }
+
+    /// Live traffic has randomness. Otherwise every run draws the same values.
+    fn real_random(&mut self) -> Option<u64> {
+        None
+    }
+
+    /// Asked many times a second while the guest computes. Yes ends the run with a fault.
+    fn has_lost_patience(&mut self) -> bool {
+        false
+    }
 
     /// The run has ended. This is the last chance to find fault with what the guest left unread.
     fn finish(&mut self) -> Result<(), TrafficError> {

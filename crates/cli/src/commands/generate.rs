@@ -75,12 +75,12 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     incidents.map_or(Ok(()), |folder| save(&traffic.generator.incidents(), &folder))
 }
 
-fn guest_parser() -> impl TypedValueParser<Value = Guest> {
+pub(super) fn guest_parser() -> impl TypedValueParser<Value = Guest> {
     let names = Guest::ALL.map(|guest| PossibleValue::new(guest.name()).help(guest.description()));
     PossibleValuesParser::new(names).try_map(|name| name.parse::<Guest>())
 }
 
-fn writing(path: &Path) -> String {
+pub(super) fn writing(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 

@@ -6,6 +6,7 @@ mod completions;
 mod events;
 mod explain;
 mod generate;
+mod guest;
 mod info;
 mod node;
 mod nodes;
@@ -22,10 +23,12 @@ mod ui;
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
-    /// Run a guest on a traffic file, and record the run
+    /// Run a guest on a traffic file or on live connections, and record the run
     Record(record::Arguments),
     /// Record a built-in guest, for any number of instructions
     Generate(generate::Arguments),
+    /// Save a built-in guest as an ELF file
+    Guest(guest::Arguments),
     /// Describe a recording
     Info(info::Arguments),
     /// List a recording's inputs and outputs, by time, channel or content
@@ -77,6 +80,7 @@ impl Command {
         match self {
             Command::Record(arguments) => record::run(arguments).await,
             Command::Generate(arguments) => generate::run(arguments).await,
+            Command::Guest(arguments) => guest::run(arguments),
             Command::Info(arguments) => info::run(arguments).await,
             Command::Events(arguments) => events::run(arguments).await,
             Command::Sources(arguments) => sources::run(arguments).await,

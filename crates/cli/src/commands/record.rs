@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    net::TcpListener,
     ops::ControlFlow,
     path::{Path, PathBuf},
     sync::Arc,
@@ -10,6 +11,7 @@ use std::{
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use contrail_live::{Bridge, FIRST_CHANNEL};
 use contrail_recording::{Cadence, Error, Options, Progress, Recording, Traffic, TrafficReader};
 use indicatif::{HumanCount, ProgressBar};
 use object_store::ObjectStore;
@@ -23,8 +25,11 @@ pub(crate) struct Arguments {
     #[arg(value_name = "GUEST.elf")]
     guest: PathBuf,
     /// The traffic file, or - for standard input
-    #[arg(long, value_name = "FILE")]
-    traffic: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "listen")]
+    traffic: Option<PathBuf>,
+    /// Talk to the guest over TCP until Ctrl-C, at an address such as 127.0.0.1:7000
+    #[arg(long, value_name = "ADDR", conflicts_with = "traffic")]
+    listen: Option<String>,
     /// A number of instructions, or a span of the run's own time
     #[arg(long, value_name = "N", value_parser = values::cadence, default_value = "30s")]
     checkpoint_every: Cadence,
@@ -49,20 +54,39 @@ pub(super) struct Destination {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { guest, traffic: path, checkpoint_every: cadence, destination } = arguments;
+    let Arguments { guest, traffic: path, listen, checkpoint_every: cadence, destination } =
+        arguments;
     let reading = |path: &Path| format!("cannot read {}", path.display());
     let elf = fs::read(&guest).with_context(|| reading(&guest)).map_err(bad_input)?;
-    let (file, size) = open(&path).with_context(|| reading(&path)).map_err(bad_input)?;
-    let bar = progress::bar("recording", size);
-    let traffic = TrafficReader::new(bar.wrap_read(file));
-    let mut traffic = traffic.with_context(|| reading(&path)).map_err(bad_input)?;
+    let path = path.unwrap_or_default();
+    let (mut traffic, bar): (Box<dyn Traffic>, _) = match listen {
+        Some(address) => (Box::new(bridge(&address)?), progress::bar("recording", None)),
+        None => {
+            let (file, size) = open(&path).with_context(|| reading(&path)).map_err(bad_input)?;
+            let bar = progress::bar("recording", size);
+            let traffic = TrafficReader::new(bar.wrap_read(file));
+            (Box::new(traffic.with_context(|| reading(&path)).map_err(bad_input)?), bar)
+        }
+    };
 
-    let outcome = destination.record(&elf, &mut traffic, &Options { cadence }, &bar).await;
+    let outcome = destination.record(&elf, &mut *traffic, &Options { cadence }, &bar).await;
     outcome.map_err(|error| match error.downcast_ref() {
         Some(Error::Program(_)) => error.context(reading(&guest)),
         Some(Error::Traffic(_)) => error.context(reading(&path)),
         _ => error,
     })
+}
+
+fn bridge(address: &str) -> anyhow::Result<Bridge> {
+    let listener =
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"));
+    let stop = super::node::stop_signal().context("cannot watch for signals")?;
+    let bridge = Bridge::new(listener.map_err(bad_input)?, stop)?;
+    eprintln!(
+        "Listening on {}. Connections become channels {FIRST_CHANNEL} and up. Ctrl-C ends the run.",
+        bridge.address()?
+    );
+    Ok(bridge)
 }
 
 /// The traffic, and its size if that is known.

@@ -3,6 +3,8 @@
 mod bad_input;
 mod commands;
 mod conformance;
+mod explain;
 mod guests;
 mod harness;
+mod live;
 mod resources;

@@ -111,3 +111,44 @@ fn printable(name: &[u8]) -> String {
     let text = String::from_utf8_lossy(&name[..name.len().min(LONGEST_NAME)]);
     text.replace(char::is_control, "?")
 }
+
+#[cfg(test)]
+mod tests {
+    use object::ObjectSection;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// All that is said of some instructions throughout the program.
+    fn names(elf: &[u8], program: &contrail_machine::Program) -> Vec<String> {
+        let (start, code) = program.code().next().unwrap();
+        let wanted = || (start.0..).step_by(4).map(Address).zip(code.iter().map(Some)).step_by(13);
+        let symbols = Symbols::read(elf, wanted());
+        let of = |(pc, _)| {
+            let Code { function, file, .. } = symbols.code(pc);
+            [function, file, symbols.in_register(pc, 10), symbols.accessed_by(pc)]
+        };
+        wanted().flat_map(of).flatten().collect()
+    }
+
+    #[test]
+    fn damaged_debug_information_costs_only_names() {
+        let elf = contrail_workload::Guest::Routing.elf();
+        let (program, file) = (
+            contrail_machine::Program::load(elf).unwrap(),
+            ElfFile32::<LittleEndian>::parse(elf).unwrap(),
+        );
+        assert!(names(elf, &program).iter().any(|name| name.contains("->")));
+        let sections: Vec<_> = file.sections().filter_map(|section| section.file_range()).collect();
+        for seed in 0..300 {
+            let (mut damaged, mut random) = (elf.to_vec(), StdRng::seed_from_u64(seed));
+            for &(start, len) in sections.iter().filter(|section| section.1 > 0) {
+                for _ in 0..random.random_range(0..40) {
+                    let byte = [0, 0x1B, 0xFF, random.random()][random.random_range(0..4)];
+                    damaged[random.random_range(start..start + len) as usize] = byte;
+                }
+            }
+            assert!(!names(&damaged, &program).concat().contains(char::is_control), "seed {seed}");
+        }
+    }
+}

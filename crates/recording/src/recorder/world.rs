@@ -13,7 +13,7 @@ use crate::{
 };
 
 pub(super) struct LiveWorld<'a> {
-    traffic: &'a mut dyn Traffic,
+    pub(super) traffic: &'a mut dyn Traffic,
     pub(super) uploader: Uploader,
     pub(super) inputs: LogWriter,
     pub(super) outputs: LogWriter,
@@ -74,12 +74,15 @@ impl World for LiveWorld<'_> {
                 (received.bytes, received.channel)
             }
             InputCall::Clock => {
+                self.now = self.traffic.real_time().unwrap_or(self.now);
                 self.buffer.extend(self.now.0.to_le_bytes());
                 (&self.buffer[..], CLOCK_CHANNEL)
             }
             InputCall::Random => {
+                self.now = self.traffic.real_time().unwrap_or(self.now);
                 for _ in 0..capacity.div_ceil(8) {
-                    self.buffer.extend(self.random.next().to_le_bytes());
+                    let value = self.traffic.real_random().unwrap_or_else(|| self.random.next());
+                    self.buffer.extend(value.to_le_bytes());
                 }
                 (&self.buffer[..capacity as usize], RANDOM_CHANNEL)
             }
@@ -93,6 +96,8 @@ impl World for LiveWorld<'_> {
     }
 
     fn output(&mut self, cpu: &Cpu, channel: Channel, bytes: &[u8]) -> Result<Time, Error> {
+        self.now = self.traffic.real_time().unwrap_or(self.now);
+        self.traffic.send(channel, bytes);
         let event = Event {
             number: cpu.next_output,
             position: cpu.output_position,
