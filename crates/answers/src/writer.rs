@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use contrail_api::AnswerSummary;
-use contrail_query::Row;
+use contrail_query::{Lines, Row};
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -43,13 +43,13 @@ impl Writer {
     pub async fn append(&mut self, rows: &[Row]) -> Result<(), Error> {
         let start = self.text.borrow().index.bytes();
         let mut boundary = start.next_multiple_of(PART_BYTES as u64);
-        let (mut fresh, mut landmarks) = (Vec::new(), Vec::new());
+        let (mut lines, mut landmarks) = (Lines::default(), Vec::new());
         for row in rows {
             assert!(self.last_sink < Some(row.sink), "rows must ascend, or cursors would skip");
             self.last_sink = Some(row.sink);
-            let offset = start + fresh.len() as u64;
-            row.write_canonical(&mut fresh);
-            let end = start + fresh.len() as u64;
+            let offset = start + lines.text.len() as u64;
+            lines.push(row);
+            let end = start + lines.text.len() as u64;
             if end > self.bytes_max {
                 return Err(Error::TooLarge(self.bytes_max));
             }
@@ -59,9 +59,9 @@ impl Writer {
             }
         }
         self.rows += rows.len() as u64;
-        self.digest.update(&fresh);
+        self.digest.update(&lines.text);
         self.text.send_modify(|text| text.index.landmarks.extend(landmarks));
-        let mut rest = fresh.as_slice();
+        let mut rest = lines.text.as_slice();
         while !rest.is_empty() {
             if self.text.borrow().index.tail.len() == PART_BYTES {
                 self.seal().await?;

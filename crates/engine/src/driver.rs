@@ -47,6 +47,9 @@ pub(crate) struct Driver {
 /// How the memory is shared out, in percent. The rest is for the passes and the process itself.
 const REPLAY_SHARE: u64 = 45;
 const SUMMARY_SHARE: u64 = 30;
+/// These are for each query. Few but the wide ones come near them, and those take turns.
+const FINDINGS_SHARE: u64 = 3;
+const KEPT_FRONTIER_SHARE: u64 = 1;
 /// Past the first, caches are emptied. Past the second, steps fail.
 const SHED_AT: u64 = 85;
 const FULL_AT: u64 = 93;
@@ -65,8 +68,12 @@ impl Driver {
         let disk_bytes = if config.cache.is_some() { config.cache_bytes } else { 0 };
         let summary_bytes = disk_bytes.max(share(SUMMARY_SHARE) / 4 * 3);
         let cores = config.cores.max(1);
-        let mut peer =
-            Peer::new(id, Limits::new(cores, config.cores_per_query.max(1), summary_bytes));
+        let limits = Limits {
+            findings_bytes: share(FINDINGS_SHARE),
+            kept_frontier_bytes: share(KEPT_FRONTIER_SHARE),
+            ..Limits::new(cores, config.cores_per_query.max(1), summary_bytes)
+        };
+        let mut peer = Peer::new(id, limits);
         for (series, span, sealed) in saved {
             peer.adopt(series, span, sealed);
         }

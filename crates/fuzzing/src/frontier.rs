@@ -6,11 +6,11 @@ use std::sync::{Arc, LazyLock};
 
 use contrail_epoch::Summary;
 use contrail_machine::Program;
-use contrail_passes::{Cursor, Frontier, InTurn, Pass};
+use contrail_passes::{Cursor, Frontier, InTurn, Pass, Passage};
 use contrail_query::{Policy, Query};
 use contrail_testkit::Guest;
 
-use crate::small_run::{HELPERS, SmallRun, cross};
+use crate::small_run::{HELPERS, SmallRun, cross, harvest};
 
 static HALVES: LazyLock<[Summary; 2]> = LazyLock::new(|| {
     let program = Program::load(&Guest::random(1, 600).elf).expect("a random guest is well-formed");
@@ -30,9 +30,13 @@ pub(crate) fn run(plain: &[u8]) -> bool {
     let again = Frontier::unpack(&frontier.pack(HELPERS), HELPERS).expect("it was just packed");
     for (pass, first) in PASSES {
         let [rows, rows_again] = [&frontier, &again].map(|frontier| {
-            let (outgoing, findings) = cross(&HALVES[1 - first], &Query::default(), pass, frontier);
+            let (summary, query) = (&HALVES[1 - first], &Query::default());
+            let (outgoing, arrivals) = cross(summary, query, pass, frontier);
             Frontier::unpack(&outgoing.pack(HELPERS), HELPERS).expect("it was just packed");
-            findings.page(Cursor::default(), 1000).rows
+            let findings = harvest(&[(summary, arrivals)], query, pass).finish(&|| false);
+            let page = findings.expect("nothing interrupts it").page(Cursor::default(), 1000);
+            let passages = page.and_then(|page| page.passages()).expect("it was just written");
+            passages.into_iter().flat_map(Passage::into_rows).take(10).collect::<Vec<_>>()
         });
         assert_eq!(rows, rows_again);
     }

@@ -11,8 +11,8 @@ use contrail_machine::{
     CLOCK_CHANNEL, Channel, Cpu, InputCall, InstructionCount, Machine, Memory, Observer, Program,
     RANDOM_CHANNEL, Received, Span, Time, World,
 };
-use contrail_passes::{Cursor, Findings, Frontier, Hop, InTurn, Pass};
-use contrail_query::{Policy, Query, Row};
+use contrail_passes::{Allowance, Arrivals, Cursor, Frontier, Harvest, Hop, InTurn, Pass};
+use contrail_query::{Policy, Query};
 
 pub(crate) struct SmallRun(pub(crate) Arc<Program>);
 
@@ -28,6 +28,8 @@ thread_local! {
     static MEMORY: Cell<Option<Memory>> = const { Cell::new(None) };
 }
 
+/// More than any small run finds, though a hostile frontier may bring more.
+const ALLOWANCE: Allowance = Allowance { bytes: 1 << 20, runs_per_chunk: 50 };
 /// Small frontiers take the paths that wide ones do.
 pub(crate) const HELPERS: &InTurn = &InTurn { parts: 2 };
 
@@ -45,8 +47,9 @@ impl SmallRun {
             let frontier =
                 Frontier::unpack(&frontier.pack(HELPERS), HELPERS).expect("it was just packed");
             let (_, far) = cross(second, query, pass, &frontier);
-            let parts = if pass.is_forward() { vec![near, far] } else { vec![far, near] };
-            let rows: Vec<Row> = Findings::join(parts).page(Cursor::default(), usize::MAX).rows;
+            let mut parts = [(first, near), (second, far)];
+            parts.sort_by_key(|(summary, _)| summary.span);
+            let rows = harvest(&parts, query, pass).into_rows();
             assert_eq!(rows, expected, "{pass:?}");
         }
     }
@@ -75,28 +78,28 @@ impl SmallRun {
     }
 }
 
-/// The frontier that leaves a summary, and what is found in it.
 pub(crate) fn cross(
     summary: &Summary,
     query: &Query,
     pass: Pass,
     incoming: &Frontier,
-) -> (Frontier, Findings) {
+) -> (Frontier, Arrivals) {
+    let hop = hop(summary, query, pass);
+    hop.launch().and_then(|launched| hop.carry(incoming, launched)).expect("nothing interrupts it")
+}
+
+/// Takes summaries in the order of the run.
+pub(crate) fn harvest(parts: &[(&Summary, Arrivals)], query: &Query, pass: Pass) -> Harvest {
+    let mut harvest = Harvest::new(Cursor::default(), ALLOWANCE);
+    for (summary, arrivals) in parts {
+        hop(summary, query, pass).harvest(arrivals, &mut harvest).expect("nothing interrupts it");
+    }
+    harvest
+}
+
+fn hop<'a>(summary: &'a Summary, query: &'a Query, pass: Pass) -> Hop<'a> {
     let seeds = Span::new(0, u64::MAX);
-    let hop = Hop {
-        summary,
-        query,
-        pass,
-        seeds,
-        pruning: None,
-        should_stop: &|| false,
-        helpers: HELPERS,
-    };
-    let outcome = hop.launch().and_then(|launched| {
-        let (outgoing, arrivals) = hop.carry(incoming, launched)?;
-        Ok((outgoing, hop.harvest(&arrivals)?))
-    });
-    outcome.expect("nothing interrupts it")
+    Hop { summary, query, pass, seeds, pruning: None, should_stop: &|| false, helpers: HELPERS }
 }
 
 pub(crate) fn take_memory() -> Memory {

@@ -4,7 +4,7 @@
 use contrail_epoch::Logger;
 use contrail_jit::Native;
 use contrail_machine::{Address, Instruction, InstructionCount, Machine, Observer, Op, Span};
-use contrail_passes::{Cursor, Frontier, Hop, InTurn, Pass};
+use contrail_passes::{Allowance, Cursor, Frontier, Harvest, Hop, InTurn, Pass};
 use contrail_query::{Grain, Policy, Query, Row, Selector};
 use contrail_testkit::{Guest, echo_elf};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -96,7 +96,9 @@ fn answer(
             helpers: &InTurn { parts: 2 },
         };
         let (next, arrivals) = hop.carry(&frontier, hop.launch().unwrap()).unwrap();
-        rows.extend(hop.harvest(&arrivals).unwrap().page(Cursor::default(), usize::MAX).rows);
+        let mut harvest = Harvest::new(Cursor::default(), Allowance::UNLIMITED);
+        hop.harvest(&arrivals, &mut harvest).unwrap();
+        rows.extend(harvest.into_rows());
         frontier = next;
         if end.is_some() {
             break;

@@ -1,31 +1,21 @@
-//! One epoch's part of an answer. It stays where it was found, with its sets shared, and is spelt
-//! out a page at a time.
+//! One epoch's part of an answer, written out and ready to be sent a page at a time.
+//!
+//! Findings may be only a stretch of that part: they start at a cursor and stop at a budget. The
+//! next stretch is then harvested when it is wanted, so no answer is too large for a worker.
 
+use bytes::Bytes;
 use contrail_query::{Range, Row};
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Interrupted, id_set::IdSet, labels::Label};
+use crate::differences;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Findings {
-    /// In ascending order of sink.
-    found: Vec<Found>,
-}
-
-/// Consecutive sinks that have the same sources.
-#[derive(Debug)]
-struct Found {
-    sinks: Range,
-    sources: Sources,
-}
-
-#[derive(Debug)]
-enum Sources {
-    /// As a forward pass brings them, shared with other sinks' sources.
-    Set(IdSet),
-    /// As a backward pass finds them: ascending, and not touching.
-    List(Vec<Range>),
+    chunks: Vec<Chunk>,
+    /// Where the last chunk leaves off, or else where the findings start.
+    end: Cursor,
+    /// There may be more from `end` on.
+    is_partial: bool,
 }
 
 /// The first pair that has not been read yet.
@@ -35,155 +25,232 @@ pub struct Cursor {
     pub source: u64,
 }
 
-/// A long row may begin on one page and go on in the next.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Consecutive sinks that have the same sources, as the digits of a number do.
+///
+/// A long list of sources is cut into several passages. All but the last have only the first sink.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Passage {
+    pub sinks: Range,
+    pub sources: Vec<Range>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Page {
-    #[serde(with = "crate::differences")]
-    pub rows: Vec<Row>,
-    /// `None` marks the end of the findings.
+    chunks: Vec<Bytes>,
+    /// `None` marks the end of the epoch's part.
     pub next: Option<Cursor>,
 }
 
+/// How much one harvest may write.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// It stops with the chunk that passes this.
+    pub bytes: usize,
+    pub runs_per_chunk: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Writer {
+    findings: Findings,
+    allowance: Allowance,
+    bytes: usize,
+    /// The sinks of each passage of the next chunk, and where its runs end among `runs`.
+    passages: Vec<(Range, usize)>,
+    runs: Vec<Range>,
+    /// The sources of one passage, on their way.
+    taken: Vec<Range>,
+    next: Cursor,
+}
+
+#[derive(Debug)]
+struct Chunk {
+    from: Cursor,
+    runs: usize,
+    bytes: Bytes,
+}
+
 impl Findings {
-    /// At most `limit` runs, from `from` on.
-    pub fn page(&self, from: Cursor, mut limit: usize) -> Page {
-        let mut rows = Vec::new();
-        let first = self.found.partition_point(|found| found.sinks.last < from.sink);
-        for found in &self.found[first..] {
-            for sink in found.sinks.first.max(from.sink)..=found.sinks.last {
-                let mut sources = Vec::new();
-                let lowest = if sink == from.sink { from.source } else { 0 };
-                let left_out = found.sources.runs(lowest, limit, &mut sources);
-                limit -= sources.len();
-                if !sources.is_empty() {
-                    rows.push(Row { sink, sources });
-                }
-                if let Some(source) = left_out {
-                    return Page { rows, next: Some(Cursor { sink, source }) };
-                }
-            }
-        }
-        Page { rows, next: None }
+    /// Those of an epoch that has nothing.
+    pub fn none() -> Findings {
+        Findings { chunks: Vec::new(), end: Cursor::default(), is_partial: false }
     }
 
-    /// Joins the findings of consecutive summaries, given in the order of the run.
-    pub fn join(parts: Vec<Findings>) -> Findings {
-        let all: Vec<Found> = parts.into_iter().flat_map(|part| part.found).collect();
-        if all.is_sorted_by(|a, b| a.sinks.last < b.sinks.first) {
-            return Findings { found: all };
-        }
-        let cuts = Cuts::new(all.iter().map(|found| found.sinks));
-        let mut lists = vec![Vec::new(); cuts.len()];
-        for found in all {
-            for list in &mut lists[cuts.pieces_of(found.sinks)] {
-                found.sources.runs(0, usize::MAX, list);
-            }
-        }
-        cuts.findings(lists)
+    pub fn is_partial(&self) -> bool {
+        self.is_partial
     }
 
-    pub(crate) fn of_row(Row { sink, sources }: Row) -> Findings {
-        Findings {
-            found: vec![Found { sinks: Range::only(sink), sources: Sources::List(sources) }],
-        }
+    /// A cursor that came from another harvest may not be at the start of a chunk.
+    pub fn has_page(&self, from: Cursor) -> bool {
+        self.chunk_at(from).is_some()
     }
 
-    /// Takes sinks, each with a label that indexes `sets`.
-    pub(crate) fn by_sink(found: &[(Range, Label)], sets: &[IdSet]) -> Findings {
-        let with_set = |&(sinks, label): &(Range, Label)| Found {
-            sinks,
-            sources: Sources::Set(sets[label.index()].clone()),
+    /// At least one chunk if there is one, and otherwise at most `limit` runs.
+    pub fn page(&self, from: Cursor, limit: usize) -> Option<Page> {
+        let (rest, mut runs) = (&self.chunks[self.chunk_at(from)?..], 0);
+        let fits = |chunk: &&Chunk| {
+            runs += chunk.runs;
+            runs <= limit.max(rest[0].runs)
         };
-        Findings { found: found.iter().map(with_set).collect() }
+        let chunks: Vec<_> = rest.iter().take_while(fits).map(|one| one.bytes.clone()).collect();
+        let next = rest.get(chunks.len()).map(|chunk| chunk.from);
+        Some(Page { chunks, next: next.or(self.is_partial.then_some(self.end)) })
     }
 
-    /// Turns sources with their sinks inside out. Sinks that always appear together, as the
-    /// digits of a number do, are handled once.
-    pub(crate) fn by_source(
-        found: &[(Range, Label)],
-        sets: &[IdSet],
-        should_stop: &dyn Fn() -> bool,
-    ) -> Result<Findings, Interrupted> {
-        let mut sinks = vec![Vec::new(); sets.len()];
-        for (_, label) in found {
-            if sinks[label.index()].is_empty() {
-                sets[label.index()].runs(0, usize::MAX, &mut sinks[label.index()]);
-            }
+    fn chunk_at(&self, from: Cursor) -> Option<usize> {
+        match self.chunks.binary_search_by_key(&from, |chunk| chunk.from) {
+            Ok(index) => Some(index),
+            Err(index) => (!self.is_partial && from >= self.end).then_some(index),
         }
-        let cuts = Cuts::new(sinks.iter().flatten().copied());
-        let pieces: Vec<Vec<_>> = (sinks.into_iter())
-            .map(|sinks| sinks.into_iter().map(|run| cuts.pieces_of(run)).collect())
-            .collect();
-        let mut lists = vec![Vec::new(); cuts.len()];
-        for batch in found.chunks(1024) {
-            if should_stop() {
-                return Err(Interrupted);
-            }
-            for &(sources, label) in batch {
-                for piece in pieces[label.index()].iter().cloned().flatten() {
-                    append(&mut lists[piece], sources);
-                }
-            }
-        }
-        Ok(cuts.findings(lists))
     }
 }
 
-impl Sources {
-    /// As [`IdSet::runs`].
-    fn runs(&self, from: u64, limit: usize, runs: &mut Vec<Range>) -> Option<u64> {
-        let list = match self {
-            Sources::Set(set) => return set.runs(from, limit, runs),
-            Sources::List(list) => &list[list.partition_point(|run| run.last < from)..],
-        };
-        let (taken, left_out) = list.split_at(list.len().min(limit - runs.len()));
-        if let [run, rest @ ..] = taken {
-            append(runs, Range { first: run.first.max(from), last: run.last });
-            runs.extend_from_slice(rest);
+impl Passage {
+    pub fn into_rows(self) -> impl Iterator<Item = Row> {
+        let Passage { sinks: Range { first, last }, sources } = self;
+        let copies = std::iter::repeat_n(sources, ((last - first) as usize).saturating_add(1));
+        (first..=last).zip(copies).map(|(sink, sources)| Row { sink, sources })
+    }
+
+    /// Takes the next sources of the same sink. A run may go on across a cut.
+    pub fn append(&mut self, sources: &[Range]) {
+        if let [first, rest @ ..] = sources {
+            append(&mut self.sources, *first);
+            self.sources.extend_from_slice(rest);
         }
-        left_out.first().map(|run| run.first.max(from))
     }
 }
 
-fn append(list: &mut Vec<Range>, run: Range) {
+impl Page {
+    /// `None` if it is malformed.
+    pub fn passages(&self) -> Option<Vec<Passage>> {
+        let mut passages = Vec::new();
+        for chunk in &self.chunks {
+            differences::read(chunk, &mut passages)?;
+        }
+        Some(passages)
+    }
+}
+
+impl Allowance {
+    /// For an answer that is known to be small. Its findings are one chunk.
+    pub const UNLIMITED: Allowance = Allowance { bytes: usize::MAX, runs_per_chunk: usize::MAX };
+}
+
+impl Writer {
+    pub(crate) fn new(from: Cursor, allowance: Allowance) -> Writer {
+        let findings = Findings { end: from, ..Findings::none() };
+        let (passages, runs, taken) = Default::default();
+        Writer { findings, allowance, bytes: 0, passages, runs, taken, next: from }
+    }
+
+    /// Sinks before this one are not wanted, and none is once the writer is full.
+    pub(crate) fn next_sink(&self) -> Option<u64> {
+        (!self.findings.is_partial).then_some(self.next.sink)
+    }
+
+    /// Sinks come in ascending order. `read` is as [`IdSet::runs`](crate::id_set::IdSet::runs).
+    pub(crate) fn add(
+        &mut self,
+        sinks: Range,
+        read: impl Fn(u64, usize, &mut Vec<Range>) -> Option<u64>,
+    ) {
+        while self.next_sink().is_some_and(|next| next <= sinks.last) {
+            let Cursor { sink, source } = self.next.max(Cursor { sink: sinks.first, source: 0 });
+            let room = self.allowance.runs_per_chunk - self.runs.len();
+            let left_out = read(source, room, &mut self.taken);
+            let last = if left_out.is_some() { sink } else { sinks.last };
+            self.next = match left_out {
+                Some(source) => Cursor { sink, source },
+                None => Cursor { sink: last + 1, source: 0 },
+            };
+            if !self.taken.is_empty() {
+                self.runs.append(&mut self.taken);
+                self.passages.push((Range { first: sink, last }, self.runs.len()));
+            }
+            if self.runs.len() == self.allowance.runs_per_chunk {
+                self.close_chunk();
+                self.findings.is_partial = self.bytes > self.allowance.bytes;
+            }
+        }
+    }
+
+    /// `list` is ascending, and its runs do not touch.
+    pub(crate) fn add_list(&mut self, sinks: Range, list: &[Range]) {
+        self.add(sinks, |from, limit, runs| {
+            let rest = &list[list.partition_point(|run| run.last < from)..];
+            let (taken, left_out) = rest.split_at(rest.len().min(limit));
+            runs.extend_from_slice(taken);
+            left_out.first().map(|run| run.first)
+        });
+    }
+
+    pub(crate) fn finish(mut self) -> Findings {
+        if !self.passages.is_empty() {
+            self.close_chunk();
+        }
+        self.findings
+    }
+
+    fn close_chunk(&mut self) {
+        let bytes = Bytes::from(differences::write(&self.passages, &self.runs));
+        self.bytes += bytes.len() + size_of::<Chunk>();
+        let from = std::mem::replace(&mut self.findings.end, self.next);
+        self.findings.chunks.push(Chunk { from, runs: self.runs.len(), bytes });
+        self.passages.clear();
+        self.runs.clear();
+    }
+}
+
+#[inline]
+pub(crate) fn append(list: &mut Vec<Range>, run: Range) {
     match list.last_mut() {
-        Some(last) if last.last + 1 == run.first => last.last = run.last,
+        Some(last) if last.last.checked_add(1) == Some(run.first) => last.last = run.last,
         _ => list.push(run),
     }
 }
 
-/// Cuts the sinks into pieces, so that each of some ranges is made of whole pieces.
-struct Cuts(Vec<u64>);
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
 
-impl Cuts {
-    fn new(ranges: impl Iterator<Item = Range>) -> Cuts {
-        let cuts: FxHashSet<u64> = ranges.flat_map(|range| [range.first, range.last + 1]).collect();
-        let mut cuts: Vec<u64> = cuts.into_iter().collect();
-        cuts.sort_unstable();
-        Cuts(cuts)
-    }
+    use super::*;
 
-    fn len(&self) -> usize {
-        self.0.len().saturating_sub(1)
-    }
-
-    fn pieces_of(&self, range: Range) -> std::ops::Range<usize> {
-        let piece_at = |id| self.0.partition_point(|&cut| cut < id);
-        piece_at(range.first)..piece_at(range.last + 1)
-    }
-
-    /// Takes the sources of each piece.
-    fn findings(&self, lists: Vec<Vec<Range>>) -> Findings {
-        let found = (self.0.windows(2).zip(lists))
-            .filter(|(_, list)| !list.is_empty())
-            .map(|(ends, mut list)| {
-                list.shrink_to_fit();
-                Found {
-                    sinks: Range { first: ends[0], last: ends[1] - 1 },
-                    sources: Sources::List(list),
+    proptest! {
+        /// Each stretch is written under another allowance, as it is when an epoch moves.
+        #[test]
+        fn stretches_and_pages_join_up_to_the_whole(
+            shapes in prop::collection::vec((0..3_u64, 0..3_u64, 1..12_u64), 0..20),
+            allowances in prop::collection::vec((0..300_usize, 1..9_usize, 0..20_usize), 1..5),
+        ) {
+            let (mut whole, mut end) = (Vec::new(), 0);
+            for (gap, repeats, runs) in shapes {
+                let sinks = Range { first: end + gap, last: end + gap + repeats };
+                let run = |number| Range { first: end + 5 * number, last: end + 5 * number + gap };
+                whole.push(Passage { sinks, sources: (0..runs).map(run).collect() });
+                end = sinks.last + 1;
+            }
+            let (mut read, mut next) = (Vec::<Passage>::new(), Some(Cursor::default()));
+            for &(bytes, runs_per_chunk, limit) in allowances.iter().cycle() {
+                let Some(from) = next else { break };
+                let mut writer = Writer::new(from, Allowance { bytes, runs_per_chunk });
+                whole.iter().for_each(|one| writer.add_list(one.sinks, &one.sources));
+                let findings = writer.finish();
+                prop_assert!(findings.chunks.len() <= 1 + bytes / size_of::<Chunk>());
+                while let Some(page) = next.and_then(|from| findings.page(from, limit)) {
+                    for passage in page.passages().unwrap() {
+                        match read.last_mut().filter(|last| last.sinks.first == passage.sinks.first) {
+                            Some(last) => {
+                                last.append(&passage.sources);
+                                last.sinks = passage.sinks;
+                            }
+                            None => read.push(passage),
+                        }
+                    }
+                    next = page.next;
                 }
-            })
-            .collect();
-        Findings { found }
+                prop_assert_ne!(next, Some(from));
+            }
+            prop_assert_eq!(read, whole);
+        }
     }
 }

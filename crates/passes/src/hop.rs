@@ -8,7 +8,7 @@ use contrail_query::{Grain, Query, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Findings, Frontier, Helpers, InTurn, Interrupted, Leg,
+    Cursor, Frontier, Harvest, Helpers, InTurn, Interrupted, Leg,
     helpers::map,
     id_set::IdSet,
     labels::Label,
@@ -56,6 +56,8 @@ pub struct Launched {
 #[derive(Debug, Default)]
 pub struct Arrivals {
     frontier: Frontier,
+    /// Going forward, the summary's rows all come before this sink.
+    sinks_end: u64,
     /// In the pruning pass, the entries that are used here and not later.
     last_uses: Frontier,
     /// In the pruning pass, what the launch used.
@@ -120,7 +122,11 @@ impl<'a> Hop<'a> {
             outgoing.shards.extend(leaving);
             last_uses.shards.extend(last_used);
         }
-        Ok((outgoing, Arrivals { frontier, last_uses, to_sinks: launched.vertices, leg: None }))
+        let sinks_end = if self.pass.is_forward() { self.sinks().end_of_ids() } else { u64::MAX };
+        Ok((
+            outgoing,
+            Arrivals { frontier, sinks_end, last_uses, to_sinks: launched.vertices, leg: None },
+        ))
     }
 
     /// The pruning pass's last step, where the others harvest.
@@ -134,11 +140,12 @@ impl<'a> Hop<'a> {
         Ok(Pruning { to_sinks: arrivals.to_sinks.clone(), to_exits, exits, last_uses })
     }
 
-    /// The part of the answer that has its sinks here, going forward, or else its sources.
-    pub fn harvest(&self, arrivals: &Arrivals) -> Result<Findings, Interrupted> {
+    /// Adds the part of the answer that has its sinks here, going forward, or else its sources.
+    pub fn harvest(&self, arrivals: &Arrivals, harvest: &mut Harvest) -> Result<(), Interrupted> {
         assert_ne!(self.pass, Pass::Prune);
         if let Some(leg) = arrivals.leg {
-            return Ok(leg.findings());
+            leg.write(harvest);
+            return Ok(());
         }
         let (side, toward) = match self.pass.is_forward() {
             true => (self.sinks(), Reach::TO_OUTPUT),
@@ -149,10 +156,9 @@ impl<'a> Hop<'a> {
         sweep.add_shards(&arrivals.frontier.shards, self.near_side());
         let reached = sweep.run_to(side.ports, |_, _| {})?;
         let found = side.selected(&reached, &mut sweep.labels);
-        let sets = sweep.labels.settle(found.iter().map(|found| found.1), self.should_stop)?;
         match self.pass.is_forward() {
-            true => Ok(Findings::by_sink(&found, sets)),
-            false => Findings::by_source(&found, sets, self.should_stop),
+            true => harvest.add_sinks(&found, &mut sweep.labels, self.should_stop),
+            false => harvest.add_sources(&found, &mut sweep.labels, self.should_stop),
         }
     }
 
@@ -184,8 +190,10 @@ impl<'a> Hop<'a> {
         visit: impl FnMut(u32, u64),
     ) -> Result<Frontier, Interrupted> {
         let runs = sweep.run_to(self.far_side().0, visit)?;
-        let sets = sweep.labels.settle(runs.iter().map(|run| run.label), self.should_stop)?;
-        let made = Frontier::from_runs(&runs, sets);
+        for run in &runs {
+            sweep.labels.settle(run.label, self.should_stop)?;
+        }
+        let made = Frontier::from_runs(&runs, sweep.labels.sets());
         Ok(match self.pruning {
             Some(pruning) => made.within(&pruning.exits, &InTurn { parts: 1 }),
             None => made,
@@ -263,6 +271,11 @@ impl<'a> Hop<'a> {
 }
 
 impl Arrivals {
+    /// Whether all that their summary could add to the answer comes before `cursor`.
+    pub fn precede(&self, cursor: Cursor) -> bool {
+        self.sinks_end <= cursor.sink && self.leg.is_none()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.frontier.is_empty() && self.leg.is_none()
     }

@@ -26,6 +26,7 @@ pub(crate) struct Labels {
     /// Two labels and their union, placed by a hash of the two. Each entry holds all three.
     recent: Box<[[Label; 3]; RECENT_UNIONS]>,
     walks: u32,
+    met_since_poll: usize,
     uniter: Uniter,
 }
 
@@ -64,30 +65,33 @@ impl Labels {
             free: Vec::new(),
             recent: Box::new([[Label::NONE; 3]; RECENT_UNIONS]),
             walks: 0,
+            met_since_poll: 0,
             uniter: Uniter::default(),
         }
     }
 
-    /// Makes the sets of `wanted`, which should be oldest first, and returns a list that those
-    /// labels index.
+    /// Makes the set of a label. It is best asked for the oldest first.
+    #[inline]
     pub(crate) fn settle(
         &mut self,
-        wanted: impl Iterator<Item = Label>,
+        label: Label,
         should_stop: &dyn Fn() -> bool,
-    ) -> Result<&[IdSet], Interrupted> {
-        let mut work = 0;
-        for label in wanted {
-            if self.operands(label).is_some() {
-                work += self.make_in_one_go(label);
-            }
-            if work > LABELS_PER_POLL {
-                work = 0;
+    ) -> Result<&IdSet, Interrupted> {
+        if self.operands(label).is_some() {
+            self.met_since_poll += self.make_in_one_go(label);
+            if self.met_since_poll > LABELS_PER_POLL {
+                self.met_since_poll = 0;
                 if should_stop() {
                     return Err(Interrupted);
                 }
             }
         }
-        Ok(&self.sets)
+        Ok(&self.sets[label.index()])
+    }
+
+    /// Indexed by label. Only the sets of settled labels are right.
+    pub(crate) fn sets(&self) -> &[IdSet] {
+        &self.sets
     }
 
     /// The caller holds the new label.
@@ -252,8 +256,7 @@ mod tests {
 
     fn members(labels: &mut Labels, label: Label) -> BTreeSet<u64> {
         let mut runs = Vec::new();
-        let sets = labels.settle([label].into_iter(), &|| false).unwrap();
-        sets[label.index()].runs(0, usize::MAX, &mut runs);
+        labels.settle(label, &|| false).unwrap().runs(0, usize::MAX, &mut runs);
         runs.iter().flat_map(|run| run.first..=run.last).collect()
     }
 

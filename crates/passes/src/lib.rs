@@ -13,6 +13,7 @@
 mod differences;
 mod findings;
 mod frontier;
+mod harvest;
 mod helpers;
 mod hop;
 mod id_set;
@@ -26,8 +27,9 @@ mod side;
 mod sweep;
 mod trail;
 
-pub use findings::{Cursor, Findings, Page};
+pub use findings::{Allowance, Cursor, Findings, Page, Passage};
 pub use frontier::Frontier;
+pub use harvest::Harvest;
 pub use helpers::{Helpers, InTurn};
 pub use hop::{Arrivals, Hop, Launched, Pass, Pruning};
 pub use packing::MalformedFrontier;

@@ -82,6 +82,12 @@ impl Side<'_> {
         found
     }
 
+    /// The events' identities are all below this.
+    pub(crate) fn end_of_ids(&self) -> u64 {
+        let last = self.events.count().checked_sub(1).map(|last| self.events.get(last));
+        last.map_or(0, |(event, offsets)| self.ids(&event, offsets).last + 1)
+    }
+
     fn ids(&self, event: &Event, offsets: Offsets<u32>) -> Range {
         match self.grain {
             Grain::Event => Range::only(event.number.0),

@@ -7,7 +7,7 @@ use contrail_machine::Span;
 use contrail_query::{Range, Row};
 
 use crate::{
-    Arrivals, Findings, Frontier, Hop, Interrupted, Launched, id_set::IdSet, labels::Label,
+    Arrivals, Frontier, Harvest, Hop, Interrupted, Launched, id_set::IdSet, labels::Label,
     shard::Run,
 };
 
@@ -70,10 +70,10 @@ impl Leg {
         Some(Leg { span, from: location(0)?, to: location(1)?, rests: field(2)? == 1 })
     }
 
-    pub(crate) fn findings(self) -> Findings {
+    pub(crate) fn write(self, harvest: &mut Harvest) {
         let [from, to] = [self.from, self.to].map(|place| place.unwrap_or(NOWHERE).into());
         let fields = [from, to, self.rests.into(), self.span.end.0].into_iter().zip(0..);
         let sources = fields.map(|(field, index)| Range::only(field + index * FIELD_SPACING));
-        Findings::of_row(Row { sink: self.span.start.0, sources: sources.collect() })
+        harvest.writer.add_list(Range::only(self.span.start.0), &sources.collect::<Vec<_>>());
     }
 }

@@ -128,6 +128,12 @@ impl Job {
         if pass.is_forward() { self.sources } else { self.sinks }
     }
 
+    /// Whether `epoch` has any of the events at which the last pass ends, or a leg of a trail.
+    pub(crate) fn may_find_in(&self, epoch: Span) -> bool {
+        let events = if self.last_pass().is_forward() { self.sinks } else { self.sources };
+        epoch.overlaps(events) || self.strategy == Strategy::Trail
+    }
+
     /// Whether a pass has any seeds left once it has crossed `epoch`.
     pub(crate) fn has_seeds_beyond(&self, pass: Pass, epoch: Span) -> bool {
         if pass.is_forward() {

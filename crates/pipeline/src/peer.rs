@@ -37,6 +37,10 @@ pub struct Limits {
     pub cores_per_query: u32,
     /// Beyond this, sealed epochs that no query is using are dropped.
     pub summary_bytes: u64,
+    /// For each query, the findings that wait for its coordinator. The rest are harvested later.
+    pub findings_bytes: u64,
+    /// For each query, the frontiers that are kept in case a neighbour is lost.
+    pub kept_frontier_bytes: u64,
     /// How fast a core is taken to log a recording, until it has been seen to.
     pub instructions_per_tick: f64,
     /// The most runs in a page of findings, and bytes in a piece of a frontier.
@@ -85,6 +89,8 @@ impl Limits {
             cores,
             cores_per_query,
             summary_bytes,
+            findings_bytes: u64::MAX,
+            kept_frontier_bytes: u64::MAX,
             instructions_per_tick: 5e7,
             page_runs: 1 << 15,
             piece_bytes: 1 << 19,

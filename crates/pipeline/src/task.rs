@@ -12,7 +12,8 @@ use std::{
 use bytes::Bytes;
 use contrail_epoch::Summary;
 use contrail_passes::{
-    Arrivals, Findings, Frontier, Helpers, Hop, Interrupted, Launched, Pass, Pruning,
+    Allowance, Arrivals, Cursor, Findings, Frontier, Harvest, Helpers, Hop, Interrupted, Launched,
+    Pass, Pruning,
 };
 
 use crate::{Failure, Job};
@@ -73,7 +74,7 @@ pub(crate) enum Work {
     Launch(Site),
     Carry { site: Site, incoming: Parcel, launched: Vec<Launched> },
     Prune { site: Site, arrivals: Arc<[Arrivals]> },
-    Harvest { site: Site, arrivals: Arc<[Arrivals]> },
+    Harvest { site: Site, arrivals: Arc<[Arrivals]>, from: Cursor, allowance: Allowance },
     Pack(Arc<Frontier>),
 }
 
@@ -190,9 +191,14 @@ impl Work {
             Work::Prune { site, arrivals } => Product::Pruned(
                 site.each(stop, helpers, |hop, index| hop.prune(&arrivals[index]))?.into(),
             ),
-            Work::Harvest { site, arrivals } => {
-                let parts = site.each(stop, helpers, |hop, index| hop.harvest(&arrivals[index]))?;
-                Product::Harvested(Findings::join(parts))
+            Work::Harvest { site, arrivals, from, allowance } => {
+                let mut harvest = Harvest::new(from, allowance);
+                let indexes = (0..arrivals.len()).filter(|&index| !arrivals[index].precede(from));
+                site.visit(indexes, stop, helpers, |hop, index| {
+                    hop.harvest(&arrivals[index], &mut harvest)?;
+                    Ok(!harvest.is_full())
+                })?;
+                Product::Harvested(harvest.finish(stop).map_err(|Interrupted| Mishap::Abandoned)?)
             }
             Work::Pack(frontier) => {
                 let bytes = Bytes::from(frontier.pack(helpers));
@@ -206,8 +212,8 @@ impl Work {
 const SUMMARIES_READ_AHEAD: usize = 4;
 
 impl Site {
-    /// Visits the summaries in the order of the pass, holding one at a time, and returns the
-    /// results in the order of the run.
+    /// Visits the summaries in the order of the pass, and returns the results in the order of the
+    /// run.
     fn each<T>(
         &self,
         should_stop: &(dyn Fn() -> bool + Sync),
@@ -217,9 +223,26 @@ impl Site {
         let (count, pass) = (self.sealed.summary_count(), self.pass);
         let mut results = Vec::with_capacity(count);
         let index_at = |step| if pass.is_forward() { step } else { count - 1 - step };
-        let mut ahead = (1..count).map(index_at);
-        for step in 0..count {
-            let index = index_at(step);
+        self.visit((0..count).map(index_at), should_stop, helpers, |hop, index| {
+            results.push(visit(hop, index)?);
+            Ok(true)
+        })?;
+        if !pass.is_forward() {
+            results.reverse();
+        }
+        Ok(results)
+    }
+
+    /// Holds one summary at a time, and goes on while `visit` says so.
+    fn visit(
+        &self,
+        indexes: impl Iterator<Item = usize> + Clone,
+        should_stop: &(dyn Fn() -> bool + Sync),
+        helpers: &dyn Helpers,
+        mut visit: impl FnMut(Hop<'_>, usize) -> Result<bool, Interrupted>,
+    ) -> Result<(), Mishap> {
+        let (mut ahead, pass) = (indexes.clone().skip(1), self.pass);
+        for (step, index) in indexes.enumerate() {
             let more = if step == 0 { SUMMARIES_READ_AHEAD } else { 1 };
             ahead.by_ref().take(more).for_each(|index| self.sealed.read_ahead(index));
             if should_stop() {
@@ -234,12 +257,11 @@ impl Site {
                 should_stop,
                 helpers,
             };
-            results.push(visit(hop, index).map_err(|Interrupted| Mishap::Abandoned)?);
+            if !visit(hop, index).map_err(|Interrupted| Mishap::Abandoned)? {
+                break;
+            }
         }
-        if !pass.is_forward() {
-            results.reverse();
-        }
-        Ok(results)
+        Ok(())
     }
 }
 

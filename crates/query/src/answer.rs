@@ -18,12 +18,35 @@ pub struct Row {
 #[error("not a line of a canonical answer: {0}")]
 pub struct RowError(&'static str);
 
+/// The canonical text of some rows. Neighbours often have the same sources, as the digits of a
+/// number do, and copying those is far cheaper than writing them again.
+#[derive(Debug, Default)]
+pub struct Lines<'a> {
+    pub text: Vec<u8>,
+    /// The sources of the last row, and where their text starts.
+    last: Option<(&'a [Range], usize)>,
+}
+
+impl<'a> Lines<'a> {
+    pub fn push(&mut self, row: &'a Row) {
+        let end = self.text.len();
+        self.text.extend_from_slice(itoa::Buffer::new().format(row.sink).as_bytes());
+        match self.last.replace((&row.sources, self.text.len())) {
+            Some((last, start)) if last == row.sources => self.text.extend_from_within(start..end),
+            _ => row.write_sources(&mut self.text),
+        }
+    }
+}
+
 impl Row {
     /// Appends the row's line, with its newline.
     pub fn write_canonical(&self, text: &mut Vec<u8>) {
-        let mut digits = itoa::Buffer::new();
-        text.extend_from_slice(digits.format(self.sink).as_bytes());
-        let mut separator = b'\t';
+        text.extend_from_slice(itoa::Buffer::new().format(self.sink).as_bytes());
+        self.write_sources(text);
+    }
+
+    fn write_sources(&self, text: &mut Vec<u8>) {
+        let (mut digits, mut separator) = (itoa::Buffer::new(), b'\t');
         for run in &self.sources {
             text.push(separator);
             text.extend_from_slice(digits.format(run.first).as_bytes());
@@ -53,11 +76,9 @@ impl FromStr for Row {
 
 /// The canonical text of a whole answer.
 pub fn canonical_text(rows: &[Row]) -> String {
-    let mut text = Vec::new();
-    for row in rows {
-        row.write_canonical(&mut text);
-    }
-    String::from_utf8(text).expect("canonical text is ASCII")
+    let mut lines = Lines::default();
+    rows.iter().for_each(|row| lines.push(row));
+    String::from_utf8(lines.text).expect("canonical text is ASCII")
 }
 
 fn run(text: &str) -> Result<Range, RowError> {
@@ -82,6 +103,13 @@ mod tests {
         let row = Row { sink: 4096, sources };
         assert_eq!(line.parse(), Ok(row.clone()));
         assert_eq!(canonical_text(&[row]), format!("{line}\n"));
+    }
+
+    #[test]
+    fn repeated_sources_are_written_like_any_others() {
+        let text = "9\t1,5-7\n10\t1,5-7\n11\t1,5-7\n12\t1,5-8\n13\t1,5-7\n";
+        let rows: Vec<Row> = text.lines().map(|line| line.parse().unwrap()).collect();
+        assert_eq!(canonical_text(&rows), text);
     }
 
     #[test]

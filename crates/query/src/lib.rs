@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use answer::{Row, RowError, canonical_text};
+pub use answer::{Lines, Row, RowError, canonical_text};
 pub use json::QueryError;
 pub use selector::{Range, Selector, Term};
 

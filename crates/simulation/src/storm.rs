@@ -133,7 +133,9 @@ fn nodes(random: &mut StdRng, questions: &[Question]) -> Vec<Limits> {
             let usual = Limits::new(random.random_range(1..=4), cores_per_query, summary_bytes);
             let page_runs = pick(random, &[least_page_runs, 8 * least_page_runs, usual.page_runs]);
             let piece_bytes = pick(random, &[7, 100, usual.piece_bytes]);
-            Limits { page_runs, piece_bytes, ..usual }
+            let [findings_bytes, kept_frontier_bytes] =
+                [(); 2].map(|()| pick(random, &[0, u64::MAX]));
+            Limits { page_runs, piece_bytes, findings_bytes, kept_frontier_bytes, ..usual }
         })
         .collect()
 }

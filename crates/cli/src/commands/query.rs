@@ -100,20 +100,21 @@ impl Printer {
     const JSON_OPENING: &str = "{\"rows\": [\n";
 
     pub(super) fn print(&mut self, rows: &[Row]) -> anyhow::Result<()> {
-        let mut text = Vec::new();
+        let mut lines = contrail_query::Lines::default();
         for row in rows {
             match self.format {
-                Format::Canonical => row.write_canonical(&mut text),
+                Format::Canonical => lines.push(row),
                 Format::Json => {
+                    let text = &mut lines.text;
                     text.extend(if self.rows == 0 { Printer::JSON_OPENING } else { ",\n" }.bytes());
                     text.extend(format!("{{\"sink\":{},\"sources\":", row.sink).bytes());
-                    serde_json::to_writer(&mut text, &listing::pairs(&row.sources))?;
+                    serde_json::to_writer(&mut *text, &listing::pairs(&row.sources))?;
                     text.push(b'}');
                 }
             }
             self.rows += 1;
         }
-        output::bytes(&text)
+        output::bytes(&lines.text)
     }
 
     /// Canonical text passes straight through, since an answer may have gigabytes of it.

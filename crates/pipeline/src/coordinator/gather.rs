@@ -6,8 +6,8 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use contrail_passes::{Cursor, Page};
-use contrail_query::Row;
+use contrail_passes::{Cursor, Page, Passage};
+use contrail_query::{self as query, Row};
 
 use crate::{Failure, message::Duty};
 
@@ -24,26 +24,31 @@ pub(super) struct Gather {
     page_runs: u32,
     /// Covers the streams whose duties may have changed since they were last looked at.
     touched: Range<usize>,
-    /// Going backward, every row before this sink has been taken.
+    /// Every row before this sink has been taken.
     taken_before: u64,
     /// The runs so far of all the rows that go on in a next page.
     unfinished_runs: usize,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Stream {
-    /// The last row may be continued by the next page.
-    rows: VecDeque<Row>,
+    /// The last may be continued by the next page.
+    passages: VecDeque<Passage>,
     runs: usize,
+    /// In all its pages so far.
+    runs_received: usize,
     /// `None` once it has ended.
     next: Option<Cursor>,
     /// It ended because the pass died out before reaching it.
     skipped: bool,
-    has_released: bool,
 }
 
 /// All the pages on their way to one coordinator hold about this many full pages' runs.
 const PAGES_IN_FLIGHT: usize = 64;
+/// A stream that has much gets larger pages, up to this fraction of what it has sent.
+const RECEIVED_RUNS_PER_PAGE_RUN: usize = 4;
+/// Repeated rows are spelt out as they are taken, so taking stops after this many runs.
+const MOST_RUNS_TAKEN: usize = 1 << 19;
 /// A row is held whole. This is a GiB of memory, and about as much text.
 const MOST_RUNS_IN_A_ROW: usize = 1 << 26;
 
@@ -52,7 +57,7 @@ impl Gather {
         let window = if forward { 2 * cores as usize + 2 } else { usize::MAX };
         Gather {
             forward,
-            streams: vec![Stream::new(false); epochs],
+            streams: vec![Stream { next: Some(Cursor::default()), ..Stream::default() }; epochs],
             drained: 0,
             window,
             page_runs,
@@ -78,9 +83,11 @@ impl Gather {
         } else {
             self.window.min(self.streams.len()).div_ceil(PAGES_IN_FLIGHT)
         };
-        let runs = self.page_runs.div_ceil(share as u32);
+        let earned =
+            (stream.runs_received / RECEIVED_RUNS_PER_PAGE_RUN).min(self.page_runs as usize);
+        let runs = self.page_runs.div_ceil(share as u32).max(earned as u32);
         let has_room = stream.runs < runs as usize
-            || stream.rows.front().is_some_and(|row| row.sink >= from.sink);
+            || stream.passages.front().is_some_and(|passage| passage.sinks.first >= from.sink);
         if epoch < self.drained.saturating_add(self.window) && has_room {
             return Duty::Send { from, runs };
         }
@@ -99,15 +106,11 @@ impl Gather {
         if stream.next != Some(from) {
             return Ok(());
         }
+        let malformed = || Failure::Crashed("a worker sent malformed findings".into());
+        let passages = page.passages().ok_or_else(malformed)?;
         self.unfinished_runs -= stream.unfinished_runs();
         stream.next = page.next;
-        for row in page.rows {
-            stream.runs += row.sources.len();
-            match stream.rows.back_mut() {
-                Some(last) if last.sink == row.sink => last.sources.extend(row.sources),
-                _ => stream.rows.push_back(row),
-            }
-        }
+        passages.into_iter().for_each(|passage| stream.push(passage));
         self.unfinished_runs += stream.unfinished_runs();
         self.touch(epoch..epoch + 1);
         if ends_pass {
@@ -126,59 +129,67 @@ impl Gather {
     }
 
     /// Replaces some epochs by `count` others that cover the same instructions, and forgets what
-    /// they have sent. It refuses if any of that has been released.
-    pub(super) fn recut(&mut self, epochs: Range<usize>, count: usize) -> bool {
+    /// they have sent. The others start at the first row that has not been taken.
+    pub(super) fn recut(&mut self, epochs: Range<usize>, count: usize) {
         let old = &self.streams[epochs.clone()];
-        let may = epochs.start >= self.drained && !old.iter().any(|stream| stream.has_released);
-        if may {
-            let skipped = old.iter().all(|stream| stream.skipped && stream.rows.is_empty());
-            self.unfinished_runs -= old.iter().map(Stream::unfinished_runs).sum::<usize>();
-            self.streams.splice(epochs, vec![Stream::new(skipped); count]);
-            self.touched = 0..self.streams.len();
-        }
-        may
+        let is_over = old.iter().all(|stream| stream.next.is_none() && stream.passages.is_empty());
+        let stream = Stream {
+            next: (!is_over).then_some(Cursor { sink: self.taken_before, source: 0 }),
+            skipped: is_over && old.iter().all(|stream| stream.skipped),
+            ..Stream::default()
+        };
+        self.unfinished_runs -= old.iter().map(Stream::unfinished_runs).sum::<usize>();
+        self.drained = self.drained.min(epochs.start);
+        self.streams.splice(epochs, vec![stream; count]);
+        self.touched = 0..self.streams.len();
     }
 
+    /// Some of the rows that are final, or none if there are none.
     pub(super) fn take_final_rows(&mut self) -> Vec<Row> {
-        let mut rows = Vec::new();
-        if self.forward {
-            let first = self.drained;
-            while let Some(stream) = self.streams.get_mut(self.drained) {
-                stream.drain_before(stream.next, &mut rows);
-                if stream.next.is_some() {
-                    break;
-                }
-                self.drained += 1;
-            }
-            let moved_window = if self.drained > first { self.window } else { 1 };
-            self.touch(first..self.streams.len().min(self.drained.saturating_add(moved_window)));
-            return rows;
+        let rows = if self.forward { self.take_whole_rows() } else { self.take_joined_rows() };
+        if let Some(last) = rows.last() {
+            self.taken_before = self.taken_before.max(last.sink + 1);
         }
-
-        let holds_back =
-            |stream: &Stream| stream.next.is_some_and(|next| next.sink <= self.taken_before);
-        if self.streams.iter().any(holds_back) {
-            return rows;
-        }
-        let lowest = self.streams.iter().filter_map(|stream| stream.next).min();
-        self.taken_before = lowest.map_or(u64::MAX, |lowest| lowest.sink);
-        self.touch(0..self.streams.len());
-        self.streams.iter_mut().for_each(|stream| stream.drain_before(lowest, &mut rows));
-        // The sort is stable, so each sink's parts stay in the order of their sources.
-        rows.sort_by_key(|row| row.sink);
-        rows.dedup_by(|part, row| {
-            let is_same_row = part.sink == row.sink;
-            if is_same_row {
-                append(row, part);
-            }
-            is_same_row
-        });
         rows
     }
 
     /// Whether every stream has ended. Rows may be left to take.
     pub(super) fn is_complete(&self) -> bool {
         self.streams[self.drained..].iter().all(|stream| stream.next.is_none())
+    }
+
+    fn take_whole_rows(&mut self) -> Vec<Row> {
+        let (mut rows, mut room) = (Vec::new(), MOST_RUNS_TAKEN);
+        let first = self.drained;
+        while let Some(stream) = self.streams.get_mut(self.drained) {
+            let end = stream.next.map_or(u64::MAX, |next| next.sink);
+            take_rows(&mut [&mut *stream], end, &mut room, &mut rows);
+            if stream.next.is_some() || room == 0 {
+                break;
+            }
+            self.drained += 1;
+        }
+        let moved_window = if self.drained > first { self.window } else { 1 };
+        self.touch(first..self.streams.len().min(self.drained.saturating_add(moved_window)));
+        rows
+    }
+
+    fn take_joined_rows(&mut self) -> Vec<Row> {
+        let (mut rows, mut room) = (Vec::new(), MOST_RUNS_TAKEN);
+        let holds_back =
+            |stream: &Stream| stream.next.is_some_and(|next| next.sink <= self.taken_before);
+        if self.streams.iter().any(holds_back) {
+            return rows;
+        }
+        let lowest = self.streams.iter().filter_map(|stream| stream.next).min();
+        let end = lowest.map_or(u64::MAX, |lowest| lowest.sink);
+        self.touch(0..self.streams.len());
+        let filled = self.streams.iter_mut().filter(|stream| !stream.passages.is_empty());
+        take_rows(&mut filled.collect::<Vec<_>>(), end, &mut room, &mut rows);
+        if room > 0 {
+            self.taken_before = end;
+        }
+        rows
     }
 
     fn touch(&mut self, epochs: Range<usize>) {
@@ -189,34 +200,57 @@ impl Gather {
 }
 
 impl Stream {
-    fn new(skipped: bool) -> Stream {
-        let next = (!skipped).then(Cursor::default);
-        Stream { rows: VecDeque::new(), runs: 0, next, skipped, has_released: false }
+    fn push(&mut self, passage: Passage) {
+        self.runs += passage.sources.len();
+        self.runs_received += passage.sources.len();
+        match self.passages.back_mut() {
+            Some(last) if last.sinks.first == passage.sinks.first => {
+                last.sinks = passage.sinks;
+                last.sources.extend(passage.sources);
+            }
+            _ => self.passages.push_back(passage),
+        }
     }
 
     fn unfinished_runs(&self) -> usize {
-        let goes_on = |row: &&Row| self.next.is_some_and(|next| next.sink == row.sink);
-        self.rows.back().filter(goes_on).map_or(0, |row| row.sources.len())
+        let goes_on = |last: &&Passage| self.next.is_some_and(|next| next.sink == last.sinks.first);
+        self.passages.back().filter(goes_on).map_or(0, |last| last.sources.len())
     }
 
-    fn drain_before(&mut self, cursor: Option<Cursor>, rows: &mut Vec<Row>) {
-        while let Some(row) =
-            self.rows.pop_front_if(|row| cursor.is_none_or(|cursor| row.sink < cursor.sink))
-        {
-            self.runs -= row.sources.len();
-            self.has_released = true;
-            rows.push(row);
+    /// Adds its sources to `whole`, if it has any for those sinks, and moves past them.
+    fn release(&mut self, whole: &mut Passage) {
+        let starts_alike = |own: &&mut Passage| own.sinks.first == whole.sinks.first;
+        let Some(own) = self.passages.front_mut().filter(starts_alike) else { return };
+        if own.sinks.last > whole.sinks.last {
+            own.sinks.first = whole.sinks.last + 1;
+            return whole.append(&own.sources);
+        }
+        let Passage { sources, .. } = self.passages.pop_front().expect("just found");
+        self.runs -= sources.len();
+        match whole.sources.is_empty() {
+            true => whole.sources = sources,
+            false => whole.append(&sources),
         }
     }
 }
 
-/// A run of sources may go on across a cut.
-fn append(row: &mut Row, part: &Row) {
-    let mut runs = &part.sources[..];
-    if let (Some(last), [first, rest @ ..]) = (row.sources.last_mut(), runs)
-        && last.last.checked_add(1) == Some(first.first)
-    {
-        (last.last, runs) = (first.last, rest);
+/// Joins the parts that some streams, in the order of the run, have of the rows before `end`. It
+/// stops early when `room` for runs is used up.
+fn take_rows(streams: &mut [&mut Stream], end: u64, room: &mut usize, rows: &mut Vec<Row>) {
+    while *room > 0 {
+        let fronts = || streams.iter().filter_map(|stream| stream.passages.front());
+        let first = fronts().map(|front| front.sinks.first).min();
+        let Some(first) = first.filter(|&first| first < end) else { return };
+        let (mut last, mut runs) = (end - 1, 0);
+        for Passage { sinks, sources } in fronts() {
+            last = last.min(if sinks.first == first { sinks.last } else { sinks.first - 1 });
+            runs += if sinks.first == first { sources.len() } else { 0 };
+        }
+        let repeats = (last - first).min((*room / runs) as u64);
+        *room = room.saturating_sub(runs * (1 + repeats as usize));
+        let sinks = query::Range { first, last: first + repeats };
+        let mut whole = Passage { sinks, sources: Vec::new() };
+        streams.iter_mut().for_each(|stream| stream.release(&mut whole));
+        rows.extend(whole.into_rows());
     }
-    row.sources.extend_from_slice(runs);
 }

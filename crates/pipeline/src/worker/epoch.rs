@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use contrail_machine::InstructionCount;
-use contrail_passes::{Arrivals, Cursor, Findings, Frontier, Launched, Pass, Pruning};
+use contrail_passes::{Allowance, Arrivals, Cursor, Findings, Frontier, Launched, Pass, Pruning};
 
 use super::exchange::{REPEAT_AFTER, UNREACHABLE_AFTER};
 use crate::{
@@ -102,7 +102,17 @@ impl Epoch {
 
     /// Whether its findings will be wanted and have not been made.
     pub(super) fn owes_findings(&self) -> bool {
-        self.order.duty != Duty::Rest && self.findings.is_none()
+        match (self.order.duty, &self.findings) {
+            (Duty::Rest, _) | (Duty::Prepare, Some(_)) => false,
+            (Duty::Send { from, .. }, Some(findings)) => !findings.has_page(from),
+            (_, None) => true,
+        }
+    }
+
+    /// Whether it will have to harvest, now or once the findings that it has are gathered.
+    pub(super) fn will_harvest(&self) -> bool {
+        let has_more = self.findings.as_ref().is_some_and(Findings::is_partial);
+        self.owes_findings() || (has_more && self.order.duty != Duty::Rest)
     }
 
     /// `later_need` is that of the pass after this one, if there is one.
@@ -126,6 +136,7 @@ impl Epoch {
         pass: Pass,
         need: Need,
         incoming: Option<Parcel>,
+        allowance: Allowance,
     ) -> Option<Work> {
         let trail = self.trail.as_mut()?;
         let pruning = if pass == Pass::Prune { None } else { trail.pruning.clone() };
@@ -151,11 +162,10 @@ impl Epoch {
         if pass == Pass::Prune {
             return Some(Work::Prune { site, arrivals });
         }
-        if !has_seeds && arrivals.iter().all(Arrivals::is_empty) {
-            self.findings = Some(Findings::default());
-            return None;
-        }
-        Some(Work::Harvest { site, arrivals })
+        let Duty::Send { from, .. } = self.order.duty else { return None };
+        let is_reached = has_seeds || !arrivals.iter().all(Arrivals::is_empty);
+        self.findings = (!is_reached || !job.may_find_in(self.order.span)).then(Findings::none);
+        self.findings.is_none().then_some(Work::Harvest { site, arrivals, from, allowance })
     }
 
     /// Returns the frontier that leaves the epoch, if the step made one.
@@ -190,9 +200,10 @@ impl Epoch {
         if earlier.is_some_and(|offer| now.since(offer.last_at) < REPEAT_AFTER) {
             return None;
         }
+        let page = findings.page(from, runs as usize)?;
         let first_at = earlier.map_or(now, |offer| offer.first_at);
         self.offer = Some(Offer { from, first_at, last_at: now });
-        Some((from, findings.page(from, runs as usize)))
+        Some((from, page))
     }
 
     /// Whether orders kept asking for a page long after it was first sent.

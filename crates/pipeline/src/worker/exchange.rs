@@ -1,7 +1,8 @@
 //! Frontiers that a node holds, fetches and serves.
 //!
 //! The consumer pulls, one piece at a time, so a slow link is never flooded and a new consumer
-//! needs no introduction. A producer keeps what crosses to another node until the query ends.
+//! needs no introduction. A producer keeps what crosses to another node, within a budget, in case
+//! that node is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,8 @@ use crate::{
 pub(super) struct Exchange {
     pub(super) parcels: BTreeMap<FrontierName, Parcel>,
     downloads: BTreeMap<FrontierName, Download>,
+    /// When a piece of each was last sent.
+    served: BTreeMap<FrontierName, Tick>,
 }
 
 /// What other nodes have lately asked for, and not been sent.
@@ -96,7 +99,12 @@ impl Exchange {
     }
 
     /// Answers the requests for a frontier, if it is here and packed.
-    pub(super) fn serve(&self, name: FrontierName, requests: &mut Requests, context: &mut Context) {
+    pub(super) fn serve(
+        &mut self,
+        name: FrontierName,
+        requests: &mut Requests,
+        context: &mut Context,
+    ) {
         let Some(&Parcel::Packed { ref bytes, digest }) = self.parcels.get(&name) else { return };
         for ((_, to), (resume, _)) in requests.0.extract_if(Requests::of(name), |_, _| true) {
             let len = bytes.len() as u64;
@@ -105,7 +113,19 @@ impl Exchange {
             let end = len.min(at.offset + u64::from(context.limits.piece_bytes));
             let piece = Piece { at, len, bytes: bytes.slice(at.offset as usize..end as usize) };
             context.send(to, Body::Piece { name, piece });
+            self.served.insert(name, context.now);
         }
+    }
+
+    /// The frontiers that nobody is downloading any more, and that do not fit in `bytes`.
+    pub(super) fn surplus(&self, mut bytes: u64, now: Tick) -> impl Iterator<Item = FrontierName> {
+        let idle = self.served.iter().filter(move |(_, at)| now.since(**at) >= REQUEST_LIFETIME);
+        idle.map(|(&name, _)| name).filter(move |name| {
+            let Some(Parcel::Packed { bytes: own, .. }) = self.parcels.get(name) else {
+                return false;
+            };
+            bytes.checked_sub(own.len() as u64).map(|left| bytes = left).is_none()
+        })
     }
 
     pub(super) fn unreachable(&self, now: Tick) -> Option<NodeId> {

@@ -155,6 +155,12 @@ impl Crew {
             // The workers keep their last orders, and with them the list of epochs to seal.
             return self.release(true, context);
         }
+        self.amend_duties(gather, context);
+        self.send_orders(context);
+    }
+
+    /// Leaves whole orders, where they are needed, for the caller to send.
+    fn amend_duties(&mut self, gather: &mut Gather, context: &mut Context) {
         let mut changes: BTreeMap<NodeId, Vec<(Span, Duty)>> = BTreeMap::new();
         for index in gather.take_touched() {
             let (epoch, duty) = (&mut self.epochs[index], gather.duty(index));
@@ -172,7 +178,6 @@ impl Crew {
                 context.send(node, Body::Duties(Duties { owner, orders, sequence, epochs }));
             }
         }
-        self.send_orders(context);
     }
 
     pub(super) fn dismiss(&mut self, context: &mut Context) {

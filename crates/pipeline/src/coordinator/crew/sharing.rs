@@ -150,8 +150,9 @@ impl Crew {
         }
     }
 
-    /// Puts an unbroken run of epochs in place of those that it overlaps, unless that needs new
-    /// cuts where findings have been released. What sticks out at either end stays where it is.
+    /// Puts an unbroken run of epochs in place of those that it overlaps. What sticks out at either
+    /// end stays where it is. The caller sends the orders once all has moved, since a worker would
+    /// abandon whatever half of the moves left out.
     fn reassign(&mut self, epochs: &[(Span, NodeId)], gather: &mut Gather, context: &mut Context) {
         let spans = || epochs.iter().map(|epoch| epoch.0);
         let whole = union(spans());
@@ -166,9 +167,7 @@ impl Crew {
         if !old.iter().map(|epoch| epoch.span).eq(spans()) {
             let within = spans().filter_map(|span| Epoch::part(span, old));
             let parts: Vec<Epoch> = before.into_iter().chain(within).chain(after).collect();
-            if !gather.recut(range.clone(), parts.len()) {
-                return;
-            }
+            gather.recut(range.clone(), parts.len());
             for epoch in self.epochs.splice(range, parts) {
                 self.workers.entry(epoch.worker).and_modify(|link| link.stale = true);
             }
@@ -176,7 +175,7 @@ impl Crew {
         for (index, &(_, worker)) in (first..).zip(epochs) {
             self.give(index, worker, context);
         }
-        self.set_duties(gather, context);
+        self.amend_duties(gather, context);
     }
 
     fn overlapping(&self, span: Span) -> std::ops::Range<usize> {

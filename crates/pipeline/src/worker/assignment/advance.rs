@@ -12,11 +12,11 @@ use std::{
 };
 
 use contrail_machine::{InstructionCount, Span};
-use contrail_passes::Pass;
+use contrail_passes::{Allowance, Pass};
 
 use super::{Assignment, Purpose};
 use crate::{
-    Effect, NodeId, Step,
+    Effect, Limits, NodeId, Step,
     message::{Body, Duty, Findings, FrontierName},
     peer::Context,
     task::{Control, Parcel, Work},
@@ -35,6 +35,10 @@ pub(super) struct Agenda {
     /// Those that wait for a core, as the number of a pass and a position in its order.
     waiting: BTreeSet<(usize, usize)>,
 }
+
+/// A page is made of whole chunks, and a coordinator with many epochs asks for small pages.
+const CHUNKS_PER_PAGE: u32 = 64;
+const LEAST_BYTES_PER_PAGE_RUN: u64 = 8;
 
 impl Assignment {
     /// The next advance will look at the epochs that overlap or adjoin `span`.
@@ -119,7 +123,7 @@ impl Assignment {
         let mut has_changed = touched.len() == self.epochs.len();
         for &index in touched {
             let epoch = &mut self.epochs[index];
-            let is_needed = epoch.owes_findings() || epoch.needs.iter().any(|need| need.carry);
+            let is_needed = epoch.will_harvest() || epoch.needs.iter().any(|need| need.carry);
             if let Some(trail) = epoch.trail.take_if(|_| !is_needed && !epoch.busy) {
                 context.discard(trail);
             }
@@ -169,16 +173,25 @@ impl Assignment {
     /// An epoch that can do nothing now will be touched when it can.
     fn start_step(&mut self, number: usize, index: usize, context: &mut Context) {
         let pass = self.job.passes()[number];
-        let incoming = self.incoming(pass, index);
+        let (incoming, allowance) = (self.incoming(pass, index), self.allowance(&context.limits));
         let epoch = &mut self.epochs[index];
+        let need = epoch.needs[number];
         if !epoch.busy
             && epoch.failure.is_none()
-            && let Some(work) = epoch.next_work(&self.job, pass, epoch.needs[number], incoming)
+            && let Some(work) = epoch.next_work(&self.job, pass, need, incoming, allowance)
         {
             epoch.busy = true;
             let purpose = Purpose::Epoch(epoch.order.span);
             self.start(purpose, work, context);
         }
+    }
+
+    /// Going backward, all epochs hold findings at once. A harvest for less than a few pages would
+    /// be mostly sweep.
+    fn allowance(&self, limits: &Limits) -> Allowance {
+        let share = limits.findings_bytes / self.epochs.len() as u64;
+        let bytes = share.max(u64::from(limits.page_runs) * LEAST_BYTES_PER_PAGE_RUN) as usize;
+        Allowance { bytes, runs_per_chunk: limits.page_runs.div_ceil(CHUNKS_PER_PAGE) as usize }
     }
 
     fn incoming(&self, pass: Pass, index: usize) -> Option<Parcel> {
@@ -224,7 +237,9 @@ impl Assignment {
         };
         let spent: Vec<FrontierName> =
             self.exchange.parcels.keys().copied().filter(is_spent).collect();
-        for name in spent {
+        let surplus = self.exchange.surplus(context.limits.kept_frontier_bytes, context.now);
+        let unwanted: Vec<_> = surplus.filter(|&name| !self.is_wanted(name)).collect();
+        for name in spent.into_iter().chain(unwanted) {
             context.discard(self.exchange.parcels.remove(&name));
         }
     }
