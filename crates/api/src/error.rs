@@ -35,6 +35,7 @@ pub enum ErrorCode {
     /// The upload never began, or it was abandoned or deleted. Begin again.
     UnknownUpload,
     UnknownChunk,
+    UnknownEvent,
     /// A chunk's bytes do not match the hash that they were sent under.
     WrongHash,
     /// The manifest names chunks that have not been sent.
@@ -82,7 +83,7 @@ impl ErrorCode {
             Unauthenticated => StatusCode::UNAUTHORIZED,
             Forbidden => StatusCode::FORBIDDEN,
             UnknownRoute | UnknownQuery | UnknownRecording | UnknownToken | UnknownUpload
-            | UnknownChunk => StatusCode::NOT_FOUND,
+            | UnknownChunk | UnknownEvent => StatusCode::NOT_FOUND,
             IdempotencyConflict | Cancelled | IncompleteUpload | RecordingInUse => {
                 StatusCode::CONFLICT
             }

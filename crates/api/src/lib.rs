@@ -8,6 +8,7 @@ mod queries;
 mod recordings;
 mod spec;
 mod tokens;
+mod views;
 
 pub use cluster::{ClusterView, LoadPage, LoadRequest, LoadedNode, NodeLoad, NodeView};
 pub use error::{ApiError, ErrorCode};
@@ -21,3 +22,7 @@ pub use queries::{
 pub use recordings::{NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload};
 pub use spec::Spec;
 pub use tokens::{IssuedToken, NewToken, Token, TokenList};
+pub use views::{
+    AnswerPage, AnswerPageRequest, Cell, EventPage, EventSearch, EventSide, Excerpt,
+    ExcerptRequest, Lane, Panel, Picture, Stretch, Tie, Timeline, TimelineRequest,
+};

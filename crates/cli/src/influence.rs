@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use anyhow::anyhow;
 use contrail_api::Big;
 use contrail_machine::{Event, Time};
-use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term};
-use contrail_recording::{Recording, Side};
+use contrail_query::{Grain, Policy, Query, Range, Row, RunSet, Selector, Term};
+use contrail_recording::{Recording, Side, identities};
 use serde::Serialize;
 
 use crate::{
@@ -18,9 +18,6 @@ use crate::{
     values,
     words::{self, counted},
 };
-
-/// Runs are merged when their number has doubled, but never for fewer than this.
-const UNMERGED_RUNS_MIN: usize = 1 << 16;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
@@ -49,13 +46,6 @@ struct Involved {
     listed: Vec<Entry>,
 }
 
-/// A growing set of positions.
-#[derive(Default)]
-struct Positions {
-    runs: Vec<Range>,
-    merged: usize,
-}
-
 /// Asks about the events of `side` with these `numbers`, and prints those of the other side.
 pub(crate) async fn run(
     target: Target,
@@ -74,7 +64,7 @@ pub(crate) async fn run(
     .map(|term| Selector { terms: vec![term] });
     let query = Query { sources, sinks, policy, grain: Grain::Byte };
 
-    let (mut sources, mut sinks) = (Positions::default(), Positions::default());
+    let (mut sources, mut sinks) = (RunSet::default(), RunSet::default());
     let mut gather = |rows: &[Row]| {
         for row in rows {
             sources.add(&row.sources);
@@ -121,21 +111,21 @@ impl Involved {
     fn find(
         recording: &Recording,
         side: Side,
-        mut positions: Positions,
+        positions: RunSet,
         limit: usize,
     ) -> anyhow::Result<Involved> {
-        positions.merge();
-        let bytes = positions.runs.iter().map(|run| run.last - run.first + 1).sum();
+        let runs = positions.into_runs();
+        let bytes = runs.iter().map(|run| run.last - run.first + 1).sum();
         let mut involved = Involved { bytes, ..Involved::default() };
         let (mut channels, mut reader) = (HashSet::new(), recording.event_bytes(side));
-        for event in recording.events_holding(side, &positions.runs) {
+        for event in recording.events_among(side, Grain::Byte, &runs) {
             let event = event?;
             channels.insert(event.channel);
             involved.events += 1;
             involved.first_time.get_or_insert(Big(event.time.0));
             involved.last_time = Some(Big(event.time.0));
             if involved.listed.len() < limit {
-                let (bytes, marked) = (reader.of(&event)?.to_vec(), positions.offsets_in(&event));
+                let (bytes, marked) = (reader.of(&event)?.to_vec(), offsets_in(&event, &runs));
                 involved.listed.push(Entry { side, event, bytes, marked });
             }
         }
@@ -164,35 +154,9 @@ impl Involved {
     }
 }
 
-impl Positions {
-    fn add(&mut self, runs: &[Range]) {
-        self.runs.extend_from_slice(runs);
-        if self.runs.len() > UNMERGED_RUNS_MIN.max(2 * self.merged) {
-            self.merge();
-        }
-    }
-
-    /// Leaves maximal runs in ascending order.
-    fn merge(&mut self) {
-        self.runs.sort();
-        self.runs.dedup_by(|next, kept| {
-            let apart = kept.last + 1 < next.first;
-            kept.last = if apart { kept.last } else { kept.last.max(next.last) };
-            !apart
-        });
-        self.merged = self.runs.len();
-    }
-
-    /// The runs must have been merged.
-    fn offsets_in(&self, event: &Event) -> Vec<Range> {
-        let (first, last) = (event.position.0, event.position.0 + u64::from(event.len) - 1);
-        self.runs[self.runs.partition_point(|run| run.last < first)..]
-            .iter()
-            .take_while(|run| run.first <= last)
-            .map(|run| Range {
-                first: run.first.max(first) - first,
-                last: run.last.min(last) - first,
-            })
-            .collect()
-    }
+fn offsets_in(event: &Event, runs: &[Range]) -> Vec<Range> {
+    let positions = identities(event, Grain::Byte);
+    let offsets =
+        |run: Range| Range { first: run.first - positions.first, last: run.last - positions.first };
+    positions.clip(runs).map(offsets).collect()
 }

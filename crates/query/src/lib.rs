@@ -2,6 +2,7 @@
 
 mod answer;
 pub mod json;
+mod run_set;
 mod selector;
 
 use std::fmt;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use answer::{Lines, Row, RowError, canonical_text};
 pub use json::QueryError;
+pub use run_set::RunSet;
 pub use selector::{Range, Selector, Term};
 
 /// The derived `serde` form is for messages between nodes, not for the JSON that users write,

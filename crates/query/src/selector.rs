@@ -72,6 +72,10 @@ impl Range {
         Range { first: value, last: value }
     }
 
+    pub fn overlaps(self, other: Range) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+
     pub fn contains(self, value: u64) -> bool {
         self.first <= value && value <= self.last
     }

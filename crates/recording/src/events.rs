@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use contrail_machine::{Event, EventNumber, InstructionCount, Position, Time};
-use contrail_query::{Range, Selector, Term};
+use contrail_query::{Grain, Range, Selector, Term};
 
 use crate::{
     Error, Recording, Side,
-    index::{Block, BlockDecoder},
+    index::{Block, BlockDecoder, Summary},
     storage::Prefetcher,
     stream::StreamReader,
 };
@@ -29,6 +29,15 @@ pub struct EventBytes {
     reader: StreamReader,
 }
 
+/// The tightest ranges that hold some consecutive events.
+#[derive(Clone, Copy, Debug)]
+pub struct Outline {
+    pub numbers: Range,
+    pub positions: Range,
+    pub instructions: Range,
+    pub times: Range,
+}
+
 /// Goes through the events of some blocks of an index, fetching one block ahead.
 #[derive(Debug)]
 pub(crate) struct Cursor {
@@ -37,6 +46,16 @@ pub(crate) struct Cursor {
     places: Vec<usize>,
     prefetcher: Prefetcher,
     decoder: Option<BlockDecoder>,
+}
+
+/// What an answer calls an event: its bytes' positions, or its number.
+pub fn identities(event: &Event, grain: Grain) -> Range {
+    match grain {
+        Grain::Byte => {
+            Range { first: event.position.0, last: event.position.0 + u64::from(event.len) - 1 }
+        }
+        Grain::Event => Range::only(event.number.0),
+    }
 }
 
 impl Recording {
@@ -58,24 +77,38 @@ impl Recording {
             .find(|event| position.0 < event.position.0 + u64::from(event.len))
     }
 
-    /// The events that hold any of `positions`, which ascend. It ends at the first error.
-    pub fn events_holding<'a>(
+    /// The events that hold any of `runs`, which ascend, and are positions or numbers by the
+    /// `grain`. It ends at the first error.
+    pub fn events_among<'a>(
         &self,
         side: Side,
-        positions: &'a [Range],
+        grain: Grain,
+        mut runs: &'a [Range],
     ) -> impl Iterator<Item = Result<Event, Error>> + use<'a> {
-        let any_between = move |first: u64, last: u64| {
-            let next = positions.get(positions.partition_point(|run| run.last < first));
-            next.is_some_and(|run| run.first <= last)
-        };
-        let mut cursor = Some(Cursor::new(self, side, |block| {
-            any_between(block.summary.positions.first, block.summary.positions.last)
+        let mut cursor = Some(Cursor::new(self, side, |Block { summary, .. }| {
+            let range = if grain == Grain::Byte { summary.positions } else { summary.numbers };
+            range.clip(runs).next().is_some()
         }));
         std::iter::from_fn(move || {
             let found = cursor.as_mut()?.find(|event| {
-                any_between(event.position.0, event.position.0 + u64::from(event.len) - 1)
+                let own = identities(event, grain);
+                while runs.first().is_some_and(|run| run.last < own.first) {
+                    runs = &runs[1..];
+                }
+                runs.first().is_none_or(|run| run.first <= own.last)
             });
-            found.inspect_err(|_| cursor = None).transpose()
+            found
+                .inspect_err(|_| cursor = None)
+                .transpose()
+                .filter(|found| found.is_err() || !runs.is_empty())
+        })
+    }
+
+    /// One for each block of the index, in order. They come from the manifest, at no cost.
+    pub fn outlines(&self, side: Side) -> impl Iterator<Item = Outline> {
+        self.contents().log(side).index.iter().map(|block| {
+            let Summary { numbers, positions, instructions, times, .. } = block.summary;
+            Outline { numbers, positions, instructions, times }
         })
     }
 

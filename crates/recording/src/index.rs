@@ -87,9 +87,9 @@ impl Summary {
 
     /// False only if `term` selects no byte of the block.
     pub(crate) fn may_fit(&self, term: &Term) -> bool {
-        overlap(term.events, self.numbers)
-            && overlap(term.time, self.times)
-            && self.channels.iter().flatten().any(|&channels| overlap(term.channels, channels))
+        term.events.overlaps(self.numbers)
+            && term.time.overlaps(self.times)
+            && self.channels.iter().flatten().any(|&channels| term.channels.overlaps(channels))
             && term.bytes.first < self.longest.into()
     }
 
@@ -243,10 +243,6 @@ impl BlockDecoder {
 
 fn channel_class(event: &Event) -> usize {
     usize::from(event.channel.0 >= HIGH_CHANNELS)
-}
-
-fn overlap(left: Range, right: Range) -> bool {
-    left.first <= right.last && right.first <= left.last
 }
 
 fn covers(outer: Range, inner: Range) -> bool {

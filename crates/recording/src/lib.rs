@@ -30,7 +30,7 @@ mod verify;
 
 pub use chunk::{Chunk, ChunkHash, MAX_CHUNK_BYTES, RecordingId};
 pub use error::Error;
-pub use events::{EventBytes, Events};
+pub use events::{EventBytes, Events, Outline, identities};
 pub use extent::Extent;
 pub use index::Side;
 pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest, Sizes};

@@ -7,6 +7,7 @@ mod queries;
 pub(crate) mod recordings;
 mod server;
 mod tokens;
+mod views;
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use axum::extract::{OriginalUri, State};
 use axum::http::Method;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-use contrail_api::{ApiError, ErrorCode, Note, QueryState};
+use contrail_api::{ApiError, ErrorCode, EventSide, Note, QueryState};
 pub(crate) use server::serve;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -32,7 +33,7 @@ type Shared = State<Arc<dyn Service>>;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Contrail", description = "Taint queries over recorded program runs."),
-    components(schemas(Note, QueryState)),
+    components(schemas(EventSide, Note, QueryState)),
     security(("token" = []))
 )]
 struct Document;
@@ -63,6 +64,7 @@ fn shared_routes() -> SharedRoutes {
         .merge(recordings::shared_routes())
         .merge(queries::routes())
         .merge(explanations::routes())
+        .merge(views::routes())
         .merge(operations::shared_routes())
 }
 

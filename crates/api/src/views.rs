@@ -1,0 +1,168 @@
+//! Bounded views of a recording and of an answer, for people.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::Big;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum EventSide {
+    Input,
+    Output,
+}
+
+/// An event, with all of its bytes or a stretch of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Excerpt {
+    pub side: EventSide,
+    pub number: Big,
+    /// Nanoseconds since 1970.
+    pub time: Big,
+    pub channel: u32,
+    pub instruction: Big,
+    /// Of the event's first byte.
+    pub position: Big,
+    /// Of the whole event.
+    pub length: u32,
+    /// Where in the event `hex` begins.
+    pub offset: u32,
+    pub hex: String,
+    /// The bytes that match the search, or take part in the answer, as ascending offsets in the
+    /// event, each `[first, last]`.
+    pub marked: Vec<[u32; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ExcerptRequest {
+    /// Where in the event to begin.
+    pub offset: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct EventSearch {
+    /// Both, if absent.
+    pub side: Option<EventSide>,
+    /// Bytes that an event must contain, in hex.
+    pub contains: Option<String>,
+    /// The earliest time, in nanoseconds since 1970.
+    pub from: Option<Big>,
+    /// The latest time.
+    pub to: Option<Big>,
+    pub first_channel: Option<u32>,
+    pub last_channel: Option<u32>,
+    /// The previous page's `next`.
+    pub start: Option<Big>,
+}
+
+/// In the order of the run. A page searches only so much, so it may be empty and have a `next`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EventPage {
+    pub events: Vec<Excerpt>,
+    /// The instruction from which to search on.
+    pub next: Option<Big>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct TimelineRequest {
+    /// Nanoseconds since 1970. The default is the time of the first event.
+    pub from: Option<Big>,
+    /// The default is the time of the last event.
+    pub to: Option<Big>,
+}
+
+/// How many events fall into each of some equal columns of time.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Timeline {
+    pub from: Big,
+    pub to: Big,
+    pub inputs: Vec<f64>,
+    pub outputs: Vec<f64>,
+    /// There were too many events to count, so each block of the index was spread over its time.
+    pub estimated: bool,
+}
+
+/// Sinks and sources are positions or event numbers, by the query's grain.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct AnswerPageRequest {
+    pub first_sink: Option<Big>,
+    pub first_source: Option<Big>,
+}
+
+/// Some outputs of an answer, some of the inputs that those draw on, and the ties between them.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AnswerPage {
+    pub outputs: Vec<Excerpt>,
+    pub inputs: Vec<Excerpt>,
+    pub ties: Vec<Tie>,
+    /// The `first_sink` of the next outputs, if there are any yet.
+    pub next_sink: Option<Big>,
+    /// The `first_source` of more inputs that these same outputs draw on.
+    pub next_source: Option<Big>,
+    /// The rows were so long that the page ends early, perhaps within its last output.
+    pub cut_short: bool,
+    /// The query is running, and may add to this page.
+    pub growing: bool,
+}
+
+/// Neighbouring bytes of an output that have the same sources.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Tie {
+    pub sink: Stretch,
+    /// Those on this page.
+    pub sources: Vec<Stretch>,
+    /// How many bytes, or events, the whole set has.
+    pub size: Big,
+}
+
+/// An excerpt's place in its list, and the first and the last offset of some bytes in its event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stretch {
+    pub excerpt: u32,
+    pub first: u32,
+    pub last: u32,
+}
+
+/// The events that take part in an answer, by time and channel.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Picture {
+    pub from: Big,
+    pub to: Big,
+    /// How many equal parts that time is cut into.
+    pub columns: u32,
+    pub inputs: Panel,
+    pub outputs: Panel,
+    /// The answer is unfinished or very large, and only its beginning is shown.
+    pub partial: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Panel {
+    pub events: Big,
+    /// In order of channel. Many channels are grouped by their magnitude.
+    pub lanes: Vec<Lane>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Lane {
+    pub first_channel: u32,
+    pub last_channel: u32,
+    /// Only those with events, in order.
+    pub cells: Vec<Cell>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Cell {
+    pub column: u32,
+    pub events: Big,
+    /// The `first_sink` or `first_source` of a page that begins with them.
+    pub first: Big,
+}

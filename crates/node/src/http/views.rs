@@ -1,0 +1,208 @@
+//! Routes that show a recording and an answer a little at a time, for the web page.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use contrail_api::{
+    AnswerPage, AnswerPageRequest, ApiError, Big, ErrorCode, EventPage, EventSearch, EventSide,
+    Excerpt, ExcerptRequest, Note, Picture, QueryState, Timeline, TimelineRequest,
+};
+use contrail_machine::EventNumber;
+use contrail_peers::Piece;
+use contrail_query::{Grain, Range};
+use contrail_recording::{Recording, Side};
+use contrail_views::{AnswerReader, PageReader, PictureReader, Search, Stop};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use utoipa_axum::routes;
+
+use super::extract::{Parameters, Path, malformed};
+use super::queries::parse_id;
+use super::recordings::parse;
+use super::{Shared, SharedRoutes};
+use crate::service::{Pieces, Service, unreadable};
+
+/// Each view takes a core and some memory that admission does not know of, so a process makes only
+/// a few at once. Another waits a while for its turn, and is then refused.
+static SLOTS: Semaphore = Semaphore::const_new(4);
+const TURN_TIMEOUT: Duration = Duration::from_secs(5);
+const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
+
+/// An answer, from some row on, and what is needed to tell it in events.
+struct Reading {
+    recording: Recording,
+    grain: Grain,
+    pieces: Pieces,
+    is_running: bool,
+}
+
+pub(super) fn routes() -> SharedRoutes {
+    SharedRoutes::new()
+        .routes(routes!(timeline))
+        .routes(routes!(search_events))
+        .routes(routes!(read_event))
+        .routes(routes!(answer_page))
+        .routes(routes!(answer_picture))
+}
+
+/// Counts a recording's events over time.
+#[utoipa::path(get, path = "/v1/recordings/{id}/timeline", tag = "views",
+    params(("id" = String, Path), TimelineRequest),
+    responses((status = OK, body = Timeline), (status = "default", body = ApiError)))]
+async fn timeline(
+    State(service): Shared,
+    Path(id): Path<String>,
+    Parameters(TimelineRequest { from, to }): Parameters<TimelineRequest>,
+) -> Result<Json<Timeline>, ApiError> {
+    let recording = service.open(parse("recording ID", &id)?).await?;
+    let (first, last) = recording.times().map_or((0, 0), |(first, last)| (first.0, last.0));
+    let times = range("time", from.map_or(first, |from| from.0), to.map_or(last, |to| to.0))?;
+    make(move || contrail_views::timeline(&recording, times).map_err(unreadable)).await
+}
+
+/// Finds events by content, time and channel.
+#[utoipa::path(get, path = "/v1/recordings/{id}/events", tag = "views",
+    params(("id" = String, Path), EventSearch),
+    responses((status = OK, body = EventPage), (status = "default", body = ApiError)))]
+async fn search_events(
+    State(service): Shared,
+    Path(id): Path<String>,
+    Parameters(request): Parameters<EventSearch>,
+) -> Result<Json<EventPage>, ApiError> {
+    let EventSearch { side, contains, from, to, first_channel, last_channel, start } = request;
+    let text = hex::decode(contains.unwrap_or_default()).ok();
+    let text = text.filter(|text| text.len() <= SEARCHED_TEXT_BYTES_MAX).ok_or_else(|| {
+        malformed(format!("`contains` takes up to {SEARCHED_TEXT_BYTES_MAX} bytes, in hex"))
+    })?;
+    let [first_channel, last_channel] =
+        [first_channel.unwrap_or(0), last_channel.unwrap_or(u32::MAX)].map(u64::from);
+    let search = Search {
+        sides: side.map_or(vec![Side::Inputs, Side::Outputs], |side| vec![side_of(side)]),
+        times: range("time", from.unwrap_or_default().0, to.map_or(u64::MAX, |to| to.0))?,
+        channels: range("channel", first_channel, last_channel)?,
+        text,
+        start: start.unwrap_or_default().0,
+    };
+    let recording = service.open(parse("recording ID", &id)?).await?;
+    make(move || contrail_views::search(&recording, &search).map_err(unreadable)).await
+}
+
+/// Reads one event, or up to 8 KiB of it.
+#[utoipa::path(get, path = "/v1/recordings/{id}/events/{side}/{number}", tag = "views",
+    params(("id" = String, Path), ("side" = EventSide, Path), ("number" = Big, Path), ExcerptRequest),
+    responses((status = OK, body = Excerpt), (status = "default", body = ApiError)))]
+async fn read_event(
+    State(service): Shared,
+    Path((id, side, number)): Path<(String, EventSide, u64)>,
+    Parameters(ExcerptRequest { offset }): Parameters<ExcerptRequest>,
+) -> Result<Json<Excerpt>, ApiError> {
+    let (recording, side) = (service.open(parse("recording ID", &id)?).await?, side_of(side));
+    make(move || {
+        let found =
+            contrail_views::event(&recording, side, EventNumber(number), offset.unwrap_or(0));
+        let missing =
+            || ApiError::new(ErrorCode::UnknownEvent, format!("there is no {side} {number}"));
+        found.map_err(unreadable)?.ok_or_else(missing)
+    })
+    .await
+}
+
+/// A page of an answer, told in events. A running query gives the rows that are final so far.
+#[utoipa::path(get, path = "/v1/queries/{id}/page", tag = "views",
+    params(("id" = String, Path), AnswerPageRequest),
+    responses((status = OK, body = AnswerPage), (status = "default", body = ApiError)))]
+async fn answer_page(
+    State(service): Shared,
+    Path(id): Path<String>,
+    Parameters(request): Parameters<AnswerPageRequest>,
+) -> Result<Json<AnswerPage>, ApiError> {
+    let after = request.first_sink.and_then(|first| first.0.checked_sub(1));
+    let mut reading = Reading::start(&*service, &id, after).await?;
+    make(move || {
+        let mut reader = PageReader::new(reading.grain);
+        let stop = reading.feed(&mut reader)?;
+        let first_source = request.first_source.unwrap_or_default().0;
+        reader.finish(&reading.recording, first_source, stop).map_err(unreadable)
+    })
+    .await
+}
+
+/// Counts the events of an answer by time and channel.
+#[utoipa::path(get, path = "/v1/queries/{id}/picture", tag = "views", params(("id" = String, Path)),
+    responses((status = OK, body = Picture), (status = "default", body = ApiError)))]
+async fn answer_picture(
+    State(service): Shared,
+    Path(id): Path<String>,
+) -> Result<Json<Picture>, ApiError> {
+    let mut reading = Reading::start(&*service, &id, None).await?;
+    make(move || {
+        let mut reader = PictureReader::default();
+        let stop = reading.feed(&mut reader)?;
+        reader.finish(&reading.recording, reading.grain, stop).map_err(unreadable)
+    })
+    .await
+}
+
+impl Reading {
+    async fn start(
+        service: &dyn Service,
+        id: &str,
+        after: Option<u64>,
+    ) -> Result<Reading, ApiError> {
+        let id = parse_id(id)?;
+        let status = service.status(id).await?;
+        Ok(Reading {
+            recording: service.open(parse("recording ID", &status.recording)?).await?,
+            grain: status.query.parse().map_err(malformed)?.grain,
+            pieces: service.results(id, after).await?,
+            is_running: status.state == QueryState::Running,
+        })
+    }
+
+    /// Blocks. A running query sends its progress a few times a second, so a note with no rows
+    /// since the one before shows that there are no more yet.
+    fn feed(&mut self, reader: &mut impl AnswerReader) -> Result<Stop, ApiError> {
+        let mut is_flowing = false;
+        loop {
+            match Handle::current().block_on(self.pieces.next()) {
+                Piece::Text(rows) => {
+                    is_flowing = true;
+                    if !String::from_utf8_lossy(&rows).lines().all(|line| reader.take(line)) {
+                        return Ok(Stop::Full);
+                    }
+                }
+                Piece::Note(Note::Progress(_)) => {
+                    if !std::mem::take(&mut is_flowing) && self.is_running {
+                        return Ok(Stop::CaughtUp);
+                    }
+                }
+                Piece::Note(Note::End(_)) => return Ok(Stop::End),
+                Piece::Note(Note::Error(error)) => return Err(error),
+            }
+        }
+    }
+}
+
+/// The thread keeps its slot even if the client goes away.
+async fn make<T: Send + 'static>(
+    view: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+) -> Result<Json<T>, ApiError> {
+    let slot = timeout(TURN_TIMEOUT, SLOTS.acquire()).await;
+    let slot = slot.map_err(|_| ApiError::busy("this node is making too many views at once", 1))?;
+    let made = tokio::task::spawn_blocking(move || (view(), drop(slot)).0).await;
+    made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?.map(Json)
+}
+
+fn range(what: &str, first: u64, last: u64) -> Result<Range, ApiError> {
+    let backward = || malformed(format!("the first {what}, {first}, is after the last, {last}"));
+    (first <= last).then_some(Range { first, last }).ok_or_else(backward)
+}
+
+fn side_of(side: EventSide) -> Side {
+    match side {
+        EventSide::Input => Side::Inputs,
+        EventSide::Output => Side::Outputs,
+    }
+}

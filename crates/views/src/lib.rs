@@ -1,0 +1,65 @@
+//! What the web page shows of a recording and of an answer.
+//!
+//! Recordings and answers may be of any size, and a browser can take only a little. So every view
+//! has a limit on what it reads and on what it returns, and says when it has reached one. Nothing
+//! is computed ahead of time or kept. All calls may wait for the store, so they belong on plain
+//! threads.
+
+mod columns;
+mod excerpt;
+mod page;
+mod picture;
+mod search;
+#[cfg(test)]
+mod testing;
+mod timeline;
+
+pub use excerpt::event;
+pub use page::PageReader;
+pub use picture::PictureReader;
+pub use search::{Search, search};
+pub use timeline::timeline;
+
+/// Takes in as much of an answer's canonical text as one view needs.
+pub trait AnswerReader {
+    /// Takes the next row, and says whether it wants another.
+    fn take(&mut self, line: &str) -> bool;
+}
+
+/// How reading an answer came to stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// The reader wanted no more.
+    Full,
+    /// The query is running, and has no more rows yet.
+    CaughtUp,
+    End,
+}
+
+/// The most of an answer's text that one view reads. A core parses it in about two seconds.
+const TEXT_BYTES_MAX: usize = 256 << 20;
+/// The most runs that one view holds, at 16 bytes each.
+const RUNS_MAX: usize = 4 << 20;
+
+/// Consecutive rows often have the same set, such as those of a number's digits. Comparing their
+/// text is far cheaper than parsing it.
+#[derive(Debug, Default)]
+struct RowParser {
+    last_set: String,
+    bytes: usize,
+}
+
+impl RowParser {
+    /// The sink, and its set unless that is the previous row's.
+    fn parse(&mut self, line: &str) -> (u64, Option<Vec<contrail_query::Range>>) {
+        const CHECKED: &str = "the text was written from rows, and checked";
+        let (sink, set) = line.split_once('\t').expect(CHECKED);
+        self.bytes += line.len();
+        let is_new = set != self.last_set;
+        if is_new {
+            set.clone_into(&mut self.last_set);
+        }
+        let sources = || line.parse::<contrail_query::Row>().expect(CHECKED).sources;
+        (sink.parse().expect(CHECKED), is_new.then(sources))
+    }
+}

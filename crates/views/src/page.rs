@@ -1,0 +1,287 @@
+//! A page of an answer: some outputs, some of the inputs that they draw on, and which byte is tied
+//! to which. Each side has its own cursor, so one output with a million sources pages as well as a
+//! million outputs do.
+
+use contrail_api::{AnswerPage, Big, Excerpt, Stretch, Tie};
+use contrail_machine::Event;
+use contrail_query::{Grain, Range, RunSet};
+use contrail_recording::{Error, Recording, Side, identities};
+
+use crate::excerpt::{self, LISTED_BYTES_MAX};
+use crate::{AnswerReader, RUNS_MAX, RowParser, Stop, TEXT_BYTES_MAX};
+
+const EXCERPTS_PER_SIDE: usize = 25;
+/// Bounds the size of a reply. A single row cannot pass it, since only listed bytes count.
+const STRETCHES_MAX: usize = 1 << 16;
+
+#[derive(Debug)]
+pub struct PageReader {
+    grain: Grain,
+    parser: RowParser,
+    groups: Vec<Group>,
+    rows: usize,
+    runs: usize,
+}
+
+/// Sinks that follow each other in the answer, and have the same set.
+#[derive(Debug)]
+struct Group {
+    sinks: Vec<Range>,
+    sources: Vec<Range>,
+}
+
+/// What one excerpt will show.
+struct Window {
+    event: Event,
+    offsets: std::ops::Range<u32>,
+    /// The sinks or sources that it stands for.
+    covers: Range,
+}
+
+/// One side of the page.
+struct Listing {
+    side: Side,
+    grain: Grain,
+    runs: Vec<Range>,
+    windows: Vec<Window>,
+    /// The first of `runs` that no window covers.
+    next: Option<u64>,
+}
+
+impl PageReader {
+    pub fn new(grain: Grain) -> PageReader {
+        PageReader { grain, parser: RowParser::default(), groups: Vec::new(), rows: 0, runs: 0 }
+    }
+
+    pub fn finish(
+        self,
+        recording: &Recording,
+        first_source: u64,
+        mut stop: Stop,
+    ) -> Result<AnswerPage, Error> {
+        let PageReader { grain, mut groups, .. } = self;
+        loop {
+            let sinks = union(groups.iter().map(|group| &group.sinks[..]));
+            let after_last = sinks.last().map(|run| run.last + 1);
+            let outputs = Listing::new(recording, Side::Outputs, grain, sinks, 0)?;
+            groups.retain(|group| outputs.next.is_none_or(|next| group.sinks[0].first < next));
+            let sources = union(groups.iter().map(|group| &group.sources[..]));
+            let inputs = Listing::new(recording, Side::Inputs, grain, sources, first_source)?;
+            let Some(ties) = ties(&groups, &outputs, &inputs) else {
+                match &mut groups[..] {
+                    [only] => only.keep_first_half(),
+                    _ => groups.truncate(groups.len() / 2),
+                }
+                stop = Stop::Full;
+                continue;
+            };
+            let cut_short = stop == Stop::Full && outputs.next.is_none();
+            return Ok(AnswerPage {
+                ties,
+                next_sink: outputs.next.or(after_last.filter(|_| cut_short)).map(Big),
+                next_source: inputs.next.map(Big),
+                cut_short,
+                growing: stop == Stop::CaughtUp && outputs.next.is_none(),
+                outputs: outputs.read(recording)?,
+                inputs: inputs.read(recording)?,
+            });
+        }
+    }
+}
+
+impl AnswerReader for PageReader {
+    fn take(&mut self, line: &str) -> bool {
+        let (sink, sources) = self.parser.parse(line);
+        if let Some(sources) = sources {
+            self.runs += sources.len();
+            self.groups.push(Group { sinks: Vec::new(), sources });
+        }
+        let sinks = &mut self.groups.last_mut().expect("the first row's set is new").sinks;
+        match sinks.last_mut() {
+            Some(run) if run.last + 1 == sink => run.last = sink,
+            _ => sinks.push(Range::only(sink)),
+        }
+        self.rows += 1;
+        let rows_per_excerpt =
+            if self.grain == Grain::Byte { LISTED_BYTES_MAX as usize } else { 1 };
+        self.rows <= EXCERPTS_PER_SIDE * rows_per_excerpt
+            && self.runs < RUNS_MAX
+            && self.parser.bytes < TEXT_BYTES_MAX
+    }
+}
+
+impl Group {
+    fn keep_first_half(&mut self) {
+        let (first, last) = (self.sinks[0].first, self.sinks[self.sinks.len() - 1].last);
+        self.sinks = Range { first, last: first.midpoint(last) }.clip(&self.sinks).collect();
+    }
+}
+
+impl Listing {
+    fn new(
+        recording: &Recording,
+        side: Side,
+        grain: Grain,
+        runs: Vec<Range>,
+        first: u64,
+    ) -> Result<Listing, Error> {
+        let first_from = |first| Some(Range { first, last: u64::MAX }.clip(&runs).next()?.first);
+        let (mut windows, mut next) = (Vec::<Window>::new(), first_from(first));
+        let rest = &runs[runs.partition_point(|run| run.last < first)..];
+        let mut events = recording.events_among(side, grain, rest);
+        while let Some(identity) = next.filter(|_| windows.len() < EXCERPTS_PER_SIDE) {
+            let holds = |event: &Event| identities(event, grain).contains(identity);
+            let earlier = windows.last().filter(|window| holds(&window.event));
+            let window = match earlier {
+                Some(earlier) => Window::new(earlier.event, grain, identity, earlier.offsets.end),
+                None => {
+                    let event = events.find(|event| event.as_ref().map_or(true, holds));
+                    let missing = || Error::PastEnd(format!("the answer's {side} {identity}"));
+                    Window::new(event.ok_or_else(missing)??, grain, identity, 0)
+                }
+            };
+            next = first_from(window.covers.last + 1);
+            windows.push(window);
+        }
+        drop(events);
+        Ok(Listing { side, grain, runs, windows, next })
+    }
+
+    /// The listed bytes among `runs`.
+    fn stretches(&self, runs: &[Range]) -> Vec<Stretch> {
+        let mut stretches = Vec::new();
+        for (excerpt, window) in (0..).zip(&self.windows) {
+            let marks = window.marks(self.grain, runs);
+            stretches.extend(marks.map(|[first, last]| Stretch { excerpt, first, last }));
+        }
+        stretches
+    }
+
+    fn read(&self, recording: &Recording) -> Result<Vec<Excerpt>, Error> {
+        let mut reader = recording.event_bytes(self.side);
+        let read = |window: &Window| {
+            let marked = window.marks(self.grain, &self.runs).collect();
+            excerpt::read(&mut reader, self.side, &window.event, window.offsets.clone(), marked)
+        };
+        self.windows.iter().map(read).collect()
+    }
+}
+
+impl Window {
+    /// It covers `identity`, and nothing before the offset `least`.
+    fn new(event: Event, grain: Grain, identity: u64, least: u32) -> Window {
+        if grain == Grain::Event {
+            return Window {
+                event,
+                offsets: excerpt::around(&event, 0),
+                covers: Range::only(identity),
+            };
+        }
+        let start = excerpt::around(&event, (identity - event.position.0) as u32).start.max(least);
+        let end = event.len.min(start + LISTED_BYTES_MAX);
+        let covers = Range { first: identity, last: event.position.0 + u64::from(end) - 1 };
+        Window { event, offsets: start..end, covers }
+    }
+
+    fn marks(&self, grain: Grain, runs: &[Range]) -> impl Iterator<Item = [u32; 2]> {
+        self.covers.clip(runs).map(move |run| match grain {
+            Grain::Byte => [run.first, run.last].map(|at| (at - self.event.position.0) as u32),
+            Grain::Event => [0, self.event.len - 1],
+        })
+    }
+}
+
+/// `None` if there are too many.
+fn ties(groups: &[Group], outputs: &Listing, inputs: &Listing) -> Option<Vec<Tie>> {
+    let (mut ties, mut room) = (Vec::new(), STRETCHES_MAX);
+    for group in groups {
+        let sources = inputs.stretches(&group.sources);
+        let size = Big(group.sources.iter().map(|run| run.last - run.first + 1).sum());
+        for sink in outputs.stretches(&group.sinks) {
+            room = room.checked_sub(1 + sources.len())?;
+            ties.push(Tie { sink, sources: sources.clone(), size });
+        }
+    }
+    Some(ties)
+}
+
+fn union<'a>(sets: impl Iterator<Item = &'a [Range]>) -> Vec<Range> {
+    let mut union = RunSet::default();
+    sets.for_each(|set| union.add(set));
+    union.into_runs()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use contrail_query::Row;
+
+    use super::*;
+    use crate::testing::{echo, feed};
+
+    /// Follows both cursors through the whole answer, which must give each of its pairs once.
+    fn check(recording: &Recording, grain: Grain, rows: &[Row]) -> Vec<AnswerPage> {
+        let identities = |excerpts: &[Excerpt], stretch: Stretch| {
+            let Excerpt { position: Big(start), number: Big(number), .. } =
+                excerpts[stretch.excerpt as usize];
+            match grain {
+                Grain::Byte => start + u64::from(stretch.first)..=start + u64::from(stretch.last),
+                Grain::Event => number..=number,
+            }
+        };
+        let (mut pairs, mut pages, mut cursors) = (BTreeSet::new(), Vec::new(), Some((0, 0)));
+        while let Some((first_sink, first_source)) = cursors {
+            let mut reader = PageReader::new(grain);
+            let stop =
+                feed(&mut reader, &rows[rows.partition_point(|row| row.sink < first_sink)..]);
+            let page = reader.finish(recording, first_source, stop).unwrap();
+            for tie in &page.ties {
+                for sink in identities(&page.outputs, tie.sink) {
+                    let sources = tie.sources.iter().flat_map(|&one| identities(&page.inputs, one));
+                    sources.for_each(|source| assert!(pairs.insert((sink, source))));
+                }
+            }
+            cursors = (page.next_source.map(|next| (first_sink, next.0)))
+                .or(page.next_sink.map(|next| (next.0, 0)));
+            pages.push(page);
+        }
+        let sources =
+            |row: &Row| row.sources.clone().into_iter().flat_map(|run| run.first..=run.last);
+        let expected = rows.iter().flat_map(|row| sources(row).map(|source| (row.sink, source)));
+        assert!(pairs.into_iter().eq(expected));
+        pages
+    }
+
+    fn row(sink: u64, sources: impl Iterator<Item = u64>) -> Row {
+        Row { sink, sources: sources.map(Range::only).collect() }
+    }
+
+    #[test]
+    fn many_outputs_and_many_inputs_page_apart() {
+        let recording = echo((0..200).map(|_| (1, "0123456789".to_owned())));
+        let rows =
+            |end: u64| (0..end).step_by(3).map(|sink| row(sink, (sink % 5..sink + 5).step_by(14)));
+        assert!(check(&recording, Grain::Byte, &Vec::from_iter(rows(1990))).len() > 8);
+        assert!(check(&recording, Grain::Event, &Vec::from_iter(rows(190))).len() > 2);
+    }
+
+    #[test]
+    fn a_long_event_takes_several_excerpts() {
+        let recording = echo((0..20).map(|_| (1, ".".repeat(4000))));
+        let rows = Vec::from_iter((0..80_000).map(|sink| row(sink, [sink].into_iter())));
+        let pages = check(&recording, Grain::Byte, &rows);
+        assert!(pages.iter().all(|page| !page.cut_short));
+        assert_eq!(pages[0].outputs[1].offset, LISTED_BYTES_MAX);
+    }
+
+    #[test]
+    fn too_many_ties_end_a_page_early_and_it_says_so() {
+        let recording = echo([(1, ".".repeat(1000))]);
+        for shift in [0, 1] {
+            let sources = |sink: u64| (sink / 2 % 2 * shift..1000).step_by(2);
+            let rows = Vec::from_iter((0..1000).step_by(2).map(|sink| row(sink, sources(sink))));
+            assert!(check(&recording, Grain::Byte, &rows)[0].cut_short);
+        }
+    }
+}

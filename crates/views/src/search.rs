@@ -1,0 +1,170 @@
+//! A page of the events of both sides that fit a search.
+
+use contrail_api::{Big, EventPage, Excerpt};
+use contrail_machine::Event;
+use contrail_query::{Range, Selector, Term};
+use contrail_recording::{Error, EventBytes, Outline, Recording, Side};
+use memchr::memmem;
+
+use crate::excerpt;
+
+const EVENTS_PER_PAGE: usize = 100;
+/// How much of each side's log one page searches, give or take a block of the index.
+const SEARCHED_BYTES_MAX: u64 = 256 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Search {
+    pub sides: Vec<Side>,
+    pub times: Range,
+    pub channels: Range,
+    /// Every event contains an empty text.
+    pub text: Vec<u8>,
+    /// The first instruction to look at.
+    pub start: u64,
+}
+
+pub fn search(recording: &Recording, search: &Search) -> Result<EventPage, Error> {
+    search_within(recording, search, SEARCHED_BYTES_MAX)
+}
+
+fn search_within(recording: &Recording, search: &Search, bytes: u64) -> Result<EventPage, Error> {
+    let horizons = search.sides.iter().filter_map(|&side| search.horizon(recording, side, bytes));
+    let mut next = horizons.min();
+    let mut found = Vec::new();
+    for &side in &search.sides {
+        found.extend(search.find(recording, side, next)?.into_iter().map(|event| (side, event)));
+        found.sort_by_key(|(_, event)| event.instruction);
+        // The other side need not be searched beyond a page that is full already.
+        next = found.get(EVENTS_PER_PAGE).map(|(_, event)| event.instruction.0).or(next);
+        found.truncate(EVENTS_PER_PAGE);
+    }
+    let [mut inputs, mut outputs] =
+        [Side::Inputs, Side::Outputs].map(|side| recording.event_bytes(side));
+    let show = |(side, event): &(Side, Event)| {
+        search.show(if *side == Side::Inputs { &mut inputs } else { &mut outputs }, *side, event)
+    };
+    Ok(EventPage { events: found.iter().map(show).collect::<Result<_, _>>()?, next: next.map(Big) })
+}
+
+impl Search {
+    /// The instruction by which `bytes` of this side have been searched, unless it ends before.
+    fn horizon(&self, recording: &Recording, side: Side, bytes: u64) -> Option<u64> {
+        let mut searched = 0;
+        let beyond = self.blocks(recording, side).find(|block| {
+            let is_beyond = searched >= bytes;
+            searched += block.positions.last - block.positions.first + 1;
+            is_beyond
+        });
+        beyond.map(|block| block.instructions.first)
+    }
+
+    fn blocks(&self, recording: &Recording, side: Side) -> impl Iterator<Item = Outline> {
+        recording.outlines(side).filter(|block| {
+            block.instructions.last >= self.start && block.times.overlaps(self.times)
+        })
+    }
+
+    /// The first events before the instruction `end`: one more than fit a page, if there are any.
+    fn find(
+        &self,
+        recording: &Recording,
+        side: Side,
+        end: Option<u64>,
+    ) -> Result<Vec<Event>, Error> {
+        let end = end.unwrap_or(u64::MAX);
+        let blocks = self.blocks(recording, side).filter(|block| block.instructions.first < end);
+        let numbers = blocks.map(|block| block.numbers);
+        let Some(events) = numbers.reduce(|all, next| Range { last: next.last, ..all }) else {
+            return Ok(Vec::new());
+        };
+        let mut index = recording.events(side, &only(Term { events, ..Term::EVERYTHING }));
+        let is_due = |event: &Event| event.instruction.0 >= self.start;
+        let Some(first) = index.find(|event| event.as_ref().map_or(true, is_due)) else {
+            return Ok(Vec::new());
+        };
+        let events = Range { first: first?.number.0, ..events };
+        let selector =
+            only(Term { events, time: self.times, channels: self.channels, bytes: Range::ALL });
+        let matches: Box<dyn Iterator<Item = _>> = match self.text.is_empty() {
+            true => Box::new(recording.events(side, &selector)),
+            false => Box::new(recording.search(side, &selector, &self.text)),
+        };
+        matches
+            .take_while(|event| event.as_ref().map_or(true, |event| event.instruction.0 < end))
+            .take(EVENTS_PER_PAGE + 1)
+            .collect()
+    }
+
+    fn show(&self, reader: &mut EventBytes, side: Side, event: &Event) -> Result<Excerpt, Error> {
+        if self.text.is_empty() {
+            return excerpt::read(reader, side, event, excerpt::around(event, 0), Vec::new());
+        }
+        let mut starts = memmem::find_iter(reader.of(event)?, &self.text).peekable();
+        let offsets = excerpt::around(event, starts.peek().map_or(0, |&start| start as u32));
+        let marked = starts
+            .map(|start| [start as u32, (start + self.text.len() - 1) as u32])
+            .take_while(|[first, _]| *first < offsets.end)
+            .collect();
+        excerpt::read(reader, side, event, offsets, marked)
+    }
+}
+
+fn only(term: Term) -> Selector {
+    Selector { terms: vec![term] }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::echo;
+
+    /// Every page's events, and how many pages there were.
+    fn all_pages(recording: &Recording, mut search: Search, bytes: u64) -> (Vec<Excerpt>, usize) {
+        let (mut events, mut pages) = (Vec::new(), 1);
+        loop {
+            let page = search_within(recording, &search, bytes).unwrap();
+            events.extend(page.events);
+            let Some(Big(next)) = page.next else { return (events, pages) };
+            (search.start, pages) = (next, pages + 1);
+        }
+    }
+
+    #[test]
+    fn pages_miss_and_repeat_nothing_wherever_they_end() {
+        // Enough for three blocks of the index on each side.
+        let (count, text_of) = (600_000, |index| format!("<{index}>"));
+        let recording = echo((0..count).map(|index| (index % 3, text_of(index))));
+        for (text, times, channels) in [
+            ("", Range { first: 262_000, last: 262_400 }, Range::ALL),
+            ("777>", Range::ALL, Range::ALL),
+            ("777>", Range::ALL, Range::only(1)),
+            ("<599999", Range::ALL, Range::ALL),
+        ] {
+            let fits = |&index: &u32| {
+                times.contains(index.into())
+                    && channels.contains((index % 3).into())
+                    && text_of(index).contains(text)
+            };
+            let wanted =
+                Vec::from_iter((0..count).filter(fits).flat_map(|one| [Big(one.into()); 2]));
+            for bytes in [1, SEARCHED_BYTES_MAX] {
+                let (sides, text) = (vec![Side::Inputs, Side::Outputs], text.into());
+                let search = Search { sides, times, channels, text, start: 0 };
+                let (events, pages) = all_pages(&recording, search, bytes);
+                assert_eq!(Vec::from_iter(events.iter().map(|event| event.number)), wanted);
+                assert!(bytes > 1 || pages > 2, "the budget was never reached");
+            }
+        }
+    }
+
+    #[test]
+    fn a_long_event_is_shown_around_its_match() {
+        let recording = echo([(1, ".".repeat(3000) + "needle" + &".".repeat(1000))]);
+        let (sides, text) = (vec![Side::Outputs], "needle".into());
+        let wanted = Search { sides, times: Range::ALL, channels: Range::ALL, text, start: 0 };
+        let [found] = &search(&recording, &wanted).unwrap().events[..] else { panic!() };
+        assert_eq!(found.marked, [[3000, 3005]]);
+        let bytes = hex::decode(&found.hex).unwrap();
+        assert!(bytes[(3000 - found.offset) as usize..].starts_with(b"needle"));
+    }
+}

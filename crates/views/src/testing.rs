@@ -1,0 +1,23 @@
+//! Recordings and answers for this crate's tests.
+
+use contrail_machine::{Channel, Time};
+use contrail_query::{Row, canonical_text};
+use contrail_recording::{Message, Options, Recording, record_in_memory};
+
+use crate::{AnswerReader, Stop};
+
+/// A run that sends each text back on its channel, one every nanosecond.
+pub(crate) fn echo(texts: impl IntoIterator<Item = (u32, String)>) -> Recording {
+    let message = |(time, (channel, text)): (u64, (u32, String))| Message {
+        time: Time(time),
+        channel: Channel(channel),
+        bytes: text.into(),
+    };
+    let messages = (0..).zip(texts).map(message);
+    let elf = contrail_testkit::echo_elf(1 << 13);
+    record_in_memory(&elf, messages, &Options::default()).unwrap()
+}
+
+pub(crate) fn feed(reader: &mut impl AnswerReader, rows: &[Row]) -> Stop {
+    if canonical_text(rows).lines().all(|line| reader.take(line)) { Stop::End } else { Stop::Full }
+}
