@@ -1,19 +1,37 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: bundle build campaign cluster demo test lint simulate fuzz audit
+.PHONY: page openapi bundle build campaign cluster demo test lint simulate fuzz audit
 
 # Leaves the program at target/release/contrail.
-build:
+build: page
 	@scripts/set-up build
 	cargo build --release --locked --bin contrail
+
+# Builds the web page into web/dist, from where cargo takes it into the program.
+page: web/dist/index.html
+
+PAGE_SOURCES := $(shell find web/src web/public -type f ! -name schema.d.ts)
+web/dist/index.html: $(PAGE_SOURCES) web/index.html web/vite.config.ts docs/openapi.json web/node_modules
+	cd web && npm run --silent build
+
+# Node.js from elsewhere brings its own npm, with which Debian's would conflict.
+web/node_modules: web/package-lock.json
+	@command -v npm >/dev/null || scripts/set-up page
+	cd web && npm ci --silent
+	@touch $@
+
+# Run it after changing the API. The page's client is generated from this document.
+openapi:
+	UPDATE_OPENAPI=1 cargo test --locked -p contrail-node --test openapi
 
 # Records the routing server, and answers a backward and a forward query with no server.
 demo: build
 	@scripts/demo target/release/contrail target/demo
 
-test:
+test: page
 	@scripts/set-up build cluster test
 	cargo test --workspace --locked
+	cd web && npm test --silent
 
 # Starts a cluster on this machine, in cluster/, and asks it a question.
 cluster: build
@@ -26,10 +44,11 @@ bundle: build
 	cargo build --release --locked --bin contrail-checker --bin contrail-bench
 	scripts/bundle target/release/contrail bundle
 
-lint:
+lint: web/node_modules
 	@scripts/set-up build
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cd web && npm run --silent lint
 
 # The seeded simulation, on more seeds than `make test` gives it.
 SEEDS ?= 10000

@@ -1,0 +1,52 @@
+// The API, typed by `schema.d.ts`, which is generated from docs/openapi.json at every build.
+
+import createClient from "openapi-fetch";
+import type { components, paths } from "./schema";
+import { setToken, token } from "./token";
+
+export type Schemas = components["schemas"];
+export type Excerpt = Schemas["Excerpt"];
+export type Side = Schemas["EventSide"];
+export type QueryStatus = Schemas["QueryStatus"];
+export type Failure = Schemas["ApiError"];
+
+const RETRIES_MAX = 4;
+
+export const api = createClient<paths>();
+
+api.use({
+  onRequest({ request }) {
+    if (!request.headers.has("Authorization")) {
+      request.headers.set("Authorization", `Bearer ${token()}`);
+    }
+  },
+  onResponse({ request, response }) {
+    const wasCurrent = request.headers.get("Authorization") === `Bearer ${token()}`;
+    if (response.status === 401 && wasCurrent) setToken(null);
+  },
+});
+
+/** The body of a successful reply. Anything else is thrown, for `failureOf` to read. */
+export async function body<T>(call: Promise<{ data?: T; error?: unknown }>): Promise<T> {
+  const { data, error } = await call;
+  if (data === undefined) throw error ?? new Error("an empty reply");
+  return data;
+}
+
+/** A broken connection, or a proxy's own error page, counts as a node that is unavailable. */
+export function failureOf(thrown: unknown): Failure {
+  const isOurs = typeof thrown === "object" && thrown !== null && "code" in thrown;
+  return isOurs && typeof thrown.code === "string"
+    ? (thrown as Failure)
+    : { code: "unavailable", message: "the server does not answer" };
+}
+
+export const isPassing = (thrown: unknown) =>
+  ["busy", "unavailable"].includes(failureOf(thrown).code);
+
+/** Every request is safe to repeat. */
+export const retryPolicy = {
+  retry: (failures: number, thrown: unknown) => failures < RETRIES_MAX && isPassing(thrown),
+  retryDelay: (failures: number, thrown: unknown) =>
+    1000 * (failureOf(thrown).retry_after_seconds ?? 2 ** failures / 4),
+};

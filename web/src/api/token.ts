@@ -1,0 +1,22 @@
+// The user's token. It is kept for this origin alone, so that a link opens in a new tab without
+// asking again, and it is never part of a link that the page makes.
+
+import { useSyncExternalStore } from "react";
+
+const KEY = "contrail-token";
+
+export const token = () => localStorage.getItem(KEY);
+
+export function setToken(secret: string | null) {
+  if (secret === null) localStorage.removeItem(KEY);
+  else localStorage.setItem(KEY, secret);
+  // The browser tells only the other tabs.
+  window.dispatchEvent(new Event("storage"));
+}
+
+function subscribe(notify: () => void) {
+  window.addEventListener("storage", notify);
+  return () => window.removeEventListener("storage", notify);
+}
+
+export const useToken = () => useSyncExternalStore(subscribe, token);

@@ -1,0 +1,12 @@
+import type { Excerpt } from "../api/client";
+import { channelName, day, moment } from "../words";
+
+export const EventTitle = ({ event }: { event: Excerpt }) => (
+  <h3 className="event-title">
+    <span className={`side ${event.side}`}>
+      {event.side} {event.number}
+    </span>
+    <time title={`${day(event.time)}, UTC`}>{moment(event.time)}</time>
+    <span className="dim">{channelName(event.channel)}</span>
+  </h3>
+);

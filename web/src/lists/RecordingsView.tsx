@@ -1,0 +1,84 @@
+import { useQuery } from "@tanstack/react-query";
+import { adjust, link, useAddress } from "../address";
+import { api, body } from "../api/client";
+import { useKeys } from "../keys";
+import { Awaiting, Notice } from "../parts/Notice";
+import { digits, rough, size, wallClock } from "../words";
+
+export const useRecordings = () =>
+  useQuery({
+    queryKey: ["recordings"],
+    queryFn: () => body(api.GET("/v1/recordings")),
+    staleTime: 0,
+  });
+
+export function RecordingsView() {
+  const request = useRecordings();
+  const { text = "" } = useAddress().settings;
+  useKeys({ "/": () => document.querySelector("input")?.select() });
+  const all = request.data?.recordings;
+  const fitting = all?.filter(({ name, owner, id }) =>
+    `${name} ${owner} ${id}`.toLowerCase().includes(text.toLowerCase()),
+  );
+  return (
+    <main>
+      <title>Recordings · Contrail</title>
+      <div className="row">
+        <h1 className="grows">Recordings</h1>
+        <input
+          aria-label="Filter"
+          placeholder="Name, owner or ID"
+          size={30}
+          value={text}
+          onChange={({ target }) => adjust({ text: target.value })}
+        />
+      </div>
+      <Awaiting request={request} doing="Listing the recordings" />
+      {all?.length === 0 && (
+        <Notice title="There are no recordings yet">
+          Save one with <code>contrail upload FOLDER</code>, or make one to try with{" "}
+          <code>contrail generate routing --instructions 1e9 --upload demo</code>.
+        </Notice>
+      )}
+      {!!all?.length && !fitting?.length && (
+        <Notice title="No recording fits">Try a shorter part of its name.</Notice>
+      )}
+      {!!fitting?.length && (
+        <table className="panel">
+          <thead>
+            <tr>
+              <th>Name</th>
+              <th>ID</th>
+              <th>Owner</th>
+              <th>Uploaded</th>
+              <th className="number">Instructions</th>
+              <th className="number">Inputs</th>
+              <th className="number">Outputs</th>
+              <th className="number">Size</th>
+            </tr>
+          </thead>
+          <tbody>
+            {fitting
+              .toReversed()
+              .map(({ id, name, owner, uploaded_unix_seconds: uploaded, stored_bytes, facts }) => (
+                <tr key={id}>
+                  <td>
+                    <a href={link(`/recordings/${id}`)}>{name || "unnamed"}</a>
+                  </td>
+                  <td className="dim">
+                    <code>{id.slice(0, 12)}</code>
+                  </td>
+                  <td>{owner}</td>
+                  <td className="dim">{uploaded > 0 && wallClock(1000 * uploaded)}</td>
+                  <td className="number">{rough(facts.instructions)}</td>
+                  <td className="number">{digits(facts.inputs)}</td>
+                  <td className="number">{digits(facts.outputs)}</td>
+                  <td className="number">{size(stored_bytes)}</td>
+                </tr>
+              ))}
+          </tbody>
+        </table>
+      )}
+    </main>
+  );
+}

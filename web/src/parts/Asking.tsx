@@ -1,0 +1,67 @@
+// Submitting a query, from wherever it is asked, and going to its answer.
+
+import { useMutation } from "@tanstack/react-query";
+import { createContext, type ReactNode, useCallback, useContext } from "react";
+import { currentAddress, go, link } from "../address";
+import { api, body, isPassing } from "../api/client";
+import type { Question } from "../api/question";
+import { Problem, Working } from "./Notice";
+
+type Ask = (recording: string, query: Question) => void;
+type Submission = { recording: string; query: Question; key: string };
+
+const Context = createContext<Ask>(() => {});
+
+export const useAsk = () => useContext(Context);
+
+export function Asking({ children }: { children: ReactNode }) {
+  const { mutate, reset, variables, isPending, failureReason } = useMutation({
+    // All tries have one key, so they make one query.
+    mutationFn: ({ key, ...request }: Submission) =>
+      body(
+        api.POST("/v1/queries", { params: { header: { "Idempotency-Key": key } }, body: request }),
+      ),
+  });
+  const submit = useCallback(
+    (submission: Submission) =>
+      mutate(submission, {
+        onSuccess: ({ id }) => go(link(`/queries/${id}`, { hex: currentAddress().settings.hex })),
+      }),
+    [mutate],
+  );
+  const ask = useCallback<Ask>(
+    (recording, query) => submit({ recording, query, key: crypto.randomUUID() }),
+    [submit],
+  );
+  const actions = isPending ? (
+    <Working>Trying again</Working>
+  ) : (
+    <>
+      {variables && isPassing(failureReason) && (
+        <button type="button" className="primary" onClick={() => submit(variables)}>
+          Try again
+        </button>
+      )}
+      <a href={link("/queries", { state: "running" })} onClick={reset}>
+        Running queries
+      </a>
+      <button type="button" className="quiet" onClick={reset}>
+        Dismiss
+      </button>
+    </>
+  );
+  return (
+    <Context value={ask}>
+      {children}
+      {(isPending || failureReason) && (
+        <div className="toast">
+          {failureReason ? (
+            <Problem thrown={failureReason} actions={actions} />
+          ) : (
+            <Working>Asking</Working>
+          )}
+        </div>
+      )}
+    </Context>
+  );
+}

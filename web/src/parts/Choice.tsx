@@ -1,0 +1,37 @@
+import { POLICIES, type Policy } from "../api/question";
+
+type Props<T> = {
+  label: string;
+  options: readonly T[];
+  value: T;
+  hints?: Record<string, string>;
+  onChange: (value: T) => void;
+};
+
+export function Choice<T extends string>({ label, options, value, hints, onChange }: Props<T>) {
+  return (
+    <fieldset className="choice" aria-label={label}>
+      {options.map((option) => (
+        <button
+          key={option}
+          type="button"
+          title={hints?.[option]}
+          aria-pressed={option === value}
+          onClick={() => option !== value && onChange(option)}
+        >
+          {option}
+        </button>
+      ))}
+    </fieldset>
+  );
+}
+
+export const POLICY_HINTS: Record<Policy, string> = {
+  copy: "Follows only bytes that were moved unchanged.",
+  data: "Follows copies and arithmetic.",
+  index: "Also follows table look-ups. It is slower, and finds far more.",
+};
+
+export const PolicyChoice = (props: Pick<Props<Policy>, "value" | "onChange">) => (
+  <Choice label="Policy" options={POLICIES} hints={POLICY_HINTS} {...props} />
+);

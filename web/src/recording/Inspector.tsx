@@ -1,0 +1,140 @@
+// The chosen event, and the questions that can be asked about it or about the time in view.
+
+import { useQuery } from "@tanstack/react-query";
+import { adjust, link, pair, useAddress, whole } from "../address";
+import { api, body, type Excerpt, type Side } from "../api/client";
+import { aboutBytes, aboutEvents, POLICIES, type Policy } from "../api/question";
+import { Bytes } from "../bytes/Bytes";
+import { EventTitle } from "../bytes/EventTitle";
+import { describe, keyOf, type Offsets, offsetsIn, selectionKeys, shown } from "../bytes/selection";
+import { useKeys } from "../keys";
+import { useAsk } from "../parts/Asking";
+import { POLICY_HINTS, PolicyChoice } from "../parts/Choice";
+import { Awaiting } from "../parts/Notice";
+import { counted, digits, MILLISECOND } from "../words";
+import { sideIn, termIn } from "./filter";
+
+const CONTEXT = 1000n * MILLISECOND;
+
+/** The recording's view of the moments around an event, on its channel. */
+export function inContext(recording: string, event: Excerpt): string {
+  const time = BigInt(event.time);
+  const from = `${time > CONTEXT ? time - CONTEXT : 0n}`;
+  const place = { event: keyOf(event), offset: event.offset ? `${event.offset}` : "" };
+  return link(`/recordings/${recording}`, { from, channel: `${event.channel}`, ...place });
+}
+
+export function Inspector({ id }: { id: string }) {
+  const { settings } = useAddress();
+  const [kind, written] = settings.event?.split("-") ?? [];
+  const [side, number] = [sideIn(kind), whole(written)];
+  const policy = POLICIES.find((one) => one === settings.policy) ?? "data";
+  return (
+    <aside className="panel inspector" aria-label="Event">
+      {side && number ? (
+        <Chosen id={id} side={side} number={number} policy={policy} />
+      ) : (
+        <InView id={id} policy={policy} />
+      )}
+      <div className="row">
+        <PolicyChoice value={policy} onChange={(next) => adjust({ policy: next })} />
+        <span className="dim">{POLICY_HINTS[policy]}</span>
+      </div>
+    </aside>
+  );
+}
+
+function InView({ id, policy }: { id: string; policy: Policy }) {
+  const [ask, term] = [useAsk(), termIn(useAddress().settings)];
+  return (
+    <>
+      <div className="grows guide">
+        <h3>Start from what looks wrong</h3>
+        <ol>
+          <li>Find the event, by its text or its time.</li>
+          <li>Select the bytes that puzzle you.</li>
+          <li>Ask where they came from, or what they touched.</li>
+        </ol>
+      </div>
+      <p className="dim">
+        Or ask about all the events of this time and channel, whatever their text.
+      </p>
+      <div className="row">
+        <button type="button" onClick={() => ask(id, aboutEvents("output", term, policy))}>
+          Where did the outputs come from?
+        </button>
+        <button type="button" onClick={() => ask(id, aboutEvents("input", term, policy))}>
+          What did the inputs touch?
+        </button>
+      </div>
+    </>
+  );
+}
+
+type ChosenProps = { id: string; side: Side; number: string; policy: Policy };
+
+function Chosen({ id, side, number, policy }: ChosenProps) {
+  const offset = Number(whole(useAddress().settings.offset) ?? 0);
+  const params = { path: { id, side, number }, query: { offset } };
+  const request = useQuery({
+    queryKey: ["event", params],
+    queryFn: ({ signal }) =>
+      body(api.GET("/v1/recordings/{id}/events/{side}/{number}", { params, signal })),
+  });
+  if (request.data) return <Opened id={id} event={request.data} policy={policy} />;
+  return (
+    <div className="grows">
+      <Awaiting request={request} doing="Reading the event" />
+    </div>
+  );
+}
+
+function Opened({ id, event, policy }: { id: string; event: Excerpt; policy: Policy }) {
+  const [ask, { settings }] = [useAsk(), useAddress()];
+  const selection = offsetsIn(pair(settings.bytes));
+  const select = (offsets: Offsets) => adjust({ bytes: offsets.join("-") });
+  const asked = selection ?? [0, event.length - 1];
+  const submit = () => ask(id, aboutBytes(event, [asked], policy));
+  const close = () => adjust({ event: "", offset: "", bytes: "" });
+  useKeys({
+    ...selectionKeys(event, selection, select),
+    a: submit,
+    Escape: selection ? () => adjust({ bytes: "" }) : close,
+  });
+  const [first, last] = shown(event);
+  const subject = selection ? describe(selection) : `this ${event.side}`;
+  return (
+    <>
+      <div className="row">
+        <EventTitle event={event} />
+        <a href={inContext(id, event)}>In context</a>
+        <button type="button" className="quiet" onClick={close}>
+          Close
+        </button>
+      </div>
+      <div className="scrolls grows well">
+        <Bytes excerpt={event} isHex={!!settings.hex} selection={selection} onSelect={select} />
+      </div>
+      <p className="row dim">
+        <span className="grows">
+          {counted(event.length, "byte")}, at instruction {digits(event.instruction)}.{" "}
+          {!selection && "Click a word, or drag over bytes."}
+        </span>
+        {first > 0 && (
+          <button type="button" className="quiet" onClick={() => adjust({ offset: "" })}>
+            From the start
+          </button>
+        )}
+        {last + 1 < event.length && (
+          <button type="button" className="quiet" onClick={() => adjust({ offset: `${last + 1}` })}>
+            Later bytes
+          </button>
+        )}
+      </p>
+      <button type="button" className="primary" onClick={submit}>
+        {event.side === "output" ? `Where did ${subject} come from?` : `What did ${subject} touch?`}
+        <kbd>a</kbd>
+      </button>
+    </>
+  );
+}

@@ -1,0 +1,44 @@
+// Which events the list shows, as its link says.
+
+import { pair, type Settings, whole } from "../address";
+import type { Side } from "../api/client";
+import { type Term, UNBOUNDED } from "../api/question";
+import { hexOf } from "../bytes/selection";
+import { CLOCK_CHANNEL, RANDOM_CHANNEL } from "../words";
+
+export const sideIn = (setting?: string): Side | undefined =>
+  setting === "input" || setting === "output" ? setting : undefined;
+
+export function channelsIn(setting?: string): [string, string] | undefined {
+  const named = { clock: CLOCK_CHANNEL, random: RANDOM_CHANNEL }[setting?.trim() ?? ""];
+  return pair(String(named ?? setting));
+}
+
+/** The bytes that a text stands for, in hex. It may have the escapes that the page itself shows. */
+function encode(text: string): string {
+  const escapes: Record<string, string> = { "\\n": "0a", "\\r": "0d", "\\t": "09", "\\\\": "5c" };
+  const plain = (part: string) => Array.from(new TextEncoder().encode(part), hexOf).join("");
+  const parts = text.split(/(\\x[0-9a-fA-F]{2}|\\[nrt\\])/);
+  return parts
+    .map((part, index) => (index % 2 ? (escapes[part] ?? part.slice(2)) : plain(part)))
+    .join("");
+}
+
+/** Clock readings and random bytes would be half the list, so they show only when named. */
+export function searchIn({ text, side, channel, from, to }: Settings) {
+  const [first, last] = channelsIn(channel) ?? [0, RANDOM_CHANNEL - 1];
+  return {
+    contains: encode(text ?? "") || undefined,
+    side: sideIn(side),
+    from: whole(from),
+    to: whole(to),
+    first_channel: Number(first),
+    last_channel: Number(last),
+  };
+}
+
+export function termIn(settings: Settings): Term {
+  const [from, to] = [whole(settings.from), whole(settings.to)];
+  const time: Term["time"] = from || to ? [from ?? "0", to ?? UNBOUNDED] : undefined;
+  return { time, channels: channelsIn(settings.channel) };
+}

@@ -1,0 +1,150 @@
+// The page as a cluster's nodes serve it.
+
+import { expect, type Page } from "@playwright/test";
+import {
+  button,
+  byte,
+  drag,
+  expectSpelled,
+  PARCEL_BYTES,
+  PARCELS,
+  photograph,
+  region,
+  search,
+  test,
+} from "./harness";
+
+async function signIn(page: Page, token: string) {
+  await page.getByLabel("Your token").fill(token);
+  await page.keyboard.press("Enter");
+}
+
+test("a wrong reply leads to its cause, and a colleague sees the same", async ({
+  page,
+  cluster,
+}) => {
+  await cluster.contrail("generate", "routing", "--instructions", "1e9", "--upload", "morning");
+  await page.goto(`${cluster.urls[0]}`);
+  await signIn(page, "a guess");
+  await expect(page.getByRole("alert")).toContainText("unknown or revoked");
+  await signIn(page, cluster.token);
+  await page.getByRole("link", { name: "morning" }).click();
+
+  await test.step("search", async () => {
+    await search(page, { text: "via 1 2 3 4\\n", channel: "100", from: "11:00" });
+    await expect(region(page, "Events")).toContainText("1 event in all");
+    await region(page, "Events").getByText("ROUTE seconds=36455").click();
+    await byte(region(page, "Event"), 16).click();
+    await expectSpelled(region(page, "Event"), "selected", "36455");
+    await photograph(page, "search");
+  });
+
+  const [inputs, outputs] = [region(page, "inputs"), region(page, "outputs")];
+  const report = inputs.getByRole("article").filter({ hasText: "heavy traffic" });
+  await test.step("query", async () => {
+    await button(page, /Where did bytes 14–18 come from/).click();
+    await expect(region(page, "Picture")).toContainText("3 inputs");
+    await expectSpelled(outputs, "marked", "36455");
+    await expectSpelled(report, "marked", "36200");
+    await byte(report, 12).hover();
+    await expectSpelled(outputs, "lit", "36455");
+    await byte(report, 0).hover();
+    await expectSpelled(outputs, "lit", "");
+  });
+
+  const steps = region(page, "Path").locator(".step");
+  await test.step("explain", async () => {
+    await byte(report, 12).click();
+    await button(report, "Path").click();
+    await expect(steps.first()).toContainText("read the input");
+    await expect(steps.last()).toContainText("sent the output");
+    await expect(region(page, "Path")).toContainText(/lay for 4 h/);
+    await photograph(page, "answer");
+  });
+
+  await test.step("the link works on another node, where there is no token yet", async () => {
+    await button(page, "Copy link").click();
+    const link = await page.evaluate(() => navigator.clipboard.readText());
+    expect(link).not.toContain(cluster.token);
+    await page.goto(link.replace(`${cluster.urls[0]}`, `${cluster.urls[1]}`));
+    await signIn(page, cluster.token);
+    await expectSpelled(report, "selected", "36200");
+    await expect(steps.last()).toContainText("sent the output");
+  });
+
+  await test.step("follow-up", async () => {
+    await button(report, "What did it touch?").click();
+    await expect(page.getByRole("heading", { level: 1 })).toContainText(
+      /What did bytes 12–16 of input/,
+    );
+    await expect(outputs).toContainText("ROUTE seconds=36455");
+    await page.goBack();
+    await expect(steps.last()).toContainText("sent the output");
+  });
+
+  await test.step("the cluster", async () => {
+    await page.keyboard.press("3");
+    await expect(region(page, "Nodes").getByText(/\d of 2/)).toHaveCount(3);
+    await expect(region(page, "Queries")).toContainText(/Where did bytes 14–18.*marta.*done/);
+    await photograph(page, "cluster");
+  });
+});
+
+test("three million results stream, page and narrow", async ({ page, cluster, echo }) => {
+  const recording = await cluster.contrail("upload", echo);
+  const [inputs, outputs] = [region(page, "inputs"), region(page, "outputs")];
+  const replies: Promise<number>[] = [];
+  page.on("requestfinished", (request) => {
+    if (request.url().includes("/v1/"))
+      replies.push(request.sizes().then((sizes) => sizes.responseBodySize));
+  });
+  await page.goto(`${cluster.urls[0]}/#/recordings/${recording}?channel=10-12`);
+  await signIn(page, cluster.token);
+  await button(page, "Where did the outputs come from?").click();
+  await expect(page.getByText("30,000 rows")).toBeVisible();
+  await button(page, "byte").click();
+  await expect(
+    page.getByText(`${(PARCELS * PARCEL_BYTES).toLocaleString("en-US")} rows`),
+  ).toBeVisible();
+  await expect(region(page, "Picture")).toContainText("30,000 inputs30,000 outputs");
+  await expect(outputs).toContainText("parcel P0 ");
+
+  // An answer of this size cannot be finished while the store stalls, so the query stays running
+  // for as long as the test likes. All that it needs to read has just been cached.
+  await test.step("while it runs", async () => {
+    await cluster.signal("gateway", "SIGSTOP");
+    try {
+      await button(page, "Edit").click();
+      await button(page, "Ask").click();
+      const progress = region(page, "Progress");
+      for (const name of ["Replay", "Backward pass", "Forward pass"]) {
+        await expect(progress.getByRole("img", { name })).toContainText(/instructions on node-\d/);
+      }
+      await expect(progress).toContainText(/[1-9]\d* reused/);
+      await expect(outputs).toContainText("parcel P0 ");
+      await button(page, "Cancel").click();
+      await expect(page.getByRole("alert")).toContainText("cancelled by marta");
+    } finally {
+      await cluster.signal("gateway", "SIGCONT");
+    }
+    await page.goBack();
+  });
+
+  const lane = region(page, "Picture").locator(".lane.output").first();
+  await test.step("paging", async () => {
+    await outputs.getByRole("link", { name: "Next outputs" }).click();
+    await expect(inputs.getByRole("article").first()).toContainText("parcel P25 ");
+    await drag(lane, 0.998, 0.998);
+    await expect(outputs.getByRole("article").first()).toContainText(/parcel P298\d\d /);
+    await byte(outputs, 3).hover();
+    await expectSpelled(inputs, "lit", "c");
+  });
+
+  // What keeps the page quick on any machine is that little ever reaches it.
+  expect(Math.max(...(await Promise.all(replies)))).toBeLessThan(500_000);
+  expect(await page.locator("*").count()).toBeLessThan(10_000);
+
+  await drag(lane, 0.25, 0.5);
+  await expect(page.getByRole("heading", { level: 1 })).toContainText("on channel 10 from 06:12");
+  await expect(region(page, "Picture")).toContainText(/2,[45]\d\d outputs/);
+});

@@ -1,0 +1,157 @@
+// Real servers for the tests, and a page that fails its test if it breaks a rule.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+import { test as base, expect, type Locator, type Page } from "@playwright/test";
+
+const PROGRAM = process.env.CONTRAIL ?? resolve("../target/debug/contrail");
+
+export const HOSTILE =
+  '<img src=x onerror="document.title=1"></span><script>alert(1)</script>\u202e\0';
+export const [PARCELS, PARCEL_BYTES] = [30_000, 100];
+
+const run = async (program: string, ...words: string[]) =>
+  (await promisify(execFile)(program, words)).stdout.trim();
+
+/** A hostile message, one for the table, and then three million bytes of parcels. */
+async function recordEcho(folder: string): Promise<string> {
+  const message = (index: number, channel: number, text: string) => {
+    const [head, bytes] = [Buffer.alloc(16), Buffer.from(text)];
+    head.writeBigUInt64LE(BigInt(Date.UTC(2026, 2, 2, 6) + 100 * index) * 1_000_000n);
+    head.writeUInt32LE(channel, 8);
+    head.writeUInt32LE(bytes.length, 12);
+    return Buffer.concat([head, bytes]);
+  };
+  const parcel = (_: unknown, index: number) =>
+    message(index, 10 + (index % 3), `parcel P${index} `.padEnd(PARCEL_BYTES, "."));
+  const first = [Buffer.from("TRAFFIC1"), message(0, 1, HOSTILE), message(0, 2, "looked up")];
+  const [traffic, guest, recording] = [
+    join(folder, "traffic"),
+    join(folder, "guest"),
+    join(folder, "echo"),
+  ];
+  await writeFile(traffic, Buffer.concat([...first, ...Array.from({ length: PARCELS }, parcel)]));
+  await run("../guests/kit/build", "-o", guest, "tests/echo.c");
+  await run(PROGRAM, "record", guest, "--traffic", traffic, "--out", recording);
+  return recording;
+}
+
+type Cluster = {
+  urls: string[];
+  token: string;
+  /** Runs `contrail` against it, and gives what that printed. */
+  contrail: (...words: string[]) => Promise<string>;
+  signal: (role: string, signal: NodeJS.Signals) => Promise<void>;
+};
+
+type Servers = { folder: string; echo: string; cluster: Cluster; uiLink: string };
+
+const forWorker = { scope: "worker", timeout: 600_000 } as const;
+
+export const test = base.extend<object, Servers>({
+  folder: [
+    // biome-ignore lint/correctness/noEmptyPattern: Playwright reads a fixture's needs from the pattern.
+    async ({}, use) => {
+      const folder = await mkdtemp(join(tmpdir(), "contrail-page-"));
+      await use(folder);
+      await rm(folder, { recursive: true });
+    },
+    forWorker,
+  ],
+  echo: [async ({ folder }, use) => use(await recordEcho(folder)), forWorker],
+
+  cluster: [
+    async ({ folder }, use) => {
+      const [home, settings] = [join(folder, "cluster"), join(folder, "cluster/client.toml")];
+      const operate = (...words: string[]) => run(PROGRAM, "cluster", ...words, "--dir", home);
+      const signal: Cluster["signal"] = async (role, signal) => {
+        for (const one of JSON.parse(await operate("status", "--json")).processes) {
+          if (one.role === role) process.kill(one.pid, signal);
+        }
+      };
+      try {
+        await operate("up", "--nodes", "3", "--cores-per-node", "2");
+        const administer = (...words: string[]) => run(PROGRAM, ...words, "--cluster", settings);
+        const urls = (await readFile(settings, "utf8")).match(/https:[^"]+/g) ?? [];
+        await use({
+          urls,
+          token: await administer("token", "issue", "marta"),
+          contrail: administer,
+          signal,
+        });
+      } finally {
+        await operate("down");
+      }
+    },
+    forWorker,
+  ],
+
+  uiLink: [
+    async ({ echo }, use) => {
+      const server = spawn(PROGRAM, ["ui", echo, "--jobs", "2"], {
+        stdio: ["ignore", "pipe", "inherit"],
+      });
+      const exit = once(server, "exit");
+      const { value: link } = await createInterface(server.stdout)[Symbol.asyncIterator]().next();
+      await use(link);
+      server.kill("SIGINT");
+      expect(await exit).toEqual([0, null]);
+    },
+    forWorker,
+  ],
+
+  page: async ({ page }, use) => {
+    const faults: string[] = [];
+    page.on("pageerror", (error) => faults.push(String(error)));
+    page.on("console", (line) => {
+      // The browser logs every refusal by the API, and the tests provoke some.
+      if (line.type() === "error" && !line.text().startsWith("Failed to load"))
+        faults.push(line.text());
+    });
+    page.on("request", (request) => {
+      const isForeign = new URL(request.url()).origin !== new URL(page.url()).origin;
+      if (isForeign && !request.isNavigationRequest()) faults.push(`it loaded ${request.url()}`);
+    });
+    await use(page);
+    expect(faults).toEqual([]);
+  },
+});
+
+export const region = (page: Page, name: string) => page.getByLabel(name, { exact: true });
+
+export const button = (within: Page | Locator, name: string | RegExp) =>
+  within.getByRole("button", { name, exact: true });
+
+export const byte = (within: Locator, offset: number) =>
+  within.locator(`[data-offset="${offset}"]`).first();
+
+/** Waits until the bytes that look a certain way spell a text. */
+export const expectSpelled = (within: Locator, look: "marked" | "lit" | "selected", text: string) =>
+  expect.poll(async () => (await within.locator(`.${look}`).allTextContents()).join("")).toBe(text);
+
+export async function search(page: Page, fields: Record<string, string>) {
+  const form = page.getByRole("form", { name: "Search" });
+  for (const [name, text] of Object.entries(fields))
+    await form.locator(`[name=${name}]`).fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/** Drags between two places, each a part of the element's width. */
+export async function drag(element: Locator, from: number, to: number) {
+  const { width = 0, height = 0 } = (await element.boundingBox()) ?? {};
+  await element.hover({ position: { x: from * width, y: height / 2 } });
+  await element.page().mouse.down();
+  await element.hover({ position: { x: to * width, y: height / 2 } });
+  await element.page().mouse.up();
+}
+
+/** With SCREENSHOTS set to a folder, the tests leave the documents' pictures there. */
+export async function photograph(page: Page, name: string) {
+  const folder = process.env.SCREENSHOTS;
+  if (folder) await page.screenshot({ path: join(folder, `${name}.png`), animations: "disabled" });
+}

@@ -1,0 +1,104 @@
+// The page as `contrail ui` serves it.
+
+import { get } from "node:http";
+import { expect } from "@playwright/test";
+import { button, byte, drag, expectSpelled, HOSTILE, region, search, test } from "./harness";
+
+test.beforeEach(async ({ page, uiLink }) => {
+  await page.goto(uiLink);
+  await expect(region(page, "Events")).toContainText("parcel P0 ");
+});
+
+test("the keyboard alone leads from a search to a path", async ({ page }) => {
+  expect(page.url()).not.toContain("token");
+  await page.keyboard.press("/");
+  await page.keyboard.type("P29999 \n");
+  await expect(region(page, "Events")).toContainText("2 events in all");
+  await page.keyboard.type("jj");
+  await expect(region(page, "Event")).toContainText("output 30001");
+  await page.keyboard.type("wwH");
+  await expectSpelled(region(page, "Event"), "selected", "P2999");
+  await page.keyboard.press("a");
+  await expectSpelled(region(page, "inputs"), "marked", "P2999");
+  await page.keyboard.type("jp");
+  await expect(region(page, "Path")).toContainText(/read the input.*sent the output/);
+});
+
+test("the timeline zooms, and the search follows it", async ({ page }) => {
+  const timeline = region(page, "Timeline");
+  await expect(timeline).toContainText("30,002 inputs");
+  await drag(timeline.locator(".plot"), 0.5, 0.6);
+  await page.mouse.move(0, 0);
+  await expect(timeline).toContainText(/(2,9|3,0)\d\d inputs/);
+  await expect(region(page, "Events").getByRole("row").nth(1)).toContainText(
+    /parcel P1(49|50)\d\d /,
+  );
+  await search(page, { text: "parcel P7 " });
+  await page.getByRole("link", { name: "Search the whole run" }).click();
+  await expect(region(page, "Events")).toContainText("2 events in all");
+  await search(page, { from: "noon" });
+  await expect(page.getByRole("alert")).toContainText("Write a time as");
+});
+
+test("a guest's bytes are only ever text", async ({ page }) => {
+  await region(page, "Events").getByText("<img").first().click();
+  const event = region(page, "Event");
+  await expect(event).toContainText(HOSTILE.replace("\u202e\0", "\\xe2\\x80\\xae\\x00"));
+  await expect(page.locator("main img, main script")).toHaveCount(0);
+  await button(page, "hex").click();
+  await byte(event, 0).hover();
+  await page.mouse.down();
+  await byte(event, 2).hover();
+  await page.mouse.up();
+  await expectSpelled(event, "selected", "3c696d<im");
+});
+
+test("an empty answer points to the policy that finds the flow", async ({ page }) => {
+  await button(page, "output 1").click();
+  await button(page, /Where did this output come from/).click();
+  await expect(page.getByText("A table look-up hides a flow from data")).toBeVisible();
+  await button(page, "Ask again under index").click();
+  await expectSpelled(region(page, "inputs"), "marked", "looked up");
+});
+
+test("a refused query is sent again under the same key, and a bad one is explained", async ({
+  page,
+}) => {
+  const keys = new Set<string | undefined>();
+  let isBusy = true;
+  await page.route("**/v1/queries", (route) => {
+    keys.add(route.request().headers()["idempotency-key"]);
+    const json = { code: "busy", message: "the cluster is busy", retry_after_seconds: 0 };
+    return isBusy ? route.fulfill({ status: 429, json }) : route.continue();
+  });
+  await button(page, "What did the inputs touch?").click();
+  await expect(button(page, "Try again")).toBeVisible();
+  await expect(page.getByRole("alert")).toContainText("Nothing was started");
+  isBusy = false;
+  await button(page, "Try again").click();
+  await expect(page.getByText("30,001 rows")).toBeVisible();
+  expect(keys.size).toBe(1);
+
+  await button(page, "Edit").click();
+  await region(page, "Query").fill('{"sinks": [{"time": [18446744073709551615, 1]}]}');
+  await button(page, "Ask").click();
+  await expect(page.getByRole("alert")).toContainText(/not valid.*18446744073709551615/);
+  await page.goto(page.url().replace(/queries\/.*/, "queries/0123"));
+  await expect(page.getByText("There is no such query")).toBeVisible();
+});
+
+test("only its own page gets in", async ({ uiLink, request }) => {
+  const { origin, port } = new URL(uiLink);
+  const status = (headers: Record<string, string>) =>
+    new Promise((resolve) =>
+      get(`${origin}/v1/recordings`, { headers }, (reply) => resolve(reply.resume().statusCode)),
+    );
+  const authorization = `Bearer ${uiLink.split("token=")[1]}`;
+  expect(await status({ authorization })).toBe(200);
+  expect(await status({ authorization: "Bearer guess" })).toBe(401);
+  expect(await status({ authorization, host: `rebound.example:${port}` })).toBe(403);
+  expect(await status({ authorization, origin: "http://127.0.0.1:1" })).toBe(403);
+  const policy = (await request.get(origin)).headers()["content-security-policy"];
+  expect(policy).toContain("default-src 'none'");
+  expect(policy).not.toContain("unsafe");
+});
