@@ -38,13 +38,14 @@ pub(crate) struct Packer {
     /// What lies past `len` is room to write in.
     bytes: Vec<u8>,
     len: usize,
-    /// By the hash of a shape, where one with that hash starts.
-    shapes: Vec<u32>,
+    /// By the low bits of a shape's hash, the high bits and where the shape starts.
+    shapes: Vec<[u32; 2]>,
 }
 
-/// Kept from one use to the next, because fresh memory costs more than the work.
+/// A counting sort of (key, item) pairs. It is kept from one use to the next, because fresh memory
+/// costs more than the work.
 #[derive(Default)]
-pub(crate) struct Workspace {
+pub(crate) struct Sorter {
     bounds: Vec<u32>,
     items: Vec<u32>,
 }
@@ -66,7 +67,7 @@ const MOST_TABLE_BYTES: usize = 1 + (GROUP + 1) * size_of::<u32>();
 /// Everything is read and written this many bytes at a time, so as many follow the last table.
 const SLACK: usize = size_of::<u64>();
 /// Few enough to stay in the processor's cache.
-const MOST_SHAPES_KNOWN: usize = 1 << 16;
+const MOST_SHAPES_KNOWN: usize = 1 << 15;
 
 impl Adjacency {
     #[inline]
@@ -132,35 +133,8 @@ impl Packer {
             groups: Vec::with_capacity(groups),
             bytes: Vec::with_capacity(items * MOST_ITEM_BYTES + tables + SLACK),
             len: 0,
-            shapes: vec![0; groups.next_power_of_two().min(MOST_SHAPES_KNOWN)],
+            shapes: vec![[0; 2]; groups.next_power_of_two().min(MOST_SHAPES_KNOWN)],
         }
-    }
-
-    /// Adds the lists of `keys`, which are whole groups, by a counting sort of (key, item) pairs.
-    #[inline]
-    pub(crate) fn gather(
-        &mut self,
-        keys: Range<u32>,
-        pairs: impl Iterator<Item = (u32, u32)> + Clone,
-        workspace: &mut Workspace,
-    ) {
-        if keys.is_empty() {
-            return;
-        }
-        let Workspace { bounds, items } = workspace;
-        bounds.clear();
-        bounds.resize(keys.len() + 1, 0);
-        let cursors = &mut bounds[1..];
-        pairs.clone().for_each(|(key, _)| cursors[(key - keys.start) as usize] += 1);
-        let len = start_cursors(cursors);
-        items.resize(items.len().max(len), 0);
-        let items = &mut items[..];
-        pairs.for_each(|(key, item)| {
-            let cursor = &mut cursors[(key - keys.start) as usize];
-            items[*cursor as usize] = item;
-            *cursor += 1;
-        });
-        self.extend(keys.start, bounds, items);
     }
 
     /// Adds whole groups from `first_key` on. List `n` is `items[bounds[n]..bounds[n + 1]]`.
@@ -230,13 +204,58 @@ impl Packer {
     /// Returns where a copy starts of the `len` bytes that have just been written.
     fn keep_shape(&mut self, len: usize) -> usize {
         let (kept, written) = self.bytes.split_at(self.len);
-        let slot = FxBuildHasher.hash_one(&written[..len]) as usize & (self.shapes.len() - 1);
-        let start = &mut self.shapes[slot];
-        if !kept[*start as usize..].starts_with(&written[..len]) {
-            *start = self.len as u32;
+        let (written, hash) = (&written[..len], FxBuildHasher.hash_one(&written[..len]));
+        let (slot, high) = (hash as usize & (self.shapes.len() - 1), (hash >> 32) as u32);
+        let [known, start] = &mut self.shapes[slot];
+        if *known != high || !kept[*start as usize..].starts_with(written) {
+            (*known, *start) = (high, self.len as u32);
             self.len += len;
         }
         *start as usize
+    }
+}
+
+impl Sorter {
+    /// Adds the lists of `keys`, which are whole groups, to `packer`.
+    #[inline]
+    pub(crate) fn sort(
+        &mut self,
+        keys: Range<u32>,
+        pairs: impl Iterator<Item = (u32, u32)> + Clone,
+        packer: &mut Packer,
+    ) {
+        if !keys.is_empty() {
+            let counts = self.counts(keys.len());
+            pairs.clone().for_each(|(key, _)| counts[(key - keys.start) as usize] += 1);
+            self.place(keys.start, pairs, packer);
+        }
+    }
+
+    /// The first half of a sort: zeros, in which to count the pairs of each key.
+    pub(crate) fn counts(&mut self, keys: usize) -> &mut [u32] {
+        self.bounds.clear();
+        self.bounds.resize(keys + 1, 0);
+        &mut self.bounds[1..]
+    }
+
+    /// The second half.
+    #[inline]
+    pub(crate) fn place(
+        &mut self,
+        first_key: u32,
+        pairs: impl Iterator<Item = (u32, u32)>,
+        packer: &mut Packer,
+    ) {
+        let cursors = &mut self.bounds[1..];
+        let len = start_cursors(cursors);
+        self.items.resize(self.items.len().max(len), 0);
+        let items = &mut self.items[..];
+        pairs.for_each(move |(key, item)| {
+            let cursor = &mut cursors[(key - first_key) as usize];
+            items[*cursor as usize] = item;
+            *cursor += 1;
+        });
+        packer.extend(first_key, &self.bounds, &self.items);
     }
 }
 
@@ -288,7 +307,7 @@ mod tests {
         let pairs: Vec<_> =
             (0..keys).flat_map(|key| list(key).into_iter().map(move |item| (key, item))).collect();
         let mut packer = Packer::new(keys as usize, pairs.len());
-        packer.gather(0..keys, pairs.into_iter(), &mut Workspace::default());
+        Sorter::default().sort(0..keys, pairs.into_iter(), &mut packer);
         let packed = packer.finish(keys as usize);
         for key in 0..keys {
             assert_eq!(packed.of(key).collect::<Vec<_>>(), list(key), "key {key}");

@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use contrail_machine::{EventNumber, Position, Span};
 
-use crate::{Adjacency, Events, Ports, Summary, pages};
+use crate::{Adjacency, Events, Ports, Reaches, Summary, pages};
 
 impl Summary {
     pub fn memory_bytes(&self) -> usize {
@@ -43,7 +43,7 @@ impl Summary {
             exits: reader.ports()?,
             inputs: reader.ports()?,
             outputs: reader.ports()?,
-            reach: reader.column()?,
+            reach: Reaches(reader.column()?),
             written: reader.column()?,
             input_events: reader.events(inputs)?,
             output_events: reader.events(outputs)?,
@@ -60,7 +60,7 @@ impl Summary {
             columns.push(cast_slice(&ports.ports));
             columns.extend(lists(&ports.by_block));
         }
-        columns.push(cast_slice(&self.reach));
+        columns.push(cast_slice(&self.reach.0));
         columns.push(cast_slice(&self.written));
         columns.push(cast_slice(&self.input_events.entries));
         columns.push(cast_slice(&self.output_events.entries));

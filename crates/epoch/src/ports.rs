@@ -6,7 +6,8 @@ use bytemuck::{Pod, Zeroable};
 
 use crate::{
     Adjacency, Vertex,
-    adjacency::{GROUP, Packer, Workspace},
+    adjacency::{GROUP, Packer, Sorter},
+    prefetch::STEPS_AHEAD,
     seal::BUCKET_TAGS,
     tag::Tag,
 };
@@ -53,12 +54,12 @@ impl Ports {
         self.by_block.of(block)
     }
 
-    pub(crate) fn index(mut ports: Vec<Port>, vertices: usize, workspace: &mut Workspace) -> Ports {
+    pub(crate) fn index(mut ports: Vec<Port>, vertices: usize, sorter: &mut Sorter) -> Ports {
         ports.shrink_to_fit();
         let pairs = ports.iter().map(|port| port.vertex.0 / BLOCK).zip(0..);
         let blocks = (vertices / BLOCK as usize).next_multiple_of(GROUP);
         let mut packer = Packer::new(blocks, ports.len());
-        packer.gather(0..blocks as u32, pairs, workspace);
+        sorter.sort(0..blocks as u32, pairs, &mut packer);
         Ports { ports, by_block: packer.finish(blocks) }
     }
 }
@@ -135,16 +136,21 @@ impl Port {
         });
     }
 
-    /// Cuts ports wherever they leave a block, and joins those that have become consecutive.
-    pub(crate) fn within_blocks(mut ports: Vec<Port>) -> Vec<Port> {
-        let cuts = |port: &Port| (port.vertices().end - 1) / BLOCK - port.vertex.0 / BLOCK;
-        let room = ports.iter().map(cuts).sum::<u32>() as usize;
+    /// Gives each port the vertex of its tag, in order; `vertex_of` is also shown a later tag. That cuts `cuts` times where a port leaves a
+    /// block, and joins those that have become consecutive.
+    #[inline]
+    pub(crate) fn resolve(
+        ports: &mut Vec<Port>,
+        cuts: usize,
+        mut vertex_of: impl FnMut(Tag, Tag) -> u32,
+    ) {
         // This keeps the writing below from ever overtaking the reading.
-        ports.reserve_exact(room);
-        ports.splice(..0, std::iter::repeat_n(Port::zeroed(), room));
+        ports.reserve_exact(cuts);
+        ports.splice(..0, std::iter::repeat_n(Port::zeroed(), cuts));
         let mut len = 0_usize;
-        for index in room..ports.len() {
-            ports[index].cut(|piece| {
+        for index in cuts..ports.len() {
+            let (port, later) = (ports[index], ports[(index + STEPS_AHEAD).min(ports.len() - 1)]);
+            Port { vertex: Vertex(vertex_of(port.tag(), later.tag())), ..port }.cut(|piece| {
                 if len == 0 || !ports[len - 1].absorb_within_block(piece) {
                     ports[len] = piece;
                     len += 1;
@@ -152,7 +158,6 @@ impl Port {
             });
         }
         ports.truncate(len);
-        ports
     }
 
     /// Visits the part of the port in each block.

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use contrail_epoch::{Adjacency, BLOCK, Port, Ports, Reach, STEPS_AHEAD, prefetch};
+use contrail_epoch::{Adjacency, BLOCK, Port, Ports, Reach, Reaches, STEPS_AHEAD, prefetch};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -33,7 +33,7 @@ pub(crate) struct Sweep<'a> {
 pub(crate) struct Route<'a> {
     pub(crate) edges: &'a Adjacency,
     pub(crate) ascending: bool,
-    pub(crate) reach: &'a [Reach],
+    pub(crate) reach: &'a Reaches,
     /// Only vertices that lead to this kind of port.
     pub(crate) toward: Reach,
     /// If given, only these vertices.
@@ -59,7 +59,7 @@ const BLOCK_COST_IN_PORTS: usize = 64;
 
 impl<'a> Sweep<'a> {
     pub(crate) fn new(route: Route<'a>) -> Sweep<'a> {
-        let (marks, labels) = (Marks::new(route.reach.len()), Labels::new());
+        let (marks, labels) = (Marks::new(route.reach.vertex_count()), Labels::new());
         Sweep { route, marks, labels, seeds: Vec::new(), has_several_labels: false }
     }
 
@@ -81,9 +81,9 @@ impl<'a> Sweep<'a> {
     /// Whether any of `vertices`, which are in one block, is worth a label.
     pub(crate) fn admits_any(&self, vertices: Range<u32>) -> bool {
         let Route { reach, toward, allowed, .. } = self.route;
-        let (block, bits) = (vertices.start / BLOCK, bits_of(vertices.clone()));
+        let (block, bits) = (vertices.start / BLOCK, bits_of(vertices));
         allowed.is_none_or(|allowed| allowed.in_block(block) & bits != 0)
-            && vertices.into_iter().any(|vertex| reach[vertex as usize].has(toward))
+            && reach.in_block(toward, block) & bits != 0
     }
 
     /// `vertices` are in one block.
@@ -153,7 +153,7 @@ impl<'a> Sweep<'a> {
         for step in 0..groups {
             let group = if ascending { step } else { groups - 1 - step };
             let open = self.marks.open_blocks(group);
-            open.clone().for_each(|block| prefetch(self.route.reach, (block * BLOCK) as usize));
+            open.clone().for_each(|block| self.route.reach.prefetch(block));
             self.route.edges.prefetch(open);
             while let Some(block) = self.marks.next_open(group, ascending) {
                 let reached = self.spread_from::<TRACKED>(block, track);
@@ -177,7 +177,7 @@ impl<'a> Sweep<'a> {
         if self.marks.reached(block) & admitted == 0 {
             return 0;
         }
-        admitted &= toward.in_block(reach, block);
+        admitted &= reach.in_block(toward, block);
         let mut left = admitted & edges.filled_in(block);
         while let Some(bit) = first_bit(self.marks.reached(block) & left, ascending) {
             left ^= 1 << bit;

@@ -9,7 +9,7 @@ use super::{
     runs,
     uses::{BUCKET_TAGS, first_byte},
 };
-use crate::{BLOCK, Port, Vertex, tag::Tag};
+use crate::{BLOCK, Port, Reach, Vertex, reach::words, tag::Tag};
 
 /// A bitmap over one bucket's tags, which can tell each member's vertex.
 pub(super) struct Leaves {
@@ -20,10 +20,9 @@ pub(super) struct Leaves {
 /// A word has the bit of its first byte.
 #[derive(Clone, Copy, Default)]
 struct Line {
-    /// Once numbered, this has a bit for each leaf, whole words included.
-    bytes: u64,
-    /// Once numbered, only the split ones.
-    words: u64,
+    /// Bytes, and words. Once numbered, the first has a bit for each leaf, whole words included, and
+    /// the second only the split words.
+    members: [u64; 2],
     first_leaf: u32,
     split_words_before: u32,
 }
@@ -32,6 +31,8 @@ struct Line {
 pub(super) struct Numbered {
     pub(super) bucket: u32,
     pub(super) vertices: Range<u32>,
+    /// The kind of port that they are tied to, unless they are unions.
+    pub(super) source: Option<Reach>,
     pub(super) first_split_word: u32,
     /// For each split word, the vertex of its first byte. Those of the others follow it.
     pub(super) split_words: Vec<u32>,
@@ -54,39 +55,37 @@ impl Leaves {
     #[inline(always)]
     pub(super) fn insert(&mut self, tag: Tag) {
         let (byte, is_word) = (first_byte(tag), tag >= Tag::FIRST_WORD);
-        let line = &mut self.lines[line_of(byte)];
-        line.bytes |= u64::from(!is_word) << (byte % LINE);
-        line.words |= u64::from(is_word) << (byte % LINE);
+        self.lines[line_of(byte)].members[usize::from(is_word)] |= 1 << (byte % LINE);
     }
 
     /// Only bytes come in runs of more than one.
     #[inline]
     pub(super) fn insert_run(&mut self, first: Tag, len: u32) {
-        if len == 1 {
-            return self.insert(first);
-        }
-        let (mut byte, end) = (first.0, first.0 + len);
-        while byte < end {
-            let len = (end - byte).min(LINE - byte % LINE);
-            self.lines[line_of(byte)].bytes |= u64::MAX >> (LINE - len) << (byte % LINE);
-            byte += len;
+        let (byte, is_word) = (first_byte(first), first >= Tag::FIRST_WORD);
+        for (line, bits) in words(byte..byte + len) {
+            self.lines[line as usize % LINES].members[usize::from(is_word)] |= bits;
         }
     }
 
     /// Fixes the numbering, from `first` on, and adds the ports. Nothing may be inserted afterwards.
-    pub(super) fn number(&mut self, bucket: u32, first: u32, ports: &mut Vec<Port>) -> Numbered {
+    pub(super) fn number(
+        &mut self,
+        bucket: u32,
+        first: u32,
+        source: Reach,
+        ports: &mut Vec<Port>,
+    ) -> Numbered {
         let first_place = bucket * BUCKET_TAGS % Tag::FIRST_INPUT.0;
         let (mut next, mut split_words) = (first, Vec::new());
         for (line, place) in self.lines.iter_mut().zip((first_place..).step_by(LINE as usize)) {
-            let Line { bytes, words, .. } = *line;
+            let [bytes, words] = line.members;
             if bytes | words == 0 {
                 continue;
             }
             let split = words & (bytes | bytes >> 1 | bytes >> 2 | bytes >> 3);
             let (bytes, whole) = (bytes | (split * WORD), words & !split);
             *line = Line {
-                bytes: bytes | whole,
-                words: split,
+                members: [bytes | whole, split],
                 first_leaf: next,
                 split_words_before: split_words.len() as u32,
             };
@@ -96,15 +95,21 @@ impl Leaves {
         self.first_split_word = next.next_multiple_of(BLOCK);
         let end = (self.first_split_word + split_words.len() as u32).next_multiple_of(BLOCK);
         let first_split_word = self.first_split_word;
-        Numbered { bucket, vertices: first..end, first_split_word, split_words }
+        Numbered {
+            bucket,
+            vertices: first..end,
+            source: Some(source),
+            first_split_word,
+            split_words,
+        }
     }
 
     #[inline(always)]
     pub(super) fn vertex(&self, member: Tag) -> u32 {
         let (byte, is_word) = (first_byte(member), member >= Tag::FIRST_WORD);
         let line = &self.lines[line_of(byte)];
-        if is_word & (line.words >> (byte % LINE) & 1 == 1) {
-            let before = line.split_words_before + count_below(line.words, byte % LINE);
+        if is_word & (line.members[1] >> (byte % LINE) & 1 == 1) {
+            let before = line.split_words_before + count_below(line.members[1], byte % LINE);
             return self.first_split_word + before;
         }
         line.leaf(byte % LINE)
@@ -122,13 +127,13 @@ impl Numbered {
 impl Line {
     #[inline(always)]
     fn leaf(&self, byte: u32) -> u32 {
-        self.first_leaf + count_below(self.bytes, byte)
+        self.first_leaf + count_below(self.members[0], byte)
     }
 
     /// `in_words` has the bits of every byte of the whole words. Returns the next vertex.
     #[inline(always)]
     fn append_ports(&self, ports: &mut Vec<Port>, first_place: u32, in_words: u64) -> u32 {
-        let in_bytes = self.bytes & !in_words;
+        let in_bytes = self.members[0] & !in_words;
         let (mut rest, mut vertex) = (in_bytes | in_words, self.first_leaf);
         while rest != 0 {
             let start = rest.trailing_zeros();

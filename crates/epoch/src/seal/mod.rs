@@ -18,13 +18,13 @@ use self::{
     changes::Changes,
     fold::Folder,
     leaves::{Leaves, Numbered},
-    link::{Filed, link},
+    link::{Filed, SINKS, link},
     uses::{Buckets, Store, Use},
 };
 use crate::{
-    Events, Port, Ports, Reach, Summary, Vertex,
-    adjacency::Workspace,
-    prefetch::{STEPS_AHEAD, prefetch, with_later},
+    BLOCK, Events, Port, Ports, Reach, Reaches, Summary,
+    adjacency::Sorter,
+    prefetch::{prefetch, with_later},
     rules::Tracker,
     tag::Tag,
 };
@@ -34,25 +34,26 @@ pub(crate) struct Sealer {
     changes: Changes,
     folder: Folder,
     edges: Buckets,
-    /// The exits and the outputs that are tied to leaves. The user of each is its index.
+    /// The exits and the outputs that are tied to leaves. In place of a user, each has the
+    /// number of its tags.
     roots: [Buckets; 2],
     leaves: Leaves,
-    workspace: Workspace,
+    sorter: Sorter,
 }
 
 /// A summary's vertices, as they are numbered.
 #[derive(Default)]
 struct Vertices {
     buckets: Vec<Numbered>,
-    reach: Vec<Reach>,
+    reach: Reaches,
     entries: Vec<Port>,
     inputs: Vec<Port>,
+    /// How often the exits, and the outputs, run from one block into the next.
+    cuts: [usize; 2],
 }
 
 /// The exits and the outputs. The "vertex" of each is a tag at first.
 type Roots = [Vec<Port>; 2];
-
-const ROOT_KINDS: [Reach; 2] = [Reach::TO_EXIT, Reach::TO_OUTPUT];
 
 impl Sealer {
     pub(crate) fn new() -> Sealer {
@@ -62,7 +63,7 @@ impl Sealer {
             edges: Buckets::new(),
             roots: [Buckets::new(), Buckets::new()],
             leaves: Leaves::new(),
-            workspace: Workspace::default(),
+            sorter: Sorter::default(),
         }
     }
 
@@ -77,19 +78,20 @@ impl Sealer {
         self.changes.find(tracker);
         let mut roots = [std::mem::take(&mut self.changes.kept), sent];
         let log = &mut tracker.unions.parents;
-        let of_unions = self.file(log, &roots);
+        self.file(log, &roots);
 
         let mut vertices = Vertices::default();
-        self.number_leaves(log, &mut roots, &mut vertices);
-        self.number_unions(log, &mut roots, &of_unions, &mut vertices);
-        let Vertices { buckets, mut reach, entries, inputs } = vertices;
-        reach.shrink_to_fit();
+        self.number_leaves(log, &mut vertices);
+        self.number_unions(log, &mut vertices);
+        self.resolve(log, &mut roots, &mut vertices);
+        let Vertices { buckets, mut reach, entries, inputs, .. } = vertices;
+        reach.0.shrink_to_fit();
 
-        let filed = Filed { entries: log, edges: &self.edges, buckets: &buckets };
-        let [parents, children] = link(filed, &mut self.folder, &mut reach, &mut self.workspace);
-        let [exits, outputs] = roots.map(Port::within_blocks);
+        let filed = Filed { uses: log, edges: &self.edges, buckets: &buckets };
+        let [parents, children] = link(filed, &mut self.folder, &mut reach, &mut self.sorter);
+        let [exits, outputs] = roots;
         let [entries, inputs, exits, outputs] = [entries, inputs, exits, outputs]
-            .map(|ports| Ports::index(ports, reach.len(), &mut self.workspace));
+            .map(|ports| Ports::index(ports, reach.vertex_count(), &mut self.sorter));
         let [mut input_events, mut output_events] = events;
         input_events.entries.shrink_to_fit();
         output_events.entries.shrink_to_fit();
@@ -108,64 +110,54 @@ impl Sealer {
         }
     }
 
-    /// Replaces the log by the uses of tags. Returns a bit for each root that is tied to a union.
-    fn file(&mut self, log: &mut Vec<Use>, roots: &Roots) -> [Vec<u64>; 2] {
-        let folder = &mut self.folder;
-        folder.reset(log.len());
-        let mut of_unions = roots.each_ref().map(|ports| vec![0; ports.len().div_ceil(64)]);
-        for ((ports, kind), bits) in roots.iter().zip(ROOT_KINDS).zip(&mut of_unions) {
-            for (index, (port, later)) in with_later(ports).enumerate() {
-                prefetch(&folder.users, later.tag().as_union().unwrap_or(0));
-                if let Some(root) = port.tag().as_union() {
-                    folder.keep(root, kind);
-                    bits[index / 64] |= 1 << (index % 64);
+    /// Replaces the log by the uses of tags.
+    fn file(&mut self, log: &mut Vec<Use>, roots: &Roots) {
+        self.folder.reset(log.len());
+        let mut store = Store::new(log);
+        for ((ports, filed), kind) in roots.iter().zip(&mut self.roots).zip(SINKS) {
+            filed.reset();
+            for (port, later) in with_later(ports) {
+                prefetch(&self.folder.users, later.tag().as_union().unwrap_or(0));
+                match port.tag().as_union() {
+                    Some(root) => self.folder.keep(root, kind),
+                    None => filed.file(&mut store, port.tag(), port.vertices().len() as u32),
                 }
             }
         }
-
-        let mut store = Store::new(log);
         self.edges.reset();
-        folder.fold(&mut store, &mut self.edges);
-        for ((ports, buckets), bits) in roots.iter().zip(&mut self.roots).zip(&of_unions) {
-            buckets.reset();
-            let of_leaves = members(bits.iter().map(|bits| !bits));
-            for index in of_leaves.take_while(|&index| index < ports.len()) {
-                buckets.file(&mut store, ports[index].tag(), index as u32);
-            }
-        }
-        of_unions
+        self.folder.fold(&mut store, &mut self.edges);
     }
 
-    fn number_leaves(&mut self, uses: &mut [Use], roots: &mut Roots, vertices: &mut Vertices) {
-        let Sealer { edges, leaves, .. } = self;
-        let Vertices { buckets, reach, entries, inputs } = vertices;
+    /// Replaces the tag of each use of a leaf by its vertex.
+    fn number_leaves(&mut self, uses: &mut [Use], vertices: &mut Vertices) {
+        let Sealer { edges, leaves, roots, .. } = self;
+        let Vertices { buckets, reach, entries, inputs, cuts } = vertices;
         for bucket in 0..Tag::FIRST_WORD.0 / BUCKET_TAGS {
-            if edges.is_empty(bucket) && self.roots.iter().all(|roots| roots.is_empty(bucket)) {
+            if edges.is_empty(bucket) && roots.iter().all(|filed| filed.is_empty(bucket)) {
                 continue;
             }
             leaves.clear();
-            for (filed, ports) in self.roots.iter().zip(&*roots) {
+            for filed in &*roots {
                 filed.visit(uses, bucket, |uses| {
-                    uses.iter().for_each(|[_, user]| prefetch(ports, user.0 as usize));
-                    for [tag, user] in uses {
-                        leaves.insert_run(*tag, ports[user.0 as usize].vertices().len() as u32);
-                    }
+                    uses.iter().for_each(|[tag, len]| leaves.insert_run(*tag, len.0));
                 });
             }
             edges.visit(uses, bucket, |uses| uses.iter().for_each(|[tag, _]| leaves.insert(*tag)));
 
-            let (ports, kind) = match bucket < Tag::FIRST_INPUT.0 / BUCKET_TAGS {
+            let (ports, source) = match bucket < Tag::FIRST_INPUT.0 / BUCKET_TAGS {
                 true => (&mut *entries, Reach::FROM_ENTRY),
                 false => (&mut *inputs, Reach::FROM_INPUT),
             };
-            let numbered = leaves.number(bucket, reach.len() as u32, ports);
-            reach.resize(numbered.vertices.end as usize, kind);
+            let numbered = leaves.number(bucket, reach.vertex_count() as u32, source, ports);
+            reach.grow(numbered.vertices.end, source);
             buckets.push(numbered);
 
-            for ((filed, ports), kind) in self.roots.iter().zip(&mut *roots).zip(ROOT_KINDS) {
+            for ((filed, cuts), kind) in roots.iter().zip(&mut *cuts).zip(SINKS) {
                 filed.visit(uses, bucket, |uses| {
-                    for [tag, user] in uses {
-                        tie(&mut ports[user.0 as usize], leaves.vertex(*tag), kind, reach);
+                    for [tag, len] in uses {
+                        tag.0 = leaves.vertex(*tag);
+                        reach.add(kind, tag.0..tag.0 + len.0);
+                        *cuts += ((tag.0 % BLOCK + len.0 - 1) / BLOCK) as usize;
                     }
                 });
             }
@@ -175,63 +167,47 @@ impl Sealer {
         }
     }
 
-    fn number_unions(
-        &mut self,
-        uses: &mut [Use],
-        roots: &mut Roots,
-        of_unions: &[Vec<u64>; 2],
-        vertices: &mut Vertices,
-    ) {
+    /// Replaces the tag of each use of a union by its vertex.
+    fn number_unions(&mut self, uses: &mut [Use], vertices: &mut Vertices) {
         let Folder { users: ranks, ranks_taken, .. } = &self.folder;
-        let count = vertices.reach.len() as u32 + self.folder.ranks();
-        vertices.reach.resize(count as usize, Reach(0));
-        let index_of = |tag: Tag| (tag.0 - Tag::FIRST_UNION.0) as usize;
+        let count = vertices.reach.vertex_count() as u32 + self.folder.ranks();
+        vertices.reach.grow(count, Reach(0));
 
-        let mut starts = ranks_taken.iter().rev().map(|taken| count - taken).peekable();
-        let mut bucket = Tag::FIRST_UNION.0 / BUCKET_TAGS;
-        while let Some(start) = starts.next() {
+        let starts = ranks_taken.iter().rev().map(|taken| count - taken);
+        let ends = starts.clone().skip(1).chain([count]);
+        for ((start, end), bucket) in starts.zip(ends).zip(Tag::FIRST_UNION.0 / BUCKET_TAGS..) {
             self.edges.visit(uses, bucket, |uses| {
-                uses.iter_mut().for_each(|[tag, _]| tag.0 = count - ranks[index_of(*tag)]);
-            });
-            let end = starts.peek().copied().unwrap_or(count);
-            let (first_split_word, split_words) = (end, Vec::new());
-            let numbered = Numbered { bucket, vertices: start..end, first_split_word, split_words };
-            vertices.buckets.push(numbered);
-            bucket += 1;
-        }
-
-        for ((ports, bits), kind) in roots.iter_mut().zip(of_unions).zip(ROOT_KINDS) {
-            let mut later = members(bits.iter().copied()).skip(STEPS_AHEAD);
-            for index in members(bits.iter().copied()) {
-                if let Some(later) = later.next() {
-                    prefetch(ranks, index_of(ports[later].tag()));
+                for [tag, _] in uses {
+                    tag.0 = count - ranks[(tag.0 - Tag::FIRST_UNION.0) as usize];
                 }
-                let vertex = count - ranks[index_of(ports[index].tag())];
-                ports[index].vertex = Vertex(vertex);
-                vertices.reach[vertex as usize].0 |= kind.0;
-            }
+            });
+            vertices.buckets.push(Numbered {
+                bucket,
+                vertices: start..end,
+                source: None,
+                first_split_word: end,
+                split_words: Vec::new(),
+            });
         }
     }
-}
 
-#[inline(always)]
-fn tie(port: &mut Port, vertex: u32, kind: Reach, reach: &mut [Reach]) {
-    port.vertex = Vertex(vertex);
-    let vertices = port.vertices();
-    let tied = &mut reach[vertices.start as usize..vertices.end as usize];
-    tied.iter_mut().for_each(|reach| reach.0 |= kind.0);
-}
-
-/// The indexes of the set bits, lowest first.
-#[inline(always)]
-fn members(words: impl Iterator<Item = u64>) -> impl Iterator<Item = usize> {
-    words.enumerate().flat_map(|(index, mut word)| {
-        std::iter::from_fn(move || {
-            let bit = (word != 0).then(|| word.trailing_zeros())?;
-            word &= word - 1;
-            Some(index * 64 + bit as usize)
-        })
-    })
+    /// Replaces the tag of each root by its vertex.
+    fn resolve(&mut self, uses: &[Use], roots: &mut Roots, vertices: &mut Vertices) {
+        let (ranks, Vertices { reach, cuts, .. }) = (&self.folder.users, vertices);
+        let count = reach.vertex_count() as u32;
+        for (side, ports) in roots.iter_mut().enumerate() {
+            let filed = &mut self.roots[side];
+            filed.rewind();
+            Port::resolve(ports, cuts[side], |tag, later| {
+                prefetch(ranks, later.as_union().unwrap_or(0));
+                filed.prefetch(uses, later);
+                let Some(index) = tag.as_union() else { return filed.take(uses, tag)[0].0 };
+                let vertex = count - ranks[index];
+                reach.add_in_block(SINKS[side], vertex / BLOCK, 1 << (vertex % BLOCK));
+                vertex
+            });
+        }
+    }
 }
 
 /// The runs of set bits, lowest first.

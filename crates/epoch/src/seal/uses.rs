@@ -104,6 +104,30 @@ impl Buckets {
         visit_chunks(self.chunks(bucket).rev(), entries, visit);
     }
 
+    /// Starts to read every bucket again, for [`Buckets::take`].
+    pub(super) fn rewind(&mut self) {
+        self.ends.fill(0);
+        self.chunks.iter_mut().for_each(|chunks| chunks.reverse());
+    }
+
+    /// What has become of the next use that was filed under this tag's bucket.
+    #[inline(always)]
+    pub(super) fn take(&mut self, uses: &[Use], tag: Tag) -> Use {
+        let bucket = (first_byte(tag) / BUCKET_TAGS) as usize;
+        let mut next = self.ends[bucket] as usize;
+        if next.is_multiple_of(CHUNK) {
+            next = self.chunks[bucket].pop().expect("each use is taken once") as usize;
+        }
+        self.ends[bucket] = next as u32 + 1;
+        uses[next]
+    }
+
+    /// A hint that [`Buckets::take`] will soon be called for this tag.
+    #[inline(always)]
+    pub(super) fn prefetch(&self, uses: &[Use], tag: Tag) {
+        prefetch(uses, self.ends[(first_byte(tag) / BUCKET_TAGS) as usize] as usize + 1);
+    }
+
     #[cold]
     fn add_chunk(&mut self, store: &mut Store<'_>, bucket: usize) -> usize {
         let start = store.take_chunk();
