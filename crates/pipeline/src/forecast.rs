@@ -43,6 +43,15 @@ pub(crate) struct Thief<'a> {
     pub(crate) checkpoints: &'a [InstructionCount],
 }
 
+/// When the replays of a whole query will end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Prospect {
+    /// If no core helps another.
+    unaided: u32,
+    /// The longest replay for which no helper will be free in time. The query waits for it anyway.
+    horizon: u32,
+}
+
 /// A pace is believed once it has been watched for this long.
 const LEAST_WATCH: f64 = 3.0;
 /// How much faster plain replay is taken to be than logging, until it has been seen.
@@ -50,7 +59,12 @@ pub(crate) const PLAIN_SPEEDUP: f64 = 2.5;
 /// A cut adds a restore and a summary, so it must end the wait at least this much sooner, and by at
 /// least this part of what the thief spends before it logs.
 const LEAST_GAIN: f64 = 3.0;
-const LEAST_GAIN_PER_LEAD_IN: f64 = 0.5;
+const LEAST_GAIN_PER_LEAD_IN: f64 = 0.25;
+/// A helper gets at least this much logging for each tick of its restore.
+const LEAST_LOGGING_PER_RESTORE: f64 = 0.5;
+/// An idle core takes a tail on its own node only from a replay with this much of the longest time
+/// to go in the whole query. Otherwise it is of more use to another node.
+const LATE: f64 = 0.6;
 /// How many evenly spaced cuts are weighed, besides the checkpoints.
 const TRIAL_CUTS: u64 = 64;
 /// Machines that differ by less than this are taken to be alike, since ticks are a coarse measure.
@@ -109,6 +123,34 @@ impl Costs {
     }
 }
 
+impl Prospect {
+    /// Pairs the longest replays with the cores that come free first. A helper must have `overhead`
+    /// ticks, to restore and to seal.
+    pub(crate) fn new(mut ticks_left: Vec<u32>, idle_cores: usize, overhead: f64) -> Prospect {
+        ticks_left.sort_unstable();
+        let free_in = std::iter::repeat_n(&0, idle_cores).chain(&ticks_left);
+        let is_too_late =
+            |&(&left, &free): &(&u32, &u32)| f64::from(free) + overhead >= f64::from(left);
+        let unhelped = ticks_left.iter().rev().zip(free_in).find(is_too_late);
+        let unaided = ticks_left.last().copied().unwrap_or(0);
+        Prospect { unaided, horizon: unhelped.map_or(0, |(&left, _)| left) }
+    }
+
+    pub(crate) fn tick(&mut self) {
+        self.unaided = self.unaided.saturating_sub(1);
+        self.horizon = self.horizon.saturating_sub(1);
+    }
+
+    /// Nothing is gained by hastening a replay that has no more than this to go.
+    pub(crate) fn in_good_time(self) -> f64 {
+        f64::from(self.horizon) + LEAST_GAIN
+    }
+
+    pub(crate) fn is_among_the_last(self, stretch: &Stretch) -> bool {
+        stretch.time() > self.in_good_time() && stretch.time() >= LATE * f64::from(self.unaided)
+    }
+}
+
 impl Stretch {
     pub(crate) fn time(&self) -> f64 {
         self.time_until(self.rest.end)
@@ -125,11 +167,11 @@ impl Thief<'_> {
     pub(crate) fn share_out<T>(self, mut chores: Vec<(T, Stretch)>) -> Vec<(T, Stretch, Self)> {
         chores.sort_by(|one, other| other.1.time().total_cmp(&one.1.time()));
         let total: f64 = chores.iter().map(|(_, stretch)| stretch.time().powi(2)).sum();
-        let least_logging = LEAST_GAIN.max(LEAST_GAIN_PER_LEAD_IN * self.costs.restoring());
+        let least_logging = LEAST_GAIN.max(LEAST_LOGGING_PER_RESTORE * self.costs.restoring());
         let share = |(chore, stretch): (T, Stretch)| {
             let fair = f64::from(self.cores) * stretch.time().powi(2) / total;
             let useful = stretch.rest.len() as f64 * stretch.pace / self.advantage / least_logging;
-            (chore, stretch, Thief { cores: (fair.ceil().min(useful) as u32).max(1), ..self })
+            (chore, stretch, Thief { cores: (fair.round().min(useful) as u32).max(1), ..self })
         };
         chores.into_iter().map(share).collect()
     }
@@ -168,5 +210,19 @@ impl Thief<'_> {
         let trials = cuts.filter(|&cut| start < cut && cut < end).map(finish);
         let best = trials.min_by(|one, other| one.1.total_cmp(&other.1));
         best.filter(|&(cut, time)| self.is_worth(cut, stretch.time() - time))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_horizon_is_the_longest_replay_that_gets_no_helper() {
+        let horizon = |left: &[u32], idle| Prospect::new(left.to_vec(), idle, 8.0).horizon;
+        assert_eq!(horizon(&[70, 71, 72, 73], 1), 72);
+        assert_eq!(horizon(&[70, 71, 72, 700], 0), 72);
+        assert_eq!(horizon(&[10, 12, 70, 73], 0), 12);
+        assert_eq!(horizon(&[70, 73], 2), 0);
     }
 }

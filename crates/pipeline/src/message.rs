@@ -7,7 +7,10 @@ use contrail_machine::{InstructionCount, Span};
 use contrail_passes::{Cursor, Page, Pass};
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, Job, NodeId, Owner, QueryId, Series, forecast::Costs};
+use crate::{
+    Failure, Job, NodeId, Owner, QueryId, Series,
+    forecast::{Costs, Prospect},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message(pub(crate) Body);
@@ -86,8 +89,8 @@ pub(crate) struct Orders {
     /// In ascending order.
     pub(crate) epochs: Vec<Order>,
     pub(crate) volunteers: Vec<Volunteer>,
-    /// Of the worker that has longest to go.
-    pub(crate) most_ticks_left: u32,
+    /// `None` until most workers know their pace.
+    pub(crate) prospect: Option<Prospect>,
 }
 
 /// Another worker, with idle cores that replays may be handed over to.
@@ -97,6 +100,9 @@ pub(crate) struct Volunteer {
     pub(crate) cores: u32,
     pub(crate) costs: Costs,
 }
+
+/// From one volunteer, however many it offers.
+pub(crate) const MOST_CORES_TAKEN: u32 = 256;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Order {
@@ -158,11 +164,14 @@ pub(crate) struct Status {
 }
 
 /// How a worker stands with the replays of one series.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outlook {
     pub(crate) idle_cores: u32,
     pub(crate) costs: Costs,
-    pub(crate) ticks_left: u32,
+    /// Whether it knows the pace of every replay that has a core.
+    pub(crate) is_settled: bool,
+    /// Until each replay is sealed, in descending order, and for no more of them than it has cores.
+    pub(crate) ticks_left: Vec<u32>,
 }
 
 /// A worker's wish that these instructions be another's. If it names itself, it has sealed them
@@ -177,8 +186,8 @@ pub(crate) struct Handover {
 pub(crate) struct EpochStatus {
     pub(crate) replayed: u64,
     pub(crate) sealed: bool,
-    /// If the worker dies now, this epoch may be why.
-    pub(crate) running: bool,
+    /// If the worker dies now, these instructions may be why.
+    pub(crate) at_hand: Option<Span>,
     /// How many passes have crossed it.
     pub(crate) crossings: u8,
     /// What became of the given attempt.

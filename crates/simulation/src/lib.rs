@@ -30,4 +30,4 @@ pub use seeds::{Broken, run_seeds};
 pub use storm::storm;
 pub use subject::{Question, Strategy, Subject};
 pub use tally::Tally;
-pub use timing::{Hindrance, Rival, Shape, beside, hindered, under_load};
+pub use timing::{Hindrance, Rival, Shape, beside, follow_up, hindered, under_load};

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use contrail_simulation::{
-    Broken, Burst, Hindrance, Rival, Shape, Victim, beside, burst, crowd, hindered, recovery,
-    run_seeds, storm, under_load,
+    Broken, Burst, Hindrance, Rival, Shape, Victim, beside, burst, crowd, follow_up, hindered,
+    recovery, run_seeds, storm, under_load,
 };
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
@@ -50,6 +50,10 @@ enum Scenario {
     BesideIndex,
     /// What an all-to-all query adds to it.
     BesideAllToAll,
+    /// The wait of a query that reaches further than the cold one before it, for each second of that one's.
+    FollowUp,
+    /// The same, with a worker killed between the two.
+    FollowUpAfterKill,
     /// The waits when cold queries come as fast as they can be answered.
     FullLoad,
     /// The waits when they come three times as fast.
@@ -83,6 +87,8 @@ fn main() -> ExitCode {
         Scenario::LatePause => hindered(seed, shape, Hindrance::Pause),
         Scenario::BesideIndex => beside(seed, shape, Rival::Index),
         Scenario::BesideAllToAll => beside(seed, shape, Rival::AllToAll),
+        Scenario::FollowUp => follow_up(seed, shape, false),
+        Scenario::FollowUpAfterKill => follow_up(seed, shape, true),
         Scenario::FullLoad => under_load(seed, shape, 1.0, 40),
         Scenario::TripleLoad => under_load(seed, shape, 3.0, 120),
         Scenario::Burst => burst(seed, design_case),

@@ -167,6 +167,28 @@ pub fn beside(seed: u64, shape: Shape, rival: Rival) -> Tally {
     cluster.finish(DEADLINE)
 }
 
+/// Asks a cold query, and then a follow-up that needs a little more: the end of the run, or what a
+/// worker that was killed in between had held. The ideal wait is the first one's.
+pub fn follow_up(seed: u64, shape: Shape, after_kill: bool) -> Tally {
+    let (mut cluster, nodes) = shape.start(seed);
+    let subject = shape.question(&mut cluster, Policy::Copy).subject;
+    let wait_for = |cluster: &mut Cluster, sink: f64| {
+        let question =
+            subject.question_between([[0.0, 1.0], [sink; 2]], Policy::Data, Strategy::Backward);
+        let query = cluster.submit(nodes[0], &question.expect("sources begin the run"));
+        cluster.await_endings(DEADLINE);
+        cluster.wait(query).expect("failure: a query on an idle cluster")
+    };
+    let cold = wait_for(&mut cluster, 0.92);
+    if after_kill {
+        cluster.strike(Fault::Crash(nodes[1]));
+    }
+    cluster.run_for(PAUSE);
+    let wait = wait_for(&mut cluster, 1.0);
+    cluster.tally.time("wait for each second of the ideal", wait.div_f64(cold.as_secs_f64()));
+    cluster.finish(DEADLINE)
+}
+
 /// Offers cold queries at random moments, at `load` times the rate that the cluster can take.
 pub fn under_load(seed: u64, shape: Shape, load: f64, queries: usize) -> Tally {
     let (mut cluster, nodes) = shape.start(seed);

@@ -314,3 +314,23 @@ fn an_index_query_ends_though_narrow_ones_never_leave_a_core_idle() {
         finish_with_answers(cluster, &[index])
     });
 }
+
+#[test]
+fn an_epoch_is_not_blamed_for_deaths_at_different_places_in_it() {
+    let tally = check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 8, 1);
+        (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(100), 1.0);
+        let question = question(&subject(&mut cluster, 1), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        for seconds in [10, 20, 30, 40, 50] {
+            cluster.run_for(Duration::from_secs(seconds));
+            let is_replaying = |node: &NodeId| cluster.load(*node).epochs_replaying > 0;
+            let worker = cluster.living().into_iter().find(is_replaying);
+            if let Some(worker) = worker.filter(|&worker| worker != nodes[0]) {
+                cluster.strike(Fault::Crash(worker));
+            }
+        }
+        finish_with_answers(cluster, &[query])
+    });
+    assert!(tally.count("fault: crash") > 6 * 3, "{tally}");
+}

@@ -3,7 +3,8 @@
 use std::{panic::RefUnwindSafe, time::Duration};
 
 use contrail_simulation::{
-    Burst, Hindrance, Rival, Shape, Tally, beside, burst, hindered, run_seeds, under_load,
+    Burst, Hindrance, Rival, Shape, Tally, beside, burst, follow_up, hindered, run_seeds,
+    under_load,
 };
 
 fn tally(seeds: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
@@ -13,9 +14,13 @@ fn tally(seeds: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally
 }
 
 fn assert_adds_at_most(percent: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) {
+    assert_takes_at_most(100 + percent, run);
+}
+
+fn assert_takes_at_most(percent: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) {
     let tally = tally(8, run);
     let worst = tally.longest("wait for each second of the ideal").unwrap();
-    assert!(worst <= Duration::from_millis(1000 + 10 * percent), "{tally}");
+    assert!(worst <= Duration::from_millis(10 * percent), "{tally}");
 }
 
 #[test]
@@ -46,6 +51,16 @@ fn an_index_query_gives_way_to_a_narrow_one() {
 #[test]
 fn an_all_to_all_query_gives_way_to_a_narrow_one() {
     assert_adds_at_most(20, |seed| beside(seed, Shape::SMALL, Rival::AllToAll));
+}
+
+#[test]
+fn a_cold_query_leaves_no_sliver_of_the_run_to_its_follow_up() {
+    assert_takes_at_most(5, |seed| follow_up(seed, Shape::SMALL, false));
+}
+
+#[test]
+fn a_follow_up_spreads_what_a_dead_worker_held_over_all_cores() {
+    assert_takes_at_most(60, |seed| follow_up(seed, Shape::SMALL, true));
 }
 
 #[test]

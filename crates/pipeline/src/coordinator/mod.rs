@@ -8,6 +8,7 @@ mod plan;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use contrail_machine::Span;
 use contrail_query::Row;
 
 use self::{crew::Crew, gather::Gather, plan::Candidate};
@@ -248,9 +249,13 @@ impl Coordinator {
         let members =
             |candidates: &[Candidate]| candidates.iter().map(|one| one.member).collect::<Vec<_>>();
         let spares = members(&candidates);
-        // The grid follows the membership and not the survey, so that a late answer cannot move it.
-        let cores = plan::cores(&context.members).min(limit);
-        let epochs = plan::tile(self.job.span(), &self.layout, cores, &candidates);
+        // Epochs for a member that has not answered would make the others take a second wave.
+        let cores = plan::cores(&spares).min(limit);
+        let mut epochs = plan::tile(self.job.span(), &self.layout, cores, &candidates);
+        if self.job.is_urgent() && plan::is_nearly_all(&epochs, &self.layout, cores) {
+            let run = Span::new(0, self.layout.instructions.0);
+            epochs = plan::tile(run, &self.layout, cores, &candidates);
+        }
 
         let is_asking = self.admission == Admission::Ask;
         candidates.retain(|one| {
@@ -262,7 +267,7 @@ impl Coordinator {
         let team = plan::enough(members(&candidates), limit);
         // On a small part of its cores a replay would be no better than one that queues.
         let is_cold = epochs.iter().any(|(_, holder)| holder.is_none());
-        if is_cold && 2 * room < plan::cores(&spares).min(limit) {
+        if is_cold && 2 * room < cores {
             return Err(Failure::Busy);
         }
 
@@ -271,9 +276,15 @@ impl Coordinator {
 
         let is_under_way = is_cold && candidates.iter().any(|one| one.holdings.is_replaying);
         let joined = is_under_way.then(|| plan::join(&epochs, &team)).flatten();
+        let idle = candidates.iter().filter(|one| one.holdings.rivals == 0).map(|one| one.member);
         // A successor's predecessor may have been killed by an epoch that nobody holds now.
-        let team = if is_asking { team } else { plan::sparing(context.id, team, &epochs) };
-        let epochs = joined.unwrap_or_else(|| plan::deal(epochs, &team));
+        let [team, idle] = [team, plan::enough(idle, limit)].map(|members| match is_asking {
+            true => members,
+            false => plan::sparing(context.id, members, &epochs),
+        });
+        let epochs = joined
+            .or_else(|| plan::spread(&epochs, self.job.span(), &self.layout, &idle))
+            .unwrap_or_else(|| plan::deal(epochs, &team));
         let forward = self.job.last_pass().is_forward();
         let mut gather = Gather::new(forward, epochs.len(), cores, context.limits.page_runs);
         let checkpoints = self.layout.checkpoints_for_workers();

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use contrail_machine::{InstructionCount, Span};
 
-use super::grid::Grid;
+use super::grid::{Cutter, Grid};
 use crate::{Member, NodeId, message::Holdings};
 
 /// What the planner needs to know of a recording.
@@ -26,6 +26,10 @@ pub(super) struct Candidate {
 
 /// Workers only weigh cuts by the checkpoints that they are told of, so some may be left out.
 const MOST_CHECKPOINTS_TOLD: usize = 4096;
+/// A query that has to replay this many eighths of a run replays all of it.
+const NEARLY_ALL: u64 = 7;
+/// For an epoch that is missing from a warm run. More would mostly add plain replay, and summaries.
+const MOST_PARTS: u64 = 4;
 
 impl Layout {
     pub(super) fn checkpoints_for_workers(&self) -> Arc<[InstructionCount]> {
@@ -104,6 +108,47 @@ pub(super) fn sparing(
     let others: Vec<Member> = team.iter().copied().filter(|member| member.id != node).collect();
     let unheld = epochs.iter().filter(|epoch| epoch.1.is_none()).count() as u64;
     if cores(&others) >= unheld { others } else { team }
+}
+
+/// Whether `epochs` leave so little of a cold run that idle cores could seal the rest meanwhile.
+/// Otherwise the first follow-up to reach a little further would wait as long as a cold query.
+pub(super) fn is_nearly_all(
+    epochs: &[(Span, Option<NodeId>)],
+    layout: &Layout,
+    cores: u64,
+) -> bool {
+    let unheld = epochs.iter().filter(|epoch| epoch.1.is_none()).map(|epoch| epoch.0.len());
+    layout.fixed_stride.is_none()
+        && (epochs.len() as u64) < cores
+        && unheld.sum::<u64>() >= layout.instructions.0 / 8 * NEARLY_ALL
+}
+
+/// Deals out the few epochs that a warm run lacks, each cut into parts for idle cores, to as few
+/// members as will do. Parts outside `span` are left out. `None` if the epochs are not few.
+pub(super) fn spread(
+    epochs: &[(Span, Option<NodeId>)],
+    span: Span,
+    layout: &Layout,
+    idle: &[Member],
+) -> Option<Vec<(Span, NodeId)>> {
+    let unheld = epochs.iter().filter(|epoch| epoch.1.is_none()).count();
+    let count = cores(idle).checked_div(unheld as u64)?.min(MOST_PARTS);
+    if count < 2 || unheld == epochs.len() || layout.fixed_stride.is_some() {
+        return None;
+    }
+    let divide = |&(epoch, holder): &(Span, Option<NodeId>)| match holder {
+        Some(_) => vec![(epoch, holder)],
+        None => (Cutter::new(epoch, &layout.checkpoints).divide(count).windows(2))
+            .map(|ends| (Span { start: ends[0], end: ends[1] }, None))
+            .collect(),
+    };
+    let parts: Vec<_> = epochs.iter().flat_map(divide).filter(|one| one.0.overlaps(span)).collect();
+    let borders = parts.windows(2).filter(|pair| pair[0].1.is_none() != pair[1].1.is_none());
+    let neighbours: Vec<NodeId> = borders.filter_map(|pair| pair[0].1.or(pair[1].1)).collect();
+    let mut team = idle.to_vec();
+    team.sort_by_key(|member| !neighbours.contains(&member.id));
+    let team = enough(team, parts.iter().filter(|part| part.1.is_none()).count() as u64);
+    Some(deal(parts, &team))
 }
 
 /// Deals out the epochs that nobody holds, by cores and in unbroken blocks, so that most frontiers

@@ -76,7 +76,9 @@ impl Worker {
         }
         let assignment = self.assignments.get_mut(&owner.query).expect("just accepted");
         let (series, volunteers) = (assignment.job.series, std::mem::take(&mut orders.volunteers));
-        self.replays.keep_pace_with(series, orders.most_ticks_left);
+        if let Some(prospect) = orders.prospect {
+            self.replays.keep_pace_with(series, prospect);
+        }
         if assignment.update(from, orders, context) {
             self.advance(owner.query, context);
             if !volunteers.is_empty() {

@@ -17,6 +17,7 @@ pub use self::view::EpochView;
 use super::gather::Gather;
 use crate::{
     Admission, Failure, Job, Member, NodeId, Owner, Progress,
+    forecast::Prospect,
     message::{
         Body, Duties, Duty, EpochStatus, Order, Orders, Outlook, Report, Standing, Status,
         Volunteer,
@@ -45,6 +46,8 @@ pub(super) struct Crew {
     storeless: BTreeSet<NodeId>,
     /// How many ticks of silence lose a worker.
     patience: u64,
+    /// As reckoned at the last tick.
+    prospect: Option<Prospect>,
     cpu: BTreeMap<NodeId, Duration>,
     moves: usize,
 }
@@ -63,8 +66,8 @@ struct Epoch {
     /// How often it has failed for a reason that would probably recur.
     errors: u32,
     outages: u32,
-    /// The workers that went missing while running it.
-    victims: BTreeSet<NodeId>,
+    /// The workers that went missing while running it, each with what it had at hand.
+    victims: BTreeMap<NodeId, Span>,
 }
 
 #[derive(Debug)]
@@ -100,7 +103,7 @@ const AMENDED_ONE_IN: usize = 8;
 /// For one epoch, before the query fails. Outages of the store get more tries than errors.
 const MOST_ERRORS: u32 = 3;
 const MOST_OUTAGES: u32 = 8;
-/// Machines die for other reasons too, so it takes several deaths at one epoch to blame it.
+/// Machines die for other reasons too, so it takes several deaths at one place to blame it.
 const MOST_VICTIMS: usize = 4;
 
 impl Crew {
@@ -123,7 +126,7 @@ impl Crew {
             reused: None,
             errors: 0,
             outages: 0,
-            victims: BTreeSet::new(),
+            victims: BTreeMap::new(),
         };
         Crew {
             owner,
@@ -137,6 +140,7 @@ impl Crew {
             missing: BTreeMap::new(),
             storeless: BTreeSet::new(),
             patience: FIRST_PATIENCE,
+            prospect: None,
             cpu: BTreeMap::new(),
             moves: 0,
         }
@@ -202,6 +206,7 @@ impl Crew {
         if context.now.0.is_multiple_of(HEARTBEAT) {
             self.workers.values_mut().for_each(|link| link.stale = true);
         }
+        self.prospect = self.foresee(context);
         self.match_volunteers(context);
         self.send_orders(context);
         Ok(())
@@ -227,11 +232,10 @@ impl Crew {
         context: &mut Context,
     ) -> Result<(), Failure> {
         for epoch in self.epochs.iter_mut().filter(|epoch| silent.contains(&epoch.worker)) {
-            if epoch.status.running {
-                epoch.victims.insert(epoch.worker);
-            }
-            if epoch.victims.len() >= MOST_VICTIMS {
-                let reason = format!("{MOST_VICTIMS} were lost on instructions {}", epoch.span);
+            let Some(span) = epoch.status.at_hand else { continue };
+            epoch.victims.insert(epoch.worker, span);
+            if epoch.victims.values().filter(|other| other.overlaps(span)).count() >= MOST_VICTIMS {
+                let reason = format!("{MOST_VICTIMS} were lost on instructions {span}");
                 return Err(Failure::Crashed(reason));
             }
         }
@@ -283,7 +287,7 @@ impl Crew {
             Standing::Working(mut status) => {
                 link.has_job = true;
                 if report.sequence > link.outlook_from {
-                    link.outlook = status.outlook;
+                    link.outlook = std::mem::take(&mut status.outlook);
                 }
                 self.admitted |= self.workers.values().all(|link| link.has_job);
                 let handovers = std::mem::take(&mut status.handovers);
@@ -391,8 +395,6 @@ impl Crew {
                 list.push(Order { span, neighbours, duty, attempt });
             }
         }
-        let outlooks = self.workers.values().map(|link| link.outlook.ticks_left);
-        let most_ticks_left = outlooks.max().unwrap_or(0);
         for (node, epochs) in lists {
             let link = self.workers.get_mut(&node).expect("listed above");
             link.stale = false;
@@ -404,7 +406,7 @@ impl Crew {
                 refusable: !self.admitted,
                 epochs,
                 volunteers: std::mem::take(&mut link.volunteers),
-                most_ticks_left,
+                prospect: self.prospect,
             };
             link.amendable = (orders.sequence, orders.epochs.len() / AMENDED_ONE_IN);
             context.send(node, Body::Orders(orders));

@@ -4,13 +4,16 @@
 //! coordinator only tells a worker who is idle. The worker decides what to hand over, and every
 //! coordinator that wants those instructions follows, cutting its epochs anew if it must.
 
+use std::cmp::Reverse;
+
 use contrail_machine::Span;
 
-use super::{Crew, Epoch, Gather};
+use super::{Crew, Epoch, Gather, Link};
 use crate::coordinator::{grid::Cutter, plan};
 use crate::{
     Member, NodeId,
-    message::{Duty, EpochStatus, Handover, Volunteer},
+    forecast::Prospect,
+    message::{Duty, EpochStatus, Handover, MOST_CORES_TAKEN, Volunteer},
     peer::Context,
 };
 
@@ -18,8 +21,26 @@ use crate::{
 const NEARLY_DONE: u32 = 5;
 /// For one worker, which bounds the size of its orders.
 const MOST_VOLUNTEERS: usize = 32;
+/// For one lost epoch. More would mostly add plain replay.
+const MOST_PARTS: u64 = 6;
 
 impl Crew {
+    pub(super) fn foresee(&self, context: &Context) -> Option<Prospect> {
+        let settled = || self.workers.values().filter(|link| link.outlook.is_settled);
+        if 2 * settled().count() <= self.workers.len() {
+            return None;
+        }
+        let ticks_left = self.workers.values().flat_map(|link| {
+            let age = context.now.since(link.heard_at) as u32;
+            link.outlook.ticks_left.iter().map(move |ticks| ticks.saturating_sub(age))
+        });
+        let idle_cores =
+            settled().map(|link| link.outlook.idle_cores.min(MOST_CORES_TAKEN) as usize);
+        let costs = settled().map(|link| link.outlook.costs).filter(|one| one.log.pace().is_some());
+        let overhead = costs.map(|costs| costs.restoring() + costs.sealing()).reduce(f64::min);
+        Some(Prospect::new(ticks_left.collect(), idle_cores.sum(), overhead.unwrap_or(0.0)))
+    }
+
     /// Offers each idle worker to the one that has longest to go, for the help that it has so far.
     pub(super) fn match_volunteers(&mut self, context: &Context) {
         // If an epoch kills its workers, the count of them must not die with it.
@@ -40,9 +61,9 @@ impl Crew {
             let neediest = (self.workers.iter_mut())
                 .filter(|(node, _)| **node != volunteer.node)
                 .map(|(_, link)| link)
-                .filter(|link| link.outlook.ticks_left > NEARLY_DONE)
+                .filter(|link| link.ticks_left() > NEARLY_DONE)
                 .filter(|link| link.volunteers.len() < MOST_VOLUNTEERS)
-                .max_by_key(|link| link.outlook.ticks_left as usize / (link.volunteers.len() + 1));
+                .max_by_key(|link| link.ticks_left() as usize / (link.volunteers.len() + 1));
             if let Some(link) = neediest {
                 link.volunteers.push(volunteer);
                 link.stale = true;
@@ -76,8 +97,9 @@ impl Crew {
         }
     }
 
-    /// When lost epochs outnumber the workers that are left, dealing them whole would leave some
-    /// cores with far more than others. So they are cut anew, a part for each core.
+    /// Lost epochs are cut anew, a part for each idle core, if there are enough of those. So they are
+    /// if they outnumber the workers that are left, since dealing them whole would leave some cores
+    /// with far more than others.
     pub(super) fn scatter(&mut self, lost: &[NodeId], gather: &mut Gather, context: &mut Context) {
         let is_usable = |member: &Member| {
             context.is_member(member.id)
@@ -88,10 +110,24 @@ impl Crew {
             lost.contains(&run[0].worker) && run.iter().any(|epoch| epoch.duty != Duty::Rest)
         };
         let runs = || self.epochs.chunk_by(|one, next| one.worker == next.worker).filter(is_needed);
-        let team: Vec<Member> = self.spares.iter().copied().filter(is_usable).collect();
+        let lost_epochs = runs().flatten().count();
+        let idle = self
+            .workers
+            .iter()
+            .map(|(&id, link)| Member { id, cores: link.outlook.idle_cores.min(MOST_CORES_TAKEN) });
+        let mut team: Vec<Member> = idle.filter(|one| one.cores > 0).filter(is_usable).collect();
+        let spares: Vec<Member> = self.spares.iter().copied().filter(is_usable).collect();
+        let is_worth_it = if (1..lost_epochs).contains(&spares.len()) {
+            team = spares;
+            true
+        } else {
+            // A wide frontier crosses fewer nodes if the parts go to those with the most room.
+            team.sort_by_key(|member| Reverse(member.cores));
+            team = plan::enough(team, MOST_PARTS * lost_epochs as u64);
+            plan::cores(&team) >= 2 * lost_epochs.max(1) as u64
+        };
         // An epoch that may be killing its workers is not shown to all of them at once.
         let is_suspect = runs().flatten().any(|epoch| epoch.victims.len() > 1);
-        let is_worth_it = (1..runs().flatten().count()).contains(&team.len());
         if !is_worth_it || is_suspect || self.checkpoints.is_empty() {
             return;
         }
@@ -184,13 +220,21 @@ impl Crew {
     }
 }
 
+impl Link {
+    fn ticks_left(&self) -> u32 {
+        self.outlook.ticks_left.first().copied().unwrap_or(0)
+    }
+}
+
 impl Epoch {
     /// It takes after the worst of the epochs that it is cut from, so that cutting cannot win a bad
     /// one endless tries. `None` if it is empty.
     fn part(span: Span, old: &[Epoch]) -> Option<Epoch> {
         let parents = old.iter().filter(|epoch| epoch.span.overlaps(span) && !span.is_empty());
-        let parent = parents.max_by_key(|one| (one.victims.len(), one.errors + one.outages))?;
-        let (status, victims) = (EpochStatus::default(), parent.victims.clone());
+        let parent = parents.max_by_key(|one| one.errors + one.outages)?;
+        let victims = old.iter().flat_map(|epoch| epoch.victims.clone());
+        let victims = victims.filter(|(_, at_hand)| at_hand.overlaps(span)).collect();
+        let status = EpochStatus::default();
         Some(Epoch { span, status, victims, ..*parent })
     }
 }

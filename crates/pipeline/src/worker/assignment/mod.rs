@@ -213,11 +213,11 @@ impl Assignment {
         let status = |epoch: &Epoch| {
             let key @ (_, span) = (self.job.series, epoch.order.span);
             let sealed = stock.has(key) || !epoch.crossed.is_empty();
-            let (replayed, is_replaying) = replays.progress(key, stock);
+            let (replayed, at_hand) = replays.progress(key, stock);
             let status = EpochStatus {
                 replayed: if sealed { span.len() } else { replayed },
                 sealed,
-                running: epoch.busy || is_replaying,
+                at_hand: epoch.busy.then_some(span).or(at_hand),
                 crossings: epoch.crossed.len() as u8,
                 failure: epoch.failure.clone().map(|failure| (epoch.order.attempt, failure)),
             };

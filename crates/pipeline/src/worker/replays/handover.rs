@@ -8,8 +8,8 @@ use contrail_machine::Span;
 use super::{Demand, Replays, Stock, Tier, Want};
 use crate::{
     NodeId, Series, TaskId,
-    forecast::{Stretch, Thief},
-    message::{Handover, Outlook, Volunteer},
+    forecast::{Prospect, Stretch, Thief},
+    message::{Handover, MOST_CORES_TAKEN, Outlook, Volunteer},
     peer::Context,
     units::Tick,
 };
@@ -30,8 +30,6 @@ const PAUSE_AFTER_REFUSAL: u64 = 50;
 const STALE_OFFERS_LAST: u64 = 2;
 /// A copy frees the query from a slow machine altogether, so it may take this much longer than a cut.
 const COPY_ALLOWANCE: f64 = 1.25;
-/// From one volunteer at a time.
-const MOST_CORES_TAKEN: u32 = 256;
 
 impl Replays {
     pub(in crate::worker) fn outlook(&self, series: Series, context: &Context) -> Outlook {
@@ -45,7 +43,8 @@ impl Replays {
         Outlook {
             idle_cores: idle_cores as u32,
             costs: ledger.map(|ledger| ledger.costs).unwrap_or_default(),
-            ticks_left: ledger.map_or(0, |ledger| ledger.ticks_left),
+            is_settled,
+            ticks_left: ledger.map(|ledger| ledger.ticks_left.clone()).unwrap_or_default(),
         }
     }
 
@@ -87,10 +86,11 @@ impl Replays {
             checkpoints: &ledger.checkpoints.clone(),
         };
 
+        // Nothing is gained by hastening what will end before the others anyway.
+        let mut horizon = ledger.prospect.map_or(0.0, Prospect::in_good_time);
         let mut chores = self.queue(&demands, demand, context);
         chores.extend(self.under_way(demand));
-        // Nothing is gained by hastening what will end before the others anyway.
-        let mut horizon = 0.0;
+        chores.retain(|chore| chore.1.time() > horizon);
         for (task, stretch, thief) in thief.share_out(chores) {
             let thief = Thief { cores: thief.cores.min(seats.len() as u32), ..thief };
             if thief.cores == 0 || stretch.time() <= horizon {
@@ -118,11 +118,13 @@ impl Replays {
             }
         }
         let demands = self.demands(wanted, stock, context);
-        self.ledgers.values_mut().for_each(|ledger| ledger.ticks_left = 0);
+        self.ledgers.values_mut().for_each(|ledger| ledger.ticks_left.clear());
         for demand in &demands {
             let queued = self.queue(&demands, demand, context);
             let times = queued.into_iter().chain(self.under_way(demand)).map(|one| one.1.time());
-            let ticks_left = times.fold(0.0, f64::max) as u32;
+            let mut ticks_left: Vec<u32> = times.map(|time| time as u32).collect();
+            ticks_left.sort_unstable_by(|one, other| other.cmp(one));
+            ticks_left.truncate(context.limits.cores as usize);
             self.ledgers.entry(demand.series).and_modify(|ledger| ledger.ticks_left = ticks_left);
         }
     }

@@ -19,7 +19,7 @@ use self::{handover::Notice, replay::Replay, turns::Tier};
 use super::stock::{Cover, Key, Stock};
 use crate::{
     Build, Effect, Series, TaskId,
-    forecast::{Costs, Stretch, Thief},
+    forecast::{Costs, Prospect, Stretch, Thief},
     message::Handover,
     peer::Context,
     units::Tick,
@@ -50,10 +50,9 @@ struct Ledger {
     tier: Tier,
     wanted_since: Option<(Tier, Tick)>,
     ticks_given_way: u64,
-    /// As reckoned at the last tick.
-    ticks_left: u32,
-    /// The same, for the worker that has longest to go.
-    most_ticks_left: u32,
+    /// As reckoned at the last tick, for the outlook.
+    ticks_left: Vec<u32>,
+    prospect: Option<Prospect>,
     /// It hands nothing over until then.
     paused_until: Tick,
 }
@@ -77,9 +76,6 @@ struct Demand {
 const MOST_IDLE_WORK: usize = 1024;
 /// A core whose replay is this few ticks from its end is as good as free.
 const NEARLY_DONE: f64 = 3.0;
-/// An idle core takes a tail here only from a replay with this much of the longest time to go in
-/// the whole query. Otherwise it is of more use to another node.
-const LATE: f64 = 0.9;
 /// How much slower `index` is taken to log, until it has been seen.
 const INDEX_SLOWDOWN: f64 = 5.0;
 
@@ -92,18 +88,22 @@ impl Replays {
         self.ledgers.entry(series).or_default().checkpoints = checkpoints;
     }
 
-    pub(super) fn keep_pace_with(&mut self, series: Series, most_ticks_left: u32) {
-        self.ledgers.entry(series).or_default().most_ticks_left = most_ticks_left;
+    pub(super) fn keep_pace_with(&mut self, series: Series, prospect: Prospect) {
+        self.ledgers.entry(series).or_default().prospect = Some(prospect);
     }
 
-    /// How many of an epoch's instructions have been logged, and whether more are being.
-    pub(super) fn progress(&self, key @ (series, span): Key, stock: &Stock) -> (u64, bool) {
-        let sealed: u64 = stock.cover(key).pieces.iter().map(|piece| piece.len()).sum();
-        let own = self.running.values().filter(|replay| replay.series == series);
-        let courses = own.map(|replay| replay.control.course());
-        courses.filter(|course| span.includes(course.span)).fold((sealed, false), |sum, course| {
-            (sum.0 + course.span.len() - course.rest().len(), sum.1 || !course.is_suspended)
-        })
+    /// How many of an epoch's instructions have been logged, and which of them are at hand.
+    pub(super) fn progress(&self, key @ (series, span): Key, stock: &Stock) -> (u64, Option<Span>) {
+        let sealed = stock.cover(key).pieces.into_iter().map(|piece| piece.len());
+        let own = (self.running.values())
+            .filter(|replay| replay.series == series && span.includes(replay.control.span()));
+        let courses = own.clone().map(|replay| replay.control.course());
+        let logged = courses.map(|course| course.span.len() - course.rest().len());
+        let hull = |one: Span, other: Span| Span {
+            start: one.start.min(other.start),
+            end: one.end.max(other.end),
+        };
+        (sealed.chain(logged).sum(), own.filter_map(Replay::at_hand).reduce(hull))
     }
 
     /// What is being replayed, or will be when there is time.
@@ -156,6 +156,7 @@ impl Replays {
 
     pub(super) fn tick(&mut self, in_use: &BTreeSet<Series>) {
         self.ledgers.retain(|series, _| in_use.contains(series));
+        self.ledgers.values_mut().flat_map(|ledger| &mut ledger.prospect).for_each(Prospect::tick);
         for replay in self.running.values_mut() {
             if let Some(ledger) = self.ledgers.get_mut(&replay.series) {
                 replay.watch(&mut ledger.costs);
@@ -231,13 +232,12 @@ impl Replays {
 
     /// Cuts the tail off the replay that would end last, of those that it would help.
     fn steal(&self, demand: &Demand, context: &Context) -> Option<(Span, Option<f64>)> {
-        let Ledger { costs, checkpoints, most_ticks_left, .. } =
-            self.ledgers.get(&demand.series)?;
+        let Ledger { costs, checkpoints, prospect, .. } = self.ledgers.get(&demand.series)?;
+        let prospect = prospect.filter(|_| !checkpoints.is_empty())?;
         let cores = self.spare_cores(demand.tier, context) as u32;
         let thief = Thief { cores, costs: *costs, advantage: 1.0, checkpoints };
-        let is_late = |chore: &(_, Stretch)| chore.1.time() >= LATE * f64::from(*most_ticks_left);
         let chores =
-            self.under_way(demand).filter(is_late).filter(|_| !checkpoints.is_empty()).collect();
+            self.under_way(demand).filter(|chore| prospect.is_among_the_last(&chore.1)).collect();
         thief.share_out(chores).into_iter().find_map(|(task, stretch, thief)| {
             let tail = self.running[&task?].control.cut(thief.best_cut(&stretch)?.0);
             (!tail.is_empty()).then_some((tail, Some(stretch.pace)))

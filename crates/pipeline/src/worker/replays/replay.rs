@@ -28,6 +28,8 @@ pub(super) struct Replay {
 
 /// The recent pace is that of about the last half second in which it got anywhere.
 const FADING: f64 = 0.8;
+/// Several heartbeats, since a few reports may be lost.
+const TICKS_AT_HAND: f64 = 20.0;
 
 impl Replay {
     pub(super) fn new(
@@ -61,6 +63,18 @@ impl Replay {
 
     pub(super) fn is_advancing(&self) -> bool {
         self.has_core() && self.span().is_some()
+    }
+
+    /// The instructions that it may be busy with before its worker next reports.
+    pub(super) fn at_hand(&self) -> Option<Span> {
+        let course = Some(self.control.course()).filter(|course| !course.is_suspended)?;
+        let rest = course.rest();
+        let Some(pace) = self.recent.pace().filter(|_| !rest.is_empty()) else {
+            return Some(course.span);
+        };
+        let end = rest.start.0.saturating_add((TICKS_AT_HAND / pace).ceil() as u64);
+        // Sealing has to do with all that was logged.
+        Some(if end < rest.end.0 { Span::new(rest.start.0, end) } else { course.span })
     }
 
     /// Charges the tick to the stage that it was in when the tick began.
