@@ -112,6 +112,8 @@ pub(crate) struct Order {
     pub(crate) duty: Duty,
     /// Grows when the coordinator wants an epoch that failed to be tried again.
     pub(crate) attempt: u32,
+    /// From the handover that brought it here.
+    pub(crate) pace: Option<f64>,
 }
 
 /// A few changes to long orders. It gets no report, and if it is lost the next orders make up for it.
@@ -180,6 +182,8 @@ pub(crate) struct Outlook {
 pub(crate) struct Handover {
     pub(crate) span: Span,
     pub(crate) to: NodeId,
+    /// Ticks for each instruction, so that the next worker need not reach a dear stretch to know it.
+    pub(crate) pace: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -286,7 +286,11 @@ impl Worker {
         waiting.sort_by_key(|assignment| (!assignment.job.is_urgent(), assignment.seniority));
         let wants = waiting.iter().flat_map(|one| {
             let (series, is_urgent) = (one.job.series, one.job.is_urgent());
-            one.unsealed().iter().map(move |&span| Want { key: (series, span), is_urgent })
+            one.unsealed().iter().map(move |&span| Want {
+                key: (series, span),
+                is_urgent,
+                pace: one.expected_pace(span),
+            })
         });
         let mut seen = BTreeSet::new();
         wants.filter(|want| seen.insert(want.key)).collect()

@@ -58,6 +58,7 @@ struct Epoch {
     worker: NodeId,
     duty: Duty,
     attempt: u32,
+    pace: Option<f64>,
     /// The attempts that began with a handover to an idle worker. It is only ever shown.
     thefts: u32,
     status: EpochStatus,
@@ -121,6 +122,7 @@ impl Crew {
             worker,
             duty: Duty::Prepare,
             attempt: 0,
+            pace: None,
             thefts: 0,
             status: EpochStatus::default(),
             reused: None,
@@ -389,10 +391,12 @@ impl Crew {
             return;
         }
         let worker_at = |index: usize| self.epochs.get(index).map(|epoch| epoch.worker);
-        for (index, &Epoch { span, worker, duty, attempt, .. }) in self.epochs.iter().enumerate() {
+        for (index, &Epoch { span, worker, duty, attempt, pace, .. }) in
+            self.epochs.iter().enumerate()
+        {
             if let Some(list) = lists.get_mut(&worker) {
                 let neighbours = [index.checked_sub(1).and_then(worker_at), worker_at(index + 1)];
-                list.push(Order { span, neighbours, duty, attempt });
+                list.push(Order { span, neighbours, duty, attempt, pace });
             }
         }
         for (node, epochs) in lists {

@@ -75,7 +75,7 @@ impl Crew {
     pub(super) fn follow(
         &mut self,
         from: NodeId,
-        Handover { span, to }: Handover,
+        Handover { span, to, pace }: Handover,
         gather: &mut Gather,
         context: &mut Context,
     ) {
@@ -89,7 +89,7 @@ impl Crew {
             let epoch = &self.epochs[index];
             if epoch.worker == from && !epoch.status.sealed {
                 let (start, end) = (span.start.max(epoch.span.start), span.end.min(epoch.span.end));
-                self.reassign(&[(Span { start, end }, to)], gather, context);
+                self.reassign(&[(Span { start, end }, to)], pace, gather, context);
                 if let Some(taken) = self.index_of(Span { start, end }) {
                     self.epochs[taken].thefts += u32::from(self.epochs[taken].worker == to);
                 }
@@ -146,7 +146,7 @@ impl Crew {
         }
         parts.sort();
         for run in plan::deal(parts, &team).chunk_by(|one, next| one.0.end == next.0.start) {
-            self.reassign(run, gather, context);
+            self.reassign(run, None, gather, context);
         }
     }
 
@@ -182,14 +182,20 @@ impl Crew {
         let is_ahead = replayed > now.iter().map(Epoch::replayed).sum();
         if fits && is_ahead && now.iter().all(|epoch| epoch.worker != worker) {
             let epochs: Vec<_> = spans.iter().map(|&span| (span, worker)).collect();
-            self.reassign(&epochs, gather, context);
+            self.reassign(&epochs, None, gather, context);
         }
     }
 
     /// Puts an unbroken run of epochs in place of those that it overlaps. What sticks out at either
     /// end stays where it is. The caller sends the orders once all has moved, since a worker would
     /// abandon whatever half of the moves left out.
-    fn reassign(&mut self, epochs: &[(Span, NodeId)], gather: &mut Gather, context: &mut Context) {
+    fn reassign(
+        &mut self,
+        epochs: &[(Span, NodeId)],
+        pace: Option<f64>,
+        gather: &mut Gather,
+        context: &mut Context,
+    ) {
         let spans = || epochs.iter().map(|epoch| epoch.0);
         let whole = union(spans());
         let range = self.overlapping(whole);
@@ -209,6 +215,7 @@ impl Crew {
             }
         }
         for (index, &(_, worker)) in (first..).zip(epochs) {
+            self.epochs[index].pace = pace;
             self.give(index, worker, context);
         }
         self.amend_duties(gather, context);

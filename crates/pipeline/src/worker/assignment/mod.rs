@@ -91,6 +91,11 @@ impl Assignment {
         self.epochs.iter().map(|epoch| epoch.order.span.len()).sum()
     }
 
+    pub(super) fn expected_pace(&self, span: Span) -> Option<f64> {
+        let index = self.epochs.binary_search_by_key(&span, |epoch| epoch.order.span).ok()?;
+        self.epochs[index].order.pace
+    }
+
     pub(super) fn runs(&self, task: TaskId) -> bool {
         self.steps.contains_key(&task)
     }

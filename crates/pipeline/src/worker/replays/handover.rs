@@ -98,8 +98,9 @@ impl Replays {
             }
             let Some((span, finish)) = self.part_with(task, &stretch, &thief) else { continue };
             horizon = f64::max(horizon, finish);
+            let pace = (thief.advantage == 1.0).then_some(stretch.pace);
             for (span, to) in thief.divide(span).zip(std::iter::from_fn(|| seats.pop_front())) {
-                let handover = Handover { span, to };
+                let handover = Handover { span, to, pace };
                 self.notices.push(Notice { series, handover, since: context.now });
             }
         }
@@ -160,8 +161,8 @@ impl Replays {
         let suspended = demand.replays.iter().filter(|task| !self.running[task].has_core());
         let suspended =
             suspended.filter_map(|task| Some((Some(*task), self.forecast(&self.running[task])?)));
-        let gaps = demand.gaps.iter().filter_map(|&rest| {
-            let (pace, lead_out) = (ledger.costs.log.pace()?, ledger.costs.sealing());
+        let gaps = demand.gaps.iter().filter_map(|&(rest, pace)| {
+            let (pace, lead_out) = (pace.or(ledger.costs.log.pace())?, ledger.costs.sealing());
             let lead_in = ledger.costs.lead_in(rest.start, &ledger.checkpoints);
             Some((None, Stretch { rest, lead_in, lead_out, pace }))
         });

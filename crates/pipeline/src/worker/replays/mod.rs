@@ -39,6 +39,8 @@ pub(super) struct Replays {
 pub(super) struct Want {
     pub(super) key: Key,
     pub(super) is_urgent: bool,
+    /// If another worker has seen how dear it is.
+    pub(super) pace: Option<f64>,
 }
 
 /// What is known of a series, for as long as a query uses it.
@@ -61,8 +63,8 @@ struct Ledger {
 #[derive(Debug)]
 struct Demand {
     series: Series,
-    /// What is wanted and nobody has begun, most urgent first.
-    gaps: VecDeque<Span>,
+    /// What is wanted and nobody has begun, most urgent first, with its pace if that is known.
+    gaps: VecDeque<(Span, Option<f64>)>,
     /// The replays that serve it.
     replays: Vec<TaskId>,
     /// The ticks that it would take with every core.
@@ -141,7 +143,7 @@ impl Replays {
         }
         if is_sealed && replay.is_racing {
             self.notices.retain(|one| one.series != series || !span.overlaps(one.handover.span));
-            let handover = Handover { span, to: context.id };
+            let handover = Handover { span, to: context.id, pace: None };
             self.notices.push(Notice { series, handover, since: context.now });
         }
         if is_sealed {
@@ -174,7 +176,7 @@ impl Replays {
     /// In the order in which they get cores.
     fn demands(&mut self, wanted: &[Want], stock: &Stock, context: &Context) -> Vec<Demand> {
         let mut demands: Vec<Demand> = Vec::new();
-        for &Want { key: key @ (series, _), is_urgent } in wanted {
+        for &Want { key: key @ (series, _), is_urgent, pace } in wanted {
             if demands.iter().all(|demand| demand.series != series) {
                 let (gaps, replays) = (VecDeque::new(), Vec::new());
                 let tier = Tier::wanted(series, is_urgent);
@@ -185,7 +187,7 @@ impl Replays {
             {
                 let (replays, gaps) = self.cover((series, hole));
                 demand.replays.extend(replays);
-                demand.gaps.extend(gaps);
+                demand.gaps.extend(gaps.into_iter().map(|gap| (gap, pace)));
             }
         }
         for demand in &mut demands {
@@ -226,7 +228,8 @@ impl Replays {
         let pace = measured.unwrap_or(slowdown / context.limits.instructions_per_tick);
         let under_way =
             demand.replays.iter().map(|task| self.running[task].control.course().rest());
-        let left = demand.gaps.iter().copied().chain(under_way).map(|span| span.len() as f64);
+        let left =
+            demand.gaps.iter().map(|gap| gap.0).chain(under_way).map(|span| span.len() as f64);
         left.sum::<f64>() * pace / f64::from(context.limits.cores)
     }
 

@@ -183,9 +183,8 @@ impl Replays {
         }
         // Queries that cut a run differently leave gaps that overlap.
         let gap = std::iter::from_fn(|| demand.gaps.pop_front())
-            .find_map(|gap| self.cover((demand.series, gap)).1.first().copied());
-        let work = gap.map(|gap| (gap, None)).or_else(|| self.steal(demand, context));
-        let Some((span, pace)) = work else { return false };
+            .find_map(|(gap, pace)| Some((*self.cover((demand.series, gap)).1.first()?, pace)));
+        let Some((span, pace)) = gap.or_else(|| self.steal(demand, context)) else { return false };
         demand.replays.push(self.start(Replay::new(demand.series, span, pace, tier), context));
         true
     }
