@@ -139,7 +139,11 @@ impl Gather {
             ..Stream::default()
         };
         self.unfinished_runs -= old.iter().map(Stream::unfinished_runs).sum::<usize>();
-        self.drained = self.drained.min(epochs.start);
+        // Nothing would wake the reader to drain again what has ended, and the window would stay back.
+        self.drained = match self.drained.checked_sub(epochs.end) {
+            Some(later) => epochs.start + count + later,
+            None => self.drained.min(epochs.start),
+        };
         self.streams.splice(epochs, vec![stream; count]);
         self.touched = 0..self.streams.len();
     }
