@@ -54,14 +54,31 @@ impl Frontier {
     }
 
     pub(crate) fn shard(&self, number: u32) -> Option<&Shard> {
-        let index = self.shards.binary_search_by_key(&number, Shard::number).ok()?;
+        let index = self.shards.binary_search_by_key(&number, |shard| shard.number).ok()?;
         Some(&self.shards[index])
     }
 
-    pub(crate) fn within(&self, places: &[impl Placed + Sync], helpers: &dyn Helpers) -> Frontier {
-        let threads = helpers.parts_for(self.run_count());
-        let shards = map(helpers, threads, &self.shards, |shard| shard.within(places));
-        Frontier { shards: shards.into_iter().flatten().collect() }
+    pub(crate) fn within(&self, places: &[impl Placed]) -> Frontier {
+        Frontier { shards: self.shards.iter().filter_map(|shard| shard.within(places)).collect() }
+    }
+
+    /// Only shards that are in more than one part cost anything. The largest part should be first.
+    pub(crate) fn union(parts: Vec<Frontier>, helpers: &dyn Helpers) -> Frontier {
+        let mut shards: Vec<Shard> = parts.into_iter().flat_map(|part| part.shards).collect();
+        shards.sort_by_key(|shard| shard.number);
+        let shared =
+            || shards.chunk_by(|a, b| a.number == b.number).filter(|alike| alike.len() > 1);
+        let threads = helpers.parts_for(shared().flatten().map(|shard| shard.runs.len()).sum());
+        let unite = |alike: &&[Shard]| alike.iter().rev().cloned().reduce(Shard::united);
+        let united = map(helpers, threads, &shared().collect::<Vec<_>>(), unite);
+        let mut united = united.into_iter().flatten().peekable();
+        shards.dedup_by_key(|shard| shard.number);
+        for shard in &mut shards {
+            if let Some(union) = united.next_if(|union| union.number == shard.number) {
+                *shard = union;
+            }
+        }
+        Frontier { shards }
     }
 
     /// At most `parts` lists of neighbouring shards, with about as many runs in each.
@@ -104,7 +121,8 @@ mod tests {
 
     /// Gaps, lengths and labels, laid out from a little before the end of a shard.
     fn frontier() -> impl Strategy<Value = (Frontier, Model)> {
-        prop::collection::vec((0..6_u32, 1..9_u32, 0..4_u32), 0..30).prop_map(|steps| {
+        let len = prop_oneof![9 => 1..9_u32, 1 => 1..700_u32];
+        prop::collection::vec((0..6_u32, len, 0..4_u32), 0..60).prop_map(|steps| {
             let ids = |label: u32| Range {
                 first: u64::from(label) * 50,
                 last: 90 + 40 * u64::from(label),
@@ -128,7 +146,7 @@ mod tests {
                 let mut ids = Vec::new();
                 shard.sets[run.label.index()].runs(0, usize::MAX, &mut ids);
                 for place in run.places() {
-                    assert_eq!(place / SHARD_PLACES, shard.number());
+                    assert_eq!(place / SHARD_PLACES, shard.number);
                     assert!(model.last_key_value().is_none_or(|(&last, _)| last < place));
                     model.insert(place, ids.iter().flat_map(|ids| ids.first..=ids.last).collect());
                 }
@@ -143,7 +161,7 @@ mod tests {
             let (helpers, places) = (&InTurn { parts }, b.locations());
             let (inside, outside): (Model, Model) =
                 model.clone().into_iter().partition(|(place, _)| other.contains_key(place));
-            prop_assert_eq!(spelt_out(a.within(&places, helpers).shards), inside);
+            prop_assert_eq!(spelt_out(a.within(&places).shards), inside);
             prop_assert_eq!(spelt_out(a.shards.iter().filter_map(|one| one.without(&places))), outside);
 
             let unpacked = Frontier::unpack(&a.pack(helpers), helpers).unwrap();
@@ -153,8 +171,7 @@ mod tests {
             for (place, ids) in other {
                 union.entry(place).or_default().extend(ids);
             }
-            let united = |number| [&a, &b].into_iter().filter_map(|one| one.shard(number).cloned()).reduce(Shard::united);
-            prop_assert_eq!(spelt_out((0..2).filter_map(united)), union);
+            prop_assert_eq!(spelt_out(Frontier::union(vec![a, b], helpers).shards), union);
         }
     }
 }

@@ -8,7 +8,7 @@ use contrail_query::{Grain, Query, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursor, Frontier, Harvest, Helpers, InTurn, Interrupted, Leg,
+    Cursor, Frontier, Harvest, Helpers, Interrupted, Leg,
     helpers::map,
     id_set::IdSet,
     labels::Label,
@@ -78,6 +78,7 @@ pub struct Pruning {
 
 /// Sweeping from one run costs about as much as merging this many.
 const SWEEP_COST_IN_RUNS: usize = 16;
+const RUNS_PASSED_PER_RUN_MERGED: usize = 2;
 
 impl Pass {
     pub fn is_forward(self) -> bool {
@@ -103,25 +104,24 @@ impl<'a> Hop<'a> {
         incoming: &Frontier,
         launched: Launched,
     ) -> Result<(Frontier, Arrivals), Interrupted> {
-        let frontier = incoming.within(self.near_side().by_place(), self.helpers);
+        let threads = self.helpers.parts_for(incoming.run_count() / RUNS_PASSED_PER_RUN_MERGED);
+        let (mut frontier, mut untouched) = (Frontier::default(), Frontier::default());
+        for [arriving, passing] in
+            map(self.helpers, threads, &incoming.shards, |one| self.split(one))
+        {
+            frontier.shards.extend(arriving);
+            untouched.shards.extend(passing);
+        }
         let mut made = self.transfer(&frontier)?;
         made.push(launched.frontier);
 
-        let all = || made.iter().chain([incoming]);
-        let mut numbers: Vec<u32> = all().flat_map(|one| &one.shards).map(Shard::number).collect();
-        numbers.sort_unstable();
-        numbers.dedup();
-        let threads = self.helpers.parts_for(all().map(Frontier::run_count).sum());
-        let crossed = map(self.helpers, threads, &numbers, |&number| {
-            let made = made.iter().filter_map(|one| one.shard(number).cloned());
-            self.cross(incoming.shard(number), made.reduce(Shard::united))
-        });
-
-        let (mut outgoing, mut last_uses) = (Frontier::default(), Frontier::default());
-        for [leaving, last_used] in crossed {
-            outgoing.shards.extend(leaving);
-            last_uses.shards.extend(last_used);
+        let mut last_uses = Frontier::default();
+        if self.pass == Pass::Prune {
+            made = vec![Frontier::union(made, self.helpers)];
+            last_uses = self.not_in(&made[0], incoming);
         }
+        made.insert(0, untouched);
+        let outgoing = Frontier::union(made, self.helpers);
         let sinks_end = if self.pass.is_forward() { self.sinks().end_of_ids() } else { u64::MAX };
         Ok((
             outgoing,
@@ -195,23 +195,33 @@ impl<'a> Hop<'a> {
         }
         let made = Frontier::from_runs(&runs, sweep.labels.sets());
         Ok(match self.pruning {
-            Some(pruning) => made.within(&pruning.exits, &InTurn { parts: 1 }),
+            Some(pruning) => made.within(&pruning.exits),
             None => made,
         })
     }
 
-    /// What leaves of one shard and, in the pruning pass, its last uses.
-    fn cross(&self, incoming: Option<&Shard>, made: Option<Shard>) -> [Option<Shard>; 2] {
-        let mut untouched = incoming.and_then(|incoming| incoming.without(&self.summary.written));
-        if let Some(pruning) = self.pruning {
-            untouched = untouched.and_then(|untouched| untouched.without(&pruning.last_uses));
+    /// What arrives of one shard, and what passes through. Going backward, the first may include
+    /// locations that the summary leaves clean.
+    fn split(&self, shard: &Shard) -> [Option<Shard>; 2] {
+        if !self.pass.is_forward() {
+            let arriving = shard.within(&self.summary.written);
+            let passing = shard.without_its(arriving.as_ref().map_or(&[], |own| &own.runs));
+            return [arriving, passing];
         }
-        let used_later = incoming.map_or(&[][..], |incoming| &incoming.runs);
-        let last_uses = made
-            .as_ref()
-            .filter(|_| self.pass == Pass::Prune)
-            .and_then(|made| made.without(used_later));
-        [untouched.into_iter().chain(made).reduce(Shard::united), last_uses]
+        let mut passing = shard.without(&self.summary.written);
+        if let Some(pruning) = self.pruning {
+            passing = passing.and_then(|passing| passing.without(&pruning.last_uses));
+        }
+        [shard.within(self.summary.entries.by_place()), passing]
+    }
+
+    /// The part of `frontier` whose locations are not in `other`.
+    fn not_in(&self, frontier: &Frontier, other: &Frontier) -> Frontier {
+        let threads = self.helpers.parts_for(frontier.run_count());
+        let shards = map(self.helpers, threads, &frontier.shards, |shard| {
+            shard.without(other.shard(shard.number).map_or(&[][..], |other| &other.runs))
+        });
+        Frontier { shards: shards.into_iter().flatten().collect() }
     }
 
     fn seed(&self, sweep: &mut Sweep<'_>) {

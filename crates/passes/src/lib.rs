@@ -24,6 +24,7 @@ mod packing;
 mod repetition;
 mod shard;
 mod side;
+mod stencil;
 mod sweep;
 mod trail;
 

@@ -43,23 +43,12 @@ pub(crate) fn overlaps<A: Placed, B: Placed>(
     }
 }
 
-/// Visits the parts of `items` that lie outside all of `holes`.
-pub(crate) fn outside<A: Placed, B: Placed>(
-    items: &[A],
-    mut holes: &[B],
-    mut visit: impl FnMut(Range<u32>, &A),
-) {
-    for item in items {
-        let Range { mut start, end } = item.places();
-        while start < end {
-            holes = reaching_past(holes, start);
-            let hole = holes.first().map_or(end..end, Placed::places);
-            if start < hole.start {
-                visit(start..hole.start.min(end), item);
-            }
-            start = hole.end;
-        }
-    }
+/// Those of `items` that overlap `range`.
+pub(crate) fn overlapping<T: Placed>(items: &[T], range: Range<u32>) -> &[T] {
+    let rest = &items[items.partition_point(|item| item.places().end <= range.start)..];
+    let beyond = reaching_past(rest, range.end);
+    let straddles = beyond.first().is_some_and(|item| item.places().start < range.end);
+    &rest[..rest.len() - beyond.len() + usize::from(straddles)]
 }
 
 /// Skips the items that end at or before `place`, in steps that double.

@@ -142,7 +142,7 @@ fn unpack(mut bytes: &[u8], helpers: &dyn Helpers) -> Option<Frontier> {
         shards.map(|shard| unpack_shard(shard, &branches)).collect::<Option<Vec<Shard>>>()
     });
     let shards = lists.into_iter().collect::<Option<Vec<_>>>()?.concat();
-    shards.is_sorted_by(|a, b| a.number() < b.number()).then_some(Frontier { shards })
+    shards.is_sorted_by(|a, b| a.number < b.number).then_some(Frontier { shards })
 }
 
 fn read_frame<T: DeserializeOwned>(frame: &[u8], unpacked_bytes: &AtomicU64) -> Option<Vec<T>> {
@@ -182,5 +182,5 @@ fn unpack_shard(packed: PackedShard, branches: &[IdSet]) -> Option<Shard> {
         runs.push(Run { start, end, label: Label(label) });
     }
     let is_one_shard = runs.first()?.start / SHARD_PLACES == (end - 1) / SHARD_PLACES;
-    is_one_shard.then(|| Shard { runs: runs.into(), sets: sets.into() })
+    is_one_shard.then(|| Shard::new(runs, sets))
 }

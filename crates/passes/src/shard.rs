@@ -10,11 +10,13 @@ use rustc_hash::FxHashMap;
 use crate::{
     id_set::{IdSet, Identity, Uniter},
     labels::Label,
-    overlap::{Placed, outside, overlaps},
+    overlap::{Placed, overlapping, overlaps, reaching_past},
+    stencil::Stencil,
 };
 
 #[derive(Clone, Debug)]
 pub(crate) struct Shard {
+    pub(crate) number: u32,
     /// At least one. They are ascending and disjoint.
     pub(crate) runs: Arc<Vec<Run>>,
     /// Indexed by label, and none empty.
@@ -51,28 +53,47 @@ struct Operand<'a> {
 pub(crate) const SHARD_PLACES: u32 = 1 << 17;
 
 /// A shard with more sets than this has about one for each run. Few of them will be in another
-/// shard too, so a union does not look for them there.
-const MOST_SETS_MATCHED: usize = 512;
+/// shard too, so nothing looks for them there.
+pub(crate) const MOST_SETS_MATCHED: usize = 512;
+
+/// If one of two lists is this many times longer than the other, it is searched and not read.
+const LOPSIDED_AT: usize = 16;
 
 /// No real run starts at the last place, since its end could not be written.
 const EXHAUSTED: Run = Run { start: u32::MAX, end: u32::MAX, label: Label::NONE };
 
 impl Shard {
-    pub(crate) fn number(&self) -> u32 {
-        self.runs[0].start / SHARD_PLACES
+    /// `runs` are in one shard.
+    pub(crate) fn new(runs: Vec<Run>, sets: Vec<IdSet>) -> Shard {
+        Shard { number: runs[0].start / SHARD_PLACES, runs: runs.into(), sets: sets.into() }
     }
 
     pub(crate) fn within(&self, places: &[impl Placed]) -> Option<Shard> {
-        let mut runs = Vec::new();
-        overlaps(&self.runs, places, |places, run, _| Run::append(&mut runs, places, run.label));
-        self.reduced_to(runs)
+        self.reduced_to(self.runs_within(places))
     }
 
     pub(crate) fn without(&self, places: &[impl Placed]) -> Option<Shard> {
-        let mut runs = Vec::with_capacity(self.runs.len());
-        outside(&self.runs, places, |Range { start, end }, run| {
-            runs.push(Run { start, end, label: run.label });
-        });
+        self.without_its(&self.runs_within(places))
+    }
+
+    /// Takes runs of its own, or parts of them. What lies between those is copied in bulk.
+    pub(crate) fn without_its(&self, holes: &[Run]) -> Option<Shard> {
+        if holes.is_empty() {
+            return Some(self.clone());
+        }
+        let (mut runs, mut rest) =
+            (Vec::with_capacity(self.runs.len() + holes.len()), &self.runs[..]);
+        let mut from = 0;
+        for hole in holes.iter().chain([&EXHAUSTED]) {
+            let (first, later) = (runs.len(), reaching_past(rest, hole.start));
+            runs.extend_from_slice(&rest[..rest.len() - later.len()]);
+            let cut = later.first().filter(|run| run.start.max(from) < hole.start);
+            runs.extend(cut.map(|&run| Run { end: hole.start, ..run }));
+            if let Some(run) = runs.get_mut(first) {
+                run.start = run.start.max(from);
+            }
+            (from, rest) = (hole.end, reaching_past(later, hole.end));
+        }
         self.reduced_to(runs)
     }
 
@@ -102,10 +123,26 @@ impl Shard {
         }
     }
 
+    fn runs_within(&self, places: &[impl Placed]) -> Vec<Run> {
+        let start = self.number * SHARD_PLACES;
+        let shard = start..start.saturating_add(SHARD_PLACES);
+        let (places, mut candidates) = (overlapping(places, shard.clone()), &self.runs[..]);
+        let filtered: Vec<Run>;
+        if candidates.len().min(places.len()) * LOPSIDED_AT > candidates.len().max(places.len()) {
+            let stencil = Stencil::new(shard, places);
+            let may_overlap = |run: &Run| stencil.may_overlap(run.places());
+            filtered = candidates.iter().copied().filter(may_overlap).collect();
+            candidates = &filtered;
+        }
+        let mut runs = Vec::new();
+        overlaps(candidates, places, |places, run, _| Run::append(&mut runs, places, run.label));
+        runs
+    }
+
     /// The list of sets is shared until it is plain that many of them have fallen out of use.
     fn reduced_to(&self, runs: Vec<Run>) -> Option<Shard> {
         if runs.len() >= self.sets.len() {
-            return Some(Shard { runs: Arc::new(runs), sets: self.sets.clone() });
+            return Some(Shard { runs: Arc::new(runs), ..self.clone() });
         }
         let mut builder = Builder::default();
         for run in runs {
@@ -144,7 +181,7 @@ impl Builder {
     }
 
     pub(crate) fn finish(self) -> Option<Shard> {
-        (!self.runs.is_empty()).then(|| Shard { runs: self.runs.into(), sets: self.sets.into() })
+        (!self.runs.is_empty()).then(|| Shard::new(self.runs, self.sets))
     }
 }
 

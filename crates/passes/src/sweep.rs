@@ -13,7 +13,7 @@ use crate::{
     labels::{Label, Labels},
     marks::{Marks, Vertices, bits_of, first_bit},
     overlap::overlaps,
-    shard::{Run, Shard},
+    shard::{MOST_SETS_MATCHED, Run, Shard},
 };
 
 /// The work was told to stop.
@@ -66,14 +66,22 @@ impl<'a> Sweep<'a> {
     pub(crate) fn add_shards(&mut self, shards: &[Shard], ports: &Ports) {
         let mut known = FxHashMap::default();
         for shard in shards {
-            let mut renamed = vec![None; shard.sets.len()];
+            let (mut renamed, mut unmatched) = (vec![None; shard.sets.len()], Vec::new());
             overlaps(&shard.runs, ports.by_place(), |places, run, port| {
                 let label = *renamed[run.label.index()].get_or_insert_with(|| {
                     let set = &shard.sets[run.label.index()];
-                    *known.entry(set.identity()).or_insert_with(|| self.labels.insert(set.clone()))
+                    let mut insert = || self.labels.insert(set.clone());
+                    match shard.sets.len() {
+                        ..=MOST_SETS_MATCHED => *known.entry(set.identity()).or_insert_with(insert),
+                        _ => {
+                            unmatched.push(insert());
+                            unmatched[unmatched.len() - 1]
+                        }
+                    }
                 });
                 self.add(port.vertices_at(places), label);
             });
+            unmatched.into_iter().for_each(|label| self.labels.release(label));
         }
         known.into_values().for_each(|label| self.labels.release(label));
     }

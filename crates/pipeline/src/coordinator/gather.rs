@@ -9,7 +9,7 @@ use std::{collections::VecDeque, ops::Range};
 use contrail_passes::{Cursor, Page, Passage};
 use contrail_query::{self as query, Row};
 
-use crate::{Failure, message::Duty};
+use crate::{Failure, Job, message::Duty};
 
 #[derive(Debug)]
 pub(super) struct Gather {
@@ -45,6 +45,9 @@ struct Stream {
 
 /// All the pages on their way to one coordinator hold about this many full pages' runs.
 const PAGES_IN_FLIGHT: usize = 64;
+/// A wide pass can outrun its reader, and its sets grow as it goes. So it stays this few epochs
+/// ahead, and an answer that is too large is refused before the pass has filled every node.
+const MOST_WIDE_WINDOW: usize = 128;
 /// A stream that has much gets larger pages, up to this fraction of what it has sent.
 const RECEIVED_RUNS_PER_PAGE_RUN: usize = 4;
 /// Repeated rows are spelt out as they are taken, so taking stops after this many runs.
@@ -53,8 +56,10 @@ const MOST_RUNS_TAKEN: usize = 1 << 19;
 const MOST_RUNS_IN_A_ROW: usize = 1 << 26;
 
 impl Gather {
-    pub(super) fn new(forward: bool, epochs: usize, cores: u64, page_runs: u32) -> Gather {
-        let window = if forward { 2 * cores as usize + 2 } else { usize::MAX };
+    pub(super) fn new(job: &Job, epochs: usize, cores: u64, page_runs: u32) -> Gather {
+        let forward = job.last_pass().is_forward();
+        let most = if job.is_wide() { MOST_WIDE_WINDOW } else { usize::MAX };
+        let window = if forward { most.min(2 * cores as usize + 2) } else { usize::MAX };
         Gather {
             forward,
             streams: vec![Stream { next: Some(Cursor::default()), ..Stream::default() }; epochs],

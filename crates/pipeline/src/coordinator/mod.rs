@@ -285,8 +285,7 @@ impl Coordinator {
         let epochs = joined
             .or_else(|| plan::spread(&epochs, self.job.span(), &self.layout, &idle))
             .unwrap_or_else(|| plan::deal(epochs, &team));
-        let forward = self.job.last_pass().is_forward();
-        let mut gather = Gather::new(forward, epochs.len(), cores, context.limits.page_runs);
+        let mut gather = Gather::new(&self.job, epochs.len(), cores, context.limits.page_runs);
         let checkpoints = self.layout.checkpoints_for_workers();
         let mut crew = Crew::new(
             self.owner,
