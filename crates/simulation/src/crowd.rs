@@ -1,49 +1,106 @@
-//! The brief's full size: 50 queries of 800 cores each on 40,000 cores, with a crash every 3.6 s.
+//! The brief's full size: 50 queries of 800 cores each on 40,000 cores, with a failure every 3.6 s.
 //!
 //! The guests are tiny and only their replays take a realistic time. So this shows what the
 //! scheduler sends and waits for at that size, and nothing about the cost of the passes.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
-use contrail_pipeline::{Failure, Limits};
+use contrail_pipeline::{Failure, Limits, NodeId, QueryId};
 use contrail_query::Policy;
 use rand::seq::IndexedRandom;
 
 use crate::{Cluster, Ending, Fault, Subject, Tally};
 
-const CORES_PER_NODE: u32 = 8;
-const CORES_PER_QUERY: u32 = 800;
-/// So that there are as many cores as the queries could use.
-const NODES_PER_QUERY: usize = (CORES_PER_QUERY / CORES_PER_NODE) as usize;
-const LONGEST_EPOCH: Duration = Duration::from_secs(15);
-const CRASH_EVERY: Duration = Duration::from_millis(3600);
-const DEADLINE: Duration = Duration::from_secs(600);
+/// There are as many recordings as it takes to use every core.
+#[derive(Clone, Copy, Debug)]
+pub struct Crowd {
+    pub nodes: usize,
+    pub cores_per_query: u32,
+    /// How often each recording is asked about again, once all have been answered.
+    pub later_rounds: usize,
+}
 
-/// The queries arrive a tenth of a second apart, each on a cold recording of its own. Panics unless
-/// every one that is acknowledged gets its answer.
+const CORES_PER_NODE: u32 = 8;
+const LONGEST_EPOCH: Duration = Duration::from_secs(15);
+const FAIL_EVERY: Duration = Duration::from_millis(3600);
+const PAUSE: Duration = Duration::from_secs(5);
+/// Before each later round, while people read their answers.
+const FAILURES_BETWEEN_ROUNDS: usize = 4;
+const DEADLINE: Duration = Duration::from_secs(600);
+const WAIT: &str = "from submission to the answer";
+
+/// One cold query for each 800 cores, while nodes crash.
 pub fn crowd(seed: u64, nodes: usize) -> Tally {
-    let mut cluster = Cluster::new(seed);
-    cluster.pace.replay = LONGEST_EPOCH * CORES_PER_QUERY;
-    cluster.start(vec![Limits::new(CORES_PER_NODE, CORES_PER_QUERY, u64::MAX); nodes]);
-    let mut queries = Vec::new();
-    for _ in 0..nodes.div_ceil(NODES_PER_QUERY) {
-        let subject = Subject::new(&mut cluster.random, 8000, Some(CORES_PER_QUERY.into()));
-        let question = subject.random_question(&mut cluster.random, Policy::Data);
-        let node = *cluster.living().choose(&mut cluster.random).expect("none has crashed yet");
-        queries.push(cluster.submit(node, &question));
-        cluster.run_for(Duration::from_millis(100));
+    Crowd { nodes, cores_per_query: 800, later_rounds: 0 }.run(seed)
+}
+
+impl Crowd {
+    /// A round's queries arrive a tenth of a second apart, each at any node. Nodes crash, and in
+    /// later rounds pause too. Panics unless every query that is acknowledged gets its answer.
+    pub fn run(self, seed: u64) -> Tally {
+        let Crowd { nodes, cores_per_query, later_rounds } = self;
+        let mut cluster = Cluster::new(seed);
+        cluster.pace.replay = LONGEST_EPOCH * cores_per_query;
+        cluster.start(vec![Limits::new(CORES_PER_NODE, cores_per_query, u64::MAX); nodes]);
+        let (mut subjects, mut queries) = (Vec::new(), Vec::new());
+        for _ in 0..nodes.div_ceil((cores_per_query / CORES_PER_NODE) as usize) {
+            let epochs = u64::from(cores_per_query);
+            let subject = Subject::new(&mut cluster.random, 10 * epochs, Some(epochs));
+            queries.push(ask(&mut cluster, &subject));
+            subjects.push(subject);
+        }
+        fail_until_answered(&mut cluster, &mut std::iter::repeat(Fault::Crash));
+        cluster.tally.rename(WAIT, "a cold query's wait");
+
+        let kinds: [fn(NodeId) -> Fault; 2] = [Fault::Crash, |node| Fault::Pause(node, PAUSE)];
+        let mut faults = kinds.into_iter().cycle();
+        for _ in 0..later_rounds {
+            faults.by_ref().take(FAILURES_BETWEEN_ROUNDS).for_each(|one| fail(&mut cluster, one));
+            queries.extend(subjects.iter().map(|subject| ask(&mut cluster, subject)));
+            fail_until_answered(&mut cluster, &mut faults);
+        }
+        cluster.await_endings(DEADLINE);
+        cluster.tally.rename(WAIT, "a later query's wait");
+        for query in queries {
+            let ending = cluster.ending(query);
+            let is_fine = matches!(ending, Some(Ending::Answered | Ending::Failed(Failure::Busy)));
+            assert!(is_fine, "failure: query {} ends as {ending:?}", query.0);
+        }
+        let known = cluster.nodes_known();
+        cluster.tally.add("nodes known to the median node", known[known.len() / 2]);
+        cluster.tally.add("nodes known to the node that knows most", known[known.len() - 1]);
+        cluster
+            .tally
+            .add("messages for each node", cluster.tally.count("messages") as usize / nodes);
+        cluster.finish(DEADLINE)
     }
+}
+
+fn ask(cluster: &mut Cluster, subject: &Rc<Subject>) -> QueryId {
+    let question = subject.random_question(&mut cluster.random, Policy::Data);
+    let node = any_node(cluster);
+    let query = cluster.submit(node, &question);
+    cluster.run_for(Duration::from_millis(100));
+    query
+}
+
+fn fail_until_answered(
+    cluster: &mut Cluster,
+    faults: &mut impl Iterator<Item = impl Fn(NodeId) -> Fault>,
+) {
+    let deadline = cluster.now() + DEADLINE;
     while !cluster.running().is_empty() {
-        assert!(cluster.now() < DEADLINE, "progress: {:?} have not ended", cluster.running());
-        let node = *cluster.living().choose(&mut cluster.random).expect("the dead come back");
-        cluster.strike(Fault::Crash(node));
-        cluster.run_for(CRASH_EVERY);
+        assert!(cluster.now() < deadline, "progress: {:?} have not ended", cluster.running());
+        fail(cluster, faults.next().expect("they never run out"));
     }
-    for query in queries {
-        let ending = cluster.ending(query);
-        let is_fine = matches!(ending, Some(Ending::Answered | Ending::Failed(Failure::Busy)));
-        assert!(is_fine, "failure: query {} ends as {ending:?}", query.0);
-    }
-    cluster.tally.time("from the first query to the last answer", cluster.now());
-    cluster.finish(DEADLINE)
+}
+
+fn fail(cluster: &mut Cluster, fault: impl Fn(NodeId) -> Fault) {
+    let node = any_node(cluster);
+    cluster.strike(fault(node));
+    cluster.run_for(FAIL_EVERY);
+}
+
+fn any_node(cluster: &mut Cluster) -> NodeId {
+    *cluster.living().choose(&mut cluster.random).expect("the dead come back")
 }

@@ -23,7 +23,7 @@ mod workshop;
 
 pub use burst::{Burst, burst};
 pub use cluster::{Cluster, Ending, Fault, Pace};
-pub use crowd::crowd;
+pub use crowd::{Crowd, crowd};
 pub use network::{Cut, Weather};
 pub use recovery::{Victim, recovery};
 pub use seeds::{Broken, run_seeds};

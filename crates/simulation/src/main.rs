@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use contrail_simulation::{
-    Broken, Burst, Hindrance, Rival, Shape, Victim, beside, burst, crowd, follow_up, hindered,
+    Broken, Burst, Crowd, Hindrance, Rival, Shape, Victim, beside, burst, follow_up, hindered,
     recovery, run_seeds, storm, under_load,
 };
 
@@ -23,7 +23,7 @@ struct Arguments {
     /// Time 3e12 instructions on 800 cores, in place of 1e11 on 32.
     #[arg(long)]
     large: bool,
-    /// How many nodes a burst has, if not as many as one query can use. The run keeps its length.
+    /// How many nodes a crowd or a burst has, in place of 5,000 or of as many as one query can use.
     #[arg(long)]
     nodes: Option<usize>,
 }
@@ -36,7 +36,7 @@ enum Scenario {
     WorkerCrash,
     /// The cost of losing a coordinator.
     CoordinatorCrash,
-    /// 50 queries on 5,000 nodes, with a crash every 3.6 s.
+    /// 50 queries on 5,000 nodes, and three more rounds of them, with a failure every 3.6 s.
     Crowd,
     /// The cost of one epoch that is ten times as dear.
     DearEpoch,
@@ -80,7 +80,9 @@ fn main() -> ExitCode {
         Scenario::Storm => storm(seed),
         Scenario::WorkerCrash => recovery(seed, Victim::Worker),
         Scenario::CoordinatorCrash => recovery(seed, Victim::Coordinator),
-        Scenario::Crowd => crowd(seed, 5000),
+        Scenario::Crowd => {
+            Crowd { nodes: nodes.unwrap_or(5000), cores_per_query: 800, later_rounds: 3 }.run(seed)
+        }
         Scenario::DearEpoch => hindered(seed, shape, Hindrance::DearEpoch),
         Scenario::SlowMachine => hindered(seed, shape, Hindrance::SlowMachine),
         Scenario::LateKill => hindered(seed, shape, Hindrance::Kill),

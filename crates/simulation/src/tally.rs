@@ -31,6 +31,11 @@ impl Tally {
         self.times.entry(name).or_default().push(time);
     }
 
+    pub(crate) fn rename(&mut self, old: &str, new: &'static str) {
+        let times = self.times.remove(old);
+        self.times.extend(times.map(|times| (new, times)));
+    }
+
     pub(crate) fn merge(&mut self, other: Tally) {
         other.counts.into_iter().for_each(|(name, count)| self.add(name, count as usize));
         for (name, times) in other.times {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_simulation::{Victim, crowd, recovery, run_seeds, storm};
+use contrail_simulation::{Crowd, Tally, Victim, crowd, recovery, run_seeds, storm};
 
 #[test]
 fn every_promise_holds_in_a_storm() {
@@ -44,4 +44,15 @@ fn a_crash_is_made_good_within_three_seconds_and_nothing_sealed_is_replayed() {
 #[test]
 fn hundreds_of_nodes_answer_while_they_crash() {
     assert_eq!(crowd(0, 300).count("queries answered"), 3);
+}
+
+#[test]
+fn a_node_knows_and_says_no_more_in_a_cluster_of_ten_times_the_size() {
+    let [small, large] =
+        [200, 2000].map(|nodes| Crowd { nodes, cores_per_query: 160, later_rounds: 1 }.run(0));
+    for name in ["messages for each node", "nodes known to the node that knows most"] {
+        assert!(large.count(name) <= 2 * small.count(name), "{name} grows:\n{small}\n{large}");
+    }
+    let admission = |tally: &Tally| tally.percentile("from submission to acknowledgement", 50);
+    assert!(admission(&large) <= admission(&small).map(|time| 2 * time), "{small}\n{large}");
 }

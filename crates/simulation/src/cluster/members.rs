@@ -15,9 +15,12 @@ pub(super) struct Acquaintance {
 }
 
 impl Cluster {
-    /// The most others that any living node has ever had the address of.
-    pub fn most_nodes_known(&self) -> usize {
-        self.nodes.values().map(|node| node.acquaintance.addresses.len()).max().unwrap_or(0)
+    /// How many others each living node has ever had the address of, in ascending order.
+    pub(crate) fn nodes_known(&self) -> Vec<usize> {
+        let mut known =
+            Vec::from_iter(self.nodes.values().map(|one| one.acquaintance.addresses.len()));
+        known.sort();
+        known
     }
 
     pub(super) fn announce_members(&mut self) {
