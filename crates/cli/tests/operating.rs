@@ -192,6 +192,7 @@ fn a_mistake_in_a_cluster_file_is_named() {
         ("\"storage\"", "\"disk\"", "unknown variant `disk`"),
         ("bravo", "alpha", "two hosts are named `alpha`"),
         ("bravo", "../bravo", "host `../bravo`: a name has only"),
+        (", memory = \"48 GiB\"", "", "host `worker`: a pool needs `cores`, `memory`"),
         ("storage_size", "size", "unknown field `size`"),
     ] {
         let scratch = tempfile::tempdir().unwrap();
@@ -255,4 +256,57 @@ fn a_share_holds_only_the_secrets_of_its_roles() {
     assert_eq!(holders(&secrets["monitor_key"]), [0, 1, 2]);
     assert_eq!(holders(&secrets["ceph_administrator_key"]), [0, 1, 2, 3]);
     assert_eq!(holders(&secrets["gateway_key"]), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_share_does_not_grow_with_the_cluster_and_a_client_gets_a_sample_of_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage gateway";
+    let roles = [vec![core; 4], vec!["gateway node"; 100], vec!["node"; 100]].concat();
+    assert!(init(&scratch, &hosts(0, &roles)).status.success());
+    let read = |file: &str| fs::read_to_string(scratch.path().join("cluster").join(file)).unwrap();
+    for host in [0, 50, 203] {
+        assert!(read(&format!("hosts/h{host}/cluster.toml")).matches("[[host]]").count() <= 9);
+    }
+    let client: toml::Table = read("client.toml").parse().unwrap();
+    let nodes = client["nodes"].as_array().unwrap();
+    let last = nodes.last().unwrap().as_str().unwrap().rsplit(['.', ':']).nth(1).unwrap();
+    assert!(nodes.len() <= 32 && last.parse::<u8>().unwrap() > 190, "{nodes:?}");
+}
+
+#[test]
+fn a_store_that_grows_gets_more_placement_groups_and_sheds_old_maps() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage";
+    let mut roles = vec![core, core, core, "storage gateway node", "gateway"];
+    // Ceph would otherwise keep the last 500 maps.
+    let few_maps = "[ceph]\nmon_min_osdmap_epochs = '5'\npaxos_service_trim_min = '1'\n";
+    assert!(init(&scratch, &(hosts(3, &roles) + few_maps)).status.success());
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.must("up");
+    let recording = upload(&cluster.0);
+    let ask = |command: &str| -> Value {
+        let text = succeed(cluster.command("ceph").args([command, "format=json"]));
+        serde_json::from_str(&text).unwrap()
+    };
+    let placed_groups = || {
+        let pools = ask("osd dump")["pools"].take();
+        pools.as_array().unwrap().iter().map(|pool| pool["pg_placement_num"].as_u64()).max()
+    };
+    assert_eq!(placed_groups(), Some(Some(32)));
+
+    roles.extend(["storage"; 2]);
+    assert!(init(&scratch, &(hosts(3, &roles) + few_maps)).status.success());
+    cluster.must("up");
+    eventually("twice the groups", || placed_groups() == Some(Some(64)));
+    eventually("old maps go", || ask("report")["osdmap_first_committed"].as_u64() > Some(1));
+
+    // A daemon that comes after the trimming has no history to read, and must be filled anyway.
+    kill(cluster.pid("storage-h3").unwrap());
+    eventually("its keeper end", || cluster.pid("storage-h3").is_none());
+    fs::remove_dir_all(cluster.0.join("hosts/h3/data/storage-h3")).unwrap();
+    cluster.must("up");
+    let is_whole = || cluster.command("check-copies").output().unwrap().status.success();
+    eventually("all copies in place", is_whole);
+    as_user(&cluster.0, &format!("replay {recording}"));
 }

@@ -6,7 +6,9 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use contrail_settings::{ByteSize, Durability, EtcdSettings, Limits, StoreSettings};
+use contrail_settings::{
+    ByteSize, Durability, EtcdSettings, GATEWAYS_PER_NODE, Limits, POOL_MARK, StoreSettings,
+};
 use serde::{Deserialize, Serialize};
 
 /// The name under which a copy lies in a cluster's folder and in each share.
@@ -16,6 +18,7 @@ pub(crate) const COPIES_KEPT: usize = 4;
 pub(crate) const DEFAULT_FIRST_PORT: u16 = 7400;
 /// Each host uses this many ports, from its first port on.
 pub(crate) const PORTS_PER_HOST: u16 = 32;
+const POOL_MAX: u32 = 100_000;
 /// How many peer ports an etcd member takes turns with.
 pub(crate) const ETCD_PEER_PORTS: u16 = 4;
 
@@ -45,6 +48,11 @@ pub(crate) struct Host {
     /// A DNS name or an IPv4 address, if `name` is not one.
     pub address: Option<String>,
     pub roles: BTreeSet<Role>,
+    /// Makes this a pool: any number of nodes with one share, each named by one label before
+    /// `address`. Clients are told of this many, from `NAME-0` on.
+    pub pool: Option<u32>,
+    /// The name by which clients reach it, if that is another, such as a load balancer's.
+    pub alias: Option<String>,
     /// The network namespace in which the host's processes run.
     pub namespace: Option<String>,
     #[serde(default)]
@@ -108,6 +116,38 @@ impl ClusterFile {
         self.hosts.iter().filter(move |host| host.roles.contains(&role))
     }
 
+    /// The gateways that a host's node uses, the first choice first. That is the one beside it, and
+    /// nodes with none spread evenly over all. Each node of a pool makes its own choice.
+    pub(crate) fn gateways_for(&self, host: &Host) -> Vec<&Host> {
+        let mut gateways: Vec<_> = self.hosts_with(Role::Gateway).collect();
+        if host.pool.is_none() && !gateways.is_empty() {
+            let is_here = |other: &Host| other.name == host.name;
+            let first = (gateways.iter().copied().position(is_here))
+                .or_else(|| self.hosts_with(Role::Node).position(is_here));
+            let first = first.unwrap_or(0) % gateways.len();
+            gateways.rotate_left(first);
+            gateways.truncate(GATEWAYS_PER_NODE);
+        }
+        gateways
+    }
+
+    /// Without the hosts that this one never calls by name, which in a large cluster are most.
+    pub(crate) fn seen_from(&self, host: &Host) -> ClusterFile {
+        let gateways = self.gateways_for(host);
+        let matters = |other: &&Host| {
+            other.roles.iter().any(|role| !matches!(role, Role::Node | Role::Gateway))
+                || gateways.iter().chain([&host]).any(|one| one.name == other.name)
+        };
+        ClusterFile {
+            defaults: self.defaults.clone(),
+            limits: self.limits.clone(),
+            etcd: self.etcd.clone(),
+            store: self.store.clone(),
+            ceph: self.ceph.clone(),
+            hosts: self.hosts.iter().filter(matters).cloned().collect(),
+        }
+    }
+
     fn check(&self) -> Result<()> {
         let mut names = BTreeSet::new();
         let mut processes = BTreeSet::new();
@@ -164,9 +204,28 @@ impl Host {
         self.first_port() + port as u16
     }
 
+    /// Its address, or for a pool the pattern of its nodes' addresses.
+    pub(crate) fn certified_address(&self) -> String {
+        match self.pool {
+            Some(_) => format!("{POOL_MARK}.{}", self.address()),
+            None => self.address().to_owned(),
+        }
+    }
+
     /// `host:port`, as others reach it.
     pub(crate) fn endpoint(&self, port: Port) -> String {
-        format!("{}:{}", self.address(), self.port(port))
+        format!("{}:{}", self.certified_address(), self.port(port))
+    }
+
+    /// Where clients may find its node or nodes.
+    pub(crate) fn client_urls(&self) -> Vec<String> {
+        let url = self.url(Port::Api);
+        let in_pool = |index| url.replace(POOL_MARK, &format!("{}-{index}", self.name));
+        match (&self.alias, self.pool) {
+            (Some(alias), _) => vec![format!("https://{alias}:{}", self.port(Port::Api))],
+            (None, Some(count)) => (0..count).map(in_pool).collect(),
+            (None, None) => vec![url.clone()],
+        }
     }
 
     pub(crate) fn url(&self, port: Port) -> String {
@@ -199,7 +258,22 @@ impl Host {
         };
         ensure!(is_plain(&self.name), "a name has only letters, digits, dots and hyphens");
         ensure!(is_plain(self.address()), "`address` must be a DNS name or an IPv4 address");
+        ensure!(self.alias.as_deref().is_none_or(is_plain), "`alias` must be a DNS name");
         ensure!(!self.roles.is_empty(), "`roles` is empty");
+        if let Some(count) = self.pool {
+            let Resources { cores, memory, data, .. } = &self.resources;
+            let is_domain =
+                self.address().contains('.') && self.address().parse::<IpAddr>().is_err();
+            ensure!((1..=POOL_MAX).contains(&count), "`pool` must be from 1 to {POOL_MAX}");
+            ensure!(self.roles == [Role::Node].into(), "a pool has only the role node");
+            ensure!(is_domain, "a pool's `address` must be a domain, such as nodes.example.com");
+            ensure!(
+                cores.is_some()
+                    && memory.is_some()
+                    && data.as_deref().is_some_and(Path::is_absolute),
+                "a pool needs `cores`, `memory`, and an absolute path as `data`"
+            );
+        }
         ensure!(self.resources.cores != Some(0), "`cores` must be at least 1");
         ensure!(
             (1..=u16::MAX - PORTS_PER_HOST).contains(&self.first_port()),

@@ -50,6 +50,9 @@ enum Action {
         /// First wait until every process is ready, and fail if one is not in five minutes.
         #[arg(long)]
         wait: bool,
+        /// Fail unless every process is ready now.
+        #[arg(long, conflicts_with = "wait")]
+        check: bool,
     },
     /// Bring one stopped process back.
     Start { name: String },
@@ -85,7 +88,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let folder = &arguments.dir;
     match arguments.action {
         Action::Up(shape) => up(folder, &shape),
-        Action::Status { json, wait } => status(&Site::open(folder)?, json, wait),
+        Action::Status { json, wait, check } => {
+            let patience = wait.then_some(READY_LIMIT).or(check.then_some(Duration::ZERO));
+            status(&Site::open(folder)?, json, patience)
+        }
         Action::Start { name } => start(Site::open(folder)?.find(&name)?),
         Action::Down => down(folder),
         Action::Init { file } => init(&file, folder),
@@ -162,9 +168,11 @@ fn start(process: &Process) -> Result<()> {
     Ok(())
 }
 
-fn status(site: &Site, json: bool, wait: bool) -> Result<()> {
+/// With `patience`, it fails unless all are ready within that time.
+fn status(site: &Site, json: bool, patience: Option<Duration>) -> Result<()> {
     let is_ready = |process: &Process| process.status().state == State::Ready;
-    let in_time = !wait || site::holds_within(READY_LIMIT, || site.processes.iter().all(is_ready));
+    let in_time = patience
+        .is_none_or(|limit| site::holds_within(limit, || site.processes.iter().all(is_ready)));
     let statuses: Vec<_> = site.processes.iter().map(Process::status).collect();
     let mut output = std::io::stdout().lock();
     if json {
@@ -179,7 +187,7 @@ fn status(site: &Site, json: bool, wait: bool) -> Result<()> {
             writeln!(output, "{}", line.trim_end())?;
         }
     }
-    ensure!(in_time, "not every process is ready after {READY_LIMIT:?}");
+    ensure!(in_time, "not every process is ready");
     Ok(())
 }
 
@@ -193,6 +201,9 @@ fn init(file: &Path, folder: &Path) -> Result<()> {
         shares.display()
     );
     eprintln!("There, run: contrail cluster run --dir SHARE");
+    if cluster.hosts.iter().any(|host| host.pool.is_some()) {
+        eprintln!("In a pool, run: contrail node --settings SHARE/node.toml --name NAME");
+    }
     eprintln!("The first administrator uses {}.", folder.join(CLIENT_FILE).display());
     Ok(())
 }

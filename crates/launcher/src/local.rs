@@ -65,6 +65,8 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
     let hosts = host_names(shape.nodes.into()).zip(2..=u8::MAX).map(|((role, name), last)| Host {
         address: Some(Ipv4Addr::new(block[0], block[1], block[2], last).to_string()),
         roles: [role].into(),
+        pool: None,
+        alias: None,
         namespace: shape.namespaces.then(|| format!("{}-{name}", bridge_name(block))),
         name,
         resources: Resources::default(),

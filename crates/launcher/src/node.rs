@@ -6,24 +6,23 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use contrail_settings::{
-    ByteSize, Durability, Endpoint, EtcdSettings, NodeSettings, StoreSettings,
+    ByteSize, Durability, Endpoint, EtcdSettings, NodeSettings, POOL_MARK, StoreSettings,
 };
 
 use crate::cluster_file::{Port, Role};
 use crate::keeper::{Ended, Keeper};
 use crate::process::Process;
-use crate::share::Share;
+use crate::share::{self, Share};
 use crate::{ceph, tls};
 
+const SETTINGS_FILE: &str = "node.toml";
 const DEFAULT_SUMMARY_CACHE: ByteSize = ByteSize::gib(8);
 const DEFAULT_CHUNK_CACHE: ByteSize = ByteSize::gib(4);
-/// Enough to fail over to, even where every worker has a gateway beside it.
-const GATEWAYS_PER_NODE: usize = 4;
 const READY_PROBE_LIMIT: Duration = Duration::from_secs(3);
 
 pub(crate) fn keep(keeper: &Keeper, contrail: &Path) -> Ended {
     let process = &keeper.process;
-    let path = process.run_folder().join("node.toml");
+    let path = process.run_folder().join(SETTINGS_FILE);
     contrail_settings::write(&path, &settings(process))?;
     let client = tls::https_client(&process.share.tls_files(), READY_PROBE_LIMIT)?;
     let mut command = Command::new(contrail);
@@ -60,6 +59,19 @@ pub(crate) fn settings(process: &Process) -> NodeSettings {
     }
 }
 
+/// A pool's nodes have no keepers. They all start from one file, which lies in their share.
+pub(crate) fn write_pool_settings(share: Share) -> anyhow::Result<()> {
+    let path = share.folder.join(SETTINGS_FILE);
+    let process = Process { share: share.into(), role: Role::Node, name: POOL_MARK.into() };
+    let mut settings = settings(&process);
+    // The share will be somewhere else.
+    settings.tls = share::tls_files(Path::new(""));
+    if process.share.cluster.store.is_none() {
+        settings.store.ca = Some(settings.tls.ca.clone());
+    }
+    Ok(contrail_settings::write(&path, &settings)?)
+}
+
 pub(crate) fn etcd_settings(share: &Share) -> EtcdSettings {
     let members = share.cluster.hosts_with(Role::Etcd);
     let endpoints = members.map(|host| host.url(Port::EtcdClient)).collect();
@@ -70,15 +82,8 @@ fn store_settings(share: &Share) -> StoreSettings {
     if let Some(store) = &share.cluster.store {
         return store.clone();
     }
-    // A node starts with the gateway on its own host. The others spread evenly over all.
-    let mut gateways: Vec<_> = share.cluster.hosts_with(Role::Gateway).collect();
-    let is_here = |host: &&crate::cluster_file::Host| host.name == share.host.name;
-    let among_nodes = share.cluster.hosts_with(Role::Node).position(|host| is_here(&host));
-    let first = gateways.iter().position(is_here).or(among_nodes).unwrap_or(0) % gateways.len();
-    gateways.rotate_left(first);
-    gateways.truncate(GATEWAYS_PER_NODE);
     StoreSettings {
-        endpoints: gateways.iter().map(|host| host.url(Port::Gateway)).collect(),
+        endpoints: share.identity.gateways.clone(),
         bucket: ceph::BUCKET.to_owned(),
         region: ceph::REGION.to_owned(),
         access_key: ceph::STORE_USER.to_owned(),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster_file::{ClusterFile, FILE_NAME, Host, Port, Role};
 use crate::site::Misuse;
-use crate::{ceph, tls};
+use crate::{ceph, node, tls};
 
 pub(crate) const HOSTS_FOLDER: &str = "hosts";
 pub(crate) const CLIENT_FILE: &str = "client.toml";
@@ -35,6 +35,8 @@ pub(crate) struct Identity {
     pub cluster_id: String,
     pub administrator_token_hash: String,
     pub store_key: Secret,
+    /// The addresses that its node uses, the first choice first.
+    pub gateways: Vec<String>,
     pub monitor_key: Option<Secret>,
     pub ceph_administrator_key: Option<Secret>,
     pub gateway_key: Option<Secret>,
@@ -68,7 +70,7 @@ impl Share {
     }
 }
 
-fn tls_files(share: &Path) -> TlsFiles {
+pub(crate) fn tls_files(share: &Path) -> TlsFiles {
     TlsFiles {
         ca: share.join("ca.pem"),
         certificate: share.join("certificate.pem"),
@@ -92,17 +94,23 @@ pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
     for host in &cluster.hosts {
         let share = folder.join(HOSTS_FOLDER).join(&host.name);
         create_private_folder(&share)?;
-        write(&share.join(FILE_NAME), cluster)?;
+        write(&share.join(FILE_NAME), &cluster.seen_from(host))?;
         let (certificate, key) = secrets.authority.issue(host)?;
         let files = tls_files(&share);
         write_private(&files.ca, secrets.authority.certificate.as_bytes())?;
         write_private(&files.certificate, certificate.as_bytes())?;
         write_private(&files.key, key.reveal().as_bytes())?;
-        write(&share.join(IDENTITY_FILE), &secrets.identity(host))?;
+        write(&share.join(IDENTITY_FILE), &secrets.identity(cluster, host))?;
+        if host.pool.is_some() {
+            node::write_pool_settings(Share::open(&share)?)?;
+        }
     }
-    let nodes = cluster.hosts_with(Role::Node).take(CLIENT_NODES_MAX);
+    let mut nodes = Vec::from_iter(cluster.hosts_with(Role::Node).flat_map(Host::client_urls));
+    nodes.dedup();
+    // Neighbours in the file may share a rack, and are upgraded together.
+    let stride = nodes.len().div_ceil(CLIENT_NODES_MAX).max(1);
     let client = ClientSettings {
-        nodes: nodes.map(|host| host.url(Port::Api)).collect(),
+        nodes: nodes.into_iter().step_by(stride).collect(),
         token: secrets.administrator_token,
         ca_certificate: secrets.authority.certificate,
     };
@@ -146,7 +154,7 @@ impl Secrets {
         })
     }
 
-    fn identity(&self, host: &Host) -> Identity {
+    fn identity(&self, cluster: &ClusterFile, host: &Host) -> Identity {
         let for_roles = |roles: &[Role], key: &Secret| {
             roles.iter().any(|role| host.roles.contains(role)).then(|| key.clone())
         };
@@ -155,6 +163,7 @@ impl Secrets {
             cluster_id: self.cluster_id.clone(),
             administrator_token_hash: self.administrator_token.hash(),
             store_key: self.store_key.clone(),
+            gateways: cluster.gateways_for(host).iter().map(|one| one.url(Port::Gateway)).collect(),
             monitor_key: for_roles(&[Role::Monitor], &self.monitor_key),
             ceph_administrator_key: for_roles(
                 &[Role::Monitor, Role::Storage],

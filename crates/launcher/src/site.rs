@@ -31,12 +31,16 @@ pub(crate) struct Misuse(pub String);
 impl Site {
     pub(crate) fn open(folder: &Path) -> Result<Site> {
         if folder.join(IDENTITY_FILE).exists() {
-            return Ok(Site { processes: Process::all_in(Share::open(folder)?) });
+            let share = Share::open(folder)?;
+            let problem =
+                "a pool has no keepers: run `contrail node --settings node.toml --name NAME`";
+            ensure!(share.host.pool.is_none(), Misuse(problem.into()));
+            return Ok(Site { processes: Process::all_in(share) });
         }
         let file = folder.join(FILE_NAME);
         ensure!(file.exists(), Misuse(format!("{} holds no cluster", folder.display())));
         let mut processes = Vec::new();
-        for host in ClusterFile::load(&file)?.hosts {
+        for host in ClusterFile::load(&file)?.hosts.into_iter().filter(|host| host.pool.is_none()) {
             let share = Share::open(&folder.join(HOSTS_FOLDER).join(host.name))?;
             processes.extend(Process::all_in(share));
         }

@@ -36,8 +36,9 @@ impl Authority {
     /// A certificate and its key, good for the host as a server and as a client.
     pub(crate) fn issue(&self, host: &Host) -> Result<(String, Secret)> {
         let mut parameters = named(&host.name);
+        let names = [host.certified_address()].into_iter().chain(host.alias.clone());
         parameters.subject_alt_names =
-            CertificateParams::new([host.address().to_owned()])?.subject_alt_names;
+            CertificateParams::new(Vec::from_iter(names))?.subject_alt_names;
         parameters.use_authority_key_identifier_extension = true;
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

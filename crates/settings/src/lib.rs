@@ -16,8 +16,8 @@ use serde::de::DeserializeOwned;
 
 pub use crate::client::ClientSettings;
 pub use crate::node::{
-    ATTESTED_COPIES_KEY, Durability, Endpoint, EtcdSettings, Limits, NodeSettings, StoreSettings,
-    TlsFiles,
+    ATTESTED_COPIES_KEY, Durability, Endpoint, EtcdSettings, GATEWAYS_PER_NODE, Limits,
+    NodeSettings, POOL_MARK, StoreSettings, TlsFiles,
 };
 pub use crate::secret::Secret;
 

@@ -11,6 +11,11 @@ use crate::{Error, Secret};
 /// and holds the key under a lease, so it is absent when nobody has checked lately.
 pub const ATTESTED_COPIES_KEY: &str = "/contrail/store/copies";
 
+/// Stands for each node's own name, in settings that a pool of nodes share.
+pub const POOL_MARK: &str = "*";
+/// Enough to fail over to, even where every worker has a gateway beside it.
+pub const GATEWAYS_PER_NODE: usize = 4;
+
 /// Everything that one node needs to run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -145,6 +150,25 @@ impl NodeSettings {
             }
         }
         Ok(settings)
+    }
+
+    pub fn are_for_pool(&self) -> bool {
+        self.name == POOL_MARK
+    }
+
+    /// Makes a pool's settings those of one of its nodes, with a few gateways drawn by its name.
+    pub fn for_node(mut self, name: &str) -> NodeSettings {
+        for text in [&mut self.name, &mut self.api.advertise, &mut self.peer.advertise] {
+            *text = text.replace(POOL_MARK, name);
+        }
+        if self.data.ends_with(POOL_MARK) {
+            self.data.set_file_name(name);
+        }
+        let lot =
+            |gateway: &String| *blake3::hash(format!("{name} {gateway}").as_bytes()).as_bytes();
+        self.store.endpoints.sort_by_cached_key(lot);
+        self.store.endpoints.truncate(GATEWAYS_PER_NODE);
+        self
     }
 
     /// The files with which to reach etcd.

@@ -14,6 +14,9 @@ pub(crate) struct Arguments {
     /// The node's settings, as docs/operating.md describes them
     #[arg(long, value_name = "FILE")]
     settings: PathBuf,
+    /// This node's name, if the settings are a pool's
+    #[arg(long)]
+    name: Option<String>,
     /// Which messages to log, such as "debug" or "info,contrail_engine=debug"
     #[arg(long, env = "CONTRAIL_LOG", default_value = "info,object_store=warn")]
     log: String,
@@ -21,6 +24,15 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let settings = NodeSettings::load(&arguments.settings).map_err(bad_input)?;
+    let settings = match (settings.are_for_pool(), &arguments.name) {
+        (true, Some(name)) => settings.for_node(name),
+        (false, None) => settings,
+        _ => {
+            return Err(bad_input(anyhow::anyhow!(
+                "a pool's settings need --name, and no others take it"
+            )));
+        }
+    };
     let logs = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(&arguments.log).map_err(bad_input)?)
         // A full disk must not stop the node, and complaining about it would panic.

@@ -5,6 +5,7 @@ mod monitor;
 mod pools;
 mod rados;
 mod storage;
+mod upkeep;
 
 use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
@@ -101,12 +102,16 @@ impl Setup {
 
     /// Asks the process's own daemon, which answers even without monitors.
     fn ask_daemon(&self, question: &str) -> Result<Value> {
+        self.tell_daemon(&json!({ "prefix": question }))
+    }
+
+    fn tell_daemon(&self, request: &Value) -> Result<Value> {
         let folder = std::fs::File::open(self.process.run_folder())?;
         let path = format!("/proc/self/fd/{}/{DAEMON_SOCKET}", folder.as_raw_fd());
         let mut socket =
             UnixStream::connect(path).ok().context("the daemon is not listening yet")?;
         socket.set_read_timeout(Some(DAEMON_ANSWER_LIMIT))?;
-        socket.write_all(format!("{}\0", json!({ "prefix": question })).as_bytes())?;
+        socket.write_all(format!("{request}\0").as_bytes())?;
         let mut length = [0; 4];
         socket.read_exact(&mut length)?;
         let answer = std::io::BufReader::new(socket.take(u32::from_be_bytes(length).into()));

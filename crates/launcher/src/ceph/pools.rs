@@ -9,6 +9,7 @@ use contrail_settings::ATTESTED_COPIES_KEY;
 use serde::Deserialize;
 use serde_json::json;
 
+use super::upkeep::Upkeep;
 use super::{ADMINISTRATOR, GATEWAY, STORE_USER, Session, Setup, keyring, needed};
 use crate::cluster_file::{COPIES_KEPT, Role};
 use crate::etcd;
@@ -16,24 +17,27 @@ use crate::keeper::{Keeper, POLL};
 use crate::process::State;
 
 const DATA_POOL: &str = "default.rgw.buckets.data";
+const INDEX_POOL: &str = "default.rgw.buckets.index";
 /// The other pools that a gateway uses. They hold little.
 const SMALL_POOLS: [&str; 6] = [
     ".rgw.root",
     "default.rgw.control",
     "default.rgw.meta",
     "default.rgw.log",
-    "default.rgw.buckets.index",
+    INDEX_POOL,
     "default.rgw.buckets.non-ec",
 ];
 /// How many of the data pool's placement groups each storage daemon should hold, at least.
 const GROUPS_PER_DAEMON: usize = 24;
+const DATA_GROUPS_PER_INDEX_GROUP: usize = 32;
 const ATTESTATION_PERIOD: Duration = Duration::from_secs(5);
 /// Long enough to outlast an election, or the loss of any one monitor.
 const ATTESTATION_LIFETIME: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Deserialize)]
-struct Map {
-    pools: Vec<Pool>,
+pub(super) struct Map {
+    pub epoch: u64,
+    pub pools: Vec<Pool>,
     osds: Vec<StorageDaemon>,
 }
 
@@ -43,9 +47,12 @@ struct StorageDaemon {
 }
 
 #[derive(Debug, Deserialize)]
-struct Pool {
+pub(super) struct Pool {
     pool: u64,
-    pg_num: u32,
+    pub pool_name: String,
+    pub pg_num: u32,
+    pub pg_num_target: u32,
+    pub pg_placement_num: u32,
     min_size: u32,
     crush_rule: u32,
     erasure_code_profile: String,
@@ -70,6 +77,7 @@ pub(super) fn tend(keeper: &Keeper, setup: &Setup, ended: &Receiver<()>) {
     let first = keeper.process.share.cluster.hosts_with(Role::Monitor).next();
     let mut must_prepare = first.is_some_and(|host| host.name == keeper.process.host().name);
     let (mut pause, mut last_outcome) = (POLL, String::new());
+    let mut upkeep = Upkeep::default();
     while ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
         if keeper.process.progress().state != State::Ready {
             continue;
@@ -82,6 +90,9 @@ pub(super) fn tend(keeper: &Keeper, setup: &Setup, ended: &Receiver<()>) {
             if must_prepare {
                 admit_gateways(keeper, setup, &session)?;
                 must_prepare = false;
+            }
+            if let Err(error) = upkeep.step(keeper, setup, &session) {
+                keeper.note(&format!("the store's upkeep must wait: {error:#}"));
             }
             attested
         });
@@ -98,7 +109,24 @@ pub(super) fn tend(keeper: &Keeper, setup: &Setup, ended: &Receiver<()>) {
 }
 
 pub(super) fn daemons_up(session: &Session) -> Result<usize> {
-    Ok(session.query::<Map>("osd dump")?.osds.iter().filter(|daemon| daemon.up == 1).count())
+    Ok(session.query::<Map>("osd dump")?.daemons_up())
+}
+
+impl Map {
+    pub(super) fn daemons_up(&self) -> usize {
+        self.osds.iter().filter(|daemon| daemon.up == 1).count()
+    }
+}
+
+/// How many placement groups a pool should have at least.
+pub(super) fn groups_for(pool: &str, daemons: usize) -> u32 {
+    let for_data = daemons * GROUPS_PER_DAEMON / COPIES_KEPT;
+    let groups = match pool {
+        DATA_POOL => for_data,
+        INDEX_POOL => for_data.div_ceil(DATA_GROUPS_PER_INDEX_GROUP),
+        _ => 1,
+    };
+    groups.next_power_of_two() as u32
 }
 
 fn create_pools(keeper: &Keeper, session: &Session) -> Result<()> {
@@ -106,9 +134,8 @@ fn create_pools(keeper: &Keeper, session: &Session) -> Result<()> {
     let up = daemons_up(session)?;
     ensure!(up >= COPIES_KEPT, "fewer than {COPIES_KEPT} storage daemons are up");
     let daemons = keeper.process.share.cluster.hosts_with(Role::Storage).count();
-    let groups = (daemons * GROUPS_PER_DAEMON / COPIES_KEPT).next_power_of_two();
-    for (pool, groups) in SMALL_POOLS.map(|pool| (pool, 1)).into_iter().chain([(DATA_POOL, groups)])
-    {
+    for pool in SMALL_POOLS.into_iter().chain([DATA_POOL]) {
+        let groups = groups_for(pool, daemons);
         let request = json!({ "prefix": "osd pool create", "pool": pool, "pg_num": groups });
         session.command(&request, "")?;
     }

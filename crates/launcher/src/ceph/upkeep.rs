@@ -1,0 +1,71 @@
+//! Two of a Ceph manager's jobs, which the leading monitor's keeper does in its place: trimming
+//! old maps, and splitting placement groups as the store grows.
+//!
+//! Neither takes a step unless every object has all its copies, so neither adds to a recovery.
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::pools::{self, Map, Pool};
+use super::{Session, Setup};
+use crate::keeper::Keeper;
+
+/// Asking every placement group is dear, so trimming waits for this many new maps.
+const MAPS_BETWEEN_TRIMS: u64 = 20;
+/// One step moves the objects of at most this part of a pool's groups.
+const GROUPS_MOVED_DIVISOR: u32 = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Upkeep {
+    /// The monitor has been told that no map before this one is needed.
+    trimmed_to: u64,
+}
+
+#[derive(Debug, Deserialize)]
+struct Status {
+    state: String,
+}
+
+impl Upkeep {
+    pub(super) fn step(&mut self, keeper: &Keeper, setup: &Setup, session: &Session) -> Result<()> {
+        if Status::deserialize(setup.ask_daemon("mon_status")?)?.state != "leader" {
+            return Ok(());
+        }
+        let map: Map = session.query("osd dump")?;
+        let must_trim = map.epoch >= self.trimmed_to + MAPS_BETWEEN_TRIMS;
+        let growth = map.pools.iter().find_map(|pool| Some((pool, next_growth(pool, &map)?)));
+        if !must_trim && growth.is_none() || pools::check_copies(session).is_err() {
+            return Ok(());
+        }
+        if must_trim {
+            // Every group has been clean since this map was made, so none needs an older one. The
+            // monitor keeps the last 500 all the same.
+            let (setting, epoch) = ("mon_osd_force_trim_to", map.epoch.to_string());
+            setup
+                .tell_daemon(&json!({ "prefix": "config set", "var": setting, "val": [epoch] }))?;
+            self.trimmed_to = map.epoch;
+        }
+        if let Some((Pool { pool_name: pool, .. }, (setting, value))) = growth {
+            let value = value.to_string();
+            keeper.note(&format!("setting {setting} of {pool} to {value}"));
+            let request =
+                json!({ "prefix": "osd pool set", "pool": pool, "var": setting, "val": value });
+            session.command(&request, "")?;
+        }
+        Ok(())
+    }
+}
+
+/// Groups are first split where they lie, and then moved a few at a time. They are never merged.
+fn next_growth(pool: &Pool, map: &Map) -> Option<(&'static str, u32)> {
+    let wanted = pools::groups_for(&pool.pool_name, map.daemons_up());
+    let (groups, placed) = (pool.pg_num, pool.pg_placement_num);
+    if placed < groups {
+        Some(("pgp_num_actual", groups.min(placed + groups.div_ceil(GROUPS_MOVED_DIVISOR))))
+    } else if pool.pg_num_target < wanted {
+        Some(("pg_num", wanted.min(2 * pool.pg_num_target)))
+    } else {
+        (groups < pool.pg_num_target).then(|| ("pg_num_actual", pool.pg_num_target.min(2 * groups)))
+    }
+}
