@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// Relative to `crates/`.
-const SOURCES: [&str; 9] = [
+const SOURCES: [&str; 10] = [
     "../Cargo.lock",
     "engine/src",
     "epoch/src",
+    "explain/src",
     "jit/src",
     "machine/src",
     "passes/src",

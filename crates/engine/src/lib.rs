@@ -149,6 +149,10 @@ impl Engine {
         self.0.with_peer(|peer| peer.epochs(query))
     }
 
+    pub async fn open(&self, id: RecordingId) -> Result<Recording, Failure> {
+        self.0.library.open(id).await.map_err(failure)
+    }
+
     pub fn statistics(&self) -> Statistics {
         self.0.statistics()
     }
@@ -179,7 +183,7 @@ impl Engine {
         if query.sources.terms.len() + query.sinks.terms.len() > MOST_TERMS {
             return Err(Failure::OverBudget(format!("it has more than {MOST_TERMS} terms")));
         }
-        let recording = self.0.library.open(id).await.map_err(failure)?;
+        let recording = self.open(id).await?;
         let (sources, sinks) = tokio::try_join!(
             recording.extent(Side::Inputs, &query.sources),
             recording.extent(Side::Outputs, &query.sinks),

@@ -4,11 +4,12 @@ use std::ops::RangeInclusive;
 
 use contrail_machine::{Address, InstructionCount};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::shadow::Location;
 
 /// One instruction that carried the value. It went to where the next move finds it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Move {
     pub(crate) instruction: InstructionCount,
     pub(crate) pc: Address,
@@ -18,7 +19,7 @@ pub(crate) struct Move {
     pub(crate) role: Role,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
     Input,
     Data,
@@ -26,13 +27,13 @@ pub(crate) enum Role {
     Output,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Path {
     folds: Vec<Fold>,
 }
 
 /// Consecutive moves that are told as one step.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Fold {
     pub(crate) first: Move,
     pub(crate) last: InstructionCount,
@@ -84,7 +85,7 @@ impl Path {
         }
     }
 
-    fn shorten(&mut self) {
+    pub(crate) fn shorten(&mut self) {
         RULES.into_iter().for_each(|rule| self.merge(self.loops(rule)));
         for rule in HARSH_RULES {
             if self.folds.len() > MOST_STEPS {

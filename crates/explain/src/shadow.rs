@@ -1,9 +1,10 @@
 //! A tag for each byte of the registers and of memory. Nearly all are clean.
 
 use contrail_machine::{MEMORY_END, PAGE_SIZE, Register};
+use serde::{Deserialize, Serialize};
 
 /// An address, or four times the number of a register plus a lane, as in a `Leg`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Location(pub(crate) u32);
 
 /// What it means is up to the tracer, except that 0 is clean.

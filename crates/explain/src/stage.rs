@@ -4,6 +4,7 @@ use contrail_engine::Leg;
 use contrail_machine::{Event, InstructionCount, Memory, Register, Span};
 use contrail_query::Policy;
 use contrail_recording::{Recording, Replay};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Error,
@@ -13,7 +14,7 @@ use crate::{
 };
 
 /// A byte of an event.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Byte {
     pub(crate) event: Event,
     pub(crate) offset: u32,
@@ -89,7 +90,8 @@ impl Subject {
             }
             memory = replay.into_memory();
         }
-        let Some(Part::Traced(path)) = parts.pop() else { unreachable!("no part is open") };
+        let Some(Part::Traced(mut path)) = parts.pop() else { unreachable!("no part is open") };
+        path.shorten();
         Ok((Some(path), memory))
     }
 

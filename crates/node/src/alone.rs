@@ -170,7 +170,7 @@ impl Service for Desk {
         id: RecordingId,
         request: ExplanationRequest,
     ) -> Result<Explanation, ApiError> {
-        Ok(self.explainer.explain(&self.open(id).await?, request, &|_| ()).await?)
+        Ok(self.explainer.explain(&self.open(id).await?, request, &[], &|_| ()).await?)
     }
 
     async fn submit(

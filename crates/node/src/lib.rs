@@ -38,7 +38,6 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(3);
 /// What the routes share.
 struct Node {
     engine: Engine,
-    explainer: Explainer,
     links: Links,
     queries: Arc<Queries>,
     roster: Arc<Roster>,
@@ -84,8 +83,10 @@ impl Node {
         let links = Links::new(dialer.clone());
         let engine =
             engine::start(roster.me().peer.id, settings, storage.shelf.clone(), links.clone())?;
+        let limits = Limits::beside_queries(settings.cores, settings.memory.as_u64());
         let parts = Parts {
             engine: engine.clone(),
+            explainer: Explainer::new(engine.clone(), limits),
             roster: roster.clone(),
             dialer,
             store: Arc::new(storage.gateways.clone()),
@@ -93,17 +94,7 @@ impl Node {
             leave: leave.clone(),
         };
         let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
-        let limits = Limits::beside_queries(settings.cores, settings.memory.as_u64());
-        let explainer = Explainer::new(engine.clone(), limits);
-        Ok(Node {
-            engine,
-            explainer,
-            links,
-            queries: Queries::new(etcd, parts),
-            roster,
-            storage,
-            tokens,
-        })
+        Ok(Node { engine, links, queries: Queries::new(etcd, parts), roster, storage, tokens })
     }
 }
 

@@ -13,7 +13,6 @@ use contrail_settings::Secret;
 
 use crate::Node;
 use crate::http::recordings::{refusal, saved};
-use crate::stored::unavailable;
 
 #[async_trait::async_trait]
 pub(crate) trait Service: Send + Sync {
@@ -91,15 +90,7 @@ impl Service for Node {
         id: RecordingId,
         request: ExplanationRequest,
     ) -> Result<Explanation, ApiError> {
-        let (recording, has_workers) =
-            tokio::try_join!(self.open(id), self.queries.find_workers(id, request.policy))?;
-        if !has_workers {
-            return Err(unavailable("too few nodes run this node's edition; ask another"));
-        }
-        tokio::select! {
-            explanation = self.explainer.explain(&recording, request, &|_| ()) => Ok(explanation?),
-            () = self.queries.follow_workers(id, request.policy) => unreachable!("it never returns"),
-        }
+        self.queries.explain(&self.open(id).await?, request).await
     }
 
     async fn submit(

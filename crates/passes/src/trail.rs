@@ -5,6 +5,7 @@
 
 use contrail_machine::Span;
 use contrail_query::{Range, Row};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Arrivals, Frontier, Harvest, Hop, Interrupted, Launched, id_set::IdSet, labels::Label,
@@ -16,7 +17,7 @@ use crate::{
 ///
 /// Unlike other findings, the choice of locations depends on the cuts. So after a recovery two
 /// neighbouring legs may fail to meet, and their reader must check that they do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leg {
     pub span: Span,
     /// `None` until the source has come in.

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use contrail_api::{EpochList, NodeLoad, Note, Progress};
 use contrail_etcd::Credentials;
 use moka::sync::Cache;
@@ -75,6 +76,12 @@ impl Dialer {
     pub async fn load(&self, peer: &Peer) -> Result<NodeLoad, Error> {
         let response = self.reader(peer).await?.load(addressed(peer, wire::Nothing {})).await;
         response.map_err(|status| self.failed(peer, status))?.into_inner().read()
+    }
+
+    pub async fn trace(&self, peer: &Peer, content: Bytes) -> Result<Bytes, Error> {
+        let response =
+            self.reader(peer).await?.trace(addressed(peer, wire::Errand { content })).await;
+        Ok(response.map_err(|status| self.failed(peer, status))?.into_inner().content)
     }
 
     async fn reader(&self, peer: &Peer) -> Result<PeerClient<Channel>, Error> {

@@ -32,6 +32,8 @@ pub trait Host: Send + Sync + 'static {
     async fn inspect(&self, query: &str) -> Option<Progress>;
     fn epochs(&self, query: &str) -> EpochList;
     fn load(&self) -> NodeLoad;
+    /// `None` if this node cannot do it now.
+    async fn trace(&self, errand: Bytes) -> Option<Bytes>;
 }
 
 struct Service {
@@ -113,6 +115,15 @@ impl wire::peer_server::Peer for Service {
         request: Request<wire::InspectRequest>,
     ) -> Result<Response<wire::Json>, Status> {
         Ok(Response::new(wire::Json::of(&self.host.epochs(&request.get_ref().query))))
+    }
+
+    async fn trace(
+        &self,
+        request: Request<wire::Errand>,
+    ) -> Result<Response<wire::Errand>, Status> {
+        let content = self.host.trace(request.into_inner().content).await;
+        let refusal = || Status::not_found("this node cannot trace the leg now");
+        Ok(Response::new(wire::Errand { content: content.ok_or_else(refusal)? }))
     }
 
     async fn load(&self, _: Request<wire::Nothing>) -> Result<Response<wire::Json>, Status> {

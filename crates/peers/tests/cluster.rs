@@ -149,6 +149,10 @@ impl Host for Inbox {
         None
     }
 
+    async fn trace(&self, _: Bytes) -> Option<Bytes> {
+        None
+    }
+
     async fn inspect(&self, _: &str) -> Option<Progress> {
         None
     }

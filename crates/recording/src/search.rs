@@ -149,7 +149,7 @@ impl Search {
         if found.is_empty() {
             let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
             let most = cores.clamp(LEAST_PIECES_AT_ONCE, MOST_PIECES_AT_ONCE);
-            self.window = most.min(4 * self.window);
+            self.window = most.min(8 * self.window);
         }
         self.found.extend(found);
         self.buffers.push(content);

@@ -49,19 +49,26 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { target, inputs, outputs, contains, filter, style } = arguments;
     let (recording, term) = (target.open().await?, filter.term()?);
     let both = (inputs.is_none() && outputs.is_none()).then_some(Range::ALL);
-    let mut queues: Vec<Queue> = [(Side::Inputs, inputs), (Side::Outputs, outputs)]
-        .into_iter()
-        .filter_map(|(side, numbers)| Some((side, numbers.or(both)?)))
-        .map(|(side, events)| {
-            Queue::new(&recording, side, Term { events, ..term }, contains.as_deref())
-        })
-        .collect();
+    let sides = [(Side::Inputs, inputs.or(both)), (Side::Outputs, outputs.or(both))];
+    let queues_within = |time| -> Vec<Queue> {
+        let queue = |&(side, events): &(Side, Option<Range>)| {
+            let term = Term { events: events?, time, ..term };
+            Some(Queue::new(&recording, side, term, contains.as_deref()))
+        };
+        sides.iter().filter_map(queue).collect()
+    };
+    let (mut windows, mut queues) = (windows(&recording, term.time).into_iter(), Vec::new());
     let wanted = contains.as_ref().map(Finder::new);
     let bar = progress::bar("searching", Some(recording.facts().instructions.0));
 
     let (mut listed, mut more) = (0, false);
     output::bytes(if style.json { b"{\"events\": [" } else { b"" })?;
-    while let Some((queue, event)) = earliest(&mut queues)? {
+    loop {
+        let Some((queue, event)) = earliest(&mut queues)? else {
+            let Some(window) = windows.next() else { break };
+            queues = queues_within(window);
+            continue;
+        };
         bar.set_position(event.instruction.0);
         let bytes = queue.bytes.of(&event)?;
         let marked = wanted.as_ref().map_or(Vec::new(), |wanted| occurrences(wanted, bytes));
@@ -95,6 +102,19 @@ impl Queue {
         };
         Queue { side, events: events.peekable(), bytes: recording.event_bytes(side) }
     }
+}
+
+/// Cuts `time` into ever longer parts. An early match on one side then need not wait for the whole
+/// of the other side to be searched.
+fn windows(recording: &Recording, time: Range) -> Vec<Range> {
+    let (start, end) = recording.times().unwrap_or_default();
+    let (start, end) = (time.first.max(start.0), time.last.min(end.0));
+    let cuts = [256, 16].map(|parts| start + end.saturating_sub(start) / parts);
+    let lasts = cuts.into_iter().filter(|&cut| cut < end).chain([time.last]);
+    let mut first = time.first;
+    let window =
+        |last: u64| Range { first: std::mem::replace(&mut first, last.wrapping_add(1)), last };
+    lasts.map(window).filter(|window| window.first <= window.last).collect()
 }
 
 /// Takes the event that happened first.

@@ -198,7 +198,7 @@ impl Venue {
                 bar.set_message("replaying where the value moved");
             }
         };
-        explainer.explain(recording, request, &report).await.map_err(|error| match error {
+        explainer.explain(recording, request, &[], &report).await.map_err(|error| match error {
             Error::Engine(failure) => local::explain(failure),
             Error::Recording(error) => error.into(),
             Error::OverBudget => anyhow!("{error}; allow more with --memory"),

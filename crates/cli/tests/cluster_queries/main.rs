@@ -5,6 +5,7 @@
 mod aftermath;
 mod api;
 mod exactness;
+mod explanations;
 mod faults;
 mod harness;
 mod strangers;

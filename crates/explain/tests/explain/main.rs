@@ -1,11 +1,12 @@
 //! Explanations of random guests, under random cuts and policies: `flows` against the oracle, and
 //! each step against the rules.
 
+mod helpers;
 mod witness;
 
 use contrail_api::{Big, Explanation, ExplanationRequest, Place, StepKind};
 use contrail_engine::{Config, Engine};
-use contrail_explain::{Error, Explainer, Limits};
+use contrail_explain::{Error, Explainer, Helper, Limits};
 use contrail_machine::Event;
 use contrail_query::{Policy, Query};
 use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
@@ -24,6 +25,7 @@ struct Bench {
     runtime: Runtime,
     recording: Recording,
     explainer: Explainer,
+    helpers: Vec<Box<dyn Helper>>,
 }
 
 impl Bench {
@@ -42,13 +44,18 @@ impl Bench {
         };
         let runtime = Runtime::new().unwrap();
         let engine = runtime.block_on(async { Engine::alone(config, recording.clone()).unwrap() });
-        Bench { runtime, recording, explainer: Explainer::new(engine, limits) }
+        Bench { runtime, recording, explainer: Explainer::new(engine, limits), helpers: Vec::new() }
     }
 
     fn explain(&self, source: u64, sink: u64, policy: Policy) -> Result<Explanation, Error> {
         let request =
             ExplanationRequest { input_position: Big(source), output_position: Big(sink), policy };
-        self.runtime.block_on(self.explainer.explain(&self.recording, request, &|_| ()))
+        self.runtime.block_on(self.explainer.explain(
+            &self.recording,
+            request,
+            &self.helpers,
+            &|_| (),
+        ))
     }
 }
 

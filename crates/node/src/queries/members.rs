@@ -18,7 +18,7 @@ const CANVASS_INTERVAL: Duration = Duration::from_secs(2);
 impl Queries {
     /// Call this before the engine is given the query. Returns false if another edition's nodes
     /// would serve it better, as in the first half of an upgrade.
-    pub(crate) async fn find_workers(
+    pub(super) async fn find_workers(
         &self,
         recording: RecordingId,
         policy: Policy,
@@ -28,7 +28,7 @@ impl Queries {
     }
 
     /// Never returns.
-    pub(crate) async fn follow_workers(&self, recording: RecordingId, policy: Policy) {
+    pub(super) async fn follow_workers(&self, recording: RecordingId, policy: Policy) {
         loop {
             let since = Instant::now();
             sleep(CANVASS_INTERVAL).await;

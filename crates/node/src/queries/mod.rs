@@ -7,6 +7,7 @@
 mod alone;
 mod attempt;
 mod coordinator;
+mod explanations;
 mod leases;
 mod ledger;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use contrail_api::{
 };
 use contrail_engine::{Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
+use contrail_explain::Explainer;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
 use contrail_settings::Limits;
 use futures::StreamExt;
@@ -79,6 +81,7 @@ pub(crate) struct Queries {
 /// The rest of the node, as far as queries need it.
 pub(crate) struct Parts {
     pub(crate) engine: Engine,
+    pub(crate) explainer: Explainer,
     pub(crate) roster: Arc<Roster>,
     pub(crate) dialer: Dialer,
     pub(crate) store: Arc<dyn ObjectStore>,
@@ -212,6 +215,10 @@ impl Host for Queries {
         let feed = Feed::new(self.attempt(query.parse().ok()?)?, after);
         let pieces = stream::unfold(feed, |mut feed| async { Some((feed.next().await?, feed)) });
         Some(pieces.boxed())
+    }
+
+    async fn trace(&self, errand: Bytes) -> Option<Bytes> {
+        self.parts.explainer.help(&errand).await.map(Bytes::from)
     }
 
     async fn inspect(&self, query: &str) -> Option<Progress> {

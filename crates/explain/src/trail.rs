@@ -1,0 +1,66 @@
+//! Asks the engine where the value is at each cut.
+
+use contrail_engine::{Engine, Leg, QueryId};
+use contrail_query::{Grain, Query, Range, Selector, Term};
+
+use crate::{
+    Activity, Error,
+    stage::{Byte, Subject},
+};
+
+/// A trail's legs fail to meet only if a worker was replaced while it was being found.
+const MOST_TRAILS: u32 = 3;
+
+/// `None` if there is no flow.
+pub(crate) async fn moving_legs(
+    engine: &Engine,
+    subject: &Subject,
+    report: &(dyn Fn(Activity) + Sync),
+) -> Result<Option<Vec<Leg>>, Error> {
+    let (source, sink) = (subject.source.event.instruction, subject.sink.event.instruction);
+    if sink < source {
+        return Ok(None);
+    }
+    for _ in 0..MOST_TRAILS {
+        let mut legs = trail(engine, subject, report).await?;
+        legs.retain(|leg| source < leg.span.end && leg.span.start <= sink);
+        let (Some(first), Some(last)) = (legs.first(), legs.last()) else { continue };
+        if first.to.is_none() && first.span.end <= sink {
+            return Ok(None);
+        }
+        let meet =
+            |[a, b]: &[Leg; 2]| (a.span.end, a.to) == (b.span.start, b.from) && a.to.is_some();
+        if first.from.is_none() && sink < last.span.end && legs.array_windows().all(meet) {
+            legs.retain(|leg| !leg.rests);
+            return Ok(Some(legs));
+        }
+    }
+    Err(Error::Unsettled)
+}
+
+async fn trail(
+    engine: &Engine,
+    subject: &Subject,
+    report: &(dyn Fn(Activity) + Sync),
+) -> Result<Vec<Leg>, Error> {
+    let [sources, sinks] = [subject.source, subject.sink].map(|Byte { event, offset }| {
+        let (events, bytes) = (Range::only(event.number.0), Range::only(offset.into()));
+        Selector { terms: vec![Term { events, bytes, ..Term::EVERYTHING }] }
+    });
+    let query = Query { sources, sinks, policy: subject.policy, grain: Grain::Byte };
+    let id = QueryId(rand::random());
+    let mut run = engine.admit_trail(id, subject.recording.id(), query).await?;
+    let (mut legs, mut progress) = (Vec::new(), run.progress());
+    loop {
+        tokio::select! {
+            rows = run.next() => match rows? {
+                Some(rows) => legs.extend(rows.iter().filter_map(Leg::from_row)),
+                None => return Ok(legs),
+            },
+            Ok(()) = progress.changed() => {
+                let now = *progress.borrow_and_update();
+                report(Activity::FindingTrail(now));
+            }
+        }
+    }
+}

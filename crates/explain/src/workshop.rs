@@ -1,0 +1,120 @@
+//! Traces legs on this machine, within one budget for all explanations.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use contrail_engine::Leg;
+use contrail_machine::Memory;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::{
+    Error, Limits,
+    path::Path,
+    stage::{Allowance, Subject},
+};
+
+#[derive(Debug)]
+pub(crate) struct Workshop {
+    pub(crate) limits: Limits,
+    /// A permit for each MiB.
+    memory: Arc<Semaphore>,
+    idle: Mutex<Weak<Idle>>,
+}
+
+/// Guests' memories between legs, because the first touch of a fresh one is slow. They are kept
+/// for as long as anybody holds this.
+pub(crate) type Idle = Mutex<Vec<Memory>>;
+
+/// Beside the guest's own memory, a leg's replay gets at least this, if there is that much.
+const LEAST_TRACER_BYTES: u64 = 256 << 20;
+/// Tracing must not slow the queries that have been accepted.
+const NICENESS: i32 = 10;
+
+impl Workshop {
+    pub(crate) fn new(limits: Limits) -> Workshop {
+        let memory = Arc::new(Semaphore::new(mebibytes(limits.memory_bytes) as usize));
+        Workshop { limits, memory, idle: Mutex::default() }
+    }
+
+    pub(crate) fn idle(&self) -> Arc<Idle> {
+        let mut known = lock(&self.idle);
+        let idle = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&idle);
+        idle
+    }
+
+    /// Waits for room. A leg that does not fit its share of the memory is tried again with all.
+    pub(crate) async fn trace(&self, subject: &Subject, leg: Leg) -> Result<Option<Path>, Error> {
+        let (share, all) = (self.share(subject)?, mebibytes(self.limits.memory_bytes));
+        let within = async |mebibytes| {
+            let room = self.memory.clone().acquire_many_owned(mebibytes).await;
+            self.trace_in(room.expect("it is never closed"), subject, leg).await
+        };
+        match within(share).await {
+            Err(Error::OverBudget) if share < all => within(all).await,
+            outcome => outcome,
+        }
+    }
+
+    /// `None` if there is no room now, or it fails.
+    pub(crate) async fn trace_if_idle(&self, subject: &Subject, leg: Leg) -> Option<Path> {
+        let room = self.memory.clone().try_acquire_many_owned(self.share(subject).ok()?).ok()?;
+        self.trace_in(room, subject, leg).await.ok()?
+    }
+
+    /// In MiB. It is at least a core's share, so the budget limits the threads too.
+    fn share(&self, subject: &Subject) -> Result<u32, Error> {
+        let Limits { cores, memory_bytes, .. } = self.limits;
+        let guest_bytes = subject.recording.memory_needed();
+        let share = (memory_bytes / u64::from(cores.max(1))).max(guest_bytes + LEAST_TRACER_BYTES);
+        (guest_bytes < memory_bytes)
+            .then(|| mebibytes(share.min(memory_bytes)))
+            .ok_or(Error::OverBudget)
+    }
+
+    async fn trace_in(
+        &self,
+        room: OwnedSemaphorePermit,
+        subject: &Subject,
+        leg: Leg,
+    ) -> Result<Option<Path>, Error> {
+        let (subject, idle, limits) = (subject.clone(), self.idle(), self.limits);
+        on_thread(move |is_abandoned| {
+            let used = lock(&idle).pop();
+            if room.num_permits() == mebibytes(limits.memory_bytes) as usize {
+                lock(&idle).clear();
+            }
+            let memory = used.map_or_else(Memory::new, Ok).map_err(|_| Error::OverBudget)?;
+            let (bytes, most_moves) = ((room.num_permits() as u64) << 20, limits.most_moves);
+            let (path, memory) =
+                subject.trace(leg, memory, Allowance { bytes, most_moves, is_abandoned })?;
+            lock(&idle).push(memory);
+            Ok(path)
+        })
+        .await
+    }
+}
+
+/// The work can ask whether its result is still awaited. A thread cannot regain its priority, so
+/// this takes none from a pool.
+pub(crate) async fn on_thread<T: Send + 'static>(
+    work: impl FnOnce(&dyn Fn() -> bool) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let (sender, receiver) = oneshot::channel();
+    let run = move || {
+        // On Linux this is the thread's own.
+        _ = rustix::process::nice(NICENESS);
+        let outcome = work(&|| sender.is_closed());
+        _ = sender.send(outcome);
+    };
+    let thread = std::thread::Builder::new().name("explain".into()).spawn(run);
+    thread.map_err(|error| Error::Internal(format!("no thread can be started: {error}")))?;
+    receiver.await.map_err(|_| Error::Internal("its thread died".into()))?
+}
+
+fn mebibytes(bytes: u64) -> u32 {
+    (bytes >> 20).try_into().unwrap_or(u32::MAX)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
