@@ -1,6 +1,6 @@
 //! Replays epochs into summaries, within a budget of memory.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use contrail_epoch::{EventTooLarge, Logger};
 use contrail_jit::Native;
@@ -95,10 +95,12 @@ impl Workshop {
         bytes: u64,
     ) -> Result<Arc<dyn Sealed>, Setback> {
         let graph_bytes = (bytes - recording.memory_needed()) as usize;
+        let started = Instant::now();
         let (loan, reused) = self.lender.lend(bytes, &build.control)?;
         let Bench { memory, mut logger } = reused.map_or_else(Bench::new, Ok)?;
 
         let mut replay = self.meter.time("restore", || restore(recording, memory, build, &loan))?;
+        tracing::debug!(span = %build.span, elapsed = ?started.elapsed(), "restored");
         let sealed = self.seal(&mut replay, &mut logger, graph_bytes, build, &loan);
         loan.repay(Bench { memory: replay.into_memory(), logger });
         sealed
@@ -121,7 +123,9 @@ impl Workshop {
         while !build.control.ends_at(replay.machine().cpu.instructions) {
             logger.begin(replay.machine(), build.series.policy, graph_bytes);
             let end = self.meter.time("log", || log(replay, logger, build, loan))?;
+            let started = Instant::now();
             let summary = self.meter.time("seal", || logger.seal(end));
+            tracing::debug!(span = %summary.span, elapsed = ?started.elapsed(), "sealed");
             self.meter.count_sealed(summary.span.len(), summary.memory_bytes() as u64);
             epoch.push(summary);
         }
