@@ -11,6 +11,7 @@ from pathlib import Path
 import cluster
 import machine
 import rivals
+import search
 from harness import Bench
 
 SECTIONS = {
@@ -21,6 +22,7 @@ SECTIONS = {
     "blowup": machine.measure_blowup,
     "growth": machine.measure_growth,
     "cluster": cluster.measure,
+    "search": search.measure,
 }
 
 

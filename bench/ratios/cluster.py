@@ -74,15 +74,18 @@ class Cluster:
         run.profile = f"{progress['epochs_reused']} of {progress['epochs']} epochs reused"
         return run
 
-    def metric(self, name):
-        """Its sum over all nodes."""
+    def get(self, node, route):
         trust = ssl.create_default_context(cadata=self.settings["ca_certificate"])
         # Python 3.13 began to ask for extensions that the other clients do without.
         trust.verify_flags &= ~ssl.VERIFY_X509_STRICT
         direct = urllib.request.ProxyHandler({})
         opener = urllib.request.build_opener(direct, urllib.request.HTTPSHandler(context=trust))
         opener.addheaders = [("Authorization", f"Bearer {self.settings['token']}")]
-        sheets = (opener.open(f"{url}/metrics").read().decode() for url in self.settings["nodes"])
+        return opener.open(node + route).read().decode()
+
+    def metric(self, name):
+        """Its sum over all nodes."""
+        sheets = (self.get(node, "/metrics") for node in self.settings["nodes"])
         return sum(float(re.search(rf"^{name} (\S+)", sheet, re.MULTILINE)[1]) for sheet in sheets)
 
 
@@ -173,9 +176,16 @@ def measure_cluster(bench, cluster, recording):
 
 
 def measure(bench):
+    with running(bench) as cluster:
+        measure_cluster(bench, cluster, bench.routing())
+
+
+@contextmanager
+def running(bench):
+    """Gives a cluster to bring up, and takes it down afterwards."""
     cluster = Cluster(bench)
     try:
-        measure_cluster(bench, cluster, bench.routing())
+        yield cluster
     finally:
         if cluster.folder.exists():
             cluster.command("down")

@@ -24,6 +24,10 @@ pub(crate) struct Options {
     /// Ask only about the bytes at these offsets within it: 4, or 4-11
     #[arg(long, value_name = "RANGE", value_parser = values::range)]
     bytes: Option<Range>,
+    /// Ask only about the bytes where this text first occurs within it
+    #[arg(long, value_name = "TEXT", conflicts_with = "bytes", allow_hyphen_values = true)]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    text: Option<String>,
     /// What carries influence: copy (only moves), data (arithmetic too), or index (addresses too)
     #[arg(long, value_parser = values::policy, default_value_t)]
     policy: Policy,
@@ -53,10 +57,17 @@ pub(crate) async fn run(
     numbers: Range,
     options: Options,
 ) -> anyhow::Result<()> {
-    let Options { bytes, policy, filter, style, local } = options;
+    let Options { bytes, text, policy, filter, style, local } = options;
     let recording = target.open().await?;
-    let asked = Term { events: numbers, bytes: bytes.unwrap_or(Range::ALL), ..Term::EVERYTHING };
+    let mut asked =
+        Term { events: numbers, bytes: bytes.unwrap_or(Range::ALL), ..Term::EVERYTHING };
     let first_asked = first_selected(&recording, side, asked)?;
+    if let Some(text) = text {
+        let missing = || anyhow!("{side} {} does not contain {text:?}", numbers.first);
+        let first = memchr::memmem::find(&first_asked.bytes, text.as_bytes());
+        let first = first.ok_or_else(missing).map_err(bad_input)? as u64;
+        asked.bytes = Range { first, last: first + text.len() as u64 - 1 };
+    }
     let [sources, sinks] = match side {
         Side::Inputs => [asked, filter.term()?],
         Side::Outputs => [filter.term()?, asked],

@@ -8,3 +8,4 @@ mod guests;
 mod harness;
 mod live;
 mod resources;
+mod tutorial;
