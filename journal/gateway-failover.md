@@ -30,3 +30,8 @@ on a slow link. We left that: nobody's query waits for it.
 
 **The chunk cache** trusts nothing on its disk. A file is checked against its name when it is read, so there is no index,
 lock or sync to get wrong, and a disk that is full, damaged or old is just a miss.
+
+**A queue is not a silence.** On real machines, the first cold query of four fresh nodes changed gateway 280 times in 1,609
+fetches, with nothing broken; the second, never. Eight restores ask for some 200 chunks at once, before any usual wait is
+known, and each needless change sends a chunk over the network twice more. So while a gateway answers other requests, a
+request now waits 2 s longer. The price is those 2 s, once, where a gateway has lost only some of the storage daemons.

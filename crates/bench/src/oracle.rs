@@ -20,8 +20,11 @@ use crate::mix::Class;
 use crate::questions::{Question, Subject};
 use crate::region::Region;
 
-/// No more passes run at once than can have this much each. The routing server's take under half.
+/// No more passes run at once than can have this much each.
 const PASS_BYTES_MIN: u64 = 4 << 30;
+/// Each may take this many times its share, since few need much: on the routing server, only a
+/// backward pass under `data` from some 3e10 instructions on.
+const OVERCOMMITMENT: u64 = 2;
 /// Under `index` a pass gets slower with every source, so it serves only this many wide queries.
 const WIDE_INDEX_QUERIES_MAX: usize = 6;
 
@@ -103,7 +106,13 @@ fn compute(questions: &[Question], subjects: &[Subject]) -> Result<Vec<Solution>
         while let Some(job) = next_job() {
             let own: Vec<_> = job.iter().map(|&index| questions[index].clone()).collect();
             let subject = &subjects[own[0].slot.recording];
-            solved.extend(job.iter().zip(solve_job(own, subject, memory_bytes / threads)?));
+            let pass_bytes = (OVERCOMMITMENT * memory_bytes / threads).min(memory_bytes);
+            let solutions = solve_job(own, subject, pass_bytes).inspect_err(|error| {
+                // The other passes may run for many minutes yet, and all in vain.
+                eprintln!("  this run will fail: {}", error.root_cause());
+                while next_job().is_some() {}
+            });
+            solved.extend(job.iter().zip(solutions?));
         }
         anyhow::Ok(solved)
     };

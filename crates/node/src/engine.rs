@@ -32,7 +32,7 @@ pub(crate) fn start(
         cache: Some(settings.data.join("summaries")),
         cache_bytes: settings.summary_cache.as_u64(),
         cores_per_query: settings.limits.cores_per_query,
-        epoch_instructions: None,
+        epoch_instructions: settings.limits.epoch_instructions,
     };
     Engine::start(NodeId(id.0), config, Arc::new(Recordings(shelf)), Arc::new(Network(links)))
         .context("cannot start the engine")

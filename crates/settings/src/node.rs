@@ -116,6 +116,9 @@ pub struct Limits {
     pub queries_kept: u64,
     /// An upload that receives nothing for this long is removed.
     pub abandoned_upload_seconds: u64,
+    /// The queries that this node coordinates are cut at every multiple of this, and not where the
+    /// planner would. No answer depends on the cuts, which is what it is for checking.
+    pub epoch_instructions: Option<u64>,
     /// Nodes of different generations keep apart as those of different builds do. So raising it
     /// rehearses an upgrade.
     pub generation: u32,
@@ -131,6 +134,7 @@ impl Default for Limits {
             query_retention_seconds: 7 * 86_400,
             queries_kept: 20_000,
             abandoned_upload_seconds: 86_400,
+            epoch_instructions: None,
             generation: 0,
         }
     }
@@ -181,6 +185,7 @@ impl NodeSettings {
             (!self.name.is_empty(), "`name` is empty"),
             (self.cores > 0, "`cores` must be at least 1"),
             (self.limits.cores_per_query > 0, "`limits.cores_per_query` must be at least 1"),
+            (self.limits.epoch_instructions != Some(0), "`limits.epoch_instructions` is 0"),
             // A larger answer's index would not fit in one of etcd's requests.
             (self.limits.answer_size <= ByteSize::gb(100), "`limits.answer_size` is above 100 GB"),
             (!self.etcd.endpoints.is_empty(), "`etcd.endpoints` lists no address"),

@@ -26,6 +26,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// does not get every request twice.
 const PATIENCE_FACTOR: u32 = 4;
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
+/// While a gateway answers other requests, this much of one request's silence is put down to its
+/// queue. A cold start asks for hundreds of chunks at once, before any usual wait is known.
+const QUEUEING_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Failover {
@@ -43,6 +46,7 @@ struct Gateway {
     name: String,
     store: Arc<dyn ObjectStore>,
     suspect_until: Mutex<Option<Instant>>,
+    last_answer: Mutex<Option<Instant>>,
 }
 
 /// How long one kind of request may be silent before another gateway is asked too.
@@ -71,7 +75,12 @@ enum Attempt {
 
 impl Failover {
     pub(crate) fn new(gateways: Vec<(String, Arc<dyn ObjectStore>)>) -> Failover {
-        let gateway = |(name, store)| Gateway { name, store, suspect_until: Mutex::new(None) };
+        let gateway = |(name, store)| Gateway {
+            name,
+            store,
+            suspect_until: Mutex::new(None),
+            last_answer: Mutex::new(None),
+        };
         Failover {
             gateways: gateways.into_iter().map(gateway).collect(),
             reads: Patience::at_least(Duration::from_millis(300)),
@@ -112,7 +121,9 @@ impl Failover {
             }
             // Each further attempt is waited for twice as long as the one before.
             let doubling = 1 << running.len().saturating_sub(1).min(8);
-            let quiet_since = attempts.iter().filter_map(Attempt::quiet_since).max();
+            let quiet_since = (attempts.iter().zip(&line))
+                .filter_map(|(attempt, gateway)| attempt.quiet_since(gateway))
+                .max();
             let wanted = quiet_since.map_or(now, |since| since + patience.current() * doubling);
             let next = attempts.iter().enumerate().filter_map(|(place, attempt)| match attempt {
                 Attempt::DueAt(due) => Some((*due, place)),
@@ -167,6 +178,7 @@ impl Failover {
 
     fn learn(&self, patience: &Patience, line: &[&Gateway], attempts: &[Attempt], winner: usize) {
         let Attempt::Running { since: won_from, pulse } = &attempts[winner] else { return };
+        *lock(&line[winner].last_answer) = Some(Instant::now());
         let first_sign = pulse.beats().map_or_else(Instant::now, |beats| beats.first);
         patience.observe(first_sign - *won_from);
         if lock(&line[winner].suspect_until).take().is_some() {
@@ -195,11 +207,10 @@ impl Attempt {
         }
     }
 
-    fn quiet_since(&self) -> Option<Instant> {
-        match self {
-            Attempt::DueAt(_) => None,
-            Attempt::Running { since, .. } => self.heard().or(Some(*since)),
-        }
+    fn quiet_since(&self, gateway: &Gateway) -> Option<Instant> {
+        let Attempt::Running { since, .. } = self else { return None };
+        let own = self.heard().unwrap_or(*since);
+        Some(lock(&gateway.last_answer).map_or(own, |other| other.clamp(own, own + QUEUEING_MAX)))
     }
 }
 
@@ -261,6 +272,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::join_all;
     use object_store::memory::InMemory;
     use tokio::time::sleep;
 
@@ -335,6 +347,24 @@ mod tests {
             read(&failover, &slow).await;
         }
         assert_eq!(read(&failover, &slow).await, (Some(0), 1000, vec![0]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_at_a_busy_gateway_is_waited_out_but_a_stuck_request_is_not() {
+        let failover = gateways(2);
+        let queued =
+            (1..=20).map(async |place| read(&failover, &[AnswersIn(100 * place); 2]).await);
+        assert!(join_all(queued).await.iter().all(|(.., asked)| *asked == [0]));
+
+        let failover = gateways(2);
+        let others = async {
+            loop {
+                read(&failover, &[AnswersIn(10); 2]).await;
+            }
+        };
+        let stuck = read(&failover, &[Paused, AnswersIn(10)]);
+        let outcome = tokio::select! { outcome = stuck => outcome, never = others => never };
+        assert_eq!(outcome, (Some(1), QUEUEING_MAX.as_millis() + 310, vec![0, 1]));
     }
 
     #[tokio::test(start_paused = true)]

@@ -23,6 +23,9 @@ use self::plan::{Inquiry, Plan};
 use self::witness::Testimony;
 use crate::options::positive;
 
+/// Only three of the passes follow all inputs, and the others need little memory.
+const HUNGRY_PASSES: u64 = 3;
+
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
     /// Holds the plan and every answer
@@ -94,7 +97,7 @@ impl Cluster {
 fn consult_oracle(recording: &Recording, plan: &Plan, folder: &Path) -> Result<()> {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
-    let memory_bytes = system.available_memory() / plan.spans.len().max(1) as u64;
+    let memory_bytes = system.available_memory() / HUNGRY_PASSES;
     let pass = |inquiry: &Inquiry| {
         let (started, name) = (Instant::now(), format!("oracle.{}", inquiry.name));
         let pass = contrail_sequential::Plan::new(recording, &inquiry.query);

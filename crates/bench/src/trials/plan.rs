@@ -22,6 +22,8 @@ const MANY_INPUTS: u64 = 128;
 const MANY_OUTPUTS: u64 = 20_000;
 /// The query under `index` is about the longest of this many last outputs, and not a bare "OK".
 const LAST_OUTPUTS: u64 = 16;
+/// Under `index` the oracle is several times slower, so that span is only this part of the others.
+const INDEX_SPAN_DIVISOR: u64 = 5;
 const WINDOW_START_PERCENT: u64 = 40;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -196,7 +198,7 @@ impl Landmarks {
 
     fn spans(&self, [start, early, middle, end]: [Stretch; 4]) -> [(&'static str, Query); 5] {
         let whole = |it: Stretch| by_event(numbered(it.inputs), numbered(it.outputs));
-        let first = end.inputs.first;
+        let first = end.inputs.last - (end.inputs.last - end.inputs.first) / INDEX_SPAN_DIVISOR;
         [
             ("start", whole(start)),
             ("early", by_byte(only(&self.origin), numbered(early.outputs))),

@@ -27,8 +27,10 @@ const SMALL_POOLS: [&str; 6] = [
     INDEX_POOL,
     "default.rgw.buckets.non-ec",
 ];
-/// How many of the data pool's placement groups each storage daemon should hold, at least.
-const GROUPS_PER_DAEMON: usize = 24;
+/// How many of the data pool's placement groups each storage daemon should hold, at least. Chance
+/// deals them, and with the fewest one of 30 daemons got 1.5 times its share of reads and one none.
+const GROUPS_PER_DAEMON_MIN: usize = 24;
+const GROUPS_PER_DAEMON_MAX: usize = 96;
 const DATA_GROUPS_PER_INDEX_GROUP: usize = 32;
 const ATTESTATION_PERIOD: Duration = Duration::from_secs(5);
 /// Long enough to outlast an election, or the loss of any one monitor.
@@ -120,7 +122,9 @@ impl Map {
 
 /// How many placement groups a pool should have at least.
 pub(super) fn groups_for(pool: &str, daemons: usize) -> u32 {
-    let for_data = daemons * GROUPS_PER_DAEMON / COPIES_KEPT;
+    // Among a few daemons, each has most groups anyway, and more groups only slow the start.
+    let share = (daemons * COPIES_KEPT).clamp(GROUPS_PER_DAEMON_MIN, GROUPS_PER_DAEMON_MAX);
+    let for_data = daemons * share / COPIES_KEPT;
     let groups = match pool {
         DATA_POOL => for_data,
         INDEX_POOL => for_data.div_ceil(DATA_GROUPS_PER_INDEX_GROUP),
