@@ -33,7 +33,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let start = Instant::now();
     let mut replay = recording.replay_from(InstructionCount(0), Memory::new()?)?;
-    replay.run(instructions, &mut ())?;
+    replay.run_plainly(instructions, &mut ())?;
     println!(
         "{instructions} instructions: recorded in {recorded:.2?}, replayed in {:.2?}",
         start.elapsed()

@@ -6,6 +6,7 @@
 //! `journal/checkpoint-encoding.md` has the measurements.
 
 mod reader;
+mod snapshot;
 mod writer;
 
 use contrail_machine::{InstructionCount, Memory, PAGE_SIZE, Page, Position};
@@ -59,6 +60,11 @@ pub(crate) fn chain_allowance(key_size: u64) -> u64 {
 
 fn lines_mut(memory: &mut Memory, page: Page) -> Option<&mut [Line]> {
     Some(memory.write(page.address(), PAGE_SIZE as u32)?.as_chunks_mut().0)
+}
+
+fn page_header(page: Page, mask: u64) -> [u8; PAGE_HEADER_SIZE] {
+    let both = u128::from(mask) << u32::BITS | u128::from(page.number());
+    *both.to_le_bytes().first_chunk().expect("the header is shorter")
 }
 
 fn xor(left: &Line, right: &Line) -> Line {

@@ -8,6 +8,7 @@
 //!
 //! Functions that are not `async` may wait for the store, so they belong on plain threads.
 
+mod buffers;
 mod checkpoint;
 mod chunk;
 mod error;
@@ -25,6 +26,7 @@ mod state_hash;
 mod storage;
 mod stream;
 mod traffic;
+mod unpacking;
 mod uploader;
 mod verify;
 

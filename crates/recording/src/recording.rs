@@ -1,6 +1,6 @@
 //! An open recording.
 
-use std::{path::Path, sync::Arc};
+use std::{ops::Range, path::Path, sync::Arc};
 
 use contrail_machine::{End, InstructionCount, PAGE_SIZE, Program, Time};
 use object_store::ObjectStore;
@@ -8,14 +8,11 @@ use object_store::ObjectStore;
 use crate::{
     Error, Facts, Manifest, RecordingId, Side,
     manifest::{Contents, Log},
-    storage::{Storage, block_on, existing_folder},
-    stream::{Piece, StreamReader},
+    storage::{Storage, block_on},
+    stream::{CHUNKS_AHEAD, Piece, StreamReader},
+    unpacking::{CHUNKS_UNPACKED_AHEAD, Meeting},
 };
 
-/// Enough requests at once to hide the store's latency behind unpacking.
-const CHECKPOINT_CHUNKS_AHEAD: usize = 7;
-/// The guest takes far longer to use up a chunk of input than the store takes to send one.
-const LOG_CHUNKS_AHEAD: usize = 1;
 /// For each page: its hash in a table that may be half empty or growing, and lists of pages.
 const BOOKKEEPING_BYTES_PER_PAGE: u64 = 128;
 /// The table of page states and a decompressor.
@@ -31,28 +28,31 @@ struct Shared {
     manifest: Manifest,
     elf: Vec<u8>,
     program: Arc<Program>,
+    meeting: Meeting,
 }
 
 impl Recording {
     /// `store` is rooted at the recording. Later requests run on the caller's tokio runtime if it
     /// has several threads, and otherwise on one that this crate keeps.
     pub async fn open(store: Arc<dyn ObjectStore>) -> Result<Recording, Error> {
-        let storage = Storage::new(store);
+        Recording::open_in(Storage::new(store)).await
+    }
+
+    pub fn open_folder(path: &Path) -> Result<Recording, Error> {
+        block_on(Recording::open_in(Storage::folder(path)?))
+    }
+
+    async fn open_in(storage: Storage) -> Result<Recording, Error> {
         let stored = storage.fetch_manifest().join().await?.ok_or(Error::Missing)?;
         let reader = storage.clone();
         storage.compute(move || Recording::load(reader, &stored)).join().await
     }
 
-    pub fn open_folder(path: &Path) -> Result<Recording, Error> {
-        block_on(Recording::open(existing_folder(path)?))
-    }
-
     fn load(storage: Storage, stored_manifest: &[u8]) -> Result<Recording, Error> {
         let manifest = Manifest::parse(stored_manifest)?;
         let stream = &manifest.contents.program;
-        let mut reader =
-            StreamReader::new(&storage, stream, "the program", CHECKPOINT_CHUNKS_AHEAD);
-        reader.seek(0..stream.len());
+        let (meeting, all) = (Meeting::default(), 0..stream.len());
+        let mut reader = StreamReader::eager(&storage, &meeting, stream, "the program", all);
         let elf = reader.read(stream.len() as usize)?.to_vec();
         let program = Program::load(&elf)
             .map_err(|error| Error::damaged("the program", format!("cannot be loaded: {error}")))?;
@@ -65,7 +65,7 @@ impl Recording {
         elf: Vec<u8>,
         program: Arc<Program>,
     ) -> Recording {
-        Recording(Arc::new(Shared { storage, manifest, elf, program }))
+        Recording(Arc::new(Shared { storage, manifest, elf, program, meeting: Meeting::default() }))
     }
 
     pub fn id(&self) -> RecordingId {
@@ -114,16 +114,26 @@ impl Recording {
 
     /// The most bytes that one [`Replay`](crate::Replay) may hold: guest pages and buffers.
     pub fn memory_needed(&self) -> u64 {
-        let Contents { pages, states, inputs, outputs, .. } = self.contents();
+        let Contents { pages, states, checkpoints, inputs, outputs, .. } = self.contents();
         let index = |log: &Log| log.index.iter().map(|block| block.piece).collect::<Vec<_>>();
         let longest_input = inputs.index.iter().map(|block| block.summary.longest).max();
+        let mut start = 0;
+        let chains = checkpoints.chunk_by(|_, next| !next.is_key).filter_map(<[_]>::last);
+        let chains = chains.map(|last| std::mem::replace(&mut start, last.end)..last.end);
+        let restoring = |chain: Range<u64>| {
+            buffer_bytes(
+                states.pieces_of(&chain),
+                1 + CHUNKS_UNPACKED_AHEAD,
+                self.storage().requests_at_once,
+            )
+        };
         FIXED_REPLAY_BYTES
             + u64::from(*pages) * (PAGE_SIZE as u64 + BOOKKEEPING_BYTES_PER_PAGE)
             + u64::from(longest_input.unwrap_or(0))
-            + buffer_bytes(states.pieces(), CHECKPOINT_CHUNKS_AHEAD)
-            + buffer_bytes(inputs.bytes.pieces(), LOG_CHUNKS_AHEAD)
-            + buffer_bytes(&index(inputs), LOG_CHUNKS_AHEAD)
-            + buffer_bytes(&index(outputs), LOG_CHUNKS_AHEAD)
+            + chains.map(restoring).max().unwrap_or(0)
+            + buffer_bytes(inputs.bytes.pieces(), 1, 1 + CHUNKS_AHEAD)
+            + buffer_bytes(&index(inputs), 1, 1 + CHUNKS_AHEAD)
+            + buffer_bytes(&index(outputs), 1, 1 + CHUNKS_AHEAD)
     }
 
     pub(crate) fn contents(&self) -> &Contents {
@@ -134,20 +144,21 @@ impl Recording {
         &self.0.storage
     }
 
-    pub(crate) fn state_reader(&self) -> StreamReader {
+    pub(crate) fn state_reader(&self, range: Range<u64>) -> StreamReader {
         let stream = &self.contents().states;
-        StreamReader::new(self.storage(), stream, "a checkpoint", CHECKPOINT_CHUNKS_AHEAD)
+        StreamReader::eager(self.storage(), &self.0.meeting, stream, "a checkpoint", range)
     }
 
     pub(crate) fn log_reader(&self, side: Side) -> StreamReader {
         let stream = &self.contents().log(side).bytes;
-        StreamReader::new(self.storage(), stream, "the log of events", LOG_CHUNKS_AHEAD)
+        StreamReader::new(self.storage(), stream, "the log of events")
     }
 }
 
-/// The most that a reader of these pieces holds: one unpacked, and those on their way.
-fn buffer_bytes(pieces: &[Piece], chunks_ahead: usize) -> u64 {
-    let unpacked = pieces.iter().map(|piece| u64::from(piece.len)).max().unwrap_or(0);
-    let stored = pieces.iter().map(|piece| piece.chunk.size).max().unwrap_or(0);
-    unpacked + stored * pieces.len().min(1 + chunks_ahead) as u64
+/// The most that a reader of these pieces holds, with so many unpacked and so many on their way.
+fn buffer_bytes(pieces: &[Piece], unpacked: usize, requested: usize) -> u64 {
+    let sizes = || pieces.iter().map(|piece| piece.chunk.size);
+    let longest = pieces.iter().map(|piece| u64::from(piece.len)).max().unwrap_or(0);
+    let stored = (sizes().max().unwrap_or(0) * requested as u64).min(sizes().sum());
+    longest * pieces.len().min(unpacked) as u64 + stored
 }

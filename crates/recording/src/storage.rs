@@ -15,6 +15,11 @@ use tokio::{
 
 use crate::{Chunk, Error, MANIFEST_NAME, MAX_MANIFEST_BYTES};
 
+/// A loaded store takes up to 0.3 s to answer, in which a restore would use about this many chunks.
+const REQUESTS_TO_A_STORE: usize = 32;
+/// A folder answers at once, so more would only take memory.
+const REQUESTS_TO_A_FOLDER: usize = 6;
+
 /// Serves callers that have no runtime, or one that stops while they wait.
 static SPARE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
@@ -27,6 +32,8 @@ static SPARE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 pub(crate) struct Storage {
     store: Arc<dyn ObjectStore>,
     runtime: Handle,
+    /// How many chunks a restore asks for before it has the first.
+    pub(crate) requests_at_once: usize,
 }
 
 /// Work on the runtime, which is abandoned when this is dropped.
@@ -65,7 +72,13 @@ impl Storage {
         let current = Handle::try_current()
             .ok()
             .filter(|runtime| runtime.runtime_flavor() == RuntimeFlavor::MultiThread);
-        Storage { store, runtime: current.unwrap_or_else(|| SPARE_RUNTIME.handle().clone()) }
+        let runtime = current.unwrap_or_else(|| SPARE_RUNTIME.handle().clone());
+        Storage { store, runtime, requests_at_once: REQUESTS_TO_A_STORE }
+    }
+
+    pub(crate) fn folder(path: &Path) -> Result<Storage, Error> {
+        let storage = Storage::new(existing_folder(path)?);
+        Ok(Storage { requests_at_once: REQUESTS_TO_A_FOLDER, ..storage })
     }
 
     pub(crate) fn spawn<T: Send + 'static>(

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Chunk, Error, MAX_CHUNK_BYTES,
+    buffers::Buffers,
     chunk::MAX_CONTENT_BYTES,
     storage::{Prefetcher, Storage},
+    unpacking::{Meeting, Unpacker},
     uploader::{Ticket, Uploaded, Uploader},
 };
 
@@ -45,13 +47,25 @@ pub(crate) struct StreamReader {
     name: &'static str,
     /// What is left to read. Nothing past its end is fetched.
     range: Range<u64>,
-    chunks_ahead: usize,
-    prefetcher: Prefetcher,
-    content: Vec<u8>,
+    supply: Supply,
+    content: Bytes,
     content_offset: u64,
     /// Holds a read that spans chunks.
     joined: Vec<u8>,
 }
+
+#[derive(Debug)]
+enum Supply {
+    /// Follows the reader wherever it seeks.
+    Own {
+        prefetcher: Prefetcher,
+        buffers: Buffers,
+    },
+    Shared(Unpacker),
+}
+
+/// The guest takes far longer to use up a chunk of input than the store takes to send one.
+pub(crate) const CHUNKS_AHEAD: usize = 1;
 
 impl Piece {
     pub(crate) fn is_within_limits(&self) -> bool {
@@ -67,6 +81,10 @@ impl Stream {
 
     pub(crate) fn pieces(&self) -> &[Piece] {
         &self.pieces
+    }
+
+    pub(crate) fn pieces_of(&self, range: &Range<u64>) -> &[Piece] {
+        &self.pieces[self.places(range)]
     }
 
     /// The places of the pieces that overlap `range`.
@@ -144,22 +162,33 @@ impl StreamWriter {
 
 impl StreamReader {
     /// A reader with nothing to read until [`seek`](Self::seek) is called.
-    pub(crate) fn new(
+    pub(crate) fn new(storage: &Storage, stream: &Stream, name: &'static str) -> StreamReader {
+        let supply =
+            Supply::Own { prefetcher: Prefetcher::new(storage), buffers: Buffers::default() };
+        StreamReader::with_supply(stream, name, 0..0, supply)
+    }
+
+    /// A reader that is to take all of `range` as fast as it can. It must not seek.
+    pub(crate) fn eager(
         storage: &Storage,
+        meeting: &Meeting,
         stream: &Stream,
         name: &'static str,
-        chunks_ahead: usize,
+        range: Range<u64>,
     ) -> StreamReader {
-        StreamReader {
-            stream: stream.clone(),
-            name,
-            range: 0..0,
-            chunks_ahead,
-            prefetcher: Prefetcher::new(storage),
-            content: Vec::new(),
-            content_offset: 0,
-            joined: Vec::new(),
-        }
+        let range = range.start..range.end.min(stream.len());
+        let unpacker = Unpacker::new(storage, meeting, stream.pieces_of(&range).to_vec());
+        StreamReader::with_supply(stream, name, range, Supply::Shared(unpacker))
+    }
+
+    fn with_supply(
+        stream: &Stream,
+        name: &'static str,
+        range: Range<u64>,
+        supply: Supply,
+    ) -> StreamReader {
+        let (stream, content, joined) = (stream.clone(), Bytes::new(), Vec::new());
+        StreamReader { stream, name, range, supply, content, content_offset: 0, joined }
     }
 
     /// Makes `range` what is left to read, and starts to fetch it.
@@ -222,8 +251,10 @@ impl StreamReader {
     }
 
     fn prefetch(&mut self) {
-        let pieces = &self.stream.pieces[self.stream.places(&self.range)];
-        self.prefetcher.want(pieces.iter().take(1 + self.chunks_ahead).map(|piece| piece.chunk));
+        if let Supply::Own { prefetcher, .. } = &mut self.supply {
+            let pieces = self.stream.pieces_of(&self.range).iter().take(1 + CHUNKS_AHEAD);
+            prefetcher.want(pieces.map(|piece| piece.chunk));
+        }
     }
 
     #[cold]
@@ -232,10 +263,17 @@ impl StreamReader {
         self.prefetch();
         let place = self.stream.places(&self.range).start;
         let len = self.stream.pieces[place].len;
-        // The buffer is put back only if it is good, so that a failure leaves nothing to be read.
-        let mut content = std::mem::take(&mut self.content);
-        self.prefetcher.take(len, &mut content)?;
-        (self.content, self.content_offset) = (content, self.stream.ends[place] - u64::from(len));
+        // This frees the buffer, and a failure leaves nothing to be read.
+        self.content = Bytes::new();
+        self.content = match &mut self.supply {
+            Supply::Own { prefetcher, buffers } => {
+                let mut content = buffers.empty();
+                prefetcher.take(len, &mut content)?;
+                buffers.lend(content)
+            }
+            Supply::Shared(unpacker) => unpacker.take().expect("the range has a chunk left")?,
+        };
+        self.content_offset = self.stream.ends[place] - u64::from(len);
         Ok(())
     }
 }

@@ -1,16 +1,13 @@
 //! Compresses, hashes and stores chunks behind the recorder's back, within a fixed budget.
 
-use std::{
-    collections::VecDeque,
-    num::NonZero,
-    sync::{Arc, Mutex},
-};
+use std::{collections::VecDeque, num::NonZero, sync::Arc};
 
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 
 use crate::{
     Chunk, Error,
+    buffers::Buffers,
     storage::{Storage, Task},
     stream::Piece,
 };
@@ -27,7 +24,7 @@ pub(crate) struct Uploader {
     under_way: VecDeque<Task<Piece>>,
     stored: Vec<Piece>,
     stored_bytes: u64,
-    spare_buffers: SpareBuffers,
+    buffers: Buffers,
 }
 
 /// Names a chunk before its hash is known.
@@ -38,14 +35,6 @@ pub(crate) struct Ticket(usize);
 #[derive(Debug)]
 pub(crate) struct Uploaded(Vec<Piece>);
 
-/// Buffers go round, because touching fresh memory costs the guest's thread more than filling it.
-type SpareBuffers = Arc<Mutex<Vec<Vec<u8>>>>;
-
-struct LentBuffer {
-    bytes: Vec<u8>,
-    home: SpareBuffers,
-}
-
 impl Uploader {
     pub(crate) fn new(storage: &Storage) -> Uploader {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -55,7 +44,7 @@ impl Uploader {
             under_way: VecDeque::new(),
             stored: Vec::new(),
             stored_bytes: 0,
-            spare_buffers: SpareBuffers::default(),
+            buffers: Buffers::default(),
         }
     }
 
@@ -65,9 +54,7 @@ impl Uploader {
 
     /// Takes what `buffer` holds, and leaves an empty buffer in its place.
     pub(crate) fn take(&self, buffer: &mut Vec<u8>) -> Bytes {
-        let spare = self.spare_buffers.lock().ok().and_then(|mut spares| spares.pop());
-        let bytes = std::mem::replace(buffer, spare.unwrap_or_default());
-        Bytes::from_owner(LentBuffer { bytes, home: self.spare_buffers.clone() })
+        self.buffers.lend(std::mem::replace(buffer, self.buffers.empty()))
     }
 
     pub(crate) fn upload(&mut self, content: Bytes) -> Result<Ticket, Error> {
@@ -121,20 +108,5 @@ impl Drop for Uploader {
 impl Uploaded {
     pub(crate) fn piece(&self, ticket: Ticket) -> Piece {
         self.0[ticket.0]
-    }
-}
-
-impl AsRef<[u8]> for LentBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl Drop for LentBuffer {
-    fn drop(&mut self) {
-        self.bytes.clear();
-        if let Ok(mut spares) = self.home.lock() {
-            spares.push(std::mem::take(&mut self.bytes));
-        }
     }
 }

@@ -19,8 +19,7 @@ impl<'a> CheckpointReader<'a> {
         let checkpoints = &recording.contents().checkpoints[..count];
         let key = checkpoints.iter().rposition(|checkpoint| checkpoint.is_key).unwrap_or(0);
         let end_of = |checkpoints: &[Checkpoint]| checkpoints.last().map_or(0, |last| last.end);
-        let mut stream = recording.state_reader();
-        stream.seek(end_of(&checkpoints[..key])..end_of(checkpoints));
+        let stream = recording.state_reader(end_of(&checkpoints[..key])..end_of(checkpoints));
         let page_limit = recording.contents().pages as usize;
         CheckpointReader { stream, chain: checkpoints[key..].iter(), page_limit }
     }

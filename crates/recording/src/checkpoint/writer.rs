@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use contrail_machine::{Machine, Memory, PAGE_SIZE, Page, Program};
+use contrail_machine::{Machine, Memory, PAGE_SIZE, Program};
 
 use super::{
-    Checkpoint, LINE_SIZE, Line, PAGE_HEADER_SIZE, chain_allowance, lines_mut, set_bits, xor,
+    Checkpoint, LINE_SIZE, chain_allowance, page_header, set_bits,
+    snapshot::{Snapshot, differing_lines, lines},
 };
 use crate::{
     Error,
@@ -22,8 +23,7 @@ const MIN_CHUNK_BYTES: usize = 1 << 20;
 pub(crate) struct CheckpointWriter {
     stream: StreamWriter,
     checkpoints: Vec<Checkpoint>,
-    /// The guest's memory as it was at the last checkpoint.
-    previous: Memory,
+    previous: Snapshot,
     hasher: StateHasher,
     /// How many more bytes of deltas may follow the last key.
     chain_allowance: u64,
@@ -36,7 +36,7 @@ impl CheckpointWriter {
             stream: StreamWriter::default(),
             checkpoints: Vec::new(),
             hasher: StateHasher::new(&previous),
-            previous,
+            previous: Snapshot::of(&previous),
             chain_allowance: chain_allowance(0),
         })
     }
@@ -50,19 +50,13 @@ impl CheckpointWriter {
         machine: &mut Machine,
         uploader: &mut Uploader,
     ) -> Result<(), Error> {
-        let mut changes = Vec::new();
-        for page in machine.memory.take_changed_pages() {
-            let mask = differing_lines(machine.memory.page(page), self.previous.page(page));
-            if mask != 0 {
-                self.hasher.update(page, &machine.memory);
-                changes.push((page, mask));
-            }
-        }
+        let changed = machine.memory.take_changed_pages();
         let cpu = postcard::to_stdvec(&machine.cpu).expect("numbers always encode");
-        let page_size = |mask: u64| PAGE_HEADER_SIZE + mask.count_ones() as usize * LINE_SIZE;
-        let delta_size =
-            1 + cpu.len() + changes.iter().map(|&(_, mask)| page_size(mask)).sum::<usize>();
-        let is_key = delta_size as u64 > self.chain_allowance;
+        let allowance = (self.chain_allowance as usize).checked_sub(1 + cpu.len());
+        let (memory, hasher) = (&machine.memory, &mut self.hasher);
+        let delta = self.previous.catch_up(memory, &changed, hasher, allowance.unwrap_or(0));
+        let delta = allowance.and(delta);
+        let is_key = delta.is_none();
 
         let start = self.stream.len();
         if is_key {
@@ -70,12 +64,12 @@ impl CheckpointWriter {
         }
         self.stream.write(&[cpu.len() as u8], uploader)?;
         self.stream.write(&cpu, uploader)?;
-        if is_key {
-            self.write_key(&machine.memory, &changes, uploader)?;
-            self.chain_allowance = chain_allowance(self.stream.len() - start);
+        if let Some(pieces) = delta {
+            pieces.into_iter().try_for_each(|piece| self.stream.write(piece, uploader))?;
+            self.chain_allowance -= self.stream.len() - start;
         } else {
-            self.write_delta(&machine.memory, &changes, uploader)?;
-            self.chain_allowance -= delta_size as u64;
+            write_key(memory, &mut self.stream, uploader)?;
+            self.chain_allowance = chain_allowance(self.stream.len() - start);
         }
         if self.stream.pending() >= MIN_CHUNK_BYTES {
             self.stream.cut(uploader)?;
@@ -99,69 +93,25 @@ impl CheckpointWriter {
         self.stream.cut(uploader)?;
         Ok((self.checkpoints, self.stream, self.hasher.catch_up(machine)))
     }
-
-    fn write_key(
-        &mut self,
-        memory: &Memory,
-        changes: &[(Page, u64)],
-        uploader: &mut Uploader,
-    ) -> Result<(), Error> {
-        let mut pages = memory.used_pages().to_vec();
-        pages.retain(|page| memory.is_writable(page.address(), PAGE_SIZE as u32));
-        pages.sort_unstable();
-        let mut changes = changes.iter().peekable();
-        for page in pages {
-            let bytes = memory.page(page);
-            self.write_page(page, differing_lines(bytes, &[0; PAGE_SIZE]), bytes, uploader)?;
-            if let Some(&(_, mask)) = changes.next_if(|(changed, _)| *changed == page) {
-                let previous = lines_mut(&mut self.previous, page).expect("the guest wrote there");
-                for line in set_bits(mask) {
-                    previous[line] = bytes.as_chunks().0[line];
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn write_delta(
-        &mut self,
-        memory: &Memory,
-        changes: &[(Page, u64)],
-        uploader: &mut Uploader,
-    ) -> Result<(), Error> {
-        let mut difference = [[0; LINE_SIZE]; PAGE_SIZE / LINE_SIZE];
-        for &(page, mask) in changes {
-            let lines: &[Line] = memory.page(page).as_chunks().0;
-            let previous = lines_mut(&mut self.previous, page).expect("the guest wrote there");
-            for line in set_bits(mask) {
-                difference[line] = xor(&previous[line], &lines[line]);
-                previous[line] = lines[line];
-            }
-            self.write_page(page, mask, difference.as_flattened(), uploader)?;
-        }
-        Ok(())
-    }
-
-    fn write_page(
-        &mut self,
-        page: Page,
-        mask: u64,
-        bytes: &[u8],
-        uploader: &mut Uploader,
-    ) -> Result<(), Error> {
-        self.stream.write(&page.number().to_le_bytes(), uploader)?;
-        self.stream.write(&mask.to_le_bytes(), uploader)?;
-        set_bits(mask).try_for_each(|line| {
-            self.stream.write(&bytes[line * LINE_SIZE..][..LINE_SIZE], uploader)
-        })
-    }
 }
 
-/// Bit `n` is set if line `n` of the two pages differs.
-fn differing_lines(left: &[u8], right: &[u8]) -> u64 {
-    let pairs = left.as_chunks().0.iter().zip(right.as_chunks().0).enumerate();
-    pairs.fold(0, |mask, (line, (left, right))| {
-        let difference = xor(left, right).iter().fold(0, |any, byte| any | byte);
-        mask | u64::from(difference != 0) << line
-    })
+fn write_key(
+    memory: &Memory,
+    stream: &mut StreamWriter,
+    uploader: &mut Uploader,
+) -> Result<(), Error> {
+    let mut pages = memory.used_pages().to_vec();
+    pages.retain(|page| memory.is_writable(page.address(), PAGE_SIZE as u32));
+    pages.sort_unstable();
+    for page in pages {
+        let lines = lines(memory, page);
+        let mask = differing_lines(lines, &[[0; LINE_SIZE]; _]);
+        stream.write(&page_header(page, mask), uploader)?;
+        if mask == u64::MAX {
+            stream.write(lines.as_flattened(), uploader)?;
+        } else {
+            set_bits(mask).try_for_each(|line| stream.write(&lines[line], uploader))?;
+        }
+    }
+    Ok(())
 }

@@ -138,6 +138,14 @@ fn events_and_checkpoints_larger_than_a_chunk_survive() {
     assert!(recording.memory_needed() > 2 * (20 << 20), "the pages, and the longest input");
     verify(&recording).unwrap();
 
+    // These share the unpacking of their keys, and each checks its state hash.
+    std::thread::scope(|scope| {
+        for at in recording.checkpoints().into_iter().step_by(3).take(8) {
+            let recording = &recording;
+            scope.spawn(move || replay_from(recording, at.0));
+        }
+    });
+
     let mut replayed = Transcript::default();
     replay_from(&recording, 0).run(InstructionCount(u64::MAX), &mut replayed).unwrap();
     let twice = messages.iter().flat_map(|message| [&message.bytes; 2]);
