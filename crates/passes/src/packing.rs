@@ -1,24 +1,23 @@
-//! A frontier as bytes, for the network. Sets that share structure still share it afterwards, and
-//! equal sets become one.
+//! A frontier as bytes, for the network. The chain waits for this at every change of node, so it is
+//! made for speed.
 //!
-//! It is a row of zstd frames. The first has the branches of all the sets. Each of the others has
+//! It is a row of zstd frames. The first has the sets that are worth sharing. Each of the others has
 //! some shards, and can be written or read beside the rest.
 
-use std::{
-    io::Read,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-};
+mod runs;
+mod sets;
 
-use contrail_query::Range;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use self::{
+    runs::{PackedRuns, Shapes},
+    sets::{SharedSets, Token},
+};
 use crate::{
     Frontier,
     helpers::{Helpers, map},
-    id_set::{ID_LIMIT, IdSet, Identity, Uniter},
-    labels::Label,
-    shard::{Run, SHARD_PLACES, Shard},
+    id_set::IdSet,
+    shard::{MOST_SETS_MATCHED, SHARD_PLACES, Shard},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -27,42 +26,37 @@ pub struct MalformedFrontier;
 
 #[derive(Serialize, Deserialize)]
 struct PackedShard {
-    sets: Vec<PackedSet>,
-    /// The gap since the run before, the length, and the label.
-    runs: Vec<[u32; 3]>,
+    sets: Vec<Token>,
+    runs: PackedRuns,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum PackedSet {
-    Range { first: u64, more: u64 },
-    Bits { block: u64, bits: u64 },
-    Branch(u32),
-}
-
-#[derive(Default)]
-struct Branches {
-    /// Each may refer only to those before it.
-    halves: Vec<[PackedSet; 2]>,
-    by_identity: FxHashMap<Identity, u32>,
-    by_content: FxHashMap<[PackedSet; 2], u32>,
-}
-
-/// The chain waits for this, so speed counts for more than size.
 const COMPRESSION_LEVEL: i32 = 1;
 /// A frontier has at most one run for each byte of memory, and real ones are far smaller.
 const MOST_UNPACKED_BYTES: u64 = 8 << 30;
-/// How much is unpacked between two looks at that limit.
-const UNPACKED_AT_ONCE: u64 = 1 << 20;
+/// No block of a true frame grows more than this, so a few bytes cannot ask for much memory.
+const MOST_EXPANSION: u64 = 1 << 15;
 
 impl Frontier {
     pub fn pack(&self, helpers: &dyn Helpers) -> Vec<u8> {
-        let mut branches = Branches::default();
-        self.shards.iter().flat_map(|shard| shard.sets.iter()).for_each(|set| branches.add(set));
         let lists = self.divide(helpers.parts_for(self.run_count()));
-        let mut frames = map(helpers, lists.len(), &lists, |shards| {
-            frame(&shards.iter().map(|shard| pack_shard(shard, &branches)).collect::<Vec<_>>())
+        let worth_sharing = map(helpers, lists.len(), &lists, |&shards| {
+            let of = |shard| sets_of(shard).filter_map(|(set, is_shared)| is_shared.then_some(set));
+            shards.iter().flat_map(of).collect::<Vec<&IdSet>>()
         });
-        frames.insert(0, frame(&branches.halves));
+        let mut shared = SharedSets::default();
+        worth_sharing.into_iter().flatten().for_each(|set| shared.add(set));
+
+        let frames: Vec<Option<&[Shard]>> =
+            [None].into_iter().chain(lists.iter().copied().map(Some)).collect();
+        let frames = map(helpers, lists.len(), &frames, |shards| {
+            let Some(shards) = shards else { return frame(&shared.tokens()) };
+            let mut shapes = Shapes::default();
+            let pack = |shard| PackedShard {
+                sets: shared.write(sets_of(shard)),
+                runs: shapes.pack(&shard.runs),
+            };
+            frame(&shards.iter().map(pack).collect::<Vec<_>>())
+        });
         frames.concat()
     }
 
@@ -71,38 +65,11 @@ impl Frontier {
     }
 }
 
-impl Branches {
-    fn add(&mut self, set: &IdSet) {
-        let IdSet::Branch { halves, .. } = set else { return };
-        if self.by_identity.contains_key(&set.identity()) {
-            return;
-        }
-        halves.iter().for_each(|half| self.add(half));
-        let halves = halves.each_ref().map(|half| self.packed(half));
-        let index = *self.by_content.entry(halves).or_insert_with(|| {
-            self.halves.push(halves);
-            self.halves.len() as u32 - 1
-        });
-        self.by_identity.insert(set.identity(), index);
-    }
-
-    /// `set` must have been added.
-    fn packed(&self, set: &IdSet) -> PackedSet {
-        match *set {
-            IdSet::Empty => unreachable!("no label or half is empty"),
-            IdSet::Full { start, level } => {
-                PackedSet::Range { first: start, more: (1 << level) - 1 }
-            }
-            IdSet::Bits { start, bits } => match bits.trailing_zeros() {
-                low if (bits >> low).trailing_ones() == bits.count_ones() => PackedSet::Range {
-                    first: start + u64::from(low),
-                    more: u64::from(bits.count_ones() - 1),
-                },
-                _ => PackedSet::Bits { block: start / 64, bits },
-            },
-            IdSet::Branch { .. } => PackedSet::Branch(self.by_identity[&set.identity()]),
-        }
-    }
+/// Each with whether it belongs in the first frame. Small sets that are probably in no other shard
+/// are not looked for there.
+fn sets_of(shard: &Shard) -> impl Iterator<Item = (&IdSet, bool)> {
+    let are_common = shard.sets.len() <= MOST_SETS_MATCHED;
+    shard.sets.iter().map(move |set| (set, sets::is_large(set) || are_common && set.leaves() > 1))
 }
 
 fn frame(value: &impl Serialize) -> Vec<u8> {
@@ -110,77 +77,82 @@ fn frame(value: &impl Serialize) -> Vec<u8> {
     zstd::bulk::compress(&plain, COMPRESSION_LEVEL).expect("writing to memory")
 }
 
-fn pack_shard(shard: &Shard, branches: &Branches) -> PackedShard {
-    let mut before = 0;
-    let pack_run = |&Run { start, end, label }: &Run| {
-        [start - std::mem::replace(&mut before, end), end - start, label.0]
-    };
-    PackedShard {
-        sets: shard.sets.iter().map(|set| branches.packed(set)).collect(),
-        runs: shard.runs.iter().map(pack_run).collect(),
-    }
-}
-
 fn unpack(mut bytes: &[u8], helpers: &dyn Helpers) -> Option<Frontier> {
     // A run takes about a byte.
     let threads = helpers.parts_for(bytes.len());
-    let mut frames = Vec::new();
+    let (mut frames, mut room) = (Vec::new(), MOST_UNPACKED_BYTES);
     while !bytes.is_empty() {
         let len = zstd::zstd_safe::find_frame_compressed_size(bytes).ok()?;
-        frames.push(bytes.split_off(..len)?);
+        let plain_len = zstd::zstd_safe::get_frame_content_size(bytes).ok()??;
+        room = room.checked_sub(plain_len).filter(|_| plain_len <= len as u64 * MOST_EXPANSION)?;
+        frames.push((bytes.split_off(..len)?, plain_len as usize));
     }
     let (first, rest) = frames.split_first()?;
-    let unpacked_bytes = AtomicU64::new(0);
-
-    // Uniting the halves, and not trusting that they are halves, keeps every set well formed.
-    let (mut branches, mut uniter) = (Vec::new(), Uniter::default());
-    for [low, high] in read_frame::<[PackedSet; 2]>(first, &unpacked_bytes)? {
-        branches.push(uniter.union(&unpack_set(low, &branches)?, &unpack_set(high, &branches)?));
-    }
+    let shared = sets::read_shared(&read_frame::<Token>(first)?)?;
     let lists = map(helpers, threads, rest, |frame| {
-        let shards = read_frame(frame, &unpacked_bytes)?.into_iter();
-        shards.map(|shard| unpack_shard(shard, &branches)).collect::<Option<Vec<Shard>>>()
+        let mut shapes = Shapes::default();
+        let unpack = |packed: PackedShard| {
+            let sets = sets::read(&packed.sets, &shared)?;
+            let runs = shapes.unpack(&packed.runs, sets.len())?;
+            let (first, last) = (runs.first()?.start, runs.last()?.end - 1);
+            (first / SHARD_PLACES == last / SHARD_PLACES).then(|| Shard::new(runs, sets))
+        };
+        read_frame(frame)?.into_iter().map(unpack).collect::<Option<Vec<Shard>>>()
     });
-    let shards = lists.into_iter().collect::<Option<Vec<_>>>()?.concat();
+    let shards: Vec<Shard> =
+        lists.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten().collect();
     shards.is_sorted_by(|a, b| a.number < b.number).then_some(Frontier { shards })
 }
 
-fn read_frame<T: DeserializeOwned>(frame: &[u8], unpacked_bytes: &AtomicU64) -> Option<Vec<T>> {
-    let (mut decoder, mut plain) = (zstd::Decoder::with_buffer(frame).ok()?, Vec::new());
-    loop {
-        let len = decoder.by_ref().take(UNPACKED_AT_ONCE).read_to_end(&mut plain).ok()? as u64;
-        if unpacked_bytes.fetch_add(len, Relaxed) > MOST_UNPACKED_BYTES {
-            return None;
-        }
-        if len < UNPACKED_AT_ONCE {
-            return postcard::from_bytes(&plain).ok();
-        }
-    }
+fn read_frame<T: DeserializeOwned>(&(frame, plain_len): &(&[u8], usize)) -> Option<Vec<T>> {
+    postcard::from_bytes(&zstd::bulk::decompress(frame, plain_len).ok()?).ok()
 }
 
-fn unpack_set(set: PackedSet, branches: &[IdSet]) -> Option<IdSet> {
-    match set {
-        PackedSet::Range { first, more } => {
-            let last = u64::checked_add(first, more).filter(|&last| last < ID_LIMIT)?;
-            Some(IdSet::from_range(Range { first, last }))
-        }
-        PackedSet::Bits { block, bits } => {
-            (block < ID_LIMIT / 64 && bits != 0).then(|| IdSet::from_bits(block * 64, bits))
-        }
-        PackedSet::Branch(index) => branches.get(index as usize).cloned(),
-    }
-}
+#[cfg(test)]
+mod tests {
+    use contrail_query::Range;
 
-fn unpack_shard(packed: PackedShard, branches: &[IdSet]) -> Option<Shard> {
-    let sets: Vec<IdSet> =
-        packed.sets.into_iter().map(|set| unpack_set(set, branches)).collect::<Option<_>>()?;
-    let (mut runs, mut end) = (Vec::with_capacity(packed.runs.len()), 0_u32);
-    for [gap, len, label] in packed.runs {
-        let start = end.checked_add(gap)?;
-        end = start.checked_add(len).filter(|&end| end > start)?;
-        sets.get(label as usize)?;
-        runs.push(Run { start, end, label: Label(label) });
+    use super::*;
+    use crate::{InTurn, id_set::Uniter, labels::Label, shard::Run};
+
+    /// More sets than have short labels or are matched, among them versions of one large set.
+    #[test]
+    fn many_sets_read_back_and_large_ones_stay_shared() {
+        const SETS: u32 = 2000;
+        let (mut uniter, mut sum, mut sets) = (Uniter::default(), IdSet::Empty, Vec::new());
+        for number in 0..u64::from(SETS / 2) {
+            let own = IdSet::from_range(Range {
+                first: number * 1000,
+                last: number * 1000 + number % 200,
+            });
+            sum = uniter.union(&sum, &own);
+            sets.extend([own, sum.clone()]);
+        }
+        let run = |number: u32| {
+            let label = if number < SETS { number } else { number * 7 % SETS };
+            Run { start: 20 * number, end: 20 * number + 1 + number % 13, label: Label(label) }
+        };
+        let frontier = Frontier::from_runs(&(0..2 * SETS).map(run).collect::<Vec<_>>(), &sets);
+        let spelt_out = |frontier: &Frontier| {
+            let [shard] = &frontier.shards[..] else { panic!("{frontier:?}") };
+            let with_members = |run: &Run| {
+                let mut members = Vec::new();
+                shard.sets[run.label.index()].runs(0, usize::MAX, &mut members);
+                (run.start, run.end, members)
+            };
+            shard.runs.iter().map(with_members).collect::<Vec<_>>()
+        };
+        let helpers = &InTurn { parts: 2 };
+        let unpacked = Frontier::unpack(&frontier.pack(helpers), helpers).unwrap();
+        assert!(spelt_out(&unpacked) == spelt_out(&frontier));
+
+        let mut shared = SharedSets::default();
+        unpacked.shards[0].sets.iter().for_each(|set| shared.add(set));
+        let leaves: u32 = sets.iter().map(IdSet::leaves).sum();
+        assert!(
+            shared.tokens().len() < leaves as usize / 10,
+            "{} of {leaves}",
+            shared.tokens().len()
+        );
     }
-    let is_one_shard = runs.first()?.start / SHARD_PLACES == (end - 1) / SHARD_PLACES;
-    is_one_shard.then(|| Shard::new(runs, sets))
 }

@@ -234,6 +234,8 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self.0 {
             Body::Findings(_) | Body::Piece { .. } => Lane::Bulk,
+            // It opens the connection that the frontier will take, before the chain waits for that.
+            Body::NotYet { .. } => Lane::Bulk,
             _ => Lane::Control,
         }
     }

@@ -83,7 +83,7 @@ pub(crate) struct Context {
 }
 
 impl Limits {
-    /// With pages and pieces that keep every message well under 2 MiB.
+    /// With pages and pieces that keep every message under 2 MiB.
     pub fn new(cores: u32, cores_per_query: u32, summary_bytes: u64) -> Limits {
         Limits {
             cores,
@@ -93,7 +93,7 @@ impl Limits {
             kept_frontier_bytes: u64::MAX,
             instructions_per_tick: 5e7,
             page_runs: 1 << 15,
-            piece_bytes: 1 << 19,
+            piece_bytes: 3 << 19,
         }
     }
 }
