@@ -49,6 +49,8 @@ old would mean declaring it lost, and three hosts that booted with their disks u
 - **A promoted member woke as a learner,** and the cluster never came back. The promotion was in its log, but etcd writes a commit
   index only with the next entry. It had the only good disk, and a learner cannot campaign. A member now writes once before its new store counts.
 - **I expected seconds to join a new cluster as `existing`.** etcd refuses that until a first leader has decided the cluster's version.
+- **A cluster that was under a second old could not be led again.** Its version was decided just after the members' last write, so that
+  commit had not reached the disk, and etcd refused a second both as `new` and as `existing`. A member now waits for the version before it writes.
 - **A full disk looked like a damaged one for ever.** The machine's disk filled up during a long run, Ceph's tool could not open two
   monitors' stores, and the guards asked for an operator. They now read a lost store again every five seconds.
 - **A paused etcd died of SIGHUP** in one long run, at the moment when the shell that had started the test ended. Two `sleep` processes showed the

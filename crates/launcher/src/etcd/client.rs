@@ -78,7 +78,7 @@ impl Client {
     }
 
     /// A cluster's first leader decides its version, and nobody can join it before that.
-    pub(super) fn peer_has_had_leader(&self, url: &str) -> Result<bool> {
+    pub(super) fn has_had_leader(&self, url: &str) -> Result<bool> {
         let versions: Value = self.http.get(format!("{url}/version")).send()?.json()?;
         Ok(versions["etcdcluster"] != "not_decided")
     }

@@ -144,7 +144,7 @@ impl Voter for Member {
             .map(|port| peer_url(host, port))
             .find_map(|url| Some((url.clone(), self.client.members_from_peer(&url).ok()?)))
             .with_context(|| format!("{leader} does not list its members"))?;
-        let state = if self.client.peer_has_had_leader(&url)? { "existing" } else { "new" };
+        let state = if self.client.has_had_leader(&url)? { "existing" } else { "new" };
         self.start_empty(store, &members, state)
     }
 
@@ -180,12 +180,15 @@ impl Voter for Member {
         // A member answers only once it has applied the entry that announces it. That entry
         // follows all that was acknowledged before it started, so an answer means caught up.
         let own = self.connect(self.process.host());
+        let url = self.process.host().url(Port::EtcdClient);
         match own.status() {
             Ok(status) if status.is_learner => {
                 // The guard calls again until it has worked.
                 let _ = self.client.on_any(|member| member.promote(&status.id));
                 false
             }
+            // No second can join a leader that wakes with its members named but no version decided.
+            Ok(_) if !self.client.has_had_leader(&url).unwrap_or(false) => false,
             // A commit index reaches the disk only with the next entry. Without this write, the
             // member could wake from a crash as a learner, and then could never lead.
             Ok(_) => own.put(&format!("/contrail/joined/{}", self.process.name), "", None).is_ok(),
