@@ -1,6 +1,7 @@
 //! Sends one request to as many members as it takes.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use etcd_client::Client;
@@ -14,6 +15,11 @@ use crate::Error;
 
 /// Above the p99 of a write to a saturated etcd (185 ms), so that load alone causes few repeats.
 pub const HEDGE_AFTER: Duration = Duration::from_millis(250);
+/// Past the first silence there is probably an election, and a copy sent soon after its end wins.
+/// A call that outlasts that more likely meets a saturated etcd, and repeats would make it worse.
+const ELECTION_SPAN: Duration = Duration::from_millis(1500);
+const HEDGE_IN_ELECTION: Duration = Duration::from_millis(100);
+const HEDGE_AFTER_ELECTION: Duration = Duration::from_millis(500);
 /// Long enough for an election and a second try at it.
 const CALL_DEADLINE: Duration = Duration::from_secs(5);
 /// The rest between rounds once every member has answered with an error.
@@ -23,17 +29,29 @@ const ROUND_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) struct Members {
     clients: Arc<[Client]>,
     preferred: watch::Sender<usize>,
+    /// How many calls have been answered.
+    answers: Arc<AtomicU64>,
+    is_silent: watch::Sender<bool>,
 }
 
 impl Members {
     pub(crate) fn new(clients: Vec<Client>) -> Members {
         // A random start spreads the nodes over the members.
         let preferred = watch::Sender::new(rand::random_range(0..clients.len()));
-        Members { clients: clients.into(), preferred }
+        Members {
+            clients: clients.into(),
+            preferred,
+            answers: Arc::default(),
+            is_silent: watch::Sender::new(false),
+        }
     }
 
     pub(crate) fn preferred(&self) -> watch::Receiver<usize> {
         self.preferred.subscribe()
+    }
+
+    pub(crate) fn silence(&self) -> watch::Receiver<bool> {
+        self.is_silent.subscribe()
     }
 
     /// Members are asked again even while their first copy is pending, because a follower loses
@@ -42,7 +60,8 @@ impl Members {
     where
         F: Future<Output = Result<T, etcd_client::Error>>,
     {
-        let deadline = Instant::now() + CALL_DEADLINE;
+        let (start, answers_before) = (Instant::now(), self.answers.load(Relaxed));
+        let deadline = start + CALL_DEADLINE;
         let first = *self.preferred.borrow();
         let attempt = |number: usize| {
             let member = (first + number) % self.clients.len();
@@ -58,6 +77,8 @@ impl Members {
                 biased;
                 Some((member, response)) = pending.next() => match response.map_err(classify) {
                     Ok(value) => {
+                        self.answers.fetch_add(1, Relaxed);
+                        self.set_silent(false);
                         if member != first {
                             self.preferred.send_replace(member);
                         }
@@ -75,12 +96,20 @@ impl Members {
                     if Instant::now() >= deadline {
                         return Err(Error::Unavailable(last_problem));
                     }
+                    if start.elapsed() >= HEDGE_AFTER && self.answers.load(Relaxed) == answers_before {
+                        self.set_silent(true);
+                    }
                     pending.push(attempt(sent));
                     sent += 1;
-                    next_at = Instant::now() + HEDGE_AFTER;
+                    let is_early = start.elapsed() < ELECTION_SPAN;
+                    next_at = Instant::now() + if is_early { HEDGE_IN_ELECTION } else { HEDGE_AFTER_ELECTION };
                 }
             }
         }
+    }
+
+    fn set_silent(&self, is_silent: bool) {
+        self.is_silent.send_if_modified(|before| std::mem::replace(before, is_silent) != is_silent);
     }
 }
 

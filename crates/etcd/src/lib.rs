@@ -86,6 +86,12 @@ impl Etcd {
         Ok(Etcd { members: Members::new(clients) })
     }
 
+    /// True from when a call has gone unanswered for [`HEDGE_AFTER`], and no other been answered
+    /// meanwhile, until the next answer.
+    pub fn silence(&self) -> tokio::sync::watch::Receiver<bool> {
+        self.members.silence()
+    }
+
     pub async fn get(&self, key: &str) -> Result<Option<KeyValue>, Error> {
         Ok(self.range(key, GetOptions::new()).await?.take_kvs().pop())
     }

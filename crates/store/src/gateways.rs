@@ -20,10 +20,11 @@ use object_store::{
 use crate::failover::{Failover, Pulse};
 
 /// How often [`Gateways::watch_reach`] looks, and how long a silence must be for it to probe.
-const REACH_PERIOD: Duration = Duration::from_millis(500);
+const REACH_PERIOD: Duration = Duration::from_millis(200);
 /// Probes fall on different storage daemons, so one that is frozen does not silence them all.
 const PROBES_AT_ONCE: usize = 4;
-const PROBE_PATIENCE: Duration = Duration::from_millis(1500);
+/// Enough to pass over one silent gateway.
+const PROBE_PATIENCE: Duration = Duration::from_millis(600);
 const DELETES_AT_ONCE: usize = 16;
 /// A damaged header must not make us reserve more than this ahead of the bytes.
 const RESERVATION_BYTES_MAX: u64 = 64 << 20;
@@ -87,7 +88,8 @@ impl Gateways {
                 names.by_ref().take(PROBES_AT_ONCE).map(probe).collect();
             // A probe ends this soon only with an answer, which is that there is no such object.
             let in_reach = self.0.silence() < REACH_PERIOD
-                || tokio::time::timeout(PROBE_PATIENCE, probes.next()).await.is_ok();
+                || tokio::time::timeout(PROBE_PATIENCE, probes.next()).await.is_ok()
+                || self.0.silence() < PROBE_PATIENCE;
             if std::mem::replace(&mut was_in_reach, in_reach) != in_reach {
                 tracing::warn!(in_reach, "the store's reach from this node has changed");
                 report(in_reach);

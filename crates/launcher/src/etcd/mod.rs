@@ -23,6 +23,9 @@ const DATA_FOLDER: &str = "etcd";
 const FIXED_FLAGS: &[&str] = &[
     "--logger=zap",
     "--pre-vote",
+    // Every query waits out an election, so these are half the usual. They suit one site.
+    "--heartbeat-interval=50",
+    "--election-timeout=500",
     "--client-cert-auth",
     "--peer-client-cert-auth",
     // A peer's connection may leave from another address than the one in its certificate.
