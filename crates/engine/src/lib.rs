@@ -98,8 +98,13 @@ impl Engine {
         self.0.with_peer(|peer| peer.bury(node));
     }
 
-    pub fn set_store_in_reach(&self, in_reach: bool) {
-        self.0.with_peer(|peer| peer.set_store_in_reach(in_reach));
+    /// For a node that has just been found silent. New queries will not wait for it.
+    pub fn doubt(&self, node: NodeId) {
+        self.0.with_peer(|peer| peer.doubt(node));
+    }
+
+    pub fn set_fit_to_replay(&self, is_fit: bool) {
+        self.0.with_peer(|peer| peer.set_fit_to_replay(is_fit));
     }
 
     pub fn deliver(&self, from: NodeId, message: Bytes) {

@@ -66,6 +66,7 @@ pub(crate) struct Holdings {
     /// The epochs that are sealed here, or are going to be.
     pub(crate) epochs: Vec<Span>,
     pub(crate) is_replaying: bool,
+    pub(crate) is_fit_to_replay: bool,
     pub(crate) room_for_query: bool,
     pub(crate) room_for_replay: bool,
     /// It would take its part of a replay that most others have room for. Nodes never finish a
@@ -159,7 +160,7 @@ pub(crate) struct Status {
     pub(crate) epochs: Vec<(Span, EpochStatus)>,
     /// A node that this one cannot exchange data with.
     pub(crate) unreachable: Option<NodeId>,
-    pub(crate) store_in_reach: bool,
+    pub(crate) is_fit_to_replay: bool,
     pub(crate) cpu: Duration,
     pub(crate) outlook: Outlook,
     pub(crate) handovers: Vec<Handover>,

@@ -76,7 +76,7 @@ pub(crate) struct Context {
     /// Members that some query found silent, and that have not answered since. Other queries
     /// still ask them, but do not wait for them.
     pub(crate) doubted: BTreeSet<NodeId>,
-    pub(crate) store_in_reach: bool,
+    pub(crate) is_fit_to_replay: bool,
     pub(crate) effects: Vec<Effect>,
     to_self: VecDeque<Body>,
     counter: u64,
@@ -106,7 +106,7 @@ impl Peer {
             now: Tick::default(),
             members: vec![Member { id, cores: limits.cores }],
             doubted: BTreeSet::new(),
-            store_in_reach: true,
+            is_fit_to_replay: true,
             effects: Vec::new(),
             to_self: VecDeque::new(),
             counter: 0,
@@ -133,9 +133,17 @@ impl Peer {
         self.settle();
     }
 
-    /// While this node cannot read the store, coordinators give the epochs that it lacks to others.
-    pub fn set_store_in_reach(&mut self, in_reach: bool) {
-        self.context.store_in_reach = in_reach;
+    /// Surveys do not wait for the node, until it has answered one.
+    pub fn doubt(&mut self, node: NodeId) {
+        if node != self.context.id {
+            self.context.doubted.insert(node);
+        }
+    }
+
+    /// While this node is slow or cannot read the store, coordinators give it no more to replay,
+    /// and move what it is stuck on.
+    pub fn set_fit_to_replay(&mut self, is_fit: bool) {
+        self.context.is_fit_to_replay = is_fit;
     }
 
     /// For when `bytes` of summaries fit neither in memory nor on the disk. Those that no query
@@ -234,7 +242,8 @@ impl Peer {
         let Peer { context, worker, coordinators } = self;
         match body {
             Body::Survey { owner, series, span, wide } => {
-                let holdings = worker.survey(series, span, wide);
+                let mut holdings = worker.survey(series, span, wide);
+                holdings.is_fit_to_replay = context.is_fit_to_replay;
                 context.send(from, Body::Holdings { owner, holdings });
             }
             Body::Orders(orders) => worker.take_orders(from, orders, context),

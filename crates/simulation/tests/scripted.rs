@@ -90,6 +90,19 @@ fn a_shortage_of_room_evicts_what_is_unused_and_then_fails_only_the_query_to_bla
 }
 
 #[test]
+fn a_node_that_knows_itself_unfit_is_given_nothing_to_replay() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 2);
+        cluster.deny_store(nodes[1]);
+        let question = question(&subject(&mut cluster, 16), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        let progress = cluster.progress(query).unwrap();
+        assert_eq!((progress.workers, progress.epochs_moved), (3, 0));
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
 fn excess_replays_are_refused_but_a_shared_one_or_a_takeover_is_not() {
     check(12, |seed| {
         let (mut cluster, nodes) = cluster(seed, 4, 2);

@@ -263,6 +263,11 @@ impl Coordinator {
         });
         let roomy = candidates.iter().filter(|one| !is_asking || one.holdings.room_for_replay);
         let room: u64 = roomy.map(|one| u64::from(one.member.cores)).sum();
+        // When most are unfit the fault is not theirs, and the few would be slower.
+        let is_fit = |one: &Candidate| one.holdings.is_fit_to_replay;
+        if 2 * candidates.iter().filter(|one| is_fit(one)).count() > candidates.len() {
+            candidates.retain(is_fit);
+        }
         candidates.sort_by_key(|candidate| candidate.holdings.rivals);
         let team = plan::enough(members(&candidates), limit);
         // On a small part of its cores a replay would be no better than one that queues.

@@ -106,6 +106,7 @@ impl Worker {
         let queued = if is_overloaded { rivals } else { alike };
         let under_index = jobs().filter(|job| is_index(&job.series)).count();
         Holdings {
+            is_fit_to_replay: true,
             epochs: self.epochs_for(series, span),
             is_replaying,
             room_for_query: self.assignments.len() < MOST_QUERIES

@@ -74,7 +74,7 @@ impl Cluster {
     /// The node cannot read the store, and knows it, until the calm.
     pub fn deny_store(&mut self, id: NodeId) {
         self.storeless.push(id);
-        self.with_peer(id, |peer| peer.set_store_in_reach(false));
+        self.with_peer(id, |peer| peer.set_fit_to_replay(false));
     }
 
     /// Ends every fault. Messages that are late stay late, and lost summaries stay lost.
@@ -83,7 +83,7 @@ impl Cluster {
         self.network.heal();
         self.fuse = None;
         for id in std::mem::take(&mut self.storeless) {
-            self.with_peer(id, |peer| peer.set_store_in_reach(true));
+            self.with_peer(id, |peer| peer.set_fit_to_replay(true));
         }
         self.nodes.values_mut().for_each(|node| node.slowness = 1);
         self.announce_members();

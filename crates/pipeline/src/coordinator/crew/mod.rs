@@ -42,8 +42,8 @@ pub(super) struct Crew {
     /// Those of them that fell silent, and have not been heard since. Each says whether it may
     /// have its epochs back: not if it was heard while it could not hear, or has lapsed before.
     missing: BTreeMap<NodeId, bool>,
-    /// Workers whose latest word was that they cannot read the store.
-    storeless: BTreeSet<NodeId>,
+    /// Workers whose latest word was that they are slow, or cannot read the store.
+    unfit: BTreeSet<NodeId>,
     /// How many ticks of silence lose a worker.
     patience: u64,
     /// As reckoned at the last tick.
@@ -92,7 +92,8 @@ struct Link {
 /// In ticks.
 const HEARTBEAT: u64 = 2;
 const PATIENCE_WITH_LEAVERS: u64 = HEARTBEAT + 1;
-const FIRST_PATIENCE: u64 = 10;
+/// A heartbeat, a lost packet that TCP sends again after two ticks, and a little to spare.
+const FIRST_PATIENCE: u64 = 6;
 const MOST_PATIENCE: u64 = 80;
 const FIRST_SHUNNING: u64 = 100;
 const LONGEST_SHUNNING: u64 = 100_000;
@@ -140,7 +141,7 @@ impl Crew {
             spares,
             shunned: BTreeMap::new(),
             missing: BTreeMap::new(),
-            storeless: BTreeSet::new(),
+            unfit: BTreeSet::new(),
             patience: FIRST_PATIENCE,
             prospect: None,
             cpu: BTreeMap::new(),
@@ -331,13 +332,12 @@ impl Crew {
         context: &mut Context,
     ) -> Result<(), Failure> {
         self.cpu.insert(from, status.cpu);
-        match status.store_in_reach {
-            true => self.storeless.remove(&from),
-            false => self.storeless.insert(from),
+        match status.is_fit_to_replay {
+            true => self.unfit.remove(&from),
+            false => self.unfit.insert(from),
         };
-        // When most cannot read the store, the fault is the store's and no move would help.
-        let must_hand_over =
-            !status.store_in_reach && 2 * self.storeless.len() <= self.spares.len();
+        // When most are unfit, the fault is not theirs and no move would help.
+        let must_hand_over = !status.is_fit_to_replay && 2 * self.unfit.len() <= self.spares.len();
         for (span, status) in status.epochs {
             let Some(index) =
                 self.index_of(span).filter(|&index| self.epochs[index].worker == from)
@@ -356,7 +356,7 @@ impl Crew {
                 self.give(index, worker, context);
             } else if must_hand_over && is_stuck {
                 let worker = self.least_loaded(Some(from), &self.backlogs(), context);
-                if !self.storeless.contains(&worker) {
+                if !self.unfit.contains(&worker) {
                     self.give(index, worker, context);
                 }
             }

@@ -66,7 +66,7 @@ impl Crew {
             |member: &&Member| Some(member.id) != avoid && self.is_trusted(member.id, context);
         let load = |member: &&Member| {
             let backlog = backlogs.get(&member.id).unwrap_or(&0) / u64::from(member.cores);
-            (self.storeless.contains(&member.id), backlog)
+            (self.unfit.contains(&member.id), backlog)
         };
         let is_member = |spare: &&Member| context.members.contains(spare);
         let known = self.spares.iter().filter(is_member).filter(is_trusted).min_by_key(load);

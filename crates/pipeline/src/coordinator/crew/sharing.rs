@@ -48,7 +48,7 @@ impl Crew {
             self.epochs.iter().any(|epoch| !epoch.victims.is_empty() && !epoch.status.sealed);
         let volunteers: Vec<Volunteer> = (self.workers.iter())
             .filter(|(node, link)| link.outlook.idle_cores > 0 && self.is_trusted(**node, context))
-            .filter(|(node, _)| !self.storeless.contains(node))
+            .filter(|(node, _)| !self.unfit.contains(node))
             .filter(|(node, _)| !is_risky || **node != context.id)
             .map(|(&node, link)| Volunteer {
                 node,
@@ -104,7 +104,7 @@ impl Crew {
         let is_usable = |member: &Member| {
             context.is_member(member.id)
                 && self.is_trusted(member.id, context)
-                && !self.storeless.contains(&member.id)
+                && !self.unfit.contains(&member.id)
         };
         let is_needed = |run: &&[Epoch]| {
             lost.contains(&run[0].worker) && run.iter().any(|epoch| epoch.duty != Duty::Rest)

@@ -234,7 +234,7 @@ impl Assignment {
         let standing = Standing::Working(Box::new(Status {
             epochs: self.epochs.iter().map(status).collect(),
             unreachable: unreachable.or(pages_are_lost.then_some(self.coordinator)),
-            store_in_reach: context.store_in_reach,
+            is_fit_to_replay: context.is_fit_to_replay,
             cpu: self.cpu,
             outlook: replays.outlook(self.job.series, context),
             handovers: replays.handovers(self.job.series),
