@@ -28,6 +28,12 @@ const PING_TIMEOUT: Duration = Duration::from_millis(1200);
 const BULK_PING_TIMEOUT: Duration = Duration::from_secs(8);
 /// Each node's head start over the next in the race of health checks.
 const RACE_STAGGER: Duration = Duration::from_millis(50);
+/// Whenever a node has been silent this long, it must win a race to keep its client.
+const SILENCE_BEFORE_RACE: Duration = Duration::from_millis(100);
+/// Its head start there. That doubles each time a request moves, so that one which needs long on a
+/// congested link is not begun again for ever.
+const FIRST_HEAD_START: Duration = Duration::from_millis(200);
+const HEAD_START_DOUBLINGS_MAX: u32 = 5;
 const RACE_ENTRANTS_MAX: usize = 16;
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
@@ -98,17 +104,34 @@ impl Client {
         build: impl Fn(&Node) -> RequestBuilder,
         read: impl Fn(Response) -> F,
     ) -> Result<T, Error> {
+        Ok(self.exchange_at(build, read).await?.0)
+    }
+
+    /// Also says which node answered.
+    pub(crate) async fn exchange_at<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        build: impl Fn(&Node) -> RequestBuilder,
+        read: impl Fn(Response) -> F,
+    ) -> Result<(T, usize), Error> {
         let deadline = Instant::now() + self.patience;
-        let mut pause = RETRY_PAUSE_MIN;
+        let (mut pause, mut moves) = (RETRY_PAUSE_MIN, 0);
         loop {
             let problem = match self.choose().await {
-                Ok(index) => match attempt(build(&self.nodes[index]), &read).await {
-                    Err(Error::Unreachable(problem)) => {
-                        self.abandon(index).await;
-                        problem
+                Ok(index) => {
+                    let (attempt, moves_before) =
+                        (attempt(build(&self.nodes[index]), &read), moves);
+                    match self.unless_overtaken(index, &mut moves, attempt).await {
+                        // Finding a better node is no failure, so the first few take no patience.
+                        Err(_) if moves > moves_before && moves <= HEAD_START_DOUBLINGS_MAX => {
+                            continue;
+                        }
+                        Err(Error::Unreachable(problem)) => {
+                            self.abandon(index).await;
+                            problem
+                        }
+                        outcome => return Ok((outcome?, index)),
                     }
-                    outcome => return outcome,
-                },
+                }
                 Err(problem) => problem,
             };
             if Instant::now() + pause >= deadline {
@@ -123,15 +146,38 @@ impl Client {
         self.patience
     }
 
-    /// Makes the next request look for another node.
-    pub(crate) async fn move_on(&self) {
-        let chosen = *self.chosen.lock().await;
-        if let Choice::Working(index) = chosen {
-            self.abandon(index).await;
-        }
+    /// Waits for a call to a node, unless another node turns out readier and is chosen in its place.
+    ///
+    /// No timeout could tell a paused node from a long request or a distant cluster, but a race of
+    /// health checks can. A node that knows itself to be ailing loses that race on purpose.
+    pub(crate) async fn unless_overtaken<T>(
+        &self,
+        index: usize,
+        moves: &mut u32,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let head_start = FIRST_HEAD_START * (1 << HEAD_START_DOUBLINGS_MAX.min(*moves));
+        let rival = async {
+            loop {
+                sleep(SILENCE_BEFORE_RACE).await;
+                match self.race(index, head_start).await {
+                    Ok(winner) if winner != index => return winner,
+                    _ => {}
+                }
+            }
+        };
+        let winner = tokio::select! {
+            biased;
+            outcome = call => return outcome,
+            winner = rival, if self.nodes.len() > 1 => winner,
+        };
+        *moves += 1;
+        *self.chosen.lock().await = Choice::Working(winner);
+        Err(Error::Unreachable("another node answered first".into()))
     }
 
-    async fn abandon(&self, index: usize) {
+    /// Makes the next request look for another node, unless one has been chosen already.
+    pub(crate) async fn abandon(&self, index: usize) {
         let mut chosen = self.chosen.lock().await;
         if matches!(*chosen, Choice::Working(current) if current == index) {
             *chosen = Choice::Open(index + 1);
@@ -144,22 +190,27 @@ impl Client {
             Choice::Working(index) => return Ok(index),
             Choice::Open(first) => first,
         };
-        let entrants = self.nodes.len().min(RACE_ENTRANTS_MAX);
+        *chosen = Choice::Open(first + self.nodes.len().min(RACE_ENTRANTS_MAX));
+        let index = self.race(first, RACE_STAGGER).await?;
+        *chosen = Choice::Working(index);
+        Ok(index)
+    }
+
+    /// Which node is the first to say that it is ready, of those from `first` on.
+    async fn race(&self, first: usize, head_start: Duration) -> Result<usize, String> {
         let check = |place: usize| {
             let index = (first + place) % self.nodes.len();
             async move {
-                if place > 0 {
-                    sleep(RACE_STAGGER * place as u32).await;
+                if let Some(rivals_before) = place.checked_sub(1) {
+                    sleep(head_start + RACE_STAGGER * rivals_before as u32).await;
                 }
                 let request = self.nodes[index].stream("/readyz").timeout(CONNECT_TIMEOUT);
                 request.send().await?.error_for_status().map(|_| index)
             }
             .boxed()
         };
-        *chosen = Choice::Open(first + entrants);
-        let (index, _) = select_ok((0..entrants).map(check)).await.map_err(describe)?;
-        *chosen = Choice::Working(index);
-        Ok(index)
+        let entrants = (0..self.nodes.len().min(RACE_ENTRANTS_MAX)).map(check);
+        Ok(select_ok(entrants).await.map_err(describe)?.0)
     }
 }
 

@@ -1,8 +1,8 @@
 //! An HTTP client for a cluster, which fails over between nodes.
 //!
 //! Every request of the API is safe to repeat, so one that fails is simply sent to another node.
-//! A paused node gives no error. It is passed over at the start by racing health checks, and
-//! noticed later by HTTP/2 pings, so that a request may take long without being given up.
+//! A paused node gives no error. It is passed over by racing health checks, at the start and
+//! whenever it is silent, so that a request may take long without being given up.
 
 mod failover;
 mod queries;

@@ -27,7 +27,10 @@ const NOTE_BYTES_MAX: usize = 1 << 20;
 pub struct Results {
     client: Client,
     path: String,
-    response: Option<Response>,
+    /// With the node that it comes from.
+    response: Option<(Response, usize)>,
+    /// How often another node has overtaken the one that was being read.
+    moves: u32,
     /// Received from `response`, and not yet looked at.
     unread: Bytes,
     /// The beginning of a note whose end has not arrived.
@@ -56,6 +59,7 @@ impl Client {
             client: self.clone().with_patience(self.patience().saturating_mul(PATIENCE_FACTOR)),
             path: query_path(id, "/results"),
             response: None,
+            moves: 0,
             unread: Bytes::new(),
             note: Vec::new(),
             cursor: Cursor::after(after),
@@ -95,13 +99,14 @@ impl Results {
                     return outcome;
                 }
             };
-            let was_connected = self.response.take().is_some();
+            let connection = self.response.take();
             let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
             // Connecting has used up a patience of its own.
-            if !was_connected || failing_for >= self.client.patience() {
+            let Some((_, node)) = connection.filter(|_| failing_for < self.client.patience())
+            else {
                 return Err(Error::Unreachable(problem));
-            }
-            self.client.move_on().await;
+            };
+            self.client.abandon(node).await;
             sleep(RECONNECT_PAUSE).await;
         }
     }
@@ -126,23 +131,26 @@ impl Results {
     }
 
     async fn receive(&mut self) -> Result<Bytes, Error> {
-        let response = match &mut self.response {
+        let (response, node) = match &mut self.response {
             Some(response) => response,
             None => {
                 self.note.clear();
                 let after = self.cursor.restart().map(Big);
                 let request = ResultsRequest { after, format: ResultsFormat::Canonical };
                 let build = |node: &Node| node.stream(&self.path).query(&request);
-                let opening = self.client.exchange(build, |response| async { Ok(response) });
+                let opening = self.client.exchange_at(build, |response| async { Ok(response) });
                 self.response.insert(opening.await?)
             }
         };
-        match timeout(SILENCE_MAX, response.chunk()).await {
-            Ok(Ok(Some(chunk))) => Ok(chunk),
-            Ok(Ok(None)) => Err(Error::Unreachable("the stream had no end marker".into())),
-            Ok(Err(error)) => Err(Error::Unreachable(describe(error))),
-            Err(_) => Err(Error::Unreachable("the node fell silent".into())),
-        }
+        let chunk = async {
+            match timeout(SILENCE_MAX, response.chunk()).await {
+                Ok(Ok(Some(chunk))) => Ok(chunk),
+                Ok(Ok(None)) => Err(Error::Unreachable("the stream had no end marker".into())),
+                Ok(Err(error)) => Err(Error::Unreachable(describe(error))),
+                Err(_) => Err(Error::Unreachable("the node fell silent".into())),
+            }
+        };
+        self.client.unless_overtaken(*node, &mut self.moves, chunk).await
     }
 
     fn take_note(&mut self) -> Result<Option<Note>, Error> {

@@ -11,11 +11,13 @@ use contrail_peers::{Links, PeerId, Roster};
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::NodeSettings;
 
+use crate::health::Health;
+
 /// The engine may use all of the node's memory but this part, which is for chunks, answers on
 /// their way, and queues.
 const RESERVED_MEMORY_DIVISOR: u64 = 8;
 
-struct Recordings(Shelf);
+struct Recordings(Shelf, Arc<Health>);
 
 struct Network(Links);
 
@@ -23,6 +25,7 @@ pub(crate) fn start(
     id: PeerId,
     settings: &NodeSettings,
     shelf: Shelf,
+    health: Arc<Health>,
     links: Links,
 ) -> anyhow::Result<Engine> {
     let memory = settings.memory.as_u64();
@@ -34,8 +37,13 @@ pub(crate) fn start(
         cores_per_query: settings.limits.cores_per_query,
         epoch_instructions: settings.limits.epoch_instructions,
     };
-    Engine::start(NodeId(id.0), config, Arc::new(Recordings(shelf)), Arc::new(Network(links)))
-        .context("cannot start the engine")
+    Engine::start(
+        NodeId(id.0),
+        config,
+        Arc::new(Recordings(shelf, health)),
+        Arc::new(Network(links)),
+    )
+    .context("cannot start the engine")
 }
 
 /// What nodes must have in common to work together.
@@ -59,7 +67,7 @@ pub(crate) fn bury_the_dead(engine: &Engine, roster: &Roster) {
 #[async_trait::async_trait]
 impl Library for Recordings {
     async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
-        self.0.open(id).await
+        self.1.consulting_catalog(self.0.open(id)).await
     }
 }
 

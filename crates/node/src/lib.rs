@@ -3,6 +3,7 @@
 
 mod alone;
 mod engine;
+mod health;
 mod http;
 mod metrics;
 mod queries;
@@ -27,6 +28,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 pub use crate::alone::{Alone, Machine};
+use crate::health::Health;
 pub use crate::http::openapi;
 use crate::queries::{Parts, Queries};
 use crate::storage::Storage;
@@ -37,7 +39,10 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the routes share.
 struct Node {
+    dialer: Dialer,
     engine: Engine,
+    etcd: Etcd,
+    health: Arc<Health>,
     links: Links,
     queries: Arc<Queries>,
     roster: Arc<Roster>,
@@ -52,14 +57,14 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
     let api_listener = listen(settings.api.listen).await?;
     let peer_listener = listen(settings.peer.listen).await?;
     let node = Arc::new(Node::start(&settings, &credentials, &leave).await?);
-    let Node { engine, queries, roster, .. } = &*node;
-    let peers = contrail_peers::serve(peer_listener, &credentials, roster.clone(), queries.clone());
+    let Node { dialer, engine, etcd, health, queries, roster, .. } = &*node;
+    let peers = contrail_peers::serve(peer_listener, &credentials, dialer.clone(), queries.clone());
     tokio::select! {
         () = http::serve(api_listener, acceptor, http::router(node.clone()), leave) => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
         () = roster.attend(|| engine::bury_the_dead(engine, roster)) => {}
         () = queries.act_as_steward() => {}
-        () = node.storage.gateways.watch_reach(|in_reach| engine.set_store_in_reach(in_reach)) => {}
+        () = health.watch(etcd, &node.storage.gateways, engine) => {}
     }
     let farewell = async { tokio::join!(roster.leave(), queries.handed_over()).0 };
     match tokio::time::timeout(FAREWELL_TIMEOUT, farewell).await {
@@ -81,20 +86,28 @@ impl Node {
         let roster = Roster::new(etcd.clone(), introduce(settings));
         let dialer = Dialer::new(roster.clone(), credentials);
         let links = Links::new(dialer.clone());
-        let engine =
-            engine::start(roster.me().peer.id, settings, storage.shelf.clone(), links.clone())?;
+        let health = Health::new(roster.clone(), dialer.clone());
+        let engine = engine::start(
+            roster.me().peer.id,
+            settings,
+            storage.shelf.clone(),
+            health.clone(),
+            links.clone(),
+        )?;
         let limits = Limits::beside_queries(settings.cores, settings.memory.as_u64());
         let parts = Parts {
             engine: engine.clone(),
             explainer: Explainer::new(engine.clone(), limits),
             roster: roster.clone(),
-            dialer,
+            dialer: dialer.clone(),
+            health: health.clone(),
             store: Arc::new(storage.gateways.clone()),
             limits: settings.limits.clone(),
             leave: leave.clone(),
         };
         let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
-        Ok(Node { engine, links, queries: Queries::new(etcd, parts), roster, storage, tokens })
+        let queries = Queries::new(etcd.clone(), parts);
+        Ok(Node { dialer, engine, etcd, health, links, queries, roster, storage, tokens })
     }
 }
 

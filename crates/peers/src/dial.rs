@@ -14,7 +14,8 @@ use tonic::{Code, Request, Status, Streaming};
 
 use crate::wire::peer_client::PeerClient;
 use crate::{
-    CONNECTION_WINDOW_BYTES, Error, Peer, PeerId, Piece, Roster, STREAM_WINDOW_BYTES, TO, wire,
+    ADDRESS, CONNECTION_WINDOW_BYTES, EDITION, Error, FROM, Member, Peer, PeerId, Piece, Roster,
+    STREAM_WINDOW_BYTES, TO, wire,
 };
 
 /// Shorter than TCP's second retry, so a healed partition is not waited out.
@@ -35,7 +36,10 @@ pub struct Dialer {
 
 /// An answer as its coordinator sends it.
 #[derive(Debug)]
-pub struct Following(Streaming<wire::Piece>);
+pub struct Following {
+    pieces: Streaming<wire::Piece>,
+    is_ailing: bool,
+}
 
 impl Dialer {
     pub fn new(roster: Arc<Roster>, credentials: &Credentials) -> Dialer {
@@ -55,7 +59,8 @@ impl Dialer {
     ) -> Result<Following, Error> {
         let request = addressed(peer, wire::FollowRequest { query, after });
         let response = self.reader(peer).await?.follow(request).await;
-        Ok(Following(response.map_err(|status| self.failed(peer, status))?.into_inner()))
+        let pieces = response.map_err(|status| self.failed(peer, status))?.into_inner();
+        Ok(Following { pieces, is_ailing: false })
     }
 
     pub async fn inspect(&self, peer: &Peer, query: String) -> Result<Progress, Error> {
@@ -82,6 +87,25 @@ impl Dialer {
         let response =
             self.reader(peer).await?.trace(addressed(peer, wire::Errand { content })).await;
         Ok(response.map_err(|status| self.failed(peer, status))?.into_inner().content)
+    }
+
+    /// Succeeds if this node can call the peer, and the peer can call this node.
+    pub async fn echo(&self, peer: &Peer) -> Result<(), Error> {
+        let response = self.reader(peer).await?.echo(self.signed(peer, wire::Nothing {})).await;
+        response.map(drop).map_err(|status| self.failed(peer, status))
+    }
+
+    /// A request that also says who sends it, and where to reply.
+    pub(crate) fn signed<T>(&self, peer: &Peer, message: T) -> Request<T> {
+        let Member { peer: me, view } = self.roster.me();
+        let mut request = addressed(peer, message);
+        request.metadata_mut().insert(FROM, me.id.0.into());
+        for (name, value) in [(ADDRESS, &me.address), (EDITION, &view.edition)] {
+            if let Ok(value) = value.parse() {
+                request.metadata_mut().insert(name, value);
+            }
+        }
+        request
     }
 
     async fn reader(&self, peer: &Peer) -> Result<PeerClient<Channel>, Error> {
@@ -134,17 +158,25 @@ impl Dialer {
 }
 
 impl Following {
+    /// What the coordinator said of its health with the last piece.
+    pub fn is_ailing(&self) -> bool {
+        self.is_ailing
+    }
+
     /// A stream that ends is an error too: its reader stops at the last note, before that.
     pub async fn next(&mut self) -> Result<Piece, Error> {
-        match self.0.message().await {
-            Ok(Some(piece)) => piece.try_into(),
+        match self.pieces.message().await {
+            Ok(Some(piece)) => {
+                self.is_ailing = piece.is_ailing;
+                piece.try_into()
+            }
             Ok(None) => Err(Error("the coordinator has let the query go".into())),
             Err(status) => Err(Error(status.message().into())),
         }
     }
 }
 
-pub(crate) fn addressed<T>(peer: &Peer, message: T) -> Request<T> {
+fn addressed<T>(peer: &Peer, message: T) -> Request<T> {
     let mut request = Request::new(message);
     request.metadata_mut().insert(TO, peer.id.0.into());
     request

@@ -15,9 +15,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 
-use crate::dial::addressed;
 use crate::wire::peer_client::PeerClient;
-use crate::{ADDRESS, Dialer, EDITION, Error, FROM, Member, Peer, PeerId, wire};
+use crate::{Dialer, Error, Peer, PeerId, wire};
 
 const LINK_QUEUE_BYTES_MAX: usize = 32 << 20;
 /// For all of one lane's links together.
@@ -188,14 +187,7 @@ impl Links {
             links.0.traffic.sent_bytes.fetch_add(envelope.encoded_len() as u64, Ordering::Relaxed);
             Some((envelope, state))
         });
-        let Member { peer: me, view } = self.0.dialer.roster.me();
-        let mut request = addressed(peer, envelopes);
-        request.metadata_mut().insert(FROM, me.id.0.into());
-        for (name, value) in [(ADDRESS, &me.address), (EDITION, &view.edition)] {
-            if let Ok(value) = value.parse() {
-                request.metadata_mut().insert(name, value);
-            }
-        }
+        let request = self.0.dialer.signed(peer, envelopes);
         client.deliver(request).await.map(drop).map_err(|status| self.0.dialer.failed(peer, status))
     }
 }

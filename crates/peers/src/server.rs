@@ -15,8 +15,8 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::wire::peer_server::PeerServer;
 use crate::{
-    ADDRESS, CONNECTION_WINDOW_BYTES, EDITION, FROM, PeerId, Piece, Roster, STREAM_WINDOW_BYTES,
-    TO, wire,
+    ADDRESS, CONNECTION_WINDOW_BYTES, Dialer, EDITION, FROM, Peer, PeerId, Piece, Roster,
+    STREAM_WINDOW_BYTES, TO, wire,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,10 +34,13 @@ pub trait Host: Send + Sync + 'static {
     fn load(&self) -> NodeLoad;
     /// `None` if this node cannot do it now.
     async fn trace(&self, errand: Bytes) -> Option<Bytes>;
+    /// Whether another node might well coordinate better.
+    fn is_ailing(&self) -> bool;
 }
 
 struct Service {
     roster: Arc<Roster>,
+    dialer: Dialer,
     host: Arc<dyn Host>,
 }
 
@@ -45,13 +48,14 @@ struct Service {
 pub async fn serve(
     listener: TcpListener,
     credentials: &Credentials,
-    roster: Arc<Roster>,
+    dialer: Dialer,
     host: Arc<dyn Host>,
 ) -> Result<(), tonic::transport::Error> {
     let tls = ServerTlsConfig::new()
         .identity(Identity::from_pem(&credentials.certificate, &credentials.key))
         .client_ca_root(Certificate::from_pem(&credentials.authority))
         .timeout(HANDSHAKE_TIMEOUT);
+    let roster = dialer.roster.clone();
     let me = roster.me().peer.id;
     let meant_for_me = move |request: Request<()>| {
         if peer_id(&request, TO)? == me {
@@ -65,7 +69,7 @@ pub async fn serve(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .http2_keepalive_interval(Some(PING_INTERVAL))
-        .add_service(PeerServer::with_interceptor(Service { roster, host }, meant_for_me))
+        .add_service(PeerServer::with_interceptor(Service { roster, dialer, host }, meant_for_me))
         .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
         .await
 }
@@ -99,7 +103,9 @@ impl wire::peer_server::Peer for Service {
     ) -> Result<Response<Self::FollowStream>, Status> {
         let wire::FollowRequest { query, after } = request.into_inner();
         let pieces = self.host.follow(&query, after).ok_or_else(not_here)?;
-        Ok(Response::new(pieces.map(|piece| Ok(piece.into())).boxed()))
+        let host = self.host.clone();
+        let mark = move |piece: Piece| wire::Piece { is_ailing: host.is_ailing(), ..piece.into() };
+        Ok(Response::new(pieces.map(mark).map(Ok).boxed()))
     }
 
     async fn inspect(
@@ -124,6 +130,16 @@ impl wire::peer_server::Peer for Service {
         let content = self.host.trace(request.into_inner().content).await;
         let refusal = || Status::not_found("this node cannot trace the leg now");
         Ok(Response::new(wire::Errand { content: content.ok_or_else(refusal)? }))
+    }
+
+    async fn echo(
+        &self,
+        request: Request<wire::Nothing>,
+    ) -> Result<Response<wire::Nothing>, Status> {
+        let caller =
+            Peer { id: peer_id(&request, FROM)?, address: header(&request, ADDRESS)?.into() };
+        self.dialer.load(&caller).await.map_err(|error| Status::not_found(error.to_string()))?;
+        Ok(Response::new(wire::Nothing {}))
     }
 
     async fn load(&self, _: Request<wire::Nothing>) -> Result<Response<wire::Json>, Status> {

@@ -115,11 +115,12 @@ impl Site {
         let me = member(name, &listener.local_addr().unwrap().to_string(), edition);
         self.list([me.clone()].into_iter()).await;
         let (roster, credentials) = (Roster::new(self.etcd.clone(), me), self.credentials.clone());
-        let links = Links::new(Dialer::new(roster.clone(), &credentials));
+        let dialer = Dialer::new(roster.clone(), &credentials);
+        let links = Links::new(dialer.clone());
         let (sender, inbox) = mpsc::unbounded_channel();
-        let (served, host) = (roster.clone(), Arc::new(Inbox(sender)));
+        let host = Arc::new(Inbox(sender));
         tokio::spawn(
-            async move { contrail_peers::serve(listener, &credentials, served, host).await },
+            async move { contrail_peers::serve(listener, &credentials, dialer, host).await },
         );
         Node { roster, links, inbox }
     }
@@ -159,6 +160,10 @@ impl Host for Inbox {
 
     fn epochs(&self, _: &str) -> EpochList {
         EpochList::default()
+    }
+
+    fn is_ailing(&self) -> bool {
+        false
     }
 
     fn load(&self) -> NodeLoad {

@@ -9,7 +9,7 @@ use contrail_machine::{Channel, InstructionCount, Time};
 use contrail_query::{Query, Range, Selector, Term, canonical_text};
 use contrail_recording::{Message, Messages, Options, Recording, Traffic};
 use contrail_sequential::Plan;
-use contrail_settings::{ClientSettings, Limits, Secret};
+use contrail_settings::{ClientSettings, Limits, NodeSettings, Secret};
 use contrail_workload::{Generated, Guest, Workload};
 use object_store::{ObjectStore, memory::InMemory};
 use tokio::{io::AsyncWriteExt, task::block_in_place};
@@ -34,10 +34,14 @@ impl Site {
 
     /// The nodes are tasks of the test.
     pub(crate) async fn with_limits(nodes: u8, limits: Limits) -> Site {
+        Site::with_settings(nodes, |settings| settings.limits = limits.clone()).await
+    }
+
+    pub(crate) async fn with_settings(nodes: u8, adjust: impl Fn(&mut NodeSettings)) -> Site {
         let cluster = block_in_place(|| TestCluster::etcd_and_store(nodes)).unwrap();
         for index in 0..nodes {
             let mut settings = cluster.node_settings(index).unwrap();
-            settings.limits = limits.clone();
+            adjust(&mut settings);
             tokio::spawn(async {
                 contrail_node::run(settings, CancellationToken::new()).await.unwrap()
             });

@@ -7,6 +7,7 @@ mod api;
 mod exactness;
 mod explanations;
 mod faults;
+mod half_alive;
 mod harness;
 mod strangers;
 mod upgrades;

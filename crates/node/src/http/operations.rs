@@ -34,10 +34,12 @@ async fn health() -> &'static str {
     "ok\n"
 }
 
-/// Whether this node is a member of the cluster, and has heard from etcd lately.
+/// Whether this node is a member of the cluster, and has heard from etcd lately. A node that is
+/// slow or cut off from something takes half a second to answer, so that others are chosen first.
 #[utoipa::path(get, path = "/readyz", tag = "operations", security(()),
     responses((status = OK), (status = SERVICE_UNAVAILABLE, body = ApiError)))]
 async fn readiness(State(node): State<Arc<Node>>) -> Result<&'static str, ApiError> {
+    node.health.give_way().await;
     let unready = || unavailable("this node is out of touch with etcd");
     node.roster.is_ready().then_some("ready\n").ok_or_else(unready)
 }

@@ -13,11 +13,11 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::stored::unavailable;
 
 /// Progress goes out this often, which also tells a relaying node that we are alive.
-pub(super) const HEARTBEAT: Duration = Duration::from_millis(250);
+pub(super) const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A reader that has all the text waits this long for the query to be marked done. Then it asks
 /// for the answer to be vouched for, so that a stalled store does not hold back the end marker.
 const SAVING_GRACE: Duration = Duration::from_millis(25);
-const VOUCHING_LIMIT: Duration = HEARTBEAT.saturating_mul(2);
+const VOUCHING_LIMIT: Duration = Duration::from_millis(500);
 
 pub(super) struct Attempt {
     answer: Answer,
@@ -49,6 +49,8 @@ pub(super) struct Feed {
     /// `None` once all the text has gone out.
     reader: Option<Reader>,
     heartbeat_at: Instant,
+    /// When it first asked for the answer to be vouched for.
+    impatient_since: Option<Instant>,
     is_over: bool,
 }
 
@@ -150,7 +152,13 @@ impl Attempt {
 impl Feed {
     pub(super) fn new(attempt: Arc<Attempt>, after: Option<u64>) -> Feed {
         let reader = Some(attempt.answer.read(after));
-        Feed { attempt, reader, heartbeat_at: Instant::now() + HEARTBEAT, is_over: false }
+        Feed {
+            attempt,
+            reader,
+            heartbeat_at: Instant::now() + HEARTBEAT,
+            impatient_since: None,
+            is_over: false,
+        }
     }
 
     /// `None` after the last note, or earlier if the attempt is abandoned.
@@ -196,12 +204,22 @@ impl Feed {
         }
         let is_certain =
             |phase: &Phase| matches!(phase, Phase::Vouched(_) | Phase::Ended(_) | Phase::Abandoned);
-        if timeout(SAVING_GRACE, attempt.phase_that(is_certain)).await.is_err() {
-            attempt.impatience.notify_one();
-        }
-        // Without word from etcd in this time, the reader had better look for a successor.
-        match timeout(VOUCHING_LIMIT, attempt.phase_that(is_certain)).await {
+        let impatient_since = match self.impatient_since {
+            Some(since) => since,
+            None => {
+                if let Ok(phase) = timeout(SAVING_GRACE, attempt.phase_that(is_certain)).await {
+                    return last_note(phase);
+                }
+                attempt.impatience.notify_one();
+                *self.impatient_since.insert(Instant::now())
+            }
+        };
+        match timeout(HEARTBEAT, attempt.phase_that(is_certain)).await {
             Ok(phase) => last_note(phase),
+            Err(_) if impatient_since.elapsed() < VOUCHING_LIMIT => {
+                Some(Piece::Note(Note::Progress(attempt.progress())))
+            }
+            // Without word from etcd in this time, the reader had better look for a successor.
             Err(_) => Some(Piece::Note(Note::Error(unavailable("the answer is not saved yet")))),
         }
     }

@@ -17,6 +17,7 @@ use super::attempt::{Attempt, Phase};
 use super::leases::LEASE_LIFE;
 use super::ledger::{Claim, Standing};
 use super::record::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT, Record, state_of, unix_milliseconds};
+use crate::health::Ailment;
 use crate::stored::unavailable;
 
 /// How soon a coordinator learns that its query was cancelled or taken.
@@ -26,6 +27,10 @@ const DOUBT_AFTER: Duration = LEASE_LIFE.saturating_mul(2);
 /// A query waits at least five minutes for a store that is out of reach.
 const SETBACKS_MAX: u32 = 300;
 const SETBACK_PAUSE: Duration = Duration::from_secs(1);
+/// A coordinator that has been cut off for this long lets another node try. The time doubles with
+/// each attempt, and the last attempt keeps the query, since all nodes may be in the same state.
+const CUT_OFF_PATIENCE: Duration = Duration::from_millis(500);
+const ATTEMPTS_TO_FIND_HEALTH: u32 = 3;
 const WRITE_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A quick query is done before its client asks for results, which then need not be read back.
 const LINGER_FOR: Duration = Duration::from_secs(10);
@@ -74,6 +79,7 @@ impl Queries {
             // Any other node that wants the query gets there first, and may do better.
             sleep(SETBACK_PAUSE).await;
         }
+        self.parts.health.give_way().await;
         let record = standing.record.clone().taken_by(roster.me());
         let departed = match record.troubles.lost() {
             few if few.len() < DEATHS_TO_SUSPECT => Vec::new(),
@@ -134,6 +140,7 @@ impl Coordinator {
             },
             () = self.watch_claim() => Stop::LetGo,
             () = self.queries.follow_workers(self.claim.record.recording, self.claim.record.query.policy) => Stop::LetGo,
+            () = self.is_cut_off() => Stop::LetGo,
             () = self.attempt.abandoned() => Stop::LetGo,
             () = leave.cancelled() => Stop::LetGo,
         };
@@ -211,6 +218,7 @@ impl Coordinator {
         // This has a loop of its own because a check takes seconds when etcd is silent.
         let doubts = async {
             loop {
+                self.queries.parts.health.rely_on_peers();
                 sleep(CLAIM_CHECK_INTERVAL).await;
                 self.attempt.weigh(&self.claim.lease, DOUBT_AFTER);
             }
@@ -219,6 +227,16 @@ impl Coordinator {
             () = checks => {}
             () = doubts => {}
         }
+    }
+
+    /// Returns when another node would probably do better, even with no reader there to say so.
+    async fn is_cut_off(&self) {
+        let attempts = self.claim.record.attempts;
+        if attempts > ATTEMPTS_TO_FIND_HEALTH {
+            return std::future::pending().await;
+        }
+        let ailments = [Ailment::NoPeers, Ailment::NoStore];
+        self.queries.parts.health.suffers(&ailments, CUT_OFF_PATIENCE * (1 << attempts) / 2).await;
     }
 
     /// If the write fails, the reader asks again.

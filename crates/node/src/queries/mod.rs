@@ -15,6 +15,7 @@ mod ledger_tests;
 mod members;
 mod onlooker;
 mod record;
+mod relay;
 mod results;
 mod steward;
 mod submit;
@@ -49,6 +50,7 @@ pub(crate) use self::ledger::unknown_query;
 use self::ledger::{Ledger, Standing};
 pub(crate) use self::onlooker::load_of;
 use self::record::Record;
+use crate::health::Health;
 use crate::metrics::QueryMetrics;
 use crate::stored::unavailable;
 
@@ -84,6 +86,7 @@ pub(crate) struct Parts {
     pub(crate) explainer: Explainer,
     pub(crate) roster: Arc<Roster>,
     pub(crate) dialer: Dialer,
+    pub(crate) health: Arc<Health>,
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) limits: Limits,
     /// Tells the coordinators to hand their queries over.
@@ -227,6 +230,10 @@ impl Host for Queries {
 
     fn epochs(&self, query: &str) -> EpochList {
         query.parse().map(|id| self.epochs_here(id)).unwrap_or_default()
+    }
+
+    fn is_ailing(&self) -> bool {
+        self.parts.health.is_ailing()
     }
 
     fn load(&self) -> NodeLoad {

@@ -1,22 +1,23 @@
 //! Serving an answer from wherever it is: this node, its coordinator, or the store.
 //!
 //! When a source fails the stream does not: it looks in etcd for the next, and its cursor skips
-//! what the client has. If the query has no living coordinator, this node becomes it, since a
-//! client is waiting here.
+//! what the client has. If the query has no coordinator that serves it well, this node becomes it,
+//! since a client is waiting here.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use contrail_answers::{Answer, Cursor, Reader};
 use contrail_api::{AnswerSummary, ApiError, ErrorCode, Note, Progress};
-use contrail_engine::QueryId;
+use contrail_engine::{NodeId, QueryId};
 use contrail_peers::{Following, Piece};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Queries;
 use super::attempt::{Feed, HEARTBEAT};
-use super::ledger::{Owner, Standing};
+use super::ledger::Standing;
+use super::relay::Relay;
 use crate::service::PieceSource;
 use crate::stored::unavailable;
 
@@ -24,10 +25,6 @@ use crate::stored::unavailable;
 /// side of a partition. A paused coordinator's lease ends well before.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(4);
 const SEARCH_PAUSE_MIN: Duration = Duration::from_millis(2);
-const SEARCH_PAUSE_MAX: Duration = Duration::from_millis(100);
-/// A coordinator that misses two heartbeats is looked up in etcd, again and again.
-const SUSPECT_AFTER: Duration = HEARTBEAT.saturating_mul(2);
-const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often one stream may find the stored answer lost and have it computed again.
 const REPAIRS_MAX: u32 = 3;
 
@@ -36,6 +33,8 @@ pub(crate) struct Results {
     id: QueryId,
     cursor: Cursor,
     source: Option<Source>,
+    /// With the coordinator that etcd last named, unless that is in `source`.
+    relay: Option<Relay>,
     /// The stored answer could not be read, and has not been computed again since.
     is_lost: bool,
     repairs: u32,
@@ -44,7 +43,7 @@ pub(crate) struct Results {
 
 enum Source {
     Local(Feed),
-    Remote(Box<Following>, Owner),
+    Remote(Box<Following>, Relay),
     Stored(Reader, AnswerSummary, Progress),
 }
 
@@ -64,8 +63,16 @@ impl Queries {
             ending.outcome?;
         }
         let (queries, cursor) = (self.clone(), Cursor::after(after));
-        let mut results =
-            Results { queries, id, cursor, source: None, is_lost: false, repairs: 0, _slot };
+        let mut results = Results {
+            queries,
+            id,
+            cursor,
+            source: None,
+            relay: None,
+            is_lost: false,
+            repairs: 0,
+            _slot,
+        };
         results.source = Some(results.search(Instant::now() + SEARCH_PATIENCE).await?);
         Ok(results)
     }
@@ -86,7 +93,12 @@ impl Results {
                 Some(source) => source,
                 None => self.search(deadline).await?,
             };
-            let Some(piece) = self.read(&mut source, deadline).await? else { continue };
+            let Some(piece) = self.read(&mut source, deadline).await? else {
+                if let Source::Remote(_, relay) = source {
+                    self.relay = Some(relay);
+                }
+                continue;
+            };
             self.source = Some(source);
             let Piece::Text(text) = piece else { return Ok(piece) };
             let rows = self.cursor.feed(&text);
@@ -105,8 +117,8 @@ impl Results {
     ) -> Result<Option<Piece>, ApiError> {
         Ok(match source {
             Source::Local(feed) => feed.next().await,
-            Source::Remote(following, owner) => {
-                self.while_owned(owner, deadline, following.next()).await
+            Source::Remote(following, relay) => {
+                relay.next(&self.queries, following, deadline).await
             }
             Source::Stored(reader, summary, progress) => {
                 match timeout(HEARTBEAT, reader.next()).await {
@@ -130,7 +142,7 @@ impl Results {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            pause = (pause * 2).clamp(SEARCH_PAUSE_MIN, SEARCH_PAUSE_MAX);
+            pause = (pause * 2).clamp(SEARCH_PAUSE_MIN, HEARTBEAT);
             let standing = self.queries.ledger.read(self.id).await?;
             if let Some(stored) = self.stored(&standing, after)? {
                 return Ok(stored);
@@ -141,11 +153,22 @@ impl Results {
                 self.adopt(standing).await?;
                 continue;
             };
-            let call = self.queries.parts.dialer.follow(&owner.peer, self.id.to_string(), after);
-            if let Some(following) = self.while_owned(&owner, deadline, call).await {
+            let known = self.relay.take().filter(|relay| relay.owner == owner);
+            let mut relay =
+                known.unwrap_or_else(|| Relay::new(self.id, owner, standing.record.attempts));
+            if relay.has_given_up() {
+                relay.try_again();
+                self.usurp(standing, &relay).await?;
+                pause = Duration::ZERO;
+            } else if let Some(following) = relay.open(&self.queries, after, deadline).await {
                 self.is_lost = false;
-                return Ok(Source::Remote(Box::new(following), owner));
+                return Ok(Source::Remote(Box::new(following), relay));
+            } else if relay.has_given_up() {
+                pause = Duration::ZERO;
+            } else if pause == HEARTBEAT {
+                relay.doubt();
             }
+            self.relay = Some(relay);
         }
         Err(unavailable("this node cannot reach the query's coordinator"))
     }
@@ -187,27 +210,14 @@ impl Results {
         self.queries.adopt(standing).await
     }
 
-    /// Waits for a call to the coordinator, but only while etcd still names it the owner. A paused
-    /// process gives no error, and a mere timeout could not tell it from a slow link.
-    async fn while_owned<T>(
-        &self,
-        owner: &Owner,
-        deadline: Instant,
-        call: impl Future<Output = Result<T, contrail_peers::Error>>,
-    ) -> Option<T> {
-        let deposed = async {
-            sleep(SUSPECT_AFTER).await;
-            let ledger = &self.queries.ledger;
-            while ledger.owner(self.id).await.map_or(true, |now| now.as_ref() == Some(owner)) {
-                sleep(OWNER_POLL_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            outcome = call => {
-                outcome.inspect_err(|error| tracing::debug!(query = %self.id, %error)).ok()
-            }
-            _ = timeout_at(deadline, deposed) => None,
+    /// Takes the query from a coordinator whose lease still runs.
+    async fn usurp(&self, standing: Standing, relay: &Relay) -> Result<(), ApiError> {
+        let parts = &self.queries.parts;
+        self.queries.find_workers(standing.record.recording, standing.record.query.policy).await?;
+        if parts.health.may_be_at_fault().await {
+            return Err(unavailable("this node may be cut off from the query's coordinator"));
         }
+        parts.engine.doubt(NodeId(relay.owner.peer.id.0));
+        self.adopt(standing).await
     }
 }

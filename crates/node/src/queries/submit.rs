@@ -1,6 +1,7 @@
 //! Admitting a query and saving it. Nothing waits here: it starts now or is refused.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, QueryStatus, Token};
 use contrail_engine::{Failure, QueryId};
@@ -13,10 +14,13 @@ use super::coordinator::{Start, explain};
 use super::ledger::{Claim, Outlook, idempotency_key};
 use super::record::{Record, Share, new_id};
 use super::{CONFLICTS_MAX, Queries, contended};
+use crate::health::Ailment;
 use crate::stored::unavailable;
 
 /// Each may hold 36 MiB of its answer. Another node can take the query, so this is not "busy".
 const COORDINATED_MAX: usize = 128;
+/// How long an admission may wait on a store that is out of reach, before the client tries elsewhere.
+const STORE_PATIENCE: Duration = Duration::from_millis(500);
 /// Spread at random, so that those refused together do not return together.
 const RETRY_AFTER_SECONDS: std::ops::RangeInclusive<u32> = 1..=3;
 
@@ -63,7 +67,14 @@ impl Queries {
             return Err(unavailable("too few nodes run this node's edition; ask another"));
         }
         let admission = self.parts.engine.admit(id, record.recording, record.query.clone());
-        let run = match admission.await {
+        self.parts.health.rely_on_peers();
+        let admission = tokio::select! {
+            admission = admission => admission,
+            () = self.parts.health.suffers(&[Ailment::NoStore], STORE_PATIENCE) => {
+                return Err(unavailable("this node cannot reach the store"));
+            }
+        };
+        let run = match admission {
             Ok(run) => run,
             Err(Failure::Busy) => return Err(busy("the cluster is busy")),
             // A recording that was deleted meanwhile looks damaged to the engine.

@@ -1,0 +1,188 @@
+//! What a node knows to be wrong with itself.
+//!
+//! A node that is only half alive keeps its leases and answers its pings, so nobody else can tell.
+//! It can, but it cannot tell whether the others are any better off. So an ailing node refuses
+//! nothing and only *gives way*: it is slower to call itself ready and to adopt a query, and tells
+//! those who read from it. A healthy node then wins each race, and if there is none, work goes on.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use contrail_engine::Engine;
+use contrail_etcd::Etcd;
+use contrail_peers::{Dialer, Peer, Roster};
+use contrail_store::Gateways;
+use futures::FutureExt;
+use futures::future::select_ok;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+/// Longer than a client's head start for the node that it has, and than the stewards' polls.
+const HANDICAP: Duration = Duration::from_millis(500);
+const PULSE: Duration = Duration::from_millis(100);
+/// A node is slow when its timers are this late on average. One long pause is not enough.
+const LATENESS_MAX: Duration = Duration::from_millis(50);
+const LATENESS_SMOOTHING: u32 = 4;
+/// So many peers are asked to call back, and one that does is enough.
+const WITNESSES: usize = 3;
+/// Enough for two TLS handshakes and a lost packet.
+const WITNESS_PATIENCE: Duration = Duration::from_millis(400);
+const WITNESS_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Ailment {
+    NoEtcd,
+    /// It has no etcd, and needs that to find a recording in the store.
+    NoCatalog,
+    NoStore,
+    /// It cannot call its peers, or they cannot call it.
+    NoPeers,
+    Slow,
+}
+
+pub(crate) struct Health {
+    ailments: watch::Sender<BTreeSet<Ailment>>,
+    roster: Arc<Roster>,
+    dialer: Dialer,
+    peers_needed: Notify,
+}
+
+impl Health {
+    pub(crate) fn new(roster: Arc<Roster>, dialer: Dialer) -> Arc<Health> {
+        Arc::new(Health {
+            ailments: Default::default(),
+            roster,
+            dialer,
+            peers_needed: Notify::new(),
+        })
+    }
+
+    /// Looks for ailments, and keeps the engine told of them. Never returns.
+    pub(crate) async fn watch(&self, etcd: &Etcd, store: &Gateways, engine: &Engine) {
+        let tell_engine = async {
+            let mut changes = self.ailments.subscribe();
+            while changes.changed().await.is_ok() {
+                let is_unfit = self.has(&[Ailment::NoCatalog, Ailment::NoStore, Ailment::Slow]);
+                engine.set_fit_to_replay(!is_unfit);
+            }
+        };
+        let watch_store = store.watch_reach(|in_reach| self.set(Ailment::NoStore, !in_reach));
+        let watch_etcd = async {
+            let mut silence = etcd.silence();
+            while silence.changed().await.is_ok() {
+                let is_silent = *silence.borrow_and_update();
+                self.set(Ailment::NoEtcd, is_silent);
+                if !is_silent {
+                    self.set(Ailment::NoCatalog, false);
+                }
+            }
+        };
+        let watch_peers = async {
+            loop {
+                if !self.has(&[Ailment::NoPeers]) {
+                    self.peers_needed.notified().await;
+                }
+                self.check_peers().await;
+                sleep(WITNESS_INTERVAL).await;
+            }
+        };
+        tokio::join!(tell_engine, watch_store, watch_etcd, watch_peers, self.watch_pace());
+    }
+
+    /// For work that may have to look in the catalog.
+    pub(crate) async fn consulting_catalog<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        tokio::select! {
+            biased;
+            outcome = &mut work => return outcome,
+            () = self.suffers(&[Ailment::NoEtcd], Duration::ZERO) => self.set(Ailment::NoCatalog, true),
+        }
+        let outcome = work.await;
+        if !self.has(&[Ailment::NoEtcd]) {
+            self.set(Ailment::NoCatalog, false);
+        }
+        outcome
+    }
+
+    fn set(&self, ailment: Ailment, is_present: bool) {
+        let has_changed = self.ailments.send_if_modified(|ailments| match is_present {
+            true => ailments.insert(ailment),
+            false => ailments.remove(&ailment),
+        });
+        if has_changed {
+            tracing::warn!(?ailment, is_present, "this node's health has changed");
+        }
+    }
+
+    pub(crate) fn is_ailing(&self) -> bool {
+        !self.ailments.borrow().is_empty()
+    }
+
+    /// Has the peers checked soon. Only nodes that coordinate ask, so an idle one sends nothing.
+    pub(crate) fn rely_on_peers(&self) {
+        self.peers_needed.notify_one();
+    }
+
+    /// For a node about to blame another: whether the fault might as well be its own.
+    pub(crate) async fn may_be_at_fault(&self) -> bool {
+        self.is_ailing() || timeout(WITNESS_PATIENCE, self.is_called_back()).await != Ok(true)
+    }
+
+    /// Returns at once if this node is healthy.
+    pub(crate) async fn give_way(&self) {
+        _ = timeout(HANDICAP, self.ailments.subscribe().wait_for(BTreeSet::is_empty)).await;
+    }
+
+    /// Returns once this node has had one of `ailments` for `span` on end, counted from now.
+    pub(crate) async fn suffers(&self, ailments: &[Ailment], span: Duration) {
+        let mut changes = self.ailments.subscribe();
+        loop {
+            let is_ill = |present: &BTreeSet<_>| ailments.iter().any(|one| present.contains(one));
+            _ = changes.wait_for(is_ill).await;
+            if timeout(span, changes.wait_for(|present| !is_ill(present))).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn has(&self, ailments: &[Ailment]) -> bool {
+        ailments.iter().any(|ailment| self.ailments.borrow().contains(ailment))
+    }
+
+    /// Late calls are still waited for, or a slow network would never see a handshake finished.
+    async fn check_peers(&self) {
+        let mut call = std::pin::pin!(self.is_called_back());
+        let is_called_back = match timeout(WITNESS_PATIENCE, &mut call).await {
+            Ok(is_called_back) => is_called_back,
+            Err(_) => {
+                self.set(Ailment::NoPeers, true);
+                call.await
+            }
+        };
+        self.set(Ailment::NoPeers, !is_called_back);
+    }
+
+    /// With a single peer there is no telling which of the two is at fault.
+    async fn is_called_back(&self) -> bool {
+        let me = self.roster.me().peer.id;
+        let others: Vec<Peer> = self.roster.with_known(|mut members| {
+            members.retain(|member| member.peer.id != me);
+            members.sort_by_key(|member| member.peer.id.0.wrapping_sub(me.0));
+            members.iter().take(WITNESSES).map(|member| member.peer.clone()).collect()
+        });
+        let calls = others.iter().map(|peer| self.dialer.echo(peer).boxed());
+        others.len() < 2 || select_ok(calls).await.is_ok()
+    }
+
+    async fn watch_pace(&self) {
+        let mut lateness = Duration::ZERO;
+        loop {
+            let due = Instant::now() + PULSE;
+            sleep(PULSE).await;
+            let latest = due.elapsed().min(LATENESS_MAX * (LATENESS_SMOOTHING - 1));
+            lateness = (lateness * (LATENESS_SMOOTHING - 1) + latest) / LATENESS_SMOOTHING;
+            self.set(Ailment::Slow, lateness > LATENESS_MAX);
+        }
+    }
+}
