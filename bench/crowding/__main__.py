@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import random
 import signal
 import statistics
@@ -21,6 +22,7 @@ SINKS = 10
 BUSY = 75
 #: For what a start sets off to die down.
 SETTLING_SECONDS = 3
+FREEZE_SECONDS = 4
 
 
 def parse_options():
@@ -99,6 +101,11 @@ def failures(crowd, period):
         thread.join()
 
 
+def cpu_between(before, after):
+    """For each process that lived throughout."""
+    return [after[pid]["cpu"] - before[pid]["cpu"] for pid in before.keys() & after.keys()]
+
+
 def start(crowd, nodes):
     before, started = crowd.etcd(), time.monotonic()
     crowd.start_all()
@@ -118,7 +125,7 @@ def quiet(crowd, options, nodes):
     with failures(crowd, options.kill_every):
         time.sleep(options.quiet_seconds)
     after, now, seconds = crowd.etcd(), crowd.usages(), time.monotonic() - started
-    cpu = statistics.mean(now[pid]["cpu"] - used[pid]["cpu"] for pid in used.keys() & now.keys())
+    cpu = statistics.mean(cpu_between(used, now))
     median = lambda figure: statistics.median(one[figure] for one in now.values())
     etcd = after - before
     return {
@@ -134,10 +141,10 @@ def quiet(crowd, options, nodes):
 
 
 def burst(crowd, options, round):
-    before = crowd.etcd()
+    before, used = crowd.etcd(), crowd.usages()
     with ThreadPoolExecutor(len(round)) as pool, failures(crowd, options.kill_every):
         outcomes = list(pool.map(lambda question: ask(crowd, question), round))
-    etcd, now = crowd.etcd() - before, crowd.usages().values()
+    etcd, now = crowd.etcd() - before, crowd.usages()
     admissions, waits = zip(*filter(None, outcomes))
     return {
         "answered exactly": len(waits),
@@ -145,9 +152,11 @@ def burst(crowd, options, round):
         "admission, median, ms": 1000 * statistics.median(admissions),
         "wait, median, s": statistics.median(waits),
         "wait, longest, s": max(waits),
+        "the nodes' CPU, s a query": sum(cpu_between(used, now)) / len(round),
+        "etcd's CPU, s a query": etcd["cpu"] / len(round),
         "etcd sends, KB a query": etcd["bytes"] / 1000 / len(round),
-        "most sockets on a node": max(one["sockets"] for one in now),
-        "a node's peak memory, mean, MiB": statistics.mean(one["peak mib"] for one in now),
+        "most sockets on a node": max(one["sockets"] for one in now.values()),
+        "a node's peak memory, mean, MiB": statistics.mean(one["peak mib"] for one in now.values()),
     }
 
 
@@ -159,6 +168,18 @@ def one_by_one(crowd, round):
     }
 
 
+def election(crowd, nodes):
+    before, leader = crowd.etcd(), crowd.etcd_leader()
+    os.kill(leader, signal.SIGSTOP)
+    try:
+        time.sleep(FREEZE_SECONDS)
+    finally:
+        os.kill(leader, signal.SIGCONT)
+    time.sleep(SETTLING_SECONDS)
+    etcd = crowd.etcd() - before
+    return {"requests, a node": etcd["requests"] / nodes, "its CPU, ms a node": 1000 * etcd["cpu"] / nodes}
+
+
 def measure(options, nodes):
     with tempfile.TemporaryDirectory(prefix="contrail-crowd-") as folder:
         with Crowd(options.contrail, Path(folder)) as crowd:
@@ -168,6 +189,7 @@ def measure(options, nodes):
             phases["cold"] = burst(crowd, options, cold)
             phases["warm"] = burst(crowd, options, warm)
             phases["alone"] = one_by_one(crowd, warm)
+            phases["etcd's leader frozen"] = election(crowd, nodes)
             phases["in all"] = {"living nodes dropped from the list": crowd.lapses()}
     return {f"{phase}: {name}": value for phase in phases for name, value in phases[phase].items()}
 

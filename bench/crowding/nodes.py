@@ -137,6 +137,14 @@ class Crowd:
     def usages(self):
         return {node.pid: usage(node.pid) for node in self.nodes}
 
+    def etcd_sheets(self):
+        for url in self.settings["etcd"]["endpoints"]:
+            yield self.opener.open(f"{url}/metrics", timeout=PATIENCE_SECONDS).read().decode()
+
+    def etcd_leader(self):
+        leads = ["\netcd_server_is_leader 1" in sheet for sheet in self.etcd_sheets()]
+        return self.daemons[f"etcd-{leads.index(True)}"]
+
     def etcd(self):
         """Sums over its members."""
         names = {
@@ -146,8 +154,7 @@ class Crowd:
             "cpu": "process_cpu_seconds_total",
         }
         sums = Counter()
-        for url in self.settings["etcd"]["endpoints"]:
-            sheet = self.opener.open(f"{url}/metrics", timeout=PATIENCE_SECONDS).read().decode()
+        for sheet in self.etcd_sheets():
             for short, name in names.items():
                 values = re.findall(rf"^{name}(?:{{.*}})? (\S+)$", sheet, re.MULTILINE)
                 sums[short] += sum(map(float, values))
