@@ -28,7 +28,7 @@ pub(crate) struct Authority {
 
 impl Authority {
     pub(crate) fn generate() -> Result<Authority> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = Authority::parameters().self_signed(&key)?.pem();
         Ok(Authority { certificate, key: Secret::new(key.serialize_pem()) })
     }
@@ -43,7 +43,7 @@ impl Authority {
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let issuer = Issuer::new(Authority::parameters(), KeyPair::from_pem(self.key.reveal())?);
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         Ok((parameters.signed_by(&key, &issuer)?.pem(), Secret::new(key.serialize_pem())))
     }
 
@@ -53,6 +53,12 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         parameters
     }
+}
+
+/// The library's default is P-384. A query opens hundreds of connections, and with that curve their
+/// handshakes were its largest cost at admission.
+fn generate_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn named(name: &str) -> CertificateParams {

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use contrail_api::Warmth;
-use contrail_client::Piece;
+use contrail_client::{Client, Piece};
 use contrail_launcher::testing::TestCluster;
+use contrail_settings::ClientSettings;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, block_in_place};
 use tokio_util::sync::CancellationToken;
 
@@ -35,6 +38,7 @@ async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
     let impatient = site.through(0).with_patience(Duration::ZERO);
     let refusal = impatient.submit(&recording, &echo(1).0).await.unwrap_err();
     assert!(refusal.to_string().contains("edition"), "{refusal}");
+    a_refused_client_comes_back_on_a_new_connection(&site, &recording).await;
     assert_eq!(ask(1, 100).await.warmth, Warmth::Cold);
     assert_eq!(ask(2, 99).await.warmth, Warmth::Warm);
     assert!(site.through(0).metrics().await.unwrap().contains("\ncontrail_summaries 0\n"));
@@ -56,6 +60,26 @@ async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
     }
     assert!(text == expected.as_bytes() && old.is_empty());
     ask(0, 98).await;
+}
+
+/// So a load balancer, which this stands in for, can give it another node.
+async fn a_refused_client_comes_back_on_a_new_connection(site: &Site, recording: &str) {
+    let node = site.cluster.node_settings(0).unwrap().api.listen;
+    let balancer = TcpListener::bind((node.ip(), 0)).await.unwrap();
+    let nodes = vec![format!("https://{}", balancer.local_addr().unwrap())];
+    let client = Client::new(&ClientSettings { nodes, ..site.settings_for(0) }).unwrap();
+    let three_connections = async {
+        for _ in 0..3 {
+            let mut from = balancer.accept().await.unwrap().0;
+            let mut to = TcpStream::connect(node).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut from, &mut to).await });
+        }
+    };
+    let query = echo(1).0;
+    tokio::select! {
+        outcome = client.submit(recording, &query) => panic!("it kept its connection: {outcome:?}"),
+        () = three_connections => {}
+    }
 }
 
 impl Node {

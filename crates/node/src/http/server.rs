@@ -1,9 +1,13 @@
 //! Accepts TLS connections and speaks HTTP/1.1 or HTTP/2 on them.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::StatusCode;
+use axum::middleware::map_response;
+use axum::response::Response;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
@@ -74,5 +78,22 @@ async fn converse(
         Some(b"h2") => builder.http2_only(),
         _ => builder.http1_only(),
     };
-    builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await
+    // A client that is told to ask another node may know only a load balancer, which can give it
+    // another only on a new connection. Requests that are under way may still finish on this one.
+    let sent_away = CancellationToken::new();
+    let signal = sent_away.clone();
+    let router =
+        Router::new().fallback_service(router).layer(map_response(move |response: Response| {
+            if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+                signal.cancel();
+            }
+            std::future::ready(response)
+        }));
+    let service = TowerToHyperService::new(router);
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    if let Some(outcome) = sent_away.run_until_cancelled(connection.as_mut()).await {
+        return outcome;
+    }
+    connection.as_mut().graceful_shutdown();
+    connection.await
 }
