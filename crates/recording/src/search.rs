@@ -3,11 +3,16 @@
 //! There is no index of contents. The chunks of a log are searched side by side, as plain bytes,
 //! and the index of events is read only where the text turns up.
 
-use std::{collections::VecDeque, num::NonZeroUsize, sync::Arc};
+use std::{
+    collections::VecDeque,
+    num::NonZeroUsize,
+    sync::{Arc, Mutex},
+};
 
 use contrail_machine::{Event, Position};
 use contrail_query::Selector;
 use memchr::memmem::Finder;
+use tokio::sync::Semaphore;
 
 use crate::{Error, Recording, Side, events::Cursor, storage::Task, stream::Piece};
 
@@ -21,8 +26,7 @@ pub struct Search {
     under_way: VecDeque<Task<Scan>>,
     /// It starts small, so that a text that is found at once costs little.
     window: usize,
-    /// Used again, because fresh memory takes longer to touch than to search.
-    buffers: Vec<Vec<u8>>,
+    widest_window: usize,
     found: VecDeque<Event>,
     /// Events before this position have been dealt with.
     position: u64,
@@ -36,6 +40,10 @@ struct Wanted {
     side: Side,
     selector: Selector,
     text: Finder<'static>,
+    /// Many more pieces are fetched at once than are unpacked, to hide the store's latency.
+    cores: Arc<Semaphore>,
+    /// Used again, because fresh memory takes longer to touch than to search.
+    buffers: Mutex<Vec<Vec<u8>>>,
 }
 
 /// A piece of the log, from some offset on.
@@ -49,16 +57,20 @@ struct Part {
 #[derive(Debug)]
 struct Scan {
     part: Part,
-    content: Vec<u8>,
+    /// The piece's first bytes and its last, each one too few to hold the text.
+    edges: [Vec<u8>; 2],
     found: Vec<Event>,
     /// What is left of the piece, if it has too many events to return at once.
     rest: Option<Part>,
 }
 
-/// Each holds up to 17 MiB, and takes a core.
-const MOST_PIECES_AT_ONCE: usize = 32;
-/// Fewer would leave a small machine waiting for the store.
-const LEAST_PIECES_AT_ONCE: usize = 8;
+const FIRST_WINDOW: usize = 2;
+const WINDOW_GROWTH: usize = 8;
+/// These bound the pieces under way, as they are stored.
+const MOST_PIECES: usize = 64;
+const MOST_STORED_BYTES: u64 = 128 << 20;
+/// Each takes a buffer of 8 MiB.
+const MOST_CORES: usize = 24;
 const MOST_EVENTS_PER_SCAN: usize = 1 << 14;
 
 impl Recording {
@@ -81,17 +93,21 @@ impl Recording {
         }
         waiting.reverse();
         let text = Finder::new(text).into_owned();
+        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let largest = waiting.iter().map(|part| part.piece.chunk.size).max().unwrap_or(1);
         Search {
             wanted: Arc::new(Wanted {
                 recording: self.clone(),
                 side,
                 selector: selector.clone(),
                 text,
+                cores: Arc::new(Semaphore::new(cores.min(MOST_CORES))),
+                buffers: Mutex::default(),
             }),
             waiting,
             under_way: VecDeque::new(),
-            window: 1,
-            buffers: Vec::new(),
+            window: FIRST_WINDOW,
+            widest_window: MOST_PIECES.min((MOST_STORED_BYTES / largest) as usize),
             found: VecDeque::new(),
             position: 0,
             tail: (Vec::new(), 0),
@@ -114,8 +130,7 @@ impl Iterator for Search {
             while self.under_way.len() < self.window
                 && let Some(part) = self.waiting.pop()
             {
-                let task = self.start(part);
-                self.under_way.push_back(task);
+                self.under_way.push_back(self.start(part));
             }
             if let Err(error) = self.under_way.pop_front()?.wait().and_then(|scan| self.take(scan))
             {
@@ -129,64 +144,69 @@ impl Iterator for Search {
 }
 
 impl Search {
-    fn start(&mut self, part: Part) -> Task<Scan> {
-        let (wanted, mut content) = (self.wanted.clone(), self.buffers.pop().unwrap_or_default());
-        let storage = wanted.recording.storage().clone();
+    fn start(&self, part: Part) -> Task<Scan> {
+        let (wanted, storage) = (self.wanted.clone(), self.wanted.recording.storage().clone());
         self.wanted.recording.storage().spawn(async move {
             let stored = storage.fetch(part.piece.chunk).join().await?;
+            let core = wanted.cores.clone().acquire_owned().await;
             let scan = storage.compute(move || {
-                part.piece.chunk.unpack(&stored, part.piece.len, &mut content)?;
-                wanted.scan(part, content)
+                let scan = wanted.scan(part, &stored);
+                drop(core);
+                scan
             });
             scan.join().await
         })
     }
 
-    fn take(&mut self, Scan { part, content, found, rest }: Scan) -> Result<(), Error> {
+    fn take(&mut self, Scan { part, edges, found, rest }: Scan) -> Result<(), Error> {
         if part.skipped == 0 {
-            self.search_seam(part.position, &content)?;
+            self.search_seam(part, edges)?;
         }
         if found.is_empty() {
-            let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-            let most = cores.clamp(LEAST_PIECES_AT_ONCE, MOST_PIECES_AT_ONCE);
-            self.window = most.min(8 * self.window);
+            self.window = self.widest_window.min(WINDOW_GROWTH * self.window);
         }
         self.found.extend(found);
-        self.buffers.push(content);
         if let Some(rest) = rest {
-            let task = self.start(rest);
-            self.under_way.push_front(task);
+            self.under_way.push_front(self.start(rest));
         }
         Ok(())
     }
 
     /// Looks for a text that begins before a piece and ends in it.
-    fn search_seam(&mut self, position: u64, content: &[u8]) -> Result<(), Error> {
-        let reach = self.wanted.text.needle().len().saturating_sub(1);
+    fn search_seam(&mut self, part: Part, [head, tail]: [Vec<u8>; 2]) -> Result<(), Error> {
         let (mut seam, tail_end) = std::mem::take(&mut self.tail);
-        if tail_end != position {
+        if tail_end != part.position {
             seam.clear();
         }
-        let start = position - seam.len() as u64;
-        seam.extend(&content[..reach.min(content.len())]);
-        if reach > 0 {
-            self.found.extend(self.wanted.events_in(start, &seam, usize::MAX)?);
-        }
-        let last = if content.len() < reach { &seam } else { content };
-        let tail = last[last.len().saturating_sub(reach)..].to_vec();
-        self.tail = (tail, position + content.len() as u64);
+        let (start, reach) = (part.position - seam.len() as u64, self.wanted.reach());
+        seam.extend(head);
+        self.found.extend(self.wanted.events_in(start, &seam, usize::MAX)?);
+        // A piece that is shorter than the text leaves some of the seam in reach of the next.
+        let tail = if tail.len() < reach { last(&seam, reach) } else { tail };
+        self.tail = (tail, part.position + u64::from(part.piece.len));
         Ok(())
     }
 }
 
 impl Wanted {
-    fn scan(&self, part: Part, content: Vec<u8>) -> Result<Scan, Error> {
+    fn scan(&self, part: Part, stored: &[u8]) -> Result<Scan, Error> {
+        let buffers = || self.buffers.lock().expect("no holder panics");
+        let mut content = buffers().pop().unwrap_or_default();
+        part.piece.chunk.unpack(stored, part.piece.len, &mut content)?;
         let start = part.position + part.skipped as u64;
         let found = self.events_in(start, &content[part.skipped..], MOST_EVENTS_PER_SCAN)?;
         let rest = (found.get(MOST_EVENTS_PER_SCAN - 1))
             .map(|last| Part { skipped: (end_of(last) - part.position) as usize, ..part })
             .filter(|rest| rest.skipped < content.len());
-        Ok(Scan { part, content, found, rest })
+        let edges =
+            [content[..self.reach().min(content.len())].to_vec(), last(&content, self.reach())];
+        buffers().push(content);
+        Ok(Scan { part, edges, found, rest })
+    }
+
+    /// How far an occurrence may extend past a boundary.
+    fn reach(&self) -> usize {
+        self.text.needle().len().saturating_sub(1)
     }
 
     /// The first `limit` wanted events that have the text within `bytes`, which lie at `start`.
@@ -218,4 +238,8 @@ impl Wanted {
 
 fn end_of(event: &Event) -> u64 {
     event.position.0 + u64::from(event.len)
+}
+
+fn last(bytes: &[u8], len: usize) -> Vec<u8> {
+    bytes[bytes.len().saturating_sub(len)..].to_vec()
 }

@@ -9,8 +9,11 @@ use memchr::memmem;
 use crate::excerpt;
 
 const EVENTS_PER_PAGE: usize = 100;
-/// How much of each side's log one page searches, give or take a block of the index.
-const SEARCHED_BYTES_MAX: u64 = 256 << 20;
+/// How much of each side's log one page searches, give or take a block of the index. The first is
+/// short, so that early matches come at once. Each begins with some round trips to the store, so
+/// the others are long.
+const FIRST_SEARCHED_BYTES_MAX: u64 = 64 << 20;
+const SEARCHED_BYTES_MAX: u64 = 2 << 30;
 
 #[derive(Clone, Debug)]
 pub struct Search {
@@ -24,7 +27,8 @@ pub struct Search {
 }
 
 pub fn search(recording: &Recording, search: &Search) -> Result<EventPage, Error> {
-    search_within(recording, search, SEARCHED_BYTES_MAX)
+    let bytes = if search.start == 0 { FIRST_SEARCHED_BYTES_MAX } else { SEARCHED_BYTES_MAX };
+    search_within(recording, search, bytes)
 }
 
 fn search_within(recording: &Recording, search: &Search, bytes: u64) -> Result<EventPage, Error> {
