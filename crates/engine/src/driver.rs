@@ -256,6 +256,10 @@ fn tick(driver: &Weak<Driver>, mut habit: Habit) {
                 driver.runtime.spawn_blocking(allocator::return_what_is_kept);
             }
         }
+        if driver.workshop.has_surplus() {
+            let workshop = driver.workshop.clone();
+            driver.runtime.spawn_blocking(move || workshop.shed());
+        }
         let watchers = lock(&driver.watchers).clone();
         let shortage = driver.shelf.shortage();
         driver.with_peer(|peer| {

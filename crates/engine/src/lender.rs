@@ -104,6 +104,13 @@ impl<Bench> Lender<Bench> {
         Ok((Loan { lender: self, entry }, reused))
     }
 
+    /// Whether idle benches are kept beyond the budget, though there is no longer memory to spare.
+    pub(crate) fn has_surplus(&self) -> bool {
+        let book = lock(&self.book);
+        let idle_bytes: u64 = book.idle.iter().map(|idle| idle.1).sum();
+        book.lent_bytes() + idle_bytes > self.budget_bytes && (self.slack)() != Slack::Ample
+    }
+
     /// Gives back the memory that no replay is using.
     pub(crate) fn shed(&self) {
         let idle = std::mem::take(&mut lock(&self.book).idle);
@@ -124,8 +131,12 @@ impl<Bench> Lender<Bench> {
         fits()
     }
 
-    /// Frees the idle benches that the budget has no room for, outside the lock.
+    /// Frees the idle benches that the budget has no room for, outside the lock. While there is
+    /// memory to spare they stay, for the next replays that suspend others.
     fn drop_surplus(&self, mut book: MutexGuard<'_, Book<Bench>>) {
+        if (self.slack)() == Slack::Ample {
+            return;
+        }
         let mut spare = self.budget_bytes - book.lent_bytes();
         let does_not_fit =
             |idle: &mut (Bench, u64)| spare.checked_sub(idle.1).map(|left| spare = left).is_none();
@@ -231,6 +242,18 @@ mod tests {
             resumed.join().unwrap().unwrap();
         });
         assert_eq!((control.span().end.0, lock(&lender.book).lent_bytes()), (100, BUDGET));
+    }
+
+    #[test]
+    fn the_bench_of_the_urgent_replay_is_kept_only_while_there_is_slack() {
+        let (lender, slack) = lender(Slack::Ample);
+        let (loan, control) = suspended(&lender);
+        lender.lend(BUDGET, &self::control()).unwrap().0.repay(());
+        control.resume();
+        loan.await_turn(REACHED).unwrap();
+        assert!(!lender.has_surplus());
+        *lock(&slack) = Slack::Little;
+        assert!(lender.has_surplus());
     }
 
     #[test]

@@ -106,6 +106,10 @@ impl Workshop {
         sealed
     }
 
+    pub(crate) fn has_surplus(&self) -> bool {
+        self.lender.has_surplus()
+    }
+
     /// Gives back the memory that no replay is using.
     pub(crate) fn shed(&self) {
         self.lender.shed();

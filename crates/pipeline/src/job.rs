@@ -32,6 +32,14 @@ pub struct Extent {
     pub bytes: u64,
 }
 
+/// Where a wide query waits for its turn, by when its answer is expected. A window must not wait
+/// behind all-to-all queries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Queue {
+    Minutes,
+    Hour,
+}
+
 /// Why a query has no answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
@@ -111,6 +119,14 @@ impl Job {
 
     pub(crate) fn is_wide(&self) -> bool {
         self.strategy == Strategy::PruneThenForward
+    }
+
+    /// `None` unless it is wide.
+    pub(crate) fn queue(&self) -> Option<Queue> {
+        let fills_span = |end: Span| end.len() > self.span().len() / 2;
+        let is_vast = fills_span(self.sources) && fills_span(self.sinks);
+        let has_an_hour = is_vast || self.series.policy == Policy::Index;
+        self.is_wide().then_some(if has_an_hour { Queue::Hour } else { Queue::Minutes })
     }
 
     /// Whether its answer is expected within seconds, so that its work goes before all other.

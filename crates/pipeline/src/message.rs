@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Failure, Job, NodeId, Owner, QueryId, Series,
     forecast::{Costs, Prospect},
+    job::Queue,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ pub(crate) enum Body {
         owner: Owner,
         series: Series,
         span: Span,
-        wide: bool,
+        queue: Option<Queue>,
     },
     Orders(Orders),
     Duties(Duties),

@@ -241,8 +241,8 @@ impl Peer {
     fn dispatch(&mut self, from: NodeId, body: Body) {
         let Peer { context, worker, coordinators } = self;
         match body {
-            Body::Survey { owner, series, span, wide } => {
-                let mut holdings = worker.survey(series, span, wide);
+            Body::Survey { owner, series, span, queue } => {
+                let mut holdings = worker.survey(series, span, queue);
                 holdings.is_fit_to_replay = context.is_fit_to_replay;
                 context.send(from, Body::Holdings { owner, holdings });
             }

@@ -347,3 +347,22 @@ fn an_epoch_is_not_blamed_for_deaths_at_different_places_in_it() {
     });
     assert!(tally.count("fault: crash") > 6 * 3, "{tally}");
 }
+
+#[test]
+fn wide_queries_take_turns_and_none_is_refused_or_left_waiting() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        cluster.pace.step = Duration::from_millis(200);
+        let question =
+            subject(&mut cluster, 8).whole_question(Policy::Data, Strategy::PruneThenForward);
+        let queries: Vec<_> =
+            nodes.iter().cycle().take(12).map(|&node| cluster.submit(node, &question)).collect();
+        let has_begun = |cluster: &Cluster, query| {
+            cluster.progress(query).is_some_and(|progress| progress.backward > Some(0))
+        };
+        let begun =
+            |cluster: &Cluster| queries.iter().filter(|&&one| has_begun(cluster, one)).count();
+        assert!(!cluster.run_until(Duration::from_secs(60), |cluster| begun(cluster) > 8));
+        finish_with_answers(cluster, &queries)
+    });
+}

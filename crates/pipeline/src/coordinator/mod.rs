@@ -316,13 +316,13 @@ impl Survey {
     }
 
     fn ask(&self, owner: Owner, job: &Job, context: &mut Context) {
-        let (series, span, wide) = (job.series, job.span(), job.is_wide());
+        let (series, span, queue) = (job.series, job.span(), job.queue());
         let nodes = self.asked.iter().map(|member| member.id);
         let is_stranded =
             self.answers.is_empty() && context.now.since(self.started_at) >= SURVEY_LIMIT;
         for node in nodes.chain(is_stranded.then_some(context.id)) {
             if !self.answers.contains_key(&node) {
-                context.send(node, Body::Survey { owner, series, span, wide });
+                context.send(node, Body::Survey { owner, series, span, queue });
             }
         }
     }

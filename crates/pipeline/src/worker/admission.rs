@@ -11,6 +11,7 @@ use contrail_query::Policy;
 use super::Worker;
 use crate::{
     Job, Series,
+    job::Queue,
     message::{Holdings, Orders},
 };
 
@@ -34,8 +35,8 @@ const MOST_PRESSURE: f64 = 12.0;
 /// For each tick in which no query waits for a replay. An overload is forgotten in seven seconds.
 const IDLE_FADING: f64 = 0.98;
 /// A wide query's passes can keep every core busy and take much memory, so only a few run at once.
-/// The rest wait for their turn, or for their replays.
-const MOST_WIDE_QUERIES: usize = 48;
+/// The rest wait for their turn, or for their replays. Both limits are for each [`Queue`].
+const MOST_WIDE_QUERIES: usize = 32;
 const WIDE_QUERIES_AT_ONCE: usize = 4;
 /// A warm narrow query costs a node milliseconds, so this bounds memory more than time. Those under
 /// `index` may stay for an hour, so they get only half of the places.
@@ -51,8 +52,8 @@ pub(crate) fn places_for(is_cold: bool, is_wide: bool) -> usize {
 }
 
 impl Worker {
-    pub(crate) fn survey(&mut self, series: Series, span: Span, wide: bool) -> Holdings {
-        let holdings = self.holdings(series, span, wide);
+    pub(crate) fn survey(&mut self, series: Series, span: Span, queue: Option<Queue>) -> Holdings {
+        let holdings = self.holdings(series, span, queue);
         if !holdings.room_for_replay && holdings.epochs.is_empty() {
             let pressure = self.pressure.of(series);
             *pressure = MOST_PRESSURE.min(*pressure + 1.0);
@@ -62,7 +63,7 @@ impl Worker {
 
     /// The survey's answer may be out of date by the time the first orders come.
     pub(super) fn admit(&mut self, job: &Job, orders: &Orders) -> bool {
-        let holdings = self.holdings(job.series, job.span(), job.is_wide());
+        let holdings = self.holdings(job.series, job.span(), job.queue());
         let is_warm = orders.epochs.iter().all(|order| self.stock.has((job.series, order.span)));
         let has_room = holdings.room_for_query && (is_warm || holdings.room_at_a_pinch);
         if has_room && !is_warm && !holdings.is_replaying {
@@ -85,14 +86,15 @@ impl Worker {
     /// of their nodes could wait for ever. Of two IDs that `node` made, the greater is the older.
     pub(super) fn give_wide_queries_turns(&mut self) {
         let mut ahead = [0; 2];
-        for assignment in self.assignments.values_mut().rev().filter(|one| one.job.is_wide()) {
-            let ahead = &mut ahead[usize::from(is_index(&assignment.job.series))];
+        for assignment in self.assignments.values_mut().rev() {
+            let Some(queue) = assignment.job.queue() else { continue };
+            let ahead = &mut ahead[queue as usize];
             assignment.has_turn = *ahead < WIDE_QUERIES_AT_ONCE;
             *ahead += usize::from(assignment.unsealed().is_empty());
         }
     }
 
-    fn holdings(&self, series: Series, span: Span, wide: bool) -> Holdings {
+    fn holdings(&self, series: Series, span: Span, queue: Option<Queue>) -> Holdings {
         let jobs = || self.assignments.values().map(|assignment| &assignment.job);
         let replays = self.series_in_demand();
         let is_replaying = replays.contains(&series);
@@ -105,13 +107,14 @@ impl Worker {
         // Under lasting overload an `index` replay would hardly get a core.
         let queued = if is_overloaded { rivals } else { alike };
         let under_index = jobs().filter(|job| is_index(&job.series)).count();
+        let in_queue = jobs().filter(|job| job.queue() == queue).count();
         Holdings {
             is_fit_to_replay: true,
             epochs: self.epochs_for(series, span),
             is_replaying,
             room_for_query: self.assignments.len() < MOST_QUERIES
                 && (!is_index(&series) || under_index < MOST_QUERIES / 2)
-                && (!wide || jobs().filter(|job| job.is_wide()).count() < MOST_WIDE_QUERIES),
+                && (queue.is_none() || in_queue < MOST_WIDE_QUERIES),
             room_for_replay: is_replaying || queued < places,
             room_at_a_pinch: is_replaying || queued <= places,
             rivals: rivals as u32,
