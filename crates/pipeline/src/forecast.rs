@@ -44,12 +44,14 @@ pub(crate) struct Thief<'a> {
 }
 
 /// When the replays of a whole query will end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Prospect {
     /// If no core helps another.
     unaided: u32,
     /// The longest replay for which no helper will be free in time. The query waits for it anyway.
     horizon: u32,
+    /// Those of the median worker.
+    usual: Costs,
 }
 
 /// A pace is believed once it has been watched for this long.
@@ -124,21 +126,28 @@ impl Costs {
 }
 
 impl Prospect {
-    /// Pairs the longest replays with the cores that come free first. A helper must have `overhead`
-    /// ticks, to restore and to seal.
-    pub(crate) fn new(mut ticks_left: Vec<u32>, idle_cores: usize, overhead: f64) -> Prospect {
+    /// Pairs the longest replays with the cores that come free first, and in time to restore and to
+    /// seal.
+    pub(crate) fn new(mut ticks_left: Vec<u32>, idle_cores: usize, usual: Costs) -> Prospect {
+        let overhead = usual.restoring() + usual.sealing();
         ticks_left.sort_unstable();
         let free_in = std::iter::repeat_n(&0, idle_cores).chain(&ticks_left);
         let is_too_late =
             |&(&left, &free): &(&u32, &u32)| f64::from(free) + overhead >= f64::from(left);
         let unhelped = ticks_left.iter().rev().zip(free_in).find(is_too_late);
         let unaided = ticks_left.last().copied().unwrap_or(0);
-        Prospect { unaided, horizon: unhelped.map_or(0, |(&left, _)| left) }
+        Prospect { unaided, horizon: unhelped.map_or(0, |(&left, _)| left), usual }
     }
 
     pub(crate) fn tick(&mut self) {
         self.unaided = self.unaided.saturating_sub(1);
         self.horizon = self.horizon.saturating_sub(1);
+    }
+
+    /// For a node that has not begun to log. A very slow one would otherwise ask for no help until
+    /// long after the others had finished.
+    pub(crate) fn pace_for(self, own: &Costs) -> Option<f64> {
+        Some(self.usual.log.pace()? * self.usual.advantage_over(own))
     }
 
     /// Nothing is gained by hastening a replay that has no more than this to go.
@@ -219,7 +228,8 @@ mod tests {
 
     #[test]
     fn the_horizon_is_the_longest_replay_that_gets_no_helper() {
-        let horizon = |left: &[u32], idle| Prospect::new(left.to_vec(), idle, 8.0).horizon;
+        let usual = Costs { restore: Mean { ticks: 4.0, units: 1.0 }, ..Costs::default() };
+        let horizon = |left: &[u32], idle| Prospect::new(left.to_vec(), idle, usual).horizon;
         assert_eq!(horizon(&[70, 71, 72, 73], 1), 72);
         assert_eq!(horizon(&[70, 71, 72, 700], 0), 72);
         assert_eq!(horizon(&[10, 12, 70, 73], 0), 12);

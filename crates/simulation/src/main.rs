@@ -23,6 +23,9 @@ struct Arguments {
     /// Time 3e12 instructions on 800 cores, in place of 1e11 on 32.
     #[arg(long)]
     large: bool,
+    /// Time a run of this many tenths of that length.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    tenths: u32,
     /// How many nodes a crowd or a burst has, in place of 5,000 or of as many as one query can use.
     #[arg(long)]
     nodes: Option<usize>,
@@ -42,6 +45,8 @@ enum Scenario {
     DearEpoch,
     /// The cost of one machine that is ten times as slow.
     SlowMachine,
+    /// The cost of one restore that the store keeps waiting.
+    StuckRestore,
     /// The cost of killing a worker near the end.
     LateKill,
     /// The cost of a false alarm near the end.
@@ -69,8 +74,9 @@ enum Scenario {
 }
 
 fn main() -> ExitCode {
-    let Arguments { scenario, seed, seeds, large, nodes } = Arguments::parse();
+    let Arguments { scenario, seed, seeds, large, tenths, nodes } = Arguments::parse();
     let shape = if large { Shape::LARGE } else { Shape::SMALL };
+    let shape = Shape { replay: shape.replay * tenths / 10, ..shape };
     let design_case = Burst { nodes: nodes.unwrap_or(shape.nodes), ..Burst::design_case(shape) };
     let tripled = Burst { queries: 150, ..design_case };
     if seeds > 1 {
@@ -85,6 +91,7 @@ fn main() -> ExitCode {
         }
         Scenario::DearEpoch => hindered(seed, shape, Hindrance::DearEpoch),
         Scenario::SlowMachine => hindered(seed, shape, Hindrance::SlowMachine),
+        Scenario::StuckRestore => hindered(seed, shape, Hindrance::StuckRestore),
         Scenario::LateKill => hindered(seed, shape, Hindrance::Kill),
         Scenario::LatePause => hindered(seed, shape, Hindrance::Pause),
         Scenario::BesideIndex => beside(seed, shape, Rival::Index),

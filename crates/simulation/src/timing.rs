@@ -26,6 +26,8 @@ pub enum Hindrance {
     DearEpoch,
     /// One machine does everything ten times as slowly.
     SlowMachine,
+    /// One restore waits for the store for as long as the whole query should take, twice over.
+    StuckRestore,
     /// A worker's process is killed just before the answer would have come.
     Kill,
     /// A worker stands still for long enough to be given up on, when its replays are nearly over.
@@ -120,6 +122,10 @@ pub fn hindered(seed: u64, shape: Shape, hindrance: Hindrance) -> Tally {
         Hindrance::SlowMachine => {
             cluster.strike(Fault::Slow(victim, HANDICAP));
             spared / (f64::from(HANDICAP) * shape.nodes as f64 - spared)
+        }
+        Hindrance::StuckRestore => {
+            cluster.next_restore_waits = Some((victim, 2 * usual));
+            0.0
         }
         Hindrance::Kill | Hindrance::Pause => 0.0,
     };

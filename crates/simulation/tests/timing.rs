@@ -34,6 +34,17 @@ fn others_take_the_work_of_a_slow_machine() {
 }
 
 #[test]
+fn they_do_so_even_if_it_has_not_begun_to_log_when_they_finish() {
+    let shape = Shape { replay: Shape::SMALL.replay / 5, ..Shape::SMALL };
+    assert_adds_at_most(60, |seed| hindered(seed, shape, Hindrance::SlowMachine));
+}
+
+#[test]
+fn a_restore_that_the_store_keeps_waiting_gets_a_second_copy() {
+    assert_adds_at_most(30, |seed| hindered(seed, Shape::SMALL, Hindrance::StuckRestore));
+}
+
+#[test]
 fn a_late_kill_adds_at_most_half() {
     assert_adds_at_most(50, |seed| hindered(seed, Shape::SMALL, Hindrance::Kill));
 }

@@ -47,6 +47,7 @@ pub struct Cluster {
     poison: Option<([u8; 32], u64)>,
     /// Nodes whose replays hang, waiting for the store.
     storeless: Vec<NodeId>,
+    pub(crate) next_restore_waits: Option<(NodeId, Duration)>,
     /// Stretches that take this many times as long to log as others.
     pub(crate) dear: Vec<(Series, Span, f64)>,
     /// How many more effects are carried out before the node that asks for the next one dies.
@@ -156,6 +157,7 @@ impl Cluster {
             replays: None,
             poison: None,
             storeless: Vec::new(),
+            next_restore_waits: None,
             dear: Vec::new(),
             fuse: None,
             course: DefaultHasher::new(),

@@ -60,7 +60,8 @@ impl Cluster {
         let restore = self.pace.restore * node.slowness;
         self.tally.add("core-milliseconds of replay", restore.as_millis() as usize);
         let replay = Replay { build, pace, stage: Stage::Reaching(checkpoint) };
-        self.schedule(restore, id, Event::Replay(replay));
+        let wait = self.next_restore_waits.take_if(|(node, _)| *node == id).map(|(_, wait)| wait);
+        self.schedule(restore + wait.unwrap_or_default(), id, Event::Replay(replay));
     }
 
     pub(super) fn continue_replay(&mut self, id: NodeId, replay: Replay) {

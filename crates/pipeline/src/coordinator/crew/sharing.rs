@@ -27,7 +27,7 @@ const MOST_PARTS: u64 = 6;
 impl Crew {
     pub(super) fn foresee(&self, context: &Context) -> Option<Prospect> {
         let settled = || self.workers.values().filter(|link| link.outlook.is_settled);
-        if 2 * settled().count() <= self.workers.len() {
+        if 2 * settled().count() < self.workers.len() {
             return None;
         }
         let ticks_left = self.workers.values().flat_map(|link| {
@@ -36,9 +36,12 @@ impl Crew {
         });
         let idle_cores =
             settled().map(|link| link.outlook.idle_cores.min(MOST_CORES_TAKEN) as usize);
-        let costs = settled().map(|link| link.outlook.costs).filter(|one| one.log.pace().is_some());
-        let overhead = costs.map(|costs| costs.restoring() + costs.sealing()).reduce(f64::min);
-        Some(Prospect::new(ticks_left.collect(), idle_cores.sum(), overhead.unwrap_or(0.0)))
+        let costs = settled().map(|link| link.outlook.costs);
+        let mut paces: Vec<_> =
+            costs.filter_map(|costs| Some((costs.log.pace()?, costs))).collect();
+        paces.sort_by(|one, other| one.0.total_cmp(&other.0));
+        let usual = paces.get(paces.len().saturating_sub(1) / 2).map(|median| median.1);
+        Some(Prospect::new(ticks_left.collect(), idle_cores.sum(), usual.unwrap_or_default()))
     }
 
     /// Offers each idle worker to the one that has longest to go, for the help that it has so far.

@@ -162,7 +162,7 @@ impl Replays {
         let suspended =
             suspended.filter_map(|task| Some((Some(*task), self.forecast(&self.running[task])?)));
         let gaps = demand.gaps.iter().filter_map(|&(rest, pace)| {
-            let (pace, lead_out) = (pace.or(ledger.costs.log.pace())?, ledger.costs.sealing());
+            let (pace, lead_out) = (pace.or(ledger.pace())?, ledger.costs.sealing());
             let lead_in = ledger.costs.lead_in(rest.start, &ledger.checkpoints);
             Some((None, Stretch { rest, lead_in, lead_out, pace }))
         });
@@ -185,8 +185,8 @@ impl Replays {
         };
         let cut = thief.best_cut(stretch);
         let copy = whole(replay.control.span()).filter(|&(_, finish)| {
-            thief.advantage > 1.0
-                && cut.is_none_or(|(_, finish_if_cut)| finish < COPY_ALLOWANCE * finish_if_cut)
+            let is_as_good = cut.is_none_or(|(_, if_cut)| finish < COPY_ALLOWANCE * if_cut);
+            replay.is_stuck(&thief.costs) || thief.advantage > 1.0 && is_as_good
         });
         replay.is_racing |= copy.is_some();
         copy.or_else(|| cut.map(|(at, finish)| (replay.control.cut(at), finish)))

@@ -81,6 +81,12 @@ const NEARLY_DONE: f64 = 3.0;
 /// How much slower `index` is taken to log, until it has been seen.
 const INDEX_SLOWDOWN: f64 = 5.0;
 
+impl Ledger {
+    fn pace(&self) -> Option<f64> {
+        self.costs.log.pace().or_else(|| self.prospect?.pace_for(&self.costs))
+    }
+}
+
 impl Replays {
     pub(super) fn count(&self) -> usize {
         self.running.values().filter(|replay| replay.has_core()).count()
@@ -260,8 +266,7 @@ impl Replays {
     }
 
     fn forecast(&self, replay: &Replay) -> Option<Stretch> {
-        let ledger = self.ledgers.get(&replay.series)?;
-        replay.forecast(&ledger.costs, &ledger.checkpoints)
+        replay.forecast(self.ledgers.get(&replay.series)?)
     }
 
     /// Cores come free one by one. Counting those that are about to lets one round of cuts share

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use contrail_machine::{InstructionCount, Span};
 
-use super::Tier;
+use super::{Ledger, Tier};
 use crate::{
     BuildControl, Series,
     forecast::{Costs, Mean, Stretch},
@@ -28,6 +28,7 @@ pub(super) struct Replay {
 
 /// The recent pace is that of about the last half second in which it got anywhere.
 const FADING: f64 = 0.8;
+const STUCK_AFTER_RESTORES: f64 = 4.0;
 /// Several heartbeats, since a few reports may be lost.
 const TICKS_AT_HAND: f64 = 20.0;
 
@@ -63,6 +64,13 @@ impl Replay {
 
     pub(super) fn is_advancing(&self) -> bool {
         self.has_core() && self.span().is_some()
+    }
+
+    /// Whether it is still restoring long after `others` would have, as when the store is slow to
+    /// send this node a chunk.
+    pub(super) fn is_stuck(&self, others: &Costs) -> bool {
+        let patience = STUCK_AFTER_RESTORES * others.restoring().max(1.0);
+        self.control.course().reached.is_none() && self.ticks_restoring > patience
     }
 
     /// The instructions that it may be busy with before its worker next reports.
@@ -107,20 +115,20 @@ impl Replay {
     }
 
     /// `None` while nothing is known of its pace.
-    pub(super) fn forecast(
-        &self,
-        costs: &Costs,
-        checkpoints: &[InstructionCount],
-    ) -> Option<Stretch> {
+    pub(super) fn forecast(&self, ledger: &Ledger) -> Option<Stretch> {
+        let Ledger { costs, checkpoints, .. } = ledger;
         let course = self.control.course();
         let start = course.span.start;
+        // A restore or a sealing that is overdue is taken to need as long again.
         let lead_in = match course.reached {
             Some(now) => costs.replaying_plainly(start.0.saturating_sub(now.0)),
-            None => costs.lead_in(start, checkpoints) - self.ticks_restoring.min(costs.restoring()),
+            None => {
+                let plain = costs.lead_in(start, checkpoints) - costs.restoring();
+                plain + (costs.restoring() - self.ticks_restoring).abs()
+            }
         };
-        // A sealing that is overdue is taken to need as long again.
         let lead_out = (costs.sealing() - self.ticks_sealing).abs();
-        let pace = self.recent.pace().or(self.inherited_pace).or(costs.log.pace())?;
+        let pace = self.recent.pace().or(self.inherited_pace).or(ledger.pace())?;
         Some(Stretch { rest: course.rest(), lead_in, lead_out, pace })
     }
 }
