@@ -85,12 +85,16 @@ impl Worker {
     /// Turns go by ID, since every node must agree: two queries that each had a turn on only some
     /// of their nodes could wait for ever. Of two IDs that `node` made, the greater is the older.
     pub(super) fn give_wide_queries_turns(&mut self) {
-        let mut ahead = [0; 2];
-        for assignment in self.assignments.values_mut().rev() {
-            let Some(queue) = assignment.job.queue() else { continue };
-            let ahead = &mut ahead[queue as usize];
-            assignment.has_turn = *ahead < WIDE_QUERIES_AT_ONCE;
-            *ahead += usize::from(assignment.unsealed().is_empty());
+        for queue in [Queue::Minutes, Queue::Hour] {
+            let (mut ahead, mut ready_ahead) = (0, 0);
+            for one in
+                self.assignments.values_mut().rev().filter(|one| one.job.queue() == Some(queue))
+            {
+                // One that waits for a replay holds up none that has its summaries.
+                let is_ready = one.unsealed().is_empty();
+                one.has_turn = (if is_ready { ready_ahead } else { ahead }) < WIDE_QUERIES_AT_ONCE;
+                (ahead, ready_ahead) = (ahead + 1, ready_ahead + usize::from(is_ready));
+            }
         }
     }
 
