@@ -249,8 +249,13 @@ impl Coordinator {
         let members =
             |candidates: &[Candidate]| candidates.iter().map(|one| one.member).collect::<Vec<_>>();
         let spares = members(&candidates);
-        // Epochs for a member that has not answered would make the others take a second wave.
-        let cores = plan::cores(&spares).min(limit);
+        // When most are unfit the fault is not theirs, and the few would be slower.
+        let fit = candidates.iter().filter(|one| one.holdings.is_fit_to_replay).count();
+        let most_are_fit = 2 * fit > candidates.len();
+        let is_usable = |one: &Candidate| one.holdings.is_fit_to_replay || !most_are_fit;
+        // Epochs for a member that is silent or unfit would make the others take a second wave.
+        let usable = candidates.iter().filter(|one| is_usable(one));
+        let cores = usable.map(|one| u64::from(one.member.cores)).sum::<u64>().min(limit);
         let mut epochs = plan::tile(self.job.span(), &self.layout, cores, &candidates);
         if self.job.is_urgent() && plan::is_nearly_all(&epochs, &self.layout, cores) {
             let run = Span::new(0, self.layout.instructions.0);
@@ -261,13 +266,9 @@ impl Coordinator {
         candidates.retain(|one| {
             !is_asking || one.holdings.room_for_query && one.holdings.room_at_a_pinch
         });
+        candidates.retain(is_usable);
         let roomy = candidates.iter().filter(|one| !is_asking || one.holdings.room_for_replay);
         let room: u64 = roomy.map(|one| u64::from(one.member.cores)).sum();
-        // When most are unfit the fault is not theirs, and the few would be slower.
-        let is_fit = |one: &Candidate| one.holdings.is_fit_to_replay;
-        if 2 * candidates.iter().filter(|one| is_fit(one)).count() > candidates.len() {
-            candidates.retain(is_fit);
-        }
         candidates.sort_by_key(|candidate| candidate.holdings.rivals);
         let team = plan::enough(members(&candidates), limit);
         // On a small part of its cores a replay would be no better than one that queues.
