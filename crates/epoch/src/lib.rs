@@ -8,25 +8,22 @@
 mod adjacency;
 mod columns;
 mod events;
+mod live;
 mod logger;
 mod pages;
 mod ports;
 mod prefetch;
-mod raw;
 mod reach;
-mod rules;
 mod seal;
-mod shadow;
 mod summary;
 mod tag;
 mod unions;
 
 pub use adjacency::Adjacency;
 pub use events::Events;
+pub use live::{Moves, RawLog, RawShadow, RawTracker, RecentNode, Term};
 pub use logger::{EventTooLarge, Logger};
 pub use ports::{BLOCK, Port, Ports};
 pub use prefetch::{STEPS_AHEAD, prefetch};
-pub use raw::{RawShadow, RawTracker, RecentUnion};
 pub use reach::{Reach, Reaches};
 pub use summary::{Stretch, Summary, Vertex};
-pub use tag::{Lanes, Tag};

@@ -3,18 +3,15 @@
 use std::{error, fmt};
 
 use contrail_machine::{
-    Address, Event, Instruction, InstructionCount, Machine, Observer, Op, Register, Span,
+    Address, Cpu, Event, Instruction, InstructionCount, Machine, Memory, Observer, Op, Register,
+    Span,
 };
 use contrail_query::Policy;
 
 use crate::{
-    Events, Port, RawTracker, Summary, Vertex, pages,
-    prefetch::{CACHE_LINE_BYTES, STEPS_AHEAD, prefetch},
-    rules::Tracker,
-    seal::Sealer,
-    shadow::Shadow,
-    tag::{CLEAN_LANES, Lanes, Tag},
-    unions::{Roots, Unions},
+    Events, RawTracker, Summary, Term,
+    live::{Collector, Lowering, Tracker},
+    seal::{Graph, Sealer},
 };
 
 /// Meant to be reused from one epoch to the next, to spare the host's page faults.
@@ -23,20 +20,39 @@ use crate::{
 /// at least every [`Logger::STRIDE`] instructions and at every pause, then [`Logger::seal`].
 pub struct Logger {
     tracker: Tracker,
+    collector: Collector,
+    lowering: Lowering,
+    graph: Graph,
     sealer: Sealer,
     start: InstructionCount,
     budget_bytes: usize,
     inputs: Events,
     outputs: Events,
-    /// The output bytes that are not clean. Until sealing, the "vertex" of each is a tag.
-    sent: Vec<Port>,
-    /// How many unions have been through a collection.
-    old_unions: usize,
+    ledger: Ledger,
+    refused: Option<EventTooLarge>,
+}
+
+/// What is known of the graph's size, and when it is next collected.
+#[derive(Default)]
+struct Ledger {
+    /// The changed words when they were last estimated, and how many more there may be by now.
+    changed_words: usize,
+    unseen_words: usize,
+    /// The nodes that have been weighed, and their weight.
+    weighed: Tally,
+    /// The nodes that have been through a collection.
+    old: Tally,
+    /// The old nodes are not looked at again until they weigh this much.
+    settled_weight: usize,
+    old_mixed_words: usize,
     /// Whether the last collection kept so much that another would not pay.
     is_dense: bool,
-    /// The length of the log at which it is next collected.
-    collect_at: usize,
-    refused: Option<EventTooLarge>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    nodes: usize,
+    weight: usize,
 }
 
 /// One event cannot be cut in two, so it must fit in the budget by itself.
@@ -46,71 +62,66 @@ pub struct EventTooLarge {
     event: Event,
 }
 
-/// A log this short is not worth a scan of the shadow.
-const LEAST_UNIONS_TO_COLLECT: usize = 1 << 22;
-/// With more roots than this, it is the shadow that has filled the budget, and not the log.
-const MOST_ROOTS_PER_YOUNG_UNION: usize = 64;
-/// These three keep tags and offsets within their ranges, whatever the budget.
-const MOST_UNIONS: usize = 1 << 27;
+/// Collecting this many costs more than starting to, and they still fit in the processor's cache.
+const LEAST_GARBAGE: usize = 1 << 17;
+/// A collection scans the written pages, and does so this much faster than it sweeps nodes.
+const SCANNED_WORDS_PER_NODE: usize = 4;
+/// These keep terms, tags and offsets within their ranges, whatever the budget.
+const MOST_WEIGHT: usize = 1 << 25;
+const MOST_CHANGED_WORDS: usize = 1 << 25;
 const MOST_EVENT_BYTES: u32 = 1 << 28;
-const LARGEST_EVENT: u32 = (1 << 30) - MOST_EVENT_BYTES;
+const LARGEST_EVENT: u32 = 4 * (Term::NODES - MOST_WEIGHT as u32 - (1 << 22));
 /// An event of this size is taken even under a budget that it passes.
 const ALWAYS_ALLOWED_EVENT: u32 = 1 << 20;
 /// Each byte of an event may become a vertex, with its tag, its ports and its places in the edges.
 const BYTES_PER_EVENT_BYTE: u64 = 24;
-/// Sealing holds two edges for each union, as uses (16 bytes), in the order of their children (8)
-/// and packed in both directions (about 19 at worst), and a cursor and a reach.
-const BYTES_PER_SEALED_UNION: usize = 48;
+/// Beside its node (8 bytes), sealing holds two edges for each union, as uses (16), in the order of
+/// their children (8) and packed in both directions (about 19 at worst), and a cursor and a reach.
+const BYTES_PER_SEALED_UNION: usize = 56;
+/// It is listed, and becomes a port twice over, with perhaps a leaf and a port for that.
+const BYTES_PER_CHANGED_WORD: usize = 56;
+/// Collecting copies a mixed word, and each of its lanes may become a port of its own.
+const BYTES_PER_MIXED_WORD: usize = 112;
 /// Under a smaller budget, the unused parts of huge pages could be too much of it.
-const LEAST_BUDGET_FOR_HUGE_PAGES: usize = 512 << 20;
-/// Of addresses, not of memory. The shadow and the log can still grow beyond it.
-const MOST_RESERVED_BYTES: usize = 2 << 30;
+const LEAST_GENEROUS_BUDGET: usize = 256 << 20;
+const MOST_GENEROUS_BYTES: usize = 2 << 30;
+/// Enough to clean the constants of most programs.
+const LEAST_GENEROUS_BYTES: usize = 2 << 20;
+/// Each instruction may write to a new page, so the budget is looked at this often.
+const INTERPRETED_TURN: u64 = 1024;
 
 impl Logger {
     pub const STRIDE: u64 = 1 << 16;
 
     pub fn new() -> Logger {
         Logger {
-            tracker: Tracker {
-                policy: Policy::Data,
-                registers: [CLEAN_LANES; 32],
-                shadow: Shadow::new(),
-                unions: Unions::new(),
-            },
+            tracker: Tracker::new(),
+            collector: Collector::default(),
+            lowering: Lowering::new(),
+            graph: Graph::new(),
             sealer: Sealer::new(),
             start: InstructionCount(0),
             budget_bytes: 0,
             inputs: Events::default(),
             outputs: Events::default(),
-            sent: Vec::new(),
-            old_unions: 0,
-            is_dense: false,
-            collect_at: 0,
+            ledger: Ledger::default(),
             refused: None,
         }
     }
 
     /// Starts an epoch where `machine` stands. The budget covers logging and sealing.
     pub fn begin(&mut self, machine: &Machine, policy: Policy, budget_bytes: usize) {
-        let tracker = &mut self.tracker;
-        tracker.policy = policy;
-        tracker.registers = std::array::from_fn(|register| Tag::untouched(register as u32 * 4));
-        tracker.registers[0] = CLEAN_LANES;
-        tracker.shadow.reset(machine.program().clone());
-        tracker.unions.reset();
-        if budget_bytes >= LEAST_BUDGET_FOR_HUGE_PAGES {
-            let bytes = budget_bytes.min(MOST_RESERVED_BYTES) / 2;
-            tracker.shadow.reserve(bytes);
-            pages::empty_with_room(&mut tracker.unions.parents, bytes / size_of::<[Tag; 2]>());
-        }
-        (self.old_unions, self.is_dense) = (0, false);
+        let generous_bytes = match budget_bytes {
+            ..LEAST_GENEROUS_BUDGET => LEAST_GENEROUS_BYTES.min(budget_bytes / 4),
+            _ => MOST_GENEROUS_BYTES.min(budget_bytes / 2),
+        };
+        self.tracker.reset(machine, policy, generous_bytes);
         self.start = machine.cpu.instructions;
         self.budget_bytes = budget_bytes;
         self.inputs = Events::starting_at(machine.cpu.next_input, machine.cpu.input_position);
         self.outputs = Events::starting_at(machine.cpu.next_output, machine.cpu.output_position);
-        self.sent.clear();
+        self.ledger = Ledger::default();
         self.refused = None;
-        self.plan_collection();
     }
 
     /// Collects the log if that is due. Returns whether there is room for the epoch to go on.
@@ -118,18 +129,30 @@ impl Logger {
         if let Some(refused) = self.refused {
             return Err(refused);
         }
-        if self.tracker.unions.parents.len() >= self.collect_at {
-            if self.is_dense || self.young_unions() < self.roots() / MOST_ROOTS_PER_YOUNG_UNION {
+        self.weigh();
+        self.ledger.unseen_words += Logger::STRIDE as usize;
+        if self.ledger.unseen_words > self.ledger.changed_words.max(self.room() / 2) {
+            self.ledger.changed_words = self.tracker.shadow.estimate_changed_words();
+            self.ledger.unseen_words = 0;
+        }
+
+        let Ledger { weighed, old, old_mixed_words, is_dense, .. } = self.ledger;
+        let young = weighed.nodes - old.nodes + self.young_mixed_words();
+        let roots = self.tracker.shadow.written_words() / SCANNED_WORDS_PER_NODE
+            + 2 * (self.ledger.changed_words + 4 * old_mixed_words);
+        if weighed.weight >= self.room() {
+            // With few young nodes, it is something else that has filled the budget.
+            if is_dense || young < roots / 64 {
                 return Ok(false);
             }
             self.collect();
             // Going on with less room than this would mean collecting all the time.
-            if self.tracker.unions.parents.len() >= self.room_for_unions() / 4 * 3 {
-                return Ok(false);
-            }
-            self.plan_collection();
+            return Ok(self.ledger.weighed.weight < self.room() / 4 * 3 && !self.wants_pause());
         }
-        self.collect_at = self.collect_at.min(self.room_for_unions());
+        // A collection costs as much as the roots, so waiting for as much garbage bounds its share.
+        if young >= roots.max(LEAST_GARBAGE) && !is_dense {
+            self.collect();
+        }
         Ok(!self.wants_pause())
     }
 
@@ -140,8 +163,10 @@ impl Logger {
     pub fn seal(&mut self, end: InstructionCount) -> Summary {
         assert!(self.refused.is_none(), "an epoch that refused an event has no true summary");
         let events = [&mut self.inputs, &mut self.outputs].map(std::mem::take);
-        let sent = std::mem::take(&mut self.sent);
-        self.sealer.seal(Span { start: self.start, end }, &mut self.tracker, sent, events)
+        let young =
+            if self.ledger.is_dense { self.tracker.log.len() } else { self.ledger.old.nodes };
+        self.lowering.lower(&mut self.tracker, young, &mut self.graph);
+        self.sealer.seal(Span { start: self.start, end }, &mut self.graph, events)
     }
 
     /// Whether the event can be logged. If not, the epoch is lost.
@@ -155,38 +180,50 @@ impl Logger {
         fits
     }
 
+    fn weigh(&mut self) {
+        let Tally { nodes, weight } = &mut self.ledger.weighed;
+        *weight += self.tracker.log.weight_from(*nodes);
+        *nodes = self.tracker.log.len();
+    }
+
+    /// Old nodes die too, so all are looked at again once they take much of the room.
     fn collect(&mut self) {
-        let logged = self.young_unions();
-        let Tracker { registers, shadow, unions, .. } = &mut self.tracker;
-        unions.collect(self.old_unions, &mut Holders { registers, shadow, sent: &mut self.sent });
-        self.is_dense = self.young_unions() > logged / 4 * 3;
-        self.old_unions = self.tracker.unions.parents.len();
+        let Ledger { weighed: before, old, settled_weight, .. } = self.ledger;
+        let is_full = old.weight > settled_weight.max(self.room() / 2);
+        let kept = if is_full { Tally::default() } else { old };
+        let young = before.nodes - kept.nodes + self.young_mixed_words();
+        self.collector.collect(&mut self.tracker, kept.nodes);
+        self.ledger.weighed = kept;
+        self.weigh();
+
+        let ledger = &mut self.ledger;
+        (ledger.old, ledger.old_mixed_words) = (ledger.weighed, self.tracker.shadow.mixed_words());
+        let survivors = ledger.old.nodes - kept.nodes;
+        ledger.is_dense = survivors > young.max(8 * LEAST_GARBAGE) / 4 * 3;
+        if is_full {
+            let has_paid = ledger.old.weight < before.weight / 2;
+            ledger.settled_weight = if has_paid { 2 * ledger.old.weight } else { usize::MAX };
+        }
     }
 
-    fn young_unions(&self) -> usize {
-        self.tracker.unions.parents.len() - self.old_unions
+    fn young_mixed_words(&self) -> usize {
+        self.tracker.shadow.mixed_words() - self.ledger.old_mixed_words
     }
 
-    fn roots(&self) -> usize {
-        self.tracker.shadow.bytes() / size_of::<Tag>() + self.sent.len()
+    /// The weight of the nodes that the budget has room for.
+    fn room(&self) -> usize {
+        let left = self.budget_bytes.saturating_sub(self.bytes_apart_from_nodes());
+        (left / BYTES_PER_SEALED_UNION).min(MOST_WEIGHT)
     }
 
-    /// A collection costs as much as the roots, so it waits for as many new unions. That bounds its
-    /// share of the time.
-    fn plan_collection(&mut self) {
-        let due = self.old_unions + self.roots().max(LEAST_UNIONS_TO_COLLECT);
-        self.collect_at = if self.is_dense { usize::MAX } else { due }.min(self.room_for_unions());
-    }
-
-    fn room_for_unions(&self) -> usize {
-        let left = self.budget_bytes.saturating_sub(self.bytes_apart_from_unions());
-        (left / BYTES_PER_SEALED_UNION).min(MOST_UNIONS)
-    }
-
-    /// What is held now, and as much again for the ports and vertices that sealing makes of it.
-    fn bytes_apart_from_unions(&self) -> usize {
+    /// What is held now, and what sealing will make of it.
+    fn bytes_apart_from_nodes(&self) -> usize {
         let events = self.inputs.memory_bytes() + self.outputs.memory_bytes();
-        2 * (self.tracker.shadow.bytes() + 2 * size_of_val(&self.sent[..]) + events)
+        self.tracker.shadow.backed_bytes()
+            + self.ledger.changed_words * BYTES_PER_CHANGED_WORD
+            + self.tracker.shadow.mixed_words() * BYTES_PER_MIXED_WORD
+            + 4 * self.tracker.sent.bytes()
+            + 2 * events
     }
 }
 
@@ -197,60 +234,34 @@ impl Observer for Logger {
     }
 
     fn input(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
-        if !self.accepts("input", event) {
-            return;
+        if self.accepts("input", event) {
+            self.tracker.receive(buffer, event.len, self.inputs.push(event));
+            self.ledger.unseen_words += event.len as usize / 4;
         }
-        let first = self.inputs.push(event);
-        self.tracker.shadow.fill(buffer, event.len, |offset| Tag::input(first + offset));
     }
 
     fn output(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
-        if !self.accepts("output", event) {
-            return;
+        if self.accepts("output", event) {
+            self.tracker.send(buffer, event.len, self.outputs.push(event));
         }
-        let mut place = self.outputs.push(event);
-        self.tracker.shadow.read(buffer, event.len, |tags| {
-            Port::append_tags(&mut self.sent, place, tags);
-            place += tags.len() as u32;
-        });
     }
 
     fn call_result(&mut self, register: Register) {
-        self.tracker.registers[register.index()] = CLEAN_LANES;
+        self.tracker.clean(register);
+    }
+
+    fn run_ahead(&mut self, _: &mut Cpu, _: &mut Memory, _: InstructionCount) -> u64 {
+        INTERPRETED_TURN
     }
 
     fn wants_pause(&self) -> bool {
+        let unweighed = self.tracker.log.len() - self.ledger.weighed.nodes;
         self.refused.is_some()
             || self.inputs.end().max(self.outputs.end()) >= MOST_EVENT_BYTES
-            || self.bytes_apart_from_unions() >= self.budget_bytes
-    }
-}
-
-const TAGS_PER_CACHE_LINE: usize = CACHE_LINE_BYTES / size_of::<Tag>();
-
-struct Holders<'a> {
-    registers: &'a mut [Lanes; 32],
-    shadow: &'a mut Shadow,
-    sent: &'a mut [Port],
-}
-
-impl Roots for Holders<'_> {
-    fn for_each(&mut self, least: Tag, mut visit: impl FnMut(&mut Tag)) {
-        self.registers.as_flattened_mut().iter_mut().for_each(&mut visit);
-        let (chunks, _) = self.shadow.tags_mut().as_chunks_mut::<TAGS_PER_CACHE_LINE>();
-        for index in 0..chunks.len() {
-            prefetch(chunks, index + 2 * STEPS_AHEAD);
-            let tags = &mut chunks[index];
-            // Without an early exit, the test compiles to a few vector instructions.
-            if tags.iter().fold(false, |any, &tag| any | (tag >= least)) {
-                tags.iter_mut().for_each(&mut visit);
-            }
-        }
-        for port in self.sent.iter_mut() {
-            let mut tag = Tag(port.vertex.0);
-            visit(&mut tag);
-            port.vertex = Vertex(tag.0);
-        }
+            || self.ledger.changed_words.max(self.tracker.shadow.mixed_words())
+                >= MOST_CHANGED_WORDS
+            || self.bytes_apart_from_nodes() >= self.budget_bytes
+            || unweighed > 8 * Logger::STRIDE as usize
     }
 }
 

@@ -5,7 +5,7 @@
 
 use bytemuck::Pod;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// In a smaller array, the unused end of a huge page would be too great a share.
 const LEAST_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 /// Leaves the allocator room for its header within a whole number of huge pages, since the kernel

@@ -102,7 +102,6 @@ impl Port {
     /// the vertex that it will become. Only the tags of one bucket's bytes stay consecutive.
     #[inline]
     pub(crate) fn append_tags(ports: &mut Vec<Port>, mut place: u32, mut tags: &[Tag]) {
-        let may_step_to = |tag: u32| tag < Tag::FIRST_WORD.0 && !tag.is_multiple_of(BUCKET_TAGS);
         while let [first, rest @ ..] = tags {
             let steps = *first != Tag::CLEAN
                 && rest.first().is_some_and(|next| next.0 == first.0 + 1 && may_step_to(next.0));
@@ -111,12 +110,25 @@ impl Port {
             let len = 1 + (1..most.min(u16::MAX.into())).zip(rest).take_while(follows).count();
             if *first != Tag::CLEAN {
                 let shift = if steps { BY_BYTE } else { ALL_TOGETHER };
-                let port = Port { place, vertex: Vertex(first.0), len: len as u16, shift };
-                if !ports.last_mut().is_some_and(|last| last.absorb(port, may_step_to(first.0))) {
-                    ports.push(port);
-                }
+                Port { place, vertex: Vertex(first.0), len: len as u16, shift }
+                    .append_tagged(ports);
             }
             (place, tags) = (place + len as u32, &tags[len..]);
+        }
+    }
+
+    /// The same for places that all have one tag.
+    #[inline]
+    pub(crate) fn append_alike(ports: &mut Vec<Port>, place: u32, tag: Tag, len: u16) {
+        if tag != Tag::CLEAN {
+            Port { place, vertex: Vertex(tag.0), len, shift: ALL_TOGETHER }.append_tagged(ports);
+        }
+    }
+
+    #[inline]
+    fn append_tagged(self, ports: &mut Vec<Port>) {
+        if !ports.last_mut().is_some_and(|last| last.absorb(self, may_step_to(self.vertex.0))) {
+            ports.push(self);
         }
     }
 
@@ -204,4 +216,9 @@ impl Port {
     fn step_shift(&self) -> u16 {
         if self.shift == BY_WORD { BY_WORD } else { BY_BYTE }
     }
+}
+
+#[inline]
+fn may_step_to(tag: u32) -> bool {
+    tag < Tag::FIRST_WORD.0 && !tag.is_multiple_of(BUCKET_TAGS)
 }

@@ -4,23 +4,23 @@
 /// so ordered that every tag is greater than those it is made from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(transparent)]
-pub struct Tag(pub u32);
+pub(crate) struct Tag(pub(crate) u32);
 
 /// The tags of a register's four bytes, or of four bytes of memory.
-pub type Lanes = [Tag; 4];
-
-pub(crate) const CLEAN_LANES: Lanes = [Tag::CLEAN; 4];
+pub(crate) type Lanes = [Tag; 4];
 
 impl Tag {
-    pub const CLEAN: Tag = Tag(0);
+    pub(crate) const CLEAN: Tag = Tag(0);
     /// Below this, a tag is a location, and stands for what that held when the epoch began. The
     /// lanes of the registers are locations 4 to 127, which are no part of memory.
-    pub const FIRST_INPUT: Tag = Tag(0x8000_0000);
+    pub(crate) const FIRST_INPUT: Tag = Tag(0x8000_0000);
     /// From here on, all four bytes of an aligned word as the epoch found it. Arithmetic on such
     /// words is so common that naming them without a node saves over a third of the graph.
-    pub const FIRST_WORD: Tag = Tag(0xC000_0000);
+    pub(crate) const FIRST_WORD: Tag = Tag(0xC000_0000);
     /// From here on, an entry in the log of unions.
-    pub const FIRST_UNION: Tag = Tag(0xE000_0000);
+    pub(crate) const FIRST_UNION: Tag = Tag(0xE000_0000);
+
+    pub(crate) const MOST_UNIONS: usize = (u32::MAX - Tag::FIRST_UNION.0) as usize;
 
     pub(crate) fn input(offset: u32) -> Tag {
         Tag(Tag::FIRST_INPUT.0 + offset)

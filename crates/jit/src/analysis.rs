@@ -1,22 +1,25 @@
-//! Which registers' tags matter at each instruction, and what is known of them.
+//! Which registers' taint matters at each instruction, and what is known of them.
 //!
 //! Most arithmetic only feeds branches and addresses, and its taint goes nowhere. A register is
-//! *live* if some path from here takes its tags to memory or to an indirect jump. Since that holds
-//! for every path that a guest could take, a dead register may be given any tags, in this epoch
+//! *live* if some path from here takes its taint to memory or to an indirect jump. Since that holds
+//! for every path that a guest could take, a dead register may be given any term, in this epoch
 //! and across a cut, and no answer changes. Nothing is assumed about calling conventions.
 //!
 //! In the same way, many live registers only ever feed arithmetic or addresses, which take all
-//! four lanes together. Such a register is given that union in every lane, which costs one tag.
+//! four lanes together. Such a register is given that union in every lane, which logs nothing.
 //!
 //! Shapes hold only for the paths that native code takes, so they are checked on the way in.
 
-use contrail_epoch::{Lanes, Tag};
+use std::hint::select_unpredictable;
+
+use contrail_epoch::{Moves, RawTracker, Term};
 use contrail_machine::Op;
 use contrail_query::Policy;
 
 use crate::{
     flow::{Flow, Shape, Shapes},
     listing::Listing,
+    run::Kept,
 };
 
 #[derive(Debug)]
@@ -41,7 +44,7 @@ const MOST_PASSES: usize = 100;
 impl Analysis {
     /// Unless `shaped`, every block begins with no shape assumed.
     pub(crate) fn new(listing: &Listing, policy: Policy, shaped: bool) -> Analysis {
-        let nothing = State { live: 0, by_lane: 0, shapes: [Shape::Clean; 32] };
+        let nothing = State { live: 0, by_lane: 0, shapes: [Shape::CLEAN; 32] };
         let exact: Vec<Flow> =
             listing.instructions.iter().map(|one| Flow::of(one, policy)).collect();
         let mut analysis = Analysis { flows: exact.clone(), states: vec![nothing; listing.len()] };
@@ -78,16 +81,6 @@ impl Analysis {
         successors.fold([0; 2], |[live, by_lane], address| {
             let next = listing.index_of(address).map_or(&State::ANY, |next| &self.states[next]);
             [live | next.live, by_lane | next.by_lane]
-        })
-    }
-
-    /// Whether registers with these tags may enter the block that starts at `index`.
-    pub(crate) fn admits(&self, index: usize, registers: &[Lanes; 32]) -> bool {
-        let state = &self.states[index];
-        state.live_registers().all(|register| {
-            let shape = state.shapes[register];
-            shape == Shape::General
-                || Shape::of(registers[register], Tag::CLEAN).join(shape) == shape
         })
     }
 
@@ -128,8 +121,10 @@ impl Analysis {
                 if listing.instructions[next].op == Op::Illegal {
                     continue;
                 }
-                for (known, shape) in self.states[next].shapes.iter_mut().zip(shapes) {
-                    changed |= std::mem::replace(known, known.join(shape)) != *known;
+                let state = &mut self.states[next];
+                for (register, shape) in shapes.into_iter().enumerate() {
+                    let joined = state.shapes[register].join(state.as_seen(register, shape));
+                    changed |= std::mem::replace(&mut state.shapes[register], joined) != joined;
                 }
             }
         }
@@ -140,8 +135,8 @@ impl Analysis {
 impl State {
     /// What holds at an indirect jump, and wherever else control goes out of sight.
     pub(crate) const ANY: State = {
-        let mut shapes = [Shape::General; 32];
-        shapes[0] = Shape::Clean;
+        let mut shapes = [Shape::Loose; 32];
+        shapes[0] = Shape::CLEAN;
         State { live: !1, by_lane: !1, shapes }
     };
 
@@ -150,16 +145,46 @@ impl State {
         (1..32).filter(move |register| live >> register & 1 == 1)
     }
 
-    /// From what native code kept to all four tags of every register.
-    pub(crate) fn spell_out(&self, registers: &mut [Lanes; 32]) {
-        for (register, tags) in registers.iter_mut().enumerate() {
-            let shape =
-                if self.live >> register & 1 == 1 { self.shapes[register] } else { Shape::Clean };
-            *tags = match shape {
-                Shape::Clean => [Tag::CLEAN; 4],
-                Shape::Uniform => [tags[0]; 4],
-                Shape::Low => [tags[0], Tag::CLEAN, Tag::CLEAN, Tag::CLEAN],
-                Shape::General => continue,
+    /// Which lanes are clean does not matter to a register that is only ever taken whole.
+    pub(crate) fn as_seen(&self, register: usize, shape: Shape) -> Shape {
+        match shape {
+            _ if self.by_lane >> register & 1 == 1 => shape,
+            Shape::CLEAN => shape,
+            Shape::Spread(_) => Shape::UNIFORM,
+            Shape::Half | Shape::General | Shape::Loose => Shape::General,
+        }
+    }
+
+    /// What native code keeps for the tracker's registers, unless they do not fit the shapes.
+    pub(crate) fn abbreviate(&self, tracker: &mut RawTracker<'_>) -> Option<[Kept; 32]> {
+        let mut kept = tracker.registers().map(|term| Kept { term, moves: 0 });
+        // So it is after every call, which is the usual way in.
+        if self.shapes == State::ANY.shapes {
+            return Some(kept);
+        }
+        for register in self.live_registers() {
+            let term = &mut kept[register].term;
+            *term = match self.shapes[register] {
+                Shape::General | Shape::Loose => continue,
+                Shape::Spread(1..) if self.by_lane >> register & 1 == 0 => term.whole(),
+                shape => tracker.unspread(*term, shape.lanes())?,
+            };
+        }
+        Some(kept)
+    }
+
+    /// The inverse of [`State::abbreviate`].
+    pub(crate) fn spell_out(&self, kept: &[Kept; 32], tracker: &mut RawTracker<'_>) {
+        for (register, &Kept { term, moves }) in kept.iter().enumerate() {
+            let shape = self.shapes[register];
+            let is_kept = (self.live >> register & 1 == 1) & (shape != Shape::CLEAN);
+            let term = select_unpredictable(is_kept, term, Term::CLEAN);
+            let is_loose = (shape == Shape::Loose) & (moves != 0);
+            let is_partial = is_loose | (shape.lanes() != Moves::ALL_LANES);
+            tracker.registers()[register] = match is_partial & (term != Term::CLEAN) {
+                false => term,
+                true if is_loose => tracker.pick(term, Moves(moves as u16)),
+                true => tracker.pick(term, Moves::keeping(shape.lanes())),
             };
         }
     }

@@ -50,6 +50,9 @@ struct Compilations {
 /// How long the interpreter runs where there is no native code, before looking for some again.
 const TURN_OUTSIDE_THE_LISTING: u64 = 64;
 
+/// Observers are asked between turns whether they want a pause.
+const TURN_WITHOUT_NATIVE_CODE: u64 = 1024;
+
 impl Native {
     /// All who hold the same `program` share its code, for as long as it lives.
     pub fn of(program: &Arc<Program>) -> Native {
@@ -95,7 +98,7 @@ impl Native {
         cpu: &mut Cpu,
         mut enter: impl FnMut(&Listing, usize, &mut Cpu) -> run::Exit,
     ) -> u64 {
-        let Some(listing) = self.listing() else { return u64::MAX };
+        let Some(listing) = self.listing() else { return TURN_WITHOUT_NATIVE_CODE };
         loop {
             let Some(index) = listing.index_of(cpu.pc.0) else { return TURN_OUTSIDE_THE_LISTING };
             if !listing.starts_block(index) || enter(listing, index, cpu) == run::Exit::Stopped {
@@ -159,9 +162,10 @@ impl Observer for Logging<'_> {
         native.run_ahead(cpu, |listing, index, cpu| {
             for shaped in [true, false] {
                 if let Some(code) = native.logging_code(listing, tracker.policy(), shaped)
-                    && code.analysis().admits(index, tracker.registers())
+                    && let Some(exit) =
+                        run::logging(code, listing, index, cpu, memory, until, &mut tracker)
                 {
-                    return run::logging(code, listing, index, cpu, memory, until, &mut tracker);
+                    return exit;
                 }
             }
             run::Exit::Stopped

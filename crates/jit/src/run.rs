@@ -4,15 +4,17 @@
 
 use std::ptr;
 
-use contrail_epoch::{Lanes, RawShadow, RawTracker, RecentUnion, Tag};
+use contrail_epoch::{RawLog, RawShadow, RawTracker, Term};
 use contrail_machine::{Address, Cpu, InstructionCount, Memory, RawMemory};
 
 use crate::{analysis::State, listing::Listing, x64::Code};
 
 /// Everything that native code reads or writes, apart from what this points to.
-#[repr(C, align(16))]
+#[repr(C)]
 pub(crate) struct Frame<'a, 'b> {
     pub(crate) registers: [u32; 32],
+    /// Only for logging, but here so that short offsets reach them.
+    pub(crate) kept: [Kept; 32],
     pub(crate) pc: u32,
     /// 1 if it left by a jump that it has no code for, and 0 if it stopped before `pc`.
     pub(crate) jumped: u32,
@@ -23,19 +25,21 @@ pub(crate) struct Frame<'a, 'b> {
 
     // The rest is only for logging.
     pub(crate) shadow: RawShadow,
-    /// Where the parents of tag 0 would be, if all tags were unions.
-    pub(crate) unions: *mut [Tag; 2],
-    pub(crate) recent_unions: *mut RecentUnion,
-    pub(crate) next_union: Tag,
-    /// Unions from this one on are likely to be in the processor's cache.
-    pub(crate) first_warm_union: Tag,
-    pub(crate) scratch: [u32; 4],
+    pub(crate) log: RawLog,
+    /// Nodes from this one on are likely to be in the processor's cache.
+    pub(crate) first_warm_node: Term,
+    pub(crate) scratch: Term,
     pub(crate) tracker: Option<&'a mut RawTracker<'b>>,
-    pub(crate) tags: AlignedTags,
 }
 
-#[repr(C, align(16))]
-pub(crate) struct AlignedTags([Lanes; 32]);
+/// A register's taint, as its [`Shape`](crate::flow::Shape) has it.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(crate) struct Kept {
+    pub(crate) term: Term,
+    /// As they are written in a pick, or 0 if none are needed. Only a loose register has any.
+    pub(crate) moves: u32,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Exit {
@@ -45,10 +49,11 @@ pub(crate) enum Exit {
 }
 
 /// The log is given room for a whole turn beforehand, so that adding to it needs no check. The
-/// worst instructions unite the four lanes of two registers, or of one and then four more pairs.
+/// worst instruction assembles three nodes, adds an address and picks. Besides that, each register
+/// may need a node for its shape, once on the way in and once for each time that it is written.
 const LOGGING_TURN: u64 = 1 << 15;
-const MOST_UNIONS_PER_INSTRUCTION: usize = 7;
-const WARM_UNIONS: usize = 4096;
+const MOST_NODES_PER_INSTRUCTION: usize = 6;
+const WARM_NODES: u32 = 4096;
 
 pub(crate) fn plainly(
     code: &Code,
@@ -63,7 +68,7 @@ pub(crate) fn plainly(
     unsafe { frame.run(code, block, cpu) }
 }
 
-/// The registers' tags should have the shapes that the block assumes.
+/// `None` if the registers do not have the shapes that the block assumes.
 pub(crate) fn logging(
     code: &Code,
     listing: &Listing,
@@ -72,43 +77,48 @@ pub(crate) fn logging(
     memory: &mut Memory,
     until: InstructionCount,
     tracker: &mut RawTracker<'_>,
-) -> Exit {
+) -> Option<Exit> {
+    let kept = code.analysis().before(block).abbreviate(tracker)?;
     let mut frame = Frame::new(code, cpu, memory, until);
     frame.allowance = frame.allowance.min(LOGGING_TURN);
-    let unions = tracker.unions();
-    unions.reserve(frame.allowance as usize * MOST_UNIONS_PER_INSTRUCTION);
-    let tag_of = |index: usize| Tag(Tag::FIRST_UNION.0 + index as u32);
-    assert!(unions.len() < (u32::MAX - Tag::FIRST_UNION.0) as usize / 2, "the log was not tidied");
-    frame.next_union = tag_of(unions.len());
-    frame.first_warm_union = tag_of(unions.len().saturating_sub(WARM_UNIONS));
-    frame.unions = unions.as_mut_ptr().wrapping_sub(Tag::FIRST_UNION.0 as usize);
-    frame.recent_unions = tracker.recent_unions().as_mut_ptr();
-    frame.shadow = tracker.shadow();
-    frame.tags.0 = *tracker.registers();
+    (frame.shadow, frame.log) = tracker.open(room_for(frame.allowance));
+    let first_warm_node = Term(frame.log.next_node.0 - 2 * WARM_NODES);
+    frame.first_warm_node = first_warm_node.max(Term::FIRST_OF_NODE);
+    frame.kept = kept;
     frame.tracker = Some(tracker);
 
-    // SAFETY: the fields for logging are filled from `tracker`, which is borrowed throughout. The
-    // log has room for all that the allowance can add, and every union's tag is within the log.
+    // SAFETY: the fields for logging are filled from `tracker`, which is borrowed throughout. It
+    // has room for all that the allowance can add, and every term names something that it has.
     let exit = unsafe { frame.run(code, block, cpu) };
 
-    let Frame { tags, next_union, .. } = frame;
-    // SAFETY: native code wrote each entry that it counted, within the room reserved above.
-    unsafe { tracker.unions().set_len((next_union.0 - Tag::FIRST_UNION.0) as usize) };
+    let Frame { kept, shadow, log, .. } = frame;
+    // SAFETY: native code wrote each entry that it counted, within the room left above.
+    unsafe { tracker.close(&shadow, &log) };
     let state = match (exit, listing.index_of(cpu.pc.0)) {
         (Exit::Stopped, Some(index)) => code.analysis().before(index),
         _ => &State::ANY,
     };
-    *tracker.registers() = tags.0;
-    state.spell_out(tracker.registers());
-    exit
+    state.spell_out(&kept, tracker);
+    Some(exit)
 }
 
-/// Called by native code for an address in memory whose line has no shadow yet.
-pub(crate) extern "C" fn touch_line(frame: &mut Frame<'_, '_>, address: u32) -> u32 {
-    let tracker = frame.tracker.as_mut().expect("only code that logs has a shadow");
-    let entry = tracker.touch(Address(address));
-    frame.shadow = tracker.shadow();
-    entry
+/// Called by native code for a misaligned load that has passed its guard.
+pub(crate) extern "C" fn load_slowly(frame: &mut Frame<'_, '_>, address: u32, width: u32) -> Term {
+    frame.with_tracker(|tracker| tracker.load(Address(address), width))
+}
+
+/// The same for a store.
+pub(crate) extern "C" fn store_slowly(
+    frame: &mut Frame<'_, '_>,
+    address: u32,
+    width: u32,
+    term: Term,
+) {
+    frame.with_tracker(|tracker| tracker.store(Address(address), width, term));
+}
+
+fn room_for(instructions: u64) -> usize {
+    instructions as usize * MOST_NODES_PER_INSTRUCTION + 32
 }
 
 impl Frame<'_, '_> {
@@ -122,15 +132,31 @@ impl Frame<'_, '_> {
             allowance: until.0.saturating_sub(cpu.instructions.0),
             memory: memory.raw(),
             jump_table: code.jump_table().as_ptr(),
-            shadow: RawShadow { directory: ptr::null(), tags: ptr::null_mut() },
-            unions: ptr::null_mut(),
-            recent_unions: ptr::null_mut(),
-            next_union: Tag::CLEAN,
-            first_warm_union: Tag::CLEAN,
-            scratch: [0; 4],
+            kept: [Kept { term: Term::CLEAN, moves: 0 }; 32],
+            shadow: RawShadow {
+                slots: ptr::null_mut(),
+                mixed: ptr::null_mut(),
+                next_mixed: Term::CLEAN,
+            },
+            log: RawLog {
+                entries: ptr::null_mut(),
+                recent: ptr::null_mut(),
+                next_node: Term::CLEAN,
+            },
+            first_warm_node: Term::CLEAN,
+            scratch: Term::CLEAN,
             tracker: None,
-            tags: AlignedTags([[Tag::CLEAN; 4]; 32]),
         }
+    }
+
+    /// The work takes its instruction's share of the room that was left for the turn.
+    fn with_tracker<T>(&mut self, work: impl FnOnce(&mut RawTracker<'_>) -> T) -> T {
+        let tracker = self.tracker.as_mut().expect("only code that logs has a shadow");
+        // SAFETY: native code has written each entry that it has counted so far.
+        unsafe { tracker.close(&self.shadow, &self.log) };
+        let result = work(tracker);
+        (self.shadow, self.log) = tracker.open(0);
+        result
     }
 
     /// # Safety

@@ -51,7 +51,8 @@ pub trait Observer {
         u64::MAX
     }
 
-    /// Asked after each call, since one call can move more data than a million instructions.
+    /// Asked after each turn of the interpreter, and after each call, since one call can move more
+    /// data than a million instructions.
     fn wants_pause(&self) -> bool {
         false
     }
@@ -118,7 +119,7 @@ impl Machine {
             let turn = observer.run_ahead(&mut self.cpu, &mut self.memory, until);
             let turn_end = InstructionCount(self.cpu.instructions.0.saturating_add(turn));
             match self.run_between_calls(until.min(turn_end), observer) {
-                Ok(()) if turn_end < until => {}
+                Ok(()) if turn_end < until && !observer.wants_pause() => {}
                 Ok(()) => return Ok(None),
                 Err(Trap::Fault(fault)) => return Ok(Some(End::Fault(fault))),
                 Err(Trap::Call) => {

@@ -1,9 +1,8 @@
 //! From a log to an indexed summary.
 //!
-//! The shadow is read once, to find the roots, and the log once, to find the edges. Those are filed
-//! by the neighbourhood of their parent, so that the rest of the work is done in the processor's
-//! cache. Leaves are numbered in the order of their tags and unions in the order of the log, which
-//! is topological.
+//! The log is read once, to find the edges. Those are filed by the neighbourhood of their parent,
+//! so that the rest of the work is done in the processor's cache. Leaves are numbered in the order
+//! of their tags and unions in the order of the log, which is topological.
 
 mod changes;
 mod fold;
@@ -13,9 +12,8 @@ mod uses;
 
 use contrail_machine::Span;
 
-pub(crate) use self::uses::BUCKET_TAGS;
+pub(crate) use self::{changes::Changes, uses::BUCKET_TAGS};
 use self::{
-    changes::Changes,
     fold::Folder,
     leaves::{Leaves, Numbered},
     link::{Filed, SINKS, link},
@@ -25,13 +23,20 @@ use crate::{
     BLOCK, Events, Port, Ports, Reach, Reaches, Summary,
     adjacency::Sorter,
     prefetch::{prefetch, with_later},
-    rules::Tracker,
     tag::Tag,
+    unions::Unions,
 };
+
+/// What an epoch leaves to be sealed.
+pub(crate) struct Graph {
+    pub(crate) unions: Unions,
+    pub(crate) changes: Changes,
+    /// The output bytes that are not clean. The "vertex" of each is a tag.
+    pub(crate) outputs: Vec<Port>,
+}
 
 /// Working space, kept from one summary to the next because fresh memory costs more than the work.
 pub(crate) struct Sealer {
-    changes: Changes,
     folder: Folder,
     edges: Buckets,
     /// The exits and the outputs that are tied to leaves. In place of a user, each has the
@@ -55,10 +60,15 @@ struct Vertices {
 /// The exits and the outputs. The "vertex" of each is a tag at first.
 type Roots = [Vec<Port>; 2];
 
+impl Graph {
+    pub(crate) fn new() -> Graph {
+        Graph { unions: Unions::new(), changes: Changes::default(), outputs: Vec::new() }
+    }
+}
+
 impl Sealer {
     pub(crate) fn new() -> Sealer {
         Sealer {
-            changes: Changes::default(),
             folder: Folder::default(),
             edges: Buckets::new(),
             roots: [Buckets::new(), Buckets::new()],
@@ -67,17 +77,10 @@ impl Sealer {
         }
     }
 
-    /// Leaves the tracker's log in pieces.
-    pub(crate) fn seal(
-        &mut self,
-        span: Span,
-        tracker: &mut Tracker,
-        sent: Vec<Port>,
-        events: [Events; 2],
-    ) -> Summary {
-        self.changes.find(tracker);
-        let mut roots = [std::mem::take(&mut self.changes.kept), sent];
-        let log = &mut tracker.unions.parents;
+    /// Leaves the graph in pieces.
+    pub(crate) fn seal(&mut self, span: Span, graph: &mut Graph, events: [Events; 2]) -> Summary {
+        let mut roots = [&mut graph.changes.kept, &mut graph.outputs].map(std::mem::take);
+        let log = &mut graph.unions.parents;
         self.file(log, &roots);
 
         let mut vertices = Vertices::default();
@@ -102,7 +105,7 @@ impl Sealer {
             reach,
             entries,
             exits,
-            written: self.changes.written.clone(),
+            written: graph.changes.written.clone(),
             inputs,
             outputs,
             input_events,

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use contrail_epoch::RawShadow;
 use contrail_machine::{Instruction, MEMORY_END, MEMORY_START, Op, PAGE_SIZE, RawMemory, Register};
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
 
@@ -89,7 +90,7 @@ impl Compiler<'_> {
         self.guard_page(stop);
     }
 
-    /// Stops unless the page of the address in `eax` is freely writable.
+    /// Stops unless the page of the address in `eax` is freely writable, in the shadow too.
     fn guard_page(&mut self, stop: DynamicLabel) {
         emit!(self
             ; shr eax, PAGE_SIZE.ilog2() as i8
@@ -97,6 +98,10 @@ impl Compiler<'_> {
             ; cmp BYTE [rcx + rax], RawMemory::FREELY_WRITABLE as i8
             ; jne =>stop
         );
+        if self.analysis.is_some() {
+            let states = -(RawShadow::STATES_BEFORE as i32);
+            emit!(self; cmp BYTE [r12 + rax + states], RawShadow::WRITTEN as i8; jne =>stop);
+        }
     }
 }
 

@@ -2,11 +2,12 @@
 //!
 //! | host | holds |
 //! |---|---|
-//! | `rax`, `rcx`, `rdx`, `xmm0` to `xmm4` | scratch |
+//! | `rax`, `rcx`, `rdx`, `xmm0` to `xmm2` | scratch |
 //! | `rbp` | the [`Frame`], just past its guest registers, so that short offsets reach the most |
 //! | `r15` | guest memory |
 //! | `r14` | the allowance of instructions |
-//! | `r13`, `r12` | when logging, the shadow's directory and its tags |
+//! | `r12` | when logging, the shadow's slots |
+//! | `r13` | when logging, scratch |
 //! | the rest | the guest's busiest registers |
 //!
 //! Rare paths are gathered after all the blocks, to keep the common ones together.
@@ -32,7 +33,7 @@ mod guards;
 mod routines;
 mod taint;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use contrail_machine::{Instruction, Op, Register};
 use dynasmrt::{AssemblyOffset, DynamicLabel, DynasmApi, DynasmLabelApi, ExecutableBuffer};
@@ -40,7 +41,7 @@ use dynasmrt::{AssemblyOffset, DynamicLabel, DynasmApi, DynasmLabelApi, Executab
 use self::guards::Guards;
 use crate::{
     analysis::{Analysis, State},
-    flow::{Lanes, Shapes},
+    flow::Shapes,
     listing::{Listing, Next},
 };
 
@@ -68,7 +69,6 @@ struct Compiler<'a> {
     stop: Option<DynamicLabel>,
     guards: Guards,
     rare_paths: Vec<RarePath<'a>>,
-    shuffles: BTreeMap<Lanes, DynamicLabel>,
 }
 
 type RarePath<'a> = Box<dyn FnOnce(&mut Compiler<'a>) + 'a>;
@@ -77,7 +77,6 @@ const FRAME_BIAS: i32 = 128;
 const RAX: u8 = 0;
 const RCX: u8 = 1;
 const RDX: u8 = 2;
-const RBP: u8 = 5;
 /// `rbx`, `rsi`, `rdi` and `r8` to `r13`. Logging takes the last two for itself.
 const PINNABLE: [u8; 9] = [3, 6, 7, 8, 9, 10, 11, 12, 13];
 
@@ -104,7 +103,6 @@ impl Code {
             stop: None,
             guards: Guards::default(),
             rare_paths: Vec::new(),
-            shuffles: BTreeMap::new(),
         };
         let (prologue, unknown_jump) = compiler.entry_and_exits();
         let mut blocks = vec![None; listing.len()];

@@ -1,17 +1,21 @@
-//! What an instruction does to tags.
+//! What an instruction does to terms.
 //!
-//! One tag is worked on in `eax`, and four in `xmm0`. Inline code handles only the cases that log
-//! nothing, which are most; the rest call the routines.
+//! A term is worked on in `eax`. Inline code handles only the cases that log nothing, which are
+//! most; the rest call the routines.
 
-use contrail_epoch::{RawShadow, Tag};
-use contrail_machine::{Instruction, PAGE_SIZE, RawMemory, Register};
+use contrail_epoch::{Moves, Term};
+use contrail_machine::{Instruction, Register};
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
 
-use super::{Compiler, RAX, RBP, RCX, RDX};
+use super::{Compiler, RAX, RCX, RDX};
 use crate::{
     analysis::{State, shapes_after},
-    flow::{Flow, IN_PLACE, Lanes, Pick, Shape, Shapes, lanes},
+    flow::{Flow, Shape, Shapes},
+    run::Kept,
 };
+
+pub(super) const FIRST_OF_CELL: i32 = Term::FIRST_OF_CELL.0 as i32;
+pub(super) const FIRST_SPECIAL: i32 = Term::FIRST_SPECIAL.0 as i32;
 
 impl Compiler<'_> {
     /// Returns the shapes that the instruction leaves.
@@ -21,303 +25,280 @@ impl Compiler<'_> {
         let flow = analysis.flow(self.index);
         let after = shapes_after(shapes, rd, &flow);
         let is_live = analysis.live_after(self.listing, self.index)[0] >> rd & 1 == 1;
-        match flow {
+        let operand = |register: Register| Operand::of(register.index(), shapes);
+        let result = match flow {
             Flow::Store { width, value, address } => {
-                self.track_store(instruction, width, value, address, shapes)
+                self.track_store(instruction, width, operand(value), operand(address));
+                Outcome::Nothing
             }
-            _ if !is_live || after[rd] == Shape::Clean => {}
-            Flow::Nothing => {}
+            _ if !is_live || after[rd] == Shape::CLEAN => Outcome::Nothing,
+            Flow::Nothing => Outcome::Nothing,
+            Flow::Pick(from, moves) => self.track_pick(operand(from), moves, after[rd]),
+            Flow::Lanewise(registers) => self.track_lanewise(registers.map(operand), after[rd]),
+            Flow::Mix(registers, _) => self.track_mix(registers.map(operand)),
+            Flow::Load { width, address, .. } => {
+                self.load_term(instruction, width);
+                self.add_whole(operand(address));
+                Outcome::InRax
+            }
             Flow::LoadWhole { width, address } => {
-                self.track_whole_load(instruction, width, address, shapes)
+                self.load_term(instruction, width);
+                if width > 1 {
+                    self.take_whole(RAX);
+                }
+                self.add_whole(operand(address));
+                Outcome::InRax
             }
-            Flow::Lanewise(picks) => self.track_lanes(rd, after[rd], picks, shapes),
-            Flow::Mix(registers, _) => self.track_mix(rd, registers, shapes),
-            Flow::Load { width, lanes, address } => {
-                self.track_load(instruction, width, lanes, address, shapes)
+        };
+        match result {
+            Outcome::Nothing => return after,
+            Outcome::SameAs(register) if register == rd => return after,
+            Outcome::SameAs(register) => {
+                self.fetch(RAX, register);
+                if after[rd] == Shape::Loose {
+                    emit!(self; mov ecx, [rbp + moves_home(register)]; shl rcx, 32; or rax, rcx);
+                }
             }
+            Outcome::InRax => {}
         }
+        self.keep(rd);
         after
     }
 
-    /// Fills in the lanes that `state` expects and that these shapes did not keep.
+    /// Gives each register the term that `state` expects, where its shape kept another or none.
     pub(super) fn widen(&mut self, shapes: &Shapes, state: &State) {
         for register in self.narrower(shapes, state).collect::<Vec<_>>() {
-            if state.shapes[register] == Shape::General {
-                self.vector_into(0, register, shapes[register], shapes[register].kept_lanes());
-                emit!(self; movdqa [rbp + tags(register, 0)], xmm0);
+            let shape = shapes[register];
+            if shape.lanes() & 1 == 1 {
+                let moves = Moves::keeping(shape.lanes()).written().0 as i32;
+                emit!(self; mov DWORD [rbp + moves_home(register)], moves);
             } else {
-                emit!(self; mov DWORD [rbp + tags(register, 0)], 0);
+                self.term_into_rax(Operand { register, shape });
+                self.keep(register);
             }
         }
     }
 
     pub(super) fn narrower(&self, shapes: &Shapes, state: &State) -> impl Iterator<Item = usize> {
         let logs = self.analysis.is_some();
-        state
-            .live_registers()
-            .filter(move |&register| logs && shapes[register] != state.shapes[register])
+        state.live_registers().filter(move |&register| {
+            let (shape, wanted) =
+                (state.as_seen(register, shapes[register]), state.shapes[register]);
+            logs && shape != wanted && (shape == Shape::CLEAN || shape.lanes() != wanted.lanes())
+        })
     }
 
-    fn track_lanes(&mut self, rd: usize, shape: Shape, picks: [Pick; 2], shapes: &Shapes) {
-        let [mut a, mut b] = picks.map(|pick| pick.resolve(shapes));
-        // Leave to the second pick only what the first cannot give.
-        for lane in (0..4).filter(|_| a.from == b.from) {
-            if a.lanes[lane].is_none_or(|own| b.lanes[lane] == Some(own)) {
-                a.lanes[lane] = b.lanes[lane].take();
+    fn track_pick(&mut self, from: Operand, moves: Moves, shape: Shape) -> Outcome {
+        if matches!(from.shape, Shape::Spread(_)) || moves == Moves::IN_PLACE {
+            return Outcome::SameAs(from.register);
+        }
+        let moves = moves.within(from.shape.lanes());
+        let sources = moves.all_sources();
+        self.lanes_into_rax(from, sources);
+        match shape {
+            Shape::General => self.pick(moves),
+            _ if sources.is_power_of_two() => self.take_lane(sources.trailing_zeros() as u8),
+            _ => {
+                self.pick(Moves::new(|_| sources));
+                self.take_whole(RAX);
             }
         }
-        if a.is_empty() {
-            std::mem::swap(&mut a, &mut b);
-        }
-        let from = a.from.index();
-        if b.is_empty() && from == rd && shapes[rd] == shape && a.lanes == shape.kept_lanes() {
-            return;
-        }
-
-        if shape != Shape::General {
-            let sources = [a.source(0), b.source(0)].into_iter().flatten();
-            for (host, (register, lane)) in [RAX, RCX].into_iter().zip(sources) {
-                emit!(self; mov Rd(host), [rbp + tags(register, lane)]);
-                if host == RCX {
-                    self.unite_tags();
-                }
-            }
-            return emit!(self; mov [rbp + tags(rd, 0)], eax);
-        }
-        self.vector_into(0, from, shapes[from], a.lanes);
-        if !b.is_empty() {
-            self.vector_into(1, b.from.index(), shapes[b.from.index()], b.lanes);
-            match (0..4).any(|lane| a.lanes[lane].and(b.lanes[lane]).is_some()) {
-                true => self.unite_vectors(),
-                false => emit!(self; por xmm0, xmm1),
-            }
-        }
-        emit!(self; movdqa [rbp + tags(rd, 0)], xmm0);
+        Outcome::InRax
     }
 
-    fn track_mix(&mut self, rd: usize, registers: [Register; 2], shapes: &Shapes) {
-        let mut tainted: Vec<usize> = registers.iter().map(|register| register.index()).collect();
-        tainted.retain(|&register| shapes[register] != Shape::Clean);
-        tainted.dedup();
-        tainted.sort_by_key(|&register| shapes[register] != Shape::General);
-        match tainted[..] {
-            [only] if only == rd && shapes[rd] != Shape::General => return,
-            [only] => self.all_lanes(only, shapes[only]),
-            [first, second] if shapes[second] != Shape::General => {
-                self.all_lanes(first, shapes[first]);
-                emit!(self; mov ecx, [rbp + tags(second, 0)]);
-                self.unite_tags();
-            }
-            [first, second] => {
-                self.all_lanes(first, Shape::General);
-                emit!(self; mov [rbp + field!(scratch)], eax);
-                self.all_lanes(second, Shape::General);
-                emit!(self; mov ecx, [rbp + field!(scratch)]);
-                self.unite_tags();
-            }
-            _ => unreachable!("the result is not clean"),
+    fn track_lanewise(&mut self, [a, b]: [Operand; 2], shape: Shape) -> Outcome {
+        if a.shape == Shape::CLEAN || b.shape == Shape::CLEAN {
+            return Outcome::SameAs(if a.shape == Shape::CLEAN { b } else { a }.register);
         }
-        emit!(self; mov [rbp + tags(rd, 0)], eax);
-    }
-
-    fn track_load(
-        &mut self,
-        instruction: &Instruction,
-        width: u8,
-        lanes: Lanes,
-        address: Register,
-        shapes: &Shapes,
-    ) {
-        let rd = instruction.rd.index();
-        let loaded = self.find_shadow_to_read(instruction, width, move |this| {
-            if width > 1 {
-                emit!(this; movd xmm0, eax; pshufd xmm0, xmm0, 0; paddd xmm0, [->lane_numbers]);
-            }
-            if width == 2 {
-                emit!(this; movq xmm0, xmm0);
-            }
-        });
-        let is_indexed = shapes[address.index()] != Shape::Clean;
-        if width == 1 {
-            emit!(self; mov eax, [r12 + rax * 4]; =>loaded);
-            if is_indexed {
-                self.add_address_to_tag(address, shapes);
-            }
-            return emit!(self; mov [rbp + tags(rd, 0)], eax);
+        let is_partial = |one: Operand| shape == Shape::General && !one.shape.is_spelt_out();
+        let [a, b] = if is_partial(b) { [b, a] } else { [a, b] };
+        if is_partial(b) {
+            self.term_into_rax(b);
+            emit!(self; mov [rbp + field!(scratch)], eax);
         }
-        match width {
-            2 => emit!(self; movq xmm0, QWORD [r12 + rax * 4]),
-            _ => emit!(self; movdqu xmm0, [r12 + rax * 4]),
-        }
-        emit!(self; =>loaded);
-        if is_indexed {
-            self.add_address_to_vector(address, width, shapes);
-        }
-        if lanes != first_lanes(width) {
-            self.shuffle(0, lanes);
-        }
-        emit!(self; movdqa [rbp + tags(rd, 0)], xmm0);
-    }
-
-    fn track_whole_load(
-        &mut self,
-        instruction: &Instruction,
-        width: u8,
-        address: Register,
-        shapes: &Shapes,
-    ) {
-        let loaded = self.find_shadow_to_read(instruction, width, move |this| match width {
-            2 => emit!(this; mov ecx, eax; inc eax; call ->unite_distinct),
-            _ => emit!(this; shr eax, 2; add eax, Tag::FIRST_WORD.0 as i32),
-        });
-        emit!(self; lea rdx, [r12 + rax * 4]);
-        if width == 2 {
-            emit!(self; mov eax, [rdx]; mov ecx, [rdx + 4]);
-            self.unite_tags();
+        if is_partial(a) {
+            self.term_into_rax(a)
         } else {
-            self.all_lanes_at(RDX, 0);
+            self.fetch(RAX, a.register)
+        }
+        match is_partial(b) {
+            true => emit!(self; mov ecx, [rbp + field!(scratch)]),
+            false => self.fetch(RCX, b.register),
+        }
+        self.unite();
+        Outcome::InRax
+    }
+
+    fn track_mix(&mut self, [a, b]: [Operand; 2]) -> Outcome {
+        let [a, b] = if a.shape == Shape::CLEAN { [b, a] } else { [a, b] };
+        let is_alone = b.shape == Shape::CLEAN || a.register == b.register;
+        if is_alone && matches!(a.shape, Shape::Spread(_)) {
+            return Outcome::SameAs(a.register);
+        }
+        self.whole_into(RAX, a);
+        if !is_alone {
+            self.add_whole(b);
+        }
+        Outcome::InRax
+    }
+
+    /// Leaves in `eax` a term whose lanes are the bytes, and above the width the highest of them.
+    fn load_term(&mut self, instruction: &Instruction, width: u8) {
+        self.address_into(RAX, instruction.rs1, instruction.immediate as i32);
+        let loaded = self.assembler.new_dynamic_label();
+        if width > 1 {
+            let misaligned = self.rarely(move |this| {
+                emit!(this; mov edx, width.into(); call ->load_slowly; jmp =>loaded);
+            });
+            emit!(self; test al, width as i8 - 1; jnz =>misaligned);
+        }
+        if width < 4 {
+            emit!(self; mov edx, eax; and eax, -4; and edx, 3);
+        }
+        emit!(self; mov ecx, [r12 + rax]; shr eax, 1; lea eax, [rax + rcx + FIRST_OF_CELL]);
+        if width == 2 {
+            return emit!(self; call ->load_half; =>loaded);
+        }
+        let mixed = self.rarely(move |this| {
+            emit!(this; shl rax, 4; add rax, [rbp + field!(shadow.mixed)]);
+            match width {
+                1 => emit!(this; mov eax, [rax + rdx * 4]),
+                _ => emit!(this; movdqu xmm0, [rax]; call ->assemble),
+            }
+            emit!(this; jmp =>loaded);
+        });
+        emit!(self; cmp eax, FIRST_SPECIAL; jae =>mixed);
+        if width == 1 {
+            self.test_apart();
+            emit!(self; lea ecx, [rdx + rcx * 4]; cmovb eax, ecx);
         }
         emit!(self; =>loaded);
-        if shapes[address.index()] != Shape::Clean {
-            self.add_address_to_tag(address, shapes);
-        }
-        emit!(self; mov [rbp + tags(instruction.rd.index(), 0)], eax);
     }
 
     fn track_store(
         &mut self,
         instruction: &Instruction,
         width: u8,
-        value: Register,
-        address: Register,
-        shapes: &Shapes,
+        value: Operand,
+        address: Operand,
     ) {
-        self.find_shadow(instruction, width, |_| {});
-        let is_indexed = shapes[address.index()] != Shape::Clean;
-        match is_indexed {
-            true => emit!(self; mov [rbp + field!(scratch) + 4], eax),
-            false => emit!(self; mov edx, eax),
+        self.lanes_into_rax(value, (1 << width) - 1);
+        if width == 1 && !matches!(value.shape, Shape::Spread(_)) {
+            self.take_lane(0);
         }
-        let (from, shape) = (value.index(), shapes[value.index()]);
-        match (width, shape) {
-            (1, Shape::Clean) => emit!(self; xor eax, eax),
-            (1, _) => emit!(self; mov eax, [rbp + tags(from, 0)]),
-            _ => self.vector_into(0, from, shape, shape.kept_lanes()),
-        }
-        if is_indexed {
-            match width {
-                1 => self.add_address_to_tag(address, shapes),
-                _ => self.add_address_to_vector(address, width, shapes),
-            }
-            emit!(self; mov edx, [rbp + field!(scratch) + 4]);
-        }
-        match width {
-            1 => emit!(self; mov [r12 + rdx * 4], eax),
-            2 => emit!(self; movq QWORD [r12 + rdx * 4], xmm0),
-            _ => emit!(self; movdqu [r12 + rdx * 4], xmm0),
-        }
-    }
+        self.add_whole(address);
 
-    /// Like `find_shadow`, but reading alone gives a line no shadow, which would cost more cache
-    /// misses than anything else here. Its tags are its addresses: `synthesize` makes what was
-    /// wanted from the aligned one in `eax`, and the code goes on at the label that is returned.
-    fn find_shadow_to_read(
-        &mut self,
-        instruction: &Instruction,
-        width: u8,
-        synthesize: impl FnOnce(&mut Compiler<'_>) + 'static,
-    ) -> DynamicLabel {
-        let loaded = self.assembler.new_dynamic_label();
-        self.find_shadow(instruction, width, move |this| {
-            if width > 1 {
-                emit!(this; test al, width as i8 - 1; jnz >needs_line);
-            }
-            // Constants beside the code are clean, and few enough to be given lines.
-            emit!(this
-                ; mov ecx, eax
-                ; shr ecx, PAGE_SIZE.ilog2() as i8
-                ; add rcx, [rbp + field!(memory.states)]
-                ; cmp BYTE [rcx], RawMemory::READ_ONLY as i8
-                ; je >needs_line
-            );
-            synthesize(this);
-            emit!(this; jmp =>loaded; needs_line:);
-        });
-        loaded
-    }
-
-    /// Leaves in `rax` the index from `r12` of the first tag of a guarded access. One that spans
-    /// two lines is left to the interpreter. `if_untouched` runs before a line is added.
-    fn find_shadow(
-        &mut self,
-        instruction: &Instruction,
-        width: u8,
-        if_untouched: impl FnOnce(&mut Compiler<'_>) + 'static,
-    ) {
-        const LINE: i32 = RawShadow::LINE as i32;
-        self.address_into(RAX, instruction.rs1, instruction.immediate as i32);
+        self.address_into(RDX, instruction.rs1, instruction.immediate as i32);
+        let stored = self.assembler.new_dynamic_label();
         if width > 1 {
-            let stop = self.stop();
-            let [misaligned, fits] = self.detour(move |this| {
-                emit!(this; mov ecx, eax; and ecx, LINE - 1; cmp ecx, LINE - i32::from(width); ja =>stop);
+            let misaligned = self.rarely(move |this| {
+                emit!(this; mov ecx, eax; mov eax, edx; mov edx, width.into());
+                emit!(this; call ->store_slowly; jmp =>stored);
             });
-            emit!(self; test al, width as i8 - 1; jnz =>misaligned; =>fits);
+            emit!(self; test dl, width as i8 - 1; jnz =>misaligned);
         }
-        let [untouched, found] = self.detour(|this| {
-            if_untouched(this);
-            emit!(this; call ->touch_line);
+        if width == 4 {
+            emit!(self; mov ecx, edx; shr ecx, 1; sub eax, FIRST_OF_CELL; sub eax, ecx);
+            emit!(self; mov [r12 + rdx], eax);
+        } else {
+            self.store_in_mixed_word(width, stored);
+        }
+        emit!(self; =>stored);
+    }
+
+    /// The term is in `eax`, and the address in `edx`.
+    fn store_in_mixed_word(&mut self, width: u8, stored: DynamicLabel) {
+        let [unmixed, mixed] = self.detour(move |this| {
+            // Storing clean bytes among clean bytes, say, changes nothing.
+            emit!(this; cmp eax, r13d; jne >mix; test al, 1; jnz =>stored);
+            emit!(this; cmp eax, FIRST_OF_CELL; jb =>stored; mix:; call ->mix_word);
         });
         emit!(self
-            ; mov ecx, eax
-            ; shr ecx, LINE.ilog2() as i8
-            ; mov ecx, [r13 + rcx * 4]
-            ; test ecx, ecx
-            ; jz =>untouched
-            ; =>found
-            ; add eax, ecx
+            ; mov ecx, edx
+            ; and ecx, -4
+            ; mov r13d, [r12 + rcx]
+            ; shr ecx, 1
+            ; lea r13d, [r13 + rcx + FIRST_OF_CELL]
+            ; cmp r13d, FIRST_SPECIAL
+            ; jb =>unmixed
+            ; =>mixed
+            ; and edx, 3
+            ; shl r13, 4
+            ; add r13, [rbp + field!(shadow.mixed)]
         );
+        if width == 2 {
+            self.test_apart();
+            emit!(self; lea ecx, [rcx * 4 + 1]; cmovae ecx, eax; mov [r13 + rdx * 4 + 4], ecx);
+            self.take_lane(0);
+        }
+        emit!(self; mov [r13 + rdx * 4], eax);
     }
 
-    fn add_address_to_tag(&mut self, address: Register, shapes: &Shapes) {
-        emit!(self; mov [rbp + field!(scratch)], eax);
-        self.all_lanes(address.index(), shapes[address.index()]);
-        emit!(self; mov ecx, [rbp + field!(scratch)]);
-        self.unite_tags();
+    /// The term that has a register's lanes, whatever its shape.
+    fn term_into_rax(&mut self, operand: Operand) {
+        self.lanes_into_rax(operand, Moves::ALL_LANES);
     }
 
-    fn add_address_to_vector(&mut self, address: Register, width: u8, shapes: &Shapes) {
-        emit!(self; movdqa xmm4, xmm0);
-        self.all_lanes(address.index(), shapes[address.index()]);
-        emit!(self; movd xmm1, eax; movdqa xmm0, xmm4);
-        self.shuffle(1, first_lanes(width).map(|lane| lane.and(Some(0))));
-        self.unite_vectors();
-    }
-
-    /// Leaves the union of a register's lanes in `eax`.
-    fn all_lanes(&mut self, register: usize, shape: Shape) {
-        match shape {
-            Shape::General => self.all_lanes_at(RBP, tags(register, 0)),
-            _ => emit!(self; mov eax, [rbp + tags(register, 0)]),
+    /// A term that has these lanes of a register, and anything in the others.
+    fn lanes_into_rax(&mut self, Operand { register, shape }: Operand, lanes: u8) {
+        if shape.lanes() & lanes == 0 {
+            return emit!(self; xor eax, eax);
+        }
+        self.fetch(RAX, register);
+        if shape == Shape::Loose && lanes != 1 {
+            let [needed, done] = self.detour(|this| {
+                emit!(this; test eax, eax; jz >clean; call ->pick; clean:);
+            });
+            emit!(self; mov ecx, [rbp + moves_home(register)]; test ecx, ecx; jnz =>needed; =>done);
+        } else if lanes & !shape.lanes() != 0 {
+            self.pick(Moves::keeping(shape.lanes()));
         }
     }
 
-    /// Leaves in `eax` the union of the four tags at an offset from a host register.
-    fn all_lanes_at(&mut self, base: u8, first: i32) {
-        let [unequal, done] =
-            self.detour(move |this| emit!(this; movdqu xmm0, [Rq(base) + first]; call ->unite_all));
-        // The lanes are all equal if the first pair equals the second and the third.
-        emit!(self
-            ; mov rax, [Rq(base) + first]
-            ; cmp rax, [Rq(base) + first + 4]
-            ; jne =>unequal
-            ; cmp rax, [Rq(base) + first + 8]
-            ; jne =>unequal
-            ; =>done
-        );
+    /// Moves the lanes of `eax` about.
+    fn pick(&mut self, moves: Moves) {
+        let written = moves.written().0 as i32;
+        let [needed, done] = self.detour(move |this| emit!(this; mov ecx, written; call ->pick));
+        if moves.reached_from(Moves::ALL_LANES) == Moves::ALL_LANES {
+            self.test_apart();
+            emit!(self; jb =>needed; =>done);
+        } else {
+            emit!(self; test eax, eax; jnz =>needed; =>done);
+        }
     }
 
-    /// `eax` gets its union with `ecx`.
-    pub(super) fn unite_tags(&mut self) {
+    /// Each lane of `eax` gets its union with all of a register's.
+    fn add_whole(&mut self, operand: Operand) {
+        if operand.shape != Shape::CLEAN {
+            self.whole_into(RCX, operand);
+            self.unite();
+        }
+    }
+
+    fn whole_into(&mut self, host: u8, Operand { register, shape }: Operand) {
+        self.fetch(host, register);
+        if !matches!(shape, Shape::Spread(_)) {
+            self.take_whole(host);
+        }
+    }
+
+    /// It changes `edx`.
+    fn take_whole(&mut self, host: u8) {
+        emit!(self; mov edx, Rd(host); or edx, 1; cmp Rd(host), FIRST_OF_CELL; cmovae Rd(host), edx);
+    }
+
+    fn take_lane(&mut self, lane: u8) {
+        self.test_apart();
+        emit!(self; lea ecx, [rcx * 4 + lane.into()]; cmovb eax, ecx);
+    }
+
+    /// The flags say "below" if the lanes of `eax` are apart, and then `ecx` has its cell.
+    pub(super) fn test_apart(&mut self) {
+        emit!(self; lea ecx, [rax + FIRST_OF_CELL.wrapping_neg()]; ror ecx, 1; cmp ecx, Term::CELLS as i32);
+    }
+
+    /// Each lane of `eax` gets its union with that of `ecx`.
+    fn unite(&mut self) {
         let [distinct, done] = self.detour(|this| emit!(this; call ->unite_distinct));
         emit!(self
             ; mov edx, eax
@@ -331,56 +312,46 @@ impl Compiler<'_> {
         );
     }
 
-    /// Each lane of `xmm0` gets its union with that of `xmm1`.
-    fn unite_vectors(&mut self) {
-        let [distinct, done] = self.detour(|this| emit!(this; call ->unite_distinct_lanes));
-        emit!(self
-            ; movdqa xmm2, xmm0
-            ; pmaxud xmm0, xmm1
-            ; pminud xmm2, xmm1
-            ; movdqa xmm1, xmm2
-            ; pcmpeqd xmm1, xmm0
-            ; pandn xmm1, xmm2
-            ; ptest xmm1, xmm1
-            ; jnz =>distinct
-            ; =>done
-        );
-    }
-
-    /// `lanes` may name only those that the shape keeps. A load wider than the store before it
-    /// would stall, so a register that keeps one lane is read as one.
-    fn vector_into(&mut self, vector: u8, register: usize, shape: Shape, lanes: Lanes) {
-        let loaded = match shape {
-            _ if lanes == [None; 4] => return emit!(self; pxor Rx(vector), Rx(vector)),
-            Shape::General => {
-                emit!(self; movdqa Rx(vector), [rbp + tags(register, 0)]);
-                IN_PLACE
-            }
-            _ => {
-                emit!(self; movd Rx(vector), DWORD [rbp + tags(register, 0)]);
-                first_lanes(1)
-            }
-        };
-        if lanes != loaded {
-            self.shuffle(vector, lanes);
+    fn fetch(&mut self, host: u8, register: usize) {
+        match i8::try_from(term_home(register)) {
+            Ok(short) => emit!(self; mov Rd(host), [BYTE rbp + short]),
+            Err(_) => emit!(self; mov Rd(host), [rbp + term_home(register)]),
         }
     }
 
-    fn shuffle(&mut self, vector: u8, lanes: Lanes) {
-        if lanes == [Some(0); 4] {
-            return emit!(self; pshufd Rx(vector), Rx(vector), 0);
+    /// Work on `eax` clears the upper half of `rax`, so this also says that it needs no moves.
+    fn keep(&mut self, register: usize) {
+        match i8::try_from(term_home(register)) {
+            Ok(short) => emit!(self; mov [BYTE rbp + short], rax),
+            Err(_) => emit!(self; mov [rbp + term_home(register)], rax),
         }
-        let mask =
-            *self.shuffles.entry(lanes).or_insert_with(|| self.assembler.new_dynamic_label());
-        emit!(self; pshufb Rx(vector), [=>mask]);
     }
 }
 
-/// Where a lane of a register is kept, as an offset from `rbp`.
-fn tags(register: usize, lane: u8) -> i32 {
-    field!(tags) + 16 * register as i32 + 4 * i32::from(lane)
+#[derive(Clone, Copy)]
+struct Operand {
+    register: usize,
+    shape: Shape,
 }
 
-fn first_lanes(count: u8) -> Lanes {
-    lanes(|lane| (lane < count).then_some(lane))
+/// Where the term for `rd` is, once an instruction's code has run.
+enum Outcome {
+    Nothing,
+    SameAs(usize),
+    InRax,
+}
+
+impl Operand {
+    fn of(register: usize, shapes: &Shapes) -> Operand {
+        Operand { register, shape: shapes[register] }
+    }
+}
+
+/// Where a register's term is kept, as an offset from `rbp`.
+fn term_home(register: usize) -> i32 {
+    field!(kept) + (size_of::<Kept>() * register) as i32
+}
+
+fn moves_home(register: usize) -> i32 {
+    term_home(register) + std::mem::offset_of!(Kept, moves) as i32
 }
