@@ -51,8 +51,11 @@ struct Preparation {
 
 fn main() -> Result<()> {
     let options = Options::parse();
-    let scratch = tempfile::Builder::new().prefix("contrail-bench-").tempdir()?;
     let runtime = tokio::runtime::Runtime::new()?;
+    if let Some(OtherBenchmark::Trials(arguments)) = &options.other {
+        return runtime.block_on(trials::run(arguments));
+    }
+    let scratch = tempfile::Builder::new().prefix("contrail-bench-").tempdir()?;
     // An interruption unwinds like an error, so that the cluster stops and its folder goes.
     let outcome = runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
@@ -81,9 +84,6 @@ async fn watch_disk(scratch: &Path) -> Result<()> {
 }
 
 async fn run(options: &Options, scratch: &Path) -> Result<()> {
-    if let Some(OtherBenchmark::Trials(arguments)) = &options.other {
-        return trials::run(arguments).await;
-    }
     let given = options.cluster.as_deref().map(ClientSettings::load).transpose()?;
     let (started, mut dice) = (Instant::now(), Dice::new(options.seed));
     let subjects = generate(options, &mut dice, scratch).await?;

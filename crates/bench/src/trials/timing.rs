@@ -49,6 +49,8 @@ pub(super) struct Timing {
     /// Why the answer is incomplete, if it is.
     pub(super) problem: Option<String>,
     answer_bytes: u64,
+    /// Of a complete answer. The client has checked it against the text.
+    pub(super) sha256: Option<String>,
     last_sink: Option<u64>,
     coordinators: u32,
     progress: Vec<(f64, Progress)>,
@@ -144,6 +146,7 @@ impl Timing {
             wait: 0.0,
             problem: None,
             answer_bytes: 0,
+            sha256: None,
             last_sink: None,
             coordinators: 0,
             progress: Vec::new(),
@@ -171,7 +174,10 @@ impl Timing {
                     testimony.add(&lines)?;
                 }
                 Piece::Progress(progress) => self.progress.push((seconds, progress)),
-                Piece::End(_) => return Ok(()),
+                Piece::End(summary) => {
+                    self.sha256 = Some(summary.sha256);
+                    return Ok(());
+                }
             }
         }
     }
@@ -191,6 +197,9 @@ impl fmt::Display for Timing {
         let Timing { wait, cores, coordinators, .. } = self;
         let last = self.progress.last().map(|(_, progress)| progress.clone()).unwrap_or_default();
         write!(out, "{wait:.2} s on {cores} cores, {}", ByteSize(self.answer_bytes))?;
+        if let Some(sha256) = &self.sha256 {
+            write!(out, ", SHA-256 {sha256:.12}")?;
+        }
         if let Some(problem) = &self.problem {
             let (done, all) = (last.instructions_done.0 as f64, last.instructions.0 as f64);
             let sink = self.last_sink.map_or("none".into(), |sink| sink.to_string());

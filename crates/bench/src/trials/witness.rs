@@ -61,9 +61,21 @@ impl Testimony {
     }
 
     pub(super) fn end(mut self, inquiry: Inquiry, timing: Option<Timing>) -> Result<()> {
+        let sha256 = timing.as_ref().and_then(|timing| timing.sha256.clone());
         let witness = serde_json::to_vec(&Witness { name: self.name, inquiry, timing })?;
         let path = self.path.with_extension("witness");
         let written = self.file.flush().and_then(|()| fs::write(&path, witness));
-        written.with_context(|| format!("cannot write {}", path.display()))
+        let shared = written.and_then(|()| sha256.map_or(Ok(()), |it| share(&self.path, &it)));
+        shared.with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Makes equal answers one file, since each may have gigabytes.
+fn share(answer: &Path, sha256: &str) -> std::io::Result<()> {
+    let first = answer.with_file_name(sha256);
+    if !first.exists() {
+        return fs::hard_link(answer, first);
+    }
+    fs::remove_file(answer)?;
+    fs::hard_link(first, answer)
 }
