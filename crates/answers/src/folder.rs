@@ -6,8 +6,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::task::spawn_blocking;
+use zstd::zstd_safe::CParameter;
 
-use crate::Error;
+use crate::{Error, PART_BYTES};
 
 #[derive(Clone, Debug)]
 pub struct Folder {
@@ -28,14 +30,23 @@ impl Folder {
     }
 
     pub(crate) async fn put(self, part: usize, text: Bytes) -> Result<(), Error> {
-        let outcome = self.store.put(&self.name(part), text.into()).await;
+        let packed = spawn_blocking(move || compress(&text).expect("writing to memory")).await;
+        let packed = packed.map_err(|error| Error::Store(error.to_string()))?;
+        let outcome = self.store.put(&self.name(part), packed.into()).await;
         outcome.map(drop).map_err(|error| Error::Store(error.to_string()))
     }
 
     pub(crate) async fn get(self, part: usize, hash: [u8; 32]) -> Result<Bytes, Error> {
         match async { self.store.get(&self.name(part)).await?.bytes().await }.await {
-            Ok(text) if blake3::hash(&text) == hash => Ok(text),
-            Ok(_) => Err(Error::Lost("damaged")),
+            Ok(packed) => {
+                let unpack = move || {
+                    let text = zstd::bulk::decompress(&packed, PART_BYTES).ok();
+                    text.filter(|text| blake3::hash(text) == hash)
+                };
+                let text = spawn_blocking(unpack).await;
+                let text = text.map_err(|error| Error::Store(error.to_string()))?;
+                text.map(Bytes::from).ok_or(Error::Lost("damaged"))
+            }
             Err(object_store::Error::NotFound { .. }) => Err(Error::Lost("missing")),
             Err(error) => Err(Error::Store(error.to_string())),
         }
@@ -44,4 +55,12 @@ impl Folder {
     fn name(&self, part: usize) -> Path {
         format!("{}/{part:06}", self.path).into()
     }
+}
+
+/// A long row is often the one before over again, so the window is the whole part.
+fn compress(text: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    compressor.set_parameter(CParameter::WindowLog(PART_BYTES.ilog2()))?;
+    compressor.set_parameter(CParameter::EnableLongDistanceMatching(true))?;
+    compressor.compress(text)
 }

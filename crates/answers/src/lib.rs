@@ -1,10 +1,10 @@
 //! An answer's canonical text: read while it grows, kept in checked parts, resumed by cursor.
 //!
 //! The text is a pure function of the recording and the query, and is cut at fixed offsets. So
-//! every attempt at a query writes the same bytes under the same names, and neither a late write
+//! every attempt at a query writes the same text under the same names, and neither a late write
 //! by a replaced coordinator nor a recomputation can do harm.
 //!
-//! A [`Writer`] holds only the newest few parts in memory and never waits for a [`Reader`]: one
+//! A [`Writer`] holds only the newest parts in memory and never waits for a [`Reader`]: one
 //! that falls behind reads from the store. A small answer never touches the store at all.
 
 mod cursor;
@@ -23,7 +23,7 @@ use tokio::sync::watch;
 pub use crate::cursor::Cursor;
 pub use crate::folder::Folder;
 pub use crate::reader::Reader;
-pub use crate::writer::Writer;
+pub use crate::writer::{SpareParts, Writer};
 
 /// Up to this size, an answer lies inside its index.
 pub const INLINE_BYTES_MAX: usize = 32 << 10;

@@ -10,7 +10,7 @@ use crate::{Answer, Error, PART_BYTES};
 /// The most that one call returns.
 const PIECE_BYTES_MAX: usize = 256 << 10;
 /// Parts being fetched at once. With the one being handed out, they are a reader's memory.
-const FETCHES_MAX: usize = 2;
+const FETCHES_MAX: usize = 4;
 
 #[derive(Debug)]
 pub struct Reader {

@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use tokio::time::timeout;
 
 use crate::writer::PARTS_HELD_MAX;
-use crate::{Answer, Cursor, Error, Folder, PART_BYTES, Writer};
+use crate::{Answer, Cursor, Error, Folder, PART_BYTES, SpareParts, Writer};
 
 /// Sinks 0, 2, 4 and so on, with `runs` runs of about 13 bytes each.
 fn rows(runs: impl IntoIterator<Item = u64>) -> Vec<Row> {
@@ -25,7 +25,11 @@ fn large_rows() -> Vec<Row> {
 }
 
 async fn write(folder: &Folder, rows: &[Row]) -> Writer {
-    let mut writer = Writer::new(folder.clone(), u64::MAX);
+    write_with(folder, rows, &SpareParts::new(0)).await
+}
+
+async fn write_with(folder: &Folder, rows: &[Row], spare: &SpareParts) -> Writer {
+    let mut writer = Writer::new(folder.clone(), u64::MAX, spare.clone());
     for batch in rows.chunks(7) {
         writer.append(batch).await.unwrap();
     }
@@ -94,11 +98,22 @@ async fn a_stalled_store_holds_back_only_a_large_answer() {
     assert!(timeout(hour, write(&folder, &large_rows())).await.is_err());
 }
 
+#[tokio::test(start_paused = true)]
+async fn spare_parts_carry_one_large_answer_past_a_stalled_store_and_come_back() {
+    let (folder, rows, hour) = (stalled_folder(), large_rows(), Duration::from_secs(3600));
+    let spare = SpareParts::new(6 * PART_BYTES as u64);
+    let first = timeout(hour, write_with(&folder, &rows, &spare)).await.unwrap();
+    assert!(read(&first.answer(), None).await.unwrap() == canonical_text(&rows));
+    assert!(timeout(hour, write_with(&folder, &rows, &spare)).await.is_err());
+    drop(first);
+    assert!(timeout(hour, write_with(&folder, &rows, &spare)).await.is_ok());
+}
+
 #[tokio::test]
 async fn a_cut_answer_does_not_look_whole() {
     let rows = rows([1, 1, 1]);
     let limit = canonical_text(&rows[..2]).len() as u64;
-    let mut writer = Writer::new(stalled_folder(), limit);
+    let mut writer = Writer::new(stalled_folder(), limit, SpareParts::new(0));
     let answer = writer.answer();
     writer.append(&rows[..2]).await.unwrap();
     assert!(matches!(writer.append(&rows[2..]).await, Err(Error::TooLarge(_))));

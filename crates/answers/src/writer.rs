@@ -1,18 +1,25 @@
 //! Turns rows into text, and text into stored parts.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use contrail_api::AnswerSummary;
 use contrail_query::{Lines, Row};
 use sha2::{Digest, Sha256};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Answer, Error, Folder, INLINE_BYTES_MAX, Landmark, PART_BYTES, Text};
 
 /// An answer of up to this many parts reaches its readers even while the store is stalled.
 pub(crate) const PARTS_HELD_MAX: usize = 8;
+const PUTS_AT_ONCE: usize = 8;
+
+/// Memory that a node's writers borrow, to hold more parts than their own few. Then neither a slow
+/// store nor a slow reader delays an answer of some hundred megabytes. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct SpareParts(Arc<Semaphore>);
 
 /// Dropping it frees the text in memory, even under a stalled reader. Readers then go on from the
 /// store if the answer was stored, and fail otherwise.
@@ -22,6 +29,9 @@ pub struct Writer {
     text: watch::Sender<Text>,
     /// One for each held part, in the same order.
     puts: VecDeque<AbortOnDropHandle<Result<(), Error>>>,
+    put_slots: Arc<Semaphore>,
+    spare: SpareParts,
+    borrowed: Vec<OwnedSemaphorePermit>,
     bytes_max: u64,
     rows: u64,
     last_sink: Option<u64>,
@@ -29,10 +39,33 @@ pub struct Writer {
     is_stored: bool,
 }
 
+impl SpareParts {
+    pub fn new(bytes: u64) -> SpareParts {
+        SpareParts(Arc::new(Semaphore::new(bytes as usize / PART_BYTES)))
+    }
+
+    /// A writer takes at most half of what the others have left, so an endless one starves nobody.
+    fn lend(&self, borrowed: usize) -> Option<OwnedSemaphorePermit> {
+        let is_fair = borrowed < self.0.available_permits();
+        is_fair.then(|| self.0.clone().try_acquire_owned().ok())?
+    }
+}
+
 impl Writer {
-    pub fn new(folder: Folder, bytes_max: u64) -> Writer {
-        let (text, puts, digest) = Default::default();
-        Writer { folder, text, puts, bytes_max, rows: 0, last_sink: None, digest, is_stored: false }
+    pub fn new(folder: Folder, bytes_max: u64, spare: SpareParts) -> Writer {
+        Writer {
+            folder,
+            text: watch::Sender::default(),
+            puts: VecDeque::new(),
+            put_slots: Arc::new(Semaphore::new(PUTS_AT_ONCE)),
+            spare,
+            borrowed: Vec::new(),
+            bytes_max,
+            rows: 0,
+            last_sink: None,
+            digest: Sha256::new(),
+            is_stored: false,
+        }
     }
 
     pub fn answer(&self) -> Answer {
@@ -100,15 +133,23 @@ impl Writer {
 
     /// Makes a part of the tail, and starts to store it.
     async fn seal(&mut self) -> Result<(), Error> {
-        if self.puts.len() == PARTS_HELD_MAX {
-            self.finish_oldest_put().await?;
-            self.text.send_modify(|text| drop(text.held.pop_front()));
+        if self.puts.len() >= PARTS_HELD_MAX {
+            if let Some(permit) = self.spare.lend(self.borrowed.len()) {
+                self.borrowed.push(permit);
+            } else {
+                self.finish_oldest_put().await?;
+                self.text.send_modify(|text| drop(text.held.pop_front()));
+            }
         }
         let hash = blake3::hash(&self.text.borrow().index.tail);
         self.text.send_modify(|Text { index, held, .. }| {
             let part = Bytes::from(std::mem::take(&mut index.tail).into_boxed_slice());
             let put = self.folder.clone().put(index.hashes.len(), part.clone());
-            self.puts.push_back(AbortOnDropHandle::new(tokio::spawn(put)));
+            let slot = self.put_slots.clone().acquire_owned();
+            self.puts.push_back(AbortOnDropHandle::new(tokio::spawn(async {
+                let _slot = slot.await;
+                put.await
+            })));
             index.hashes.push(hash.into());
             index.sealed_bytes += part.len() as u64;
             held.push_back(part);

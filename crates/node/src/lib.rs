@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use contrail_answers::SpareParts;
 use contrail_api::NodeView;
 use contrail_engine::Engine;
 use contrail_etcd::{Credentials, Etcd};
@@ -34,6 +35,8 @@ use crate::queries::{Parts, Queries};
 use crate::storage::Storage;
 use crate::tokens::Tokens;
 
+/// A quarter of the memory that the engine leaves to the rest of the node.
+const SPARE_PARTS_MEMORY_DIVISOR: u64 = 32;
 /// How long a leaving node tries to tell etcd. If it cannot, its leases say the same later.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -102,6 +105,7 @@ impl Node {
             dialer: dialer.clone(),
             health: health.clone(),
             store: Arc::new(storage.gateways.clone()),
+            spare_parts: SpareParts::new(settings.memory.as_u64() / SPARE_PARTS_MEMORY_DIVISOR),
             limits: settings.limits.clone(),
             leave: leave.clone(),
         };

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use contrail_answers::{Cursor, Folder, Writer};
+use contrail_answers::{Cursor, Folder, SpareParts, Writer};
 use contrail_api::{
     AnswerSummary, ApiError, EpochList, ErrorCode, Note, QueryFilter, QueryPage, QueryState,
     QueryStatus,
@@ -90,7 +90,7 @@ impl LocalQueries {
             other => other.map_err(explain)?,
         };
         let limit = Limits::default().answer_size.as_u64();
-        let writer = Writer::new(Folder::new(self.store.clone(), id), limit);
+        let writer = Writer::new(Folder::new(self.store.clone(), id), limit, SpareParts::new(0));
         let attempt = Arc::new(Attempt::new(writer.answer()));
         attempt.attach(run.progress());
         let cancellation = CancellationToken::new();

@@ -113,7 +113,8 @@ impl Queries {
     }
 
     pub(super) fn coordinate(self: &Arc<Self>, claim: Claim, start: Start) {
-        let writer = Writer::new(self.folder(claim.id), self.parts.limits.answer_size.as_u64());
+        let (limit, spare) = (self.parts.limits.answer_size, self.parts.spare_parts.clone());
+        let writer = Writer::new(self.folder(claim.id), limit.as_u64(), spare);
         let attempt = Arc::new(Attempt::new(writer.answer()));
         if let Some(older) = self.attempts.lock().unwrap().insert(claim.id, attempt.clone()) {
             older.abandon();

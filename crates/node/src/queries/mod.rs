@@ -25,7 +25,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use contrail_answers::Folder;
+use contrail_answers::{Folder, SpareParts};
 use contrail_api::{
     ApiError, EpochList, ErrorCode, NodeLoad, Progress, QueryFilter, QueryPage, QueryState,
     QueryStatus, Token,
@@ -88,6 +88,7 @@ pub(crate) struct Parts {
     pub(crate) dialer: Dialer,
     pub(crate) health: Arc<Health>,
     pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) spare_parts: SpareParts,
     pub(crate) limits: Limits,
     /// Tells the coordinators to hand their queries over.
     pub(crate) leave: CancellationToken,

@@ -17,7 +17,7 @@ use super::{CONFLICTS_MAX, Queries, contended};
 use crate::health::Ailment;
 use crate::stored::unavailable;
 
-/// Each may hold 36 MiB of its answer. Another node can take the query, so this is not "busy".
+/// Each has 36 MiB for its answer. Another node can take the query, so this is not "busy".
 const COORDINATED_MAX: usize = 128;
 /// How long an admission may wait on a store that is out of reach, before the client tries elsewhere.
 const STORE_PATIENCE: Duration = Duration::from_millis(500);
