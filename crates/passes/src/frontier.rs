@@ -53,6 +53,13 @@ impl Frontier {
         self.shards.iter().map(|shard| shard.runs.len()).sum()
     }
 
+    /// It may say no although all have the same members.
+    pub(crate) fn has_one_set(&self) -> bool {
+        let mut identities =
+            self.shards.iter().flat_map(|shard| shard.sets.iter()).map(IdSet::identity);
+        identities.next().is_some_and(|first| identities.all(|identity| identity == first))
+    }
+
     pub(crate) fn shard(&self, number: u32) -> Option<&Shard> {
         let index = self.shards.binary_search_by_key(&number, |shard| shard.number).ok()?;
         Some(&self.shards[index])

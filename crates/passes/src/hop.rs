@@ -12,7 +12,7 @@ use crate::{
     helpers::map,
     id_set::IdSet,
     labels::Label,
-    marks::Vertices,
+    marks::{Claims, Vertices},
     repetition::Repetition,
     shard::Shard,
     side::Side,
@@ -164,16 +164,23 @@ impl<'a> Hop<'a> {
 
     /// Takes arrivals through the transfer graph. The result is the union of the frontiers.
     fn transfer(&self, arrivals: &Frontier) -> Result<Vec<Frontier>, Interrupted> {
+        let parts = self.helpers.parts_for(arrivals.run_count() * SWEEP_COST_IN_RUNS);
+        let claims = (parts > 1 && arrivals.has_one_set())
+            .then(|| Claims::new(self.summary.reach.vertex_count()));
         let sweep_parts = |parts: &[&[Shard]], repetition: &Repetition| {
             let should_stop = || repetition.is_excessive() || (self.should_stop)();
             let swept = map(self.helpers, parts.len(), parts, |shards| {
                 let mut sweep = self.sweep(self.far_side().1, &should_stop);
+                sweep.claims = claims.as_ref();
                 sweep.add_shards(shards, self.near_side());
-                self.leave(&mut sweep, |block, reached| repetition.note(block, reached))
+                self.leave(&mut sweep, |block, reached| {
+                    if claims.is_none() {
+                        repetition.note(block, reached);
+                    }
+                })
             });
             swept.into_iter().collect()
         };
-        let parts = self.helpers.parts_for(arrivals.run_count() * SWEEP_COST_IN_RUNS);
         let repetition = Repetition::default();
         match sweep_parts(&arrivals.divide(parts), &repetition) {
             Err(Interrupted) if repetition.is_excessive() => {

@@ -3,7 +3,13 @@
 //! It is a bitmap whose groups of blocks exist only once they are reached. So a narrow sweep costs
 //! what it reaches, a wide one works in a bit a vertex, and nothing has to choose between the two.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use contrail_epoch::BLOCK;
 
@@ -19,6 +25,10 @@ pub(crate) struct Marks {
 /// A set of one summary's vertices, with a word for each block.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Vertices(Vec<u64>);
+
+/// The vertices that some part of a divided sweep has taken on. If all parts carry the same label,
+/// the others can leave those alone. Two may take on the same vertex at once, which does no harm.
+pub(crate) struct Claims(Vec<OnceLock<Box<[AtomicU64; GROUP as usize]>>>);
 
 #[derive(Clone)]
 struct Group {
@@ -121,6 +131,23 @@ impl Marks {
         self.directory[group as usize] = self.groups.len() as u32;
         self.groups.push(EMPTY);
         self.directory[group as usize]
+    }
+}
+
+impl Claims {
+    pub(crate) fn new(vertices: usize) -> Claims {
+        Claims((0..vertices.div_ceil((BLOCK * GROUP) as usize)).map(|_| OnceLock::new()).collect())
+    }
+
+    pub(crate) fn in_block(&self, block: u32) -> u64 {
+        let group = self.0[(block / GROUP) as usize].get();
+        group.map_or(0, |group| group[(block % GROUP) as usize].load(Relaxed))
+    }
+
+    pub(crate) fn claim(&self, block: u32, bits: u64) {
+        let empty = || Box::new([const { AtomicU64::new(0) }; _]);
+        let group = self.0[(block / GROUP) as usize].get_or_init(empty);
+        group[(block % GROUP) as usize].fetch_or(bits, Relaxed);
     }
 }
 

@@ -1,7 +1,8 @@
 //! Noticing when the parts of a divided sweep are mostly doing each other's work.
 //!
 //! A sweep distributes over union, so its parts are right however much they overlap. But if they
-//! all run into the same large region, one undivided sweep is as fast and far cheaper.
+//! all run into the same large region with different labels, one undivided sweep is as fast and far
+//! cheaper.
 
 use std::sync::{
     Mutex,

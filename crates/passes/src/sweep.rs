@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     labels::{Label, Labels},
-    marks::{Marks, Vertices, bits_of, first_bit},
+    marks::{Claims, Marks, Vertices, bits_of, first_bit},
     overlap::overlaps,
     shard::{MOST_SETS_MATCHED, Run, Shard},
 };
@@ -27,6 +27,7 @@ pub(crate) struct Sweep<'a> {
     /// Each is in one block, and holds its label.
     seeds: Vec<(Range<u32>, Label)>,
     has_several_labels: bool,
+    pub(crate) claims: Option<&'a Claims>,
 }
 
 /// Which way a sweep goes, and which vertices are worth visiting.
@@ -60,7 +61,7 @@ const BLOCK_COST_IN_PORTS: usize = 64;
 impl<'a> Sweep<'a> {
     pub(crate) fn new(route: Route<'a>) -> Sweep<'a> {
         let (marks, labels) = (Marks::new(route.reach.vertex_count()), Labels::new());
-        Sweep { route, marks, labels, seeds: Vec::new(), has_several_labels: false }
+        Sweep { route, marks, labels, seeds: Vec::new(), has_several_labels: false, claims: None }
     }
 
     pub(crate) fn add_shards(&mut self, shards: &[Shard], ports: &Ports) {
@@ -182,6 +183,7 @@ impl<'a> Sweep<'a> {
     fn spread_from<const TRACKED: bool>(&mut self, block: u32, track: &mut Track) -> u64 {
         let Route { edges, ascending, reach, toward, allowed, .. } = self.route;
         let mut admitted = allowed.map_or(u64::MAX, |allowed| allowed.in_block(block));
+        admitted &= !self.claims.map_or(0, |claims| claims.in_block(block));
         if self.marks.reached(block) & admitted == 0 {
             return 0;
         }
@@ -199,7 +201,9 @@ impl<'a> Sweep<'a> {
                 track.sources.push((block * BLOCK + bit, track.targets.len() as u32));
             }
         }
-        self.marks.reached(block) & admitted
+        let reached = self.marks.reached(block) & admitted;
+        self.claims.inspect(|claims| claims.claim(block, reached));
+        reached
     }
 
     /// In ascending order of place.
