@@ -151,7 +151,7 @@ mod tests {
         for shard in shards {
             for run in shard.runs.iter() {
                 let mut ids = Vec::new();
-                shard.sets[run.label.index()].runs(0, usize::MAX, &mut ids);
+                shard.sets[run.label].runs(0, usize::MAX, &mut ids);
                 for place in run.places() {
                     assert_eq!(place / SHARD_PLACES, shard.number);
                     assert!(model.last_key_value().is_none_or(|(&last, _)| last < place));
@@ -160,6 +160,38 @@ mod tests {
             }
         }
         model
+    }
+
+    #[test]
+    fn a_long_list_of_sets_is_added_to_until_it_is_stale() {
+        let with_own_sets = |places: Vec<u32>, first_id: u64| {
+            let run = |(label, &start)| Run { start, end: start + 3, label: Label(label) };
+            let runs: Vec<Run> = (0..).zip(&places).map(run).collect();
+            let ids = (first_id..).take(runs.len());
+            let sets: Vec<IdSet> = ids.map(|id| IdSet::from_range(Range::only(id))).collect();
+            Frontier::from_runs(&runs, &sets)
+        };
+        let mut frontier = with_own_sets((0..2000).map(|number| 5 * number).collect(), 0);
+        let mut model = spelt_out(frontier.shards.clone());
+        for hop in 1..60 {
+            let made = with_own_sets(
+                (0..50).map(|number| 200 * number + hop).collect(),
+                5000 * u64::from(hop),
+            );
+            let written: Vec<Stretch> = (0..50)
+                .map(|number| 199 * number + 2 * hop)
+                .map(|start| Stretch { start, end: start + 6 })
+                .collect();
+            model.retain(|place, _| !written.iter().any(|one| one.places().contains(place)));
+            for (place, ids) in spelt_out(made.shards.clone()) {
+                model.entry(place).or_default().extend(ids);
+            }
+            let untouched =
+                Frontier { shards: Vec::from_iter(frontier.shards[0].without(&written)) };
+            frontier = Frontier::union(vec![untouched, made], &InTurn { parts: 1 });
+            assert!(spelt_out(frontier.shards.clone()) == model, "hop {hop}");
+            assert!(frontier.shards[0].sets.len() < 2 * frontier.run_count(), "hop {hop}");
+        }
     }
 
     proptest! {

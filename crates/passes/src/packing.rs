@@ -137,7 +137,7 @@ mod tests {
             let [shard] = &frontier.shards[..] else { panic!("{frontier:?}") };
             let with_members = |run: &Run| {
                 let mut members = Vec::new();
-                shard.sets[run.label.index()].runs(0, usize::MAX, &mut members);
+                shard.sets[run.label].runs(0, usize::MAX, &mut members);
                 (run.start, run.end, members)
             };
             shard.runs.iter().map(with_members).collect::<Vec<_>>()

@@ -3,7 +3,10 @@
 //! Most of a wide frontier only passes through an epoch. Runs are plain numbers, so that this costs
 //! a copy, and each shard lists its own sets, so that shards can be worked on side by side.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{Index, Range},
+    sync::Arc,
+};
 
 use rustc_hash::FxHashMap;
 
@@ -19,8 +22,17 @@ pub(crate) struct Shard {
     pub(crate) number: u32,
     /// At least one. They are ascending and disjoint.
     pub(crate) runs: Arc<Vec<Run>>,
-    /// Indexed by label, and none empty.
-    pub(crate) sets: Arc<Vec<IdSet>>,
+    pub(crate) sets: Sets,
+}
+
+/// A shard's sets, none empty, by label. Some may have fallen out of use.
+///
+/// Copying a set touches a count far off in memory. So a long list is shared from hop to hop, and
+/// only the few sets that have been added since are copied.
+#[derive(Clone, Debug)]
+pub(crate) struct Sets {
+    old: Arc<Vec<IdSet>>,
+    added: Arc<Vec<IdSet>>,
 }
 
 /// Consecutive places that have the same label.
@@ -35,6 +47,8 @@ pub(crate) struct Run {
 #[derive(Default)]
 pub(crate) struct Builder {
     runs: Vec<Run>,
+    /// The sets that come before its own, if it adds to a list.
+    old: Option<Arc<Vec<IdSet>>>,
     sets: Vec<IdSet>,
     known: FxHashMap<Identity, Label>,
 }
@@ -44,8 +58,8 @@ struct Operand<'a> {
     /// What is left of the first run.
     head: Run,
     tail: std::slice::Iter<'a, Run>,
-    sets: &'a [IdSet],
-    /// What each of its labels has become in the union.
+    sets: &'a Sets,
+    /// What each of its labels has become in the union. It is empty if they stay as they are.
     renamed: Vec<Option<Label>>,
 }
 
@@ -56,6 +70,9 @@ pub(crate) const SHARD_PLACES: u32 = 1 << 17;
 /// shard too, so nothing looks for them there.
 pub(crate) const MOST_SETS_MATCHED: usize = 512;
 
+/// A list is made afresh once it has grown, or its runs have shrunk, by one part in this many.
+const STALE_AT: usize = 3;
+
 /// If one of two lists is this many times longer than the other, it is searched and not read.
 const LOPSIDED_AT: usize = 16;
 
@@ -65,7 +82,8 @@ const EXHAUSTED: Run = Run { start: u32::MAX, end: u32::MAX, label: Label::NONE 
 impl Shard {
     /// `runs` are in one shard.
     pub(crate) fn new(runs: Vec<Run>, sets: Vec<IdSet>) -> Shard {
-        Shard { number: runs[0].start / SHARD_PLACES, runs: runs.into(), sets: sets.into() }
+        let sets = Sets { old: sets.into(), added: Arc::default() };
+        Shard { number: runs[0].start / SHARD_PLACES, runs: runs.into(), sets }
     }
 
     pub(crate) fn within(&self, places: &[impl Placed]) -> Option<Shard> {
@@ -97,11 +115,19 @@ impl Shard {
         self.reduced_to(runs)
     }
 
+    /// `other` should be the larger.
     pub(crate) fn united(self, other: Shard) -> Shard {
         let runs = Vec::with_capacity(self.runs.len() + other.runs.len());
         let mut union = Builder { runs, ..Builder::default() };
         let (mut uniter, mut pairs) = (Uniter::default(), FxHashMap::default());
         let (mut a, mut b) = (Operand::new(&self), Operand::new(&other));
+        let Sets { old, added } = &other.sets;
+        if old.len() > MOST_SETS_MATCHED && (added.len() + self.runs.len()) * STALE_AT < old.len() {
+            (union.old, union.sets) = (Some(old.clone()), added.to_vec());
+        } else {
+            b.renamed = vec![None; b.sets.len()];
+        }
+        a.renamed = vec![None; a.sets.len()];
         loop {
             a.copy_before(b.head.start, &mut union);
             b.copy_before(a.head.start, &mut union);
@@ -114,8 +140,7 @@ impl Shard {
             }
             let end = a.head.end.min(b.head.end);
             let label = *pairs.entry((a.head.label, b.head.label)).or_insert_with(|| {
-                let (first, second) = (a.head.label.index(), b.head.label.index());
-                union.label(&uniter.union(&a.sets[first], &b.sets[second]))
+                union.label(&uniter.union(&a.sets[a.head.label], &b.sets[b.head.label]))
             });
             union.push(start..end, label);
             a.skip_to(end);
@@ -141,15 +166,33 @@ impl Shard {
 
     /// The list of sets is shared until it is plain that many of them have fallen out of use.
     fn reduced_to(&self, runs: Vec<Run>) -> Option<Shard> {
-        if runs.len() >= self.sets.len() {
+        if runs.len() + runs.len() / STALE_AT >= self.sets.len() {
             return Some(Shard { runs: Arc::new(runs), ..self.clone() });
         }
         let mut builder = Builder::default();
         for run in runs {
-            let label = builder.label(&self.sets[run.label.index()]);
+            let label = builder.label(&self.sets[run.label]);
             builder.push(run.places(), label);
         }
         builder.finish()
+    }
+}
+
+impl Sets {
+    pub(crate) fn len(&self) -> usize {
+        self.old.len() + self.added.len()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &IdSet> {
+        self.old.iter().chain(self.added.iter())
+    }
+}
+
+impl Index<Label> for Sets {
+    type Output = IdSet;
+
+    fn index(&self, label: Label) -> &IdSet {
+        self.old.get(label.index()).unwrap_or_else(|| &self.added[label.index() - self.old.len()])
     }
 }
 
@@ -172,7 +215,8 @@ impl Placed for Run {
 
 impl Builder {
     pub(crate) fn label(&mut self, set: &IdSet) -> Label {
-        *self.known.entry(set.identity()).or_insert_with(|| list(&mut self.sets, set))
+        let Builder { known, old, sets, .. } = self;
+        *known.entry(set.identity()).or_insert_with(|| list(old, sets, set))
     }
 
     #[inline]
@@ -181,24 +225,30 @@ impl Builder {
     }
 
     pub(crate) fn finish(self) -> Option<Shard> {
-        (!self.runs.is_empty()).then(|| Shard::new(self.runs, self.sets))
+        let mut shard = (!self.runs.is_empty()).then(|| Shard::new(self.runs, self.sets))?;
+        if let Some(old) = self.old {
+            shard.sets = Sets { old, added: shard.sets.old };
+        }
+        Some(shard)
     }
 }
 
 impl<'a> Operand<'a> {
     fn new(shard: &'a Shard) -> Operand<'a> {
-        let (tail, renamed) = (shard.runs[1..].iter(), vec![None; shard.sets.len()]);
+        let (tail, renamed) = (shard.runs[1..].iter(), Vec::new());
         Operand { head: shard.runs[0], tail, sets: &shard.sets, renamed }
     }
 
     #[inline]
     fn copy_before(&mut self, limit: u32, union: &mut Builder) {
         while self.head.start < limit {
-            let (index, end) = (self.head.label.index(), self.head.end.min(limit));
-            let label = *self.renamed[index].get_or_insert_with(|| match self.sets.len() {
-                ..=MOST_SETS_MATCHED => union.label(&self.sets[index]),
-                _ => list(&mut union.sets, &self.sets[index]),
-            });
+            let (mut label, end) = (self.head.label, self.head.end.min(limit));
+            if let Some(renamed) = self.renamed.get_mut(label.index()) {
+                label = *renamed.get_or_insert_with(|| match self.sets.len() {
+                    ..=MOST_SETS_MATCHED => union.label(&self.sets[label]),
+                    _ => list(&union.old, &mut union.sets, &self.sets[label]),
+                });
+            }
             union.push(self.head.start..end, label);
             self.skip_to(end);
         }
@@ -213,7 +263,7 @@ impl<'a> Operand<'a> {
     }
 }
 
-fn list(sets: &mut Vec<IdSet>, set: &IdSet) -> Label {
+fn list(old: &Option<Arc<Vec<IdSet>>>, sets: &mut Vec<IdSet>, set: &IdSet) -> Label {
     sets.push(set.clone());
-    Label(sets.len() as u32 - 1)
+    Label((old.as_ref().map_or(0, |old| old.len()) + sets.len() - 1) as u32)
 }

@@ -70,7 +70,7 @@ impl<'a> Sweep<'a> {
             let (mut renamed, mut unmatched) = (vec![None; shard.sets.len()], Vec::new());
             overlaps(&shard.runs, ports.by_place(), |places, run, port| {
                 let label = *renamed[run.label.index()].get_or_insert_with(|| {
-                    let set = &shard.sets[run.label.index()];
+                    let set = &shard.sets[run.label];
                     let mut insert = || self.labels.insert(set.clone());
                     match shard.sets.len() {
                         ..=MOST_SETS_MATCHED => *known.entry(set.identity()).or_insert_with(insert),
