@@ -269,9 +269,13 @@ impl Worker {
 
     /// Picks the pieces of epochs that are wanted and not yet whole.
     fn awaited(&self) -> impl Fn(Key) -> bool + use<> {
-        let wanted = self.wanted();
+        let mut wanted: Vec<Key> = self.wanted().into_iter().map(|want| want.key).collect();
+        wanted.sort_unstable();
+        // With none inside an earlier one, only the last to start before a piece can include it.
+        wanted.dedup_by(|later, kept| later.0 == kept.0 && kept.1.includes(later.1));
         move |(series, span)| {
-            wanted.iter().any(|Want { key, .. }| key.0 == series && key.1.includes(span))
+            let before = wanted.partition_point(|key| (key.0, key.1.start) <= (series, span.start));
+            wanted[..before].last().is_some_and(|key| key.0 == series && key.1.includes(span))
         }
     }
 
