@@ -40,6 +40,8 @@ pub(crate) struct Shelf {
     unsaved: Mutex<Vec<Weak<Epoch>>>,
     /// Once closed, dropping an epoch leaves its saved files for the next engine.
     closed: AtomicBool,
+    /// Whether a thread of its own is moving summaries to the disk.
+    is_spilling: AtomicBool,
 }
 
 /// The summaries in memory, least recently used first.
@@ -79,6 +81,8 @@ struct Slot {
 
 /// When memory is full, bulky summaries leave first until they have only this percentage of it.
 const BULKY_SHARE: u64 = 25;
+/// Within this percentage over their share, only those who bring bulky summaries wait for the disk.
+const GRACE: u64 = 15;
 /// While the disk has no room, summaries may pass their share of memory by this percentage.
 const OVERDRAFT: u64 = 30;
 /// A summary is read ahead only if this many would fit, or it might leave again before its turn.
@@ -100,6 +104,7 @@ impl Shelf {
             bytes_by_series: Mutex::default(),
             unsaved: Mutex::default(),
             closed: AtomicBool::new(false),
+            is_spilling: AtomicBool::new(false),
         });
         let adopt = |found: folder::Found| {
             let slot = |(index, (file, bytes))| {
@@ -179,7 +184,7 @@ impl Shelf {
     }
 
     /// Notes that a slot is in memory and has just been used, and makes room for it.
-    fn touch(&self, slot: &Arc<Slot>) {
+    fn touch(self: &Arc<Self>, slot: &Arc<Slot>) {
         let mut resident = lock(&self.resident);
         resident.forget(slot);
         resident.clock += 1;
@@ -192,6 +197,22 @@ impl Shelf {
             resident.bulky_bytes += slot.bytes;
         }
         drop(resident);
+        if slot.is_bulky() {
+            return self.shrink_to(self.memory_bytes);
+        }
+        self.shrink_to(self.memory_bytes + self.memory_bytes / 100 * GRACE);
+        if self.resident_bytes() > self.memory_bytes && !self.is_spilling.swap(true, Relaxed) {
+            let shelf = self.clone();
+            if thread::Builder::new().name("spill".into()).spawn(move || shelf.spill()).is_err() {
+                self.spill();
+            }
+        }
+    }
+
+    fn spill(&self) {
+        self.shrink_to(self.memory_bytes);
+        self.is_spilling.store(false, Relaxed);
+        // Somebody may have added more just then, and counted on this thread.
         self.shrink_to(self.memory_bytes);
     }
 

@@ -30,6 +30,23 @@ fn resident(epoch: &Epoch) -> usize {
     epoch.slots.iter().filter_map(|slot| slot.in_memory()).count()
 }
 
+fn comes_true(condition: impl Fn() -> bool) -> bool {
+    (0..6000).any(|_| {
+        thread::sleep(Duration::from_millis(10));
+        condition()
+    })
+}
+
+#[test]
+fn a_slim_summary_does_not_wait_for_a_bulky_one_to_be_written() {
+    let shelf = shelf();
+    let index = epoch(&shelf, Policy::Index, SLOTS);
+    let slow_disk = lock(&index.slots[0].file);
+    let data = epoch(&shelf, Policy::Data, 1);
+    drop(slow_disk);
+    assert!(comes_true(|| [&data, &index].map(resident) == [1, SLOTS - 1]));
+}
+
 #[test]
 fn bulky_summaries_leave_first() {
     let shelf = shelf();
@@ -45,11 +62,7 @@ fn a_summary_that_is_read_ahead_comes_back_unasked() {
     epoch.shelf.shed();
     assert_eq!(resident(&epoch), 0);
     epoch.read_ahead(1);
-    let arrives = (0..6000).any(|_| {
-        thread::sleep(Duration::from_millis(10));
-        resident(&epoch) == 1
-    });
-    assert!(arrives);
+    assert!(comes_true(|| resident(&epoch) == 1));
     assert_eq!(epoch.slots[1].in_memory().as_deref(), Some(&summary()));
 }
 
