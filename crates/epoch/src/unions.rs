@@ -1,4 +1,7 @@
 //! The unions of single bytes that a summary is made from. Parents precede their children.
+//!
+//! A union that is not made costs nothing in sealing, in memory or in any later pass. So none is
+//! made that was made lately, nor one whose newer part is quickly seen to hold the older.
 
 use crate::{
     pages,
@@ -12,13 +15,16 @@ pub(crate) struct Unions {
     recent: Box<[([Tag; 2], Tag); RECENT_UNIONS]>,
 }
 
-/// Few enough to stay in the processor's cache. Repeats come close together or not at all.
-const RECENT_UNIONS: usize = 1024;
+/// Few enough to stay in the processor's cache.
+const RECENT_UNIONS: usize = 1 << 14;
+/// How many unions are opened in search of an older one. More find little, and take time.
+const MOST_OPENED: usize = 6;
 const NO_UNION: ([Tag; 2], Tag) = ([Tag::CLEAN; 2], Tag::CLEAN);
 
 impl Unions {
     pub(crate) fn new() -> Unions {
-        Unions { parents: Vec::new(), recent: Box::new([NO_UNION; RECENT_UNIONS]) }
+        let recent = vec![NO_UNION; RECENT_UNIONS].try_into().expect("the length is right");
+        Unions { parents: Vec::new(), recent }
     }
 
     pub(crate) fn reset(&mut self, expected: usize) {
@@ -35,17 +41,6 @@ impl Unions {
         self.unite_distinct(older, newer)
     }
 
-    /// The same, for a union that is unlikely to have been made before.
-    #[inline(always)]
-    pub(crate) fn unite_afresh(&mut self, a: Tag, b: Tag) -> Tag {
-        let (older, newer) = (a.min(b), a.max(b));
-        if older == Tag::CLEAN || older == newer {
-            return newer;
-        }
-        self.parents.push([older, newer]);
-        Tag::union(self.parents.len() - 1)
-    }
-
     /// The union of all four lanes.
     #[inline(always)]
     pub(crate) fn all(&mut self, lanes: Lanes) -> Tag {
@@ -58,6 +53,9 @@ impl Unions {
 
     #[inline]
     fn unite_distinct(&mut self, older: Tag, newer: Tag) -> Tag {
+        if self.is_seen_to_hold(newer, older) {
+            return newer;
+        }
         let hash = (older.0 ^ newer.0.rotate_left(15)).wrapping_mul(0x9E37_79B1);
         let (parents, tag) = &mut self.recent[(hash >> (32 - RECENT_UNIONS.ilog2())) as usize];
         if *parents != [older, newer] {
@@ -65,5 +63,45 @@ impl Unions {
             self.parents.push([older, newer]);
         }
         *tag
+    }
+
+    /// Searches breadth first, among the unions that are newer than `part`. That leaves too many
+    /// if it is a leaf, which is therefore sought only among the parents.
+    #[inline(always)]
+    fn is_seen_to_hold(&self, whole: Tag, part: Tag) -> bool {
+        let Some(index) = whole.as_union() else { return false };
+        if part < Tag::FIRST_UNION {
+            return self.parents[index].contains(&part);
+        }
+        let (mut queue, mut len) = ([whole; 2 * MOST_OPENED + 1], 1);
+        for next in 0..MOST_OPENED {
+            let [older, newer] = self.parents[(queue[next].0 - Tag::FIRST_UNION.0) as usize];
+            if (older == part) | (newer == part) {
+                return true;
+            }
+            for parent in [newer, older] {
+                queue[len] = parent;
+                len += usize::from(parent > part);
+            }
+            if next + 1 == len {
+                break;
+            }
+        }
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_union_that_would_add_nothing_is_not_made() {
+        let mut unions = Unions::new();
+        let first = unions.unite(Tag(10), Tag(11));
+        let last = (20..24).fold(first, |sum, leaf| unions.unite(sum, Tag(leaf)));
+        assert_eq!([first, Tag(23)].map(|part| unions.unite(last, part)), [last; 2]);
+        assert_eq!(unions.unite(Tag(11), Tag(10)), first);
+        assert_eq!(unions.parents.len(), 5);
     }
 }

@@ -128,7 +128,7 @@ impl Speller<'_> {
             // Logging has looked for repeats of these already.
             Node::Union(a, b) if !(a.is_apart() | b.is_apart()) => {
                 let (a, b) = (self.tag(entries, a), self.tag(entries, b));
-                Lowered { base: NO_BASE, shared: self.unions.unite_afresh(a, b) }
+                Lowered { base: NO_BASE, shared: self.unions.unite(a, b) }
             }
             Node::Union(a, b) => {
                 let (a, b) = (self.term(entries, a), self.term(entries, b));

@@ -222,3 +222,6 @@ fn runs(mut bits: u64) -> impl Iterator<Item = std::ops::Range<u32>> {
         Some(start..carried.trailing_zeros())
     })
 }
+
+#[cfg(test)]
+mod tests;
