@@ -11,7 +11,8 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
 use contrail_api::{
-    ApiError, Big, ErrorCode, NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload,
+    ApiError, Big, ErrorCode, NewUpload, QueryState, Rebuild, RecordingList, RunFacts,
+    SavedRecording, Upload,
 };
 use contrail_catalog::{Entry, Error, User};
 use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
@@ -125,7 +126,16 @@ async fn delete_recording(
     Path(id): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let user = user(caller);
-    node.storage.catalog.delete(parse("recording ID", &id)?, &user).await.map_err(refusal)?;
+    let recording = parse("recording ID", &id)?;
+    let mut outcome = node.storage.catalog.delete(recording, &user).await;
+    // The caller may have read that query's answer to its end while it was still being stored.
+    if let Err(contrail_catalog::Error::InUse { query, .. }) = &outcome
+        && let Ok(query) = query.parse()
+        && node.queries.status(query).await.is_ok_and(|status| status.state != QueryState::Running)
+    {
+        outcome = node.storage.catalog.delete(recording, &user).await;
+    }
+    outcome.map_err(refusal)?;
     tracing::info!(recording = id, user = user.name, "deleted a recording");
     Ok(StatusCode::NO_CONTENT)
 }

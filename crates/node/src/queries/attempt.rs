@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use contrail_answers::{Answer, Reader};
+use contrail_answers::{Answer, INLINE_BYTES_MAX, Reader};
 use contrail_api::{AnswerSummary, ApiError, Note, Progress, Warmth};
 use contrail_etcd::Lease;
 use contrail_peers::Piece;
@@ -14,8 +14,9 @@ use crate::stored::unavailable;
 
 /// Progress goes out this often, which also tells a relaying node that we are alive.
 pub(super) const HEARTBEAT: Duration = Duration::from_millis(100);
-/// A reader that has all the text waits this long for the query to be marked done. Then it asks
-/// for the answer to be vouched for, so that a stalled store does not hold back the end marker.
+/// A reader that has all of a small answer waits this long for the query to be marked done, which
+/// spares etcd a write. Then it asks for the answer to be vouched for. With an answer that goes to
+/// the store it asks at once, since one write to etcd is quicker than the store's and then another.
 const SAVING_GRACE: Duration = Duration::from_millis(25);
 const VOUCHING_LIMIT: Duration = Duration::from_millis(500);
 
@@ -207,7 +208,9 @@ impl Feed {
         let impatient_since = match self.impatient_since {
             Some(since) => since,
             None => {
-                if let Ok(phase) = timeout(SAVING_GRACE, attempt.phase_that(is_certain)).await {
+                let is_small = attempt.answer.bytes() <= INLINE_BYTES_MAX as u64;
+                let grace = if is_small { SAVING_GRACE } else { Duration::ZERO };
+                if let Ok(phase) = timeout(grace, attempt.phase_that(is_certain)).await {
                     return last_note(phase);
                 }
                 attempt.impatience.notify_one();
