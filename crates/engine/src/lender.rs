@@ -151,12 +151,12 @@ impl<Bench> Lender<Bench> {
 }
 
 impl<Bench> Loan<'_, Bench> {
-    /// Waits for as long as the replay, which stands at `now`, has no core or no loan. One that has
-    /// only to seal goes on.
-    pub(crate) fn await_turn(&self, now: InstructionCount) -> Result<(), Mishap> {
+    /// Waits for as long as the replay has no core or no loan. One that is in its last stride goes
+    /// on, since another may be waiting for it to seal.
+    pub(crate) fn await_turn(&self) -> Result<(), Mishap> {
         let (lender, Entry { bytes, control, is_set_aside }) = (self.lender, &*self.entry);
         while !control.is_abandoned() {
-            let may_go_on = !control.is_suspended() || control.ends_at(now);
+            let may_go_on = !control.is_suspended() || control.is_all_claimed();
             if may_go_on && !is_set_aside.load(Relaxed) {
                 return Ok(());
             }
@@ -235,7 +235,7 @@ mod tests {
         let urgent = lender.lend(BUDGET, &self::control()).unwrap();
         control.resume();
         thread::scope(|scope| {
-            let resumed = scope.spawn(|| loan.await_turn(REACHED));
+            let resumed = scope.spawn(|| loan.await_turn());
             thread::sleep(5 * LOOK_EVERY);
             assert!(!resumed.is_finished());
             drop(urgent);
@@ -250,19 +250,21 @@ mod tests {
         let (loan, control) = suspended(&lender);
         lender.lend(BUDGET, &self::control()).unwrap().0.repay(());
         control.resume();
-        loan.await_turn(REACHED).unwrap();
+        loan.await_turn().unwrap();
         assert!(!lender.has_surplus());
         *lock(&slack) = Slack::Little;
         assert!(lender.has_surplus());
     }
 
     #[test]
-    fn without_slack_it_seals_what_it_has_first() {
+    fn without_slack_it_seals_what_it_has_claimed_first() {
         let (lender, _) = lender(Slack::Little);
         let (loan, control) = suspended(&lender);
+        // A stride may end before its stop.
+        assert!(!control.ends_at(InstructionCount(REACHED.0 - 1)));
         thread::scope(|scope| {
             let urgent = scope.spawn(|| lender.lend(BUDGET, &self::control()).unwrap().1);
-            loan.await_turn(REACHED).unwrap();
+            loan.await_turn().unwrap();
             assert_eq!((control.span().end, urgent.is_finished()), (REACHED, false));
             loan.repay(());
             assert_eq!(urgent.join().unwrap(), Some(()));
@@ -275,7 +277,7 @@ mod tests {
         let (loan, _) = suspended(&lender);
         let _urgent = lender.lend(BUDGET, &control()).unwrap();
         *lock(&slack) = Slack::None;
-        assert!(matches!(loan.await_turn(REACHED), Err(Mishap::Abandoned)));
+        assert!(matches!(loan.await_turn(), Err(Mishap::Abandoned)));
         loan.repay(());
         assert!(lock(&lender.book).idle.is_empty());
     }

@@ -192,7 +192,7 @@ fn next_stop(
     loan: &Loan<'_, Bench>,
 ) -> Result<InstructionCount, Mishap> {
     let now = replay.machine().cpu.instructions;
-    loan.await_turn(now)?;
+    loan.await_turn()?;
     Ok(build.control.claim(now, InstructionCount(now.0 + Logger::STRIDE)))
 }
 

@@ -80,6 +80,12 @@ impl BuildControl {
         now == course.span.end
     }
 
+    /// Whether it has been let run to its end. It may have stopped short, but cannot be cut there.
+    pub fn is_all_claimed(&self) -> bool {
+        let course = self.lock();
+        course.claimed == course.span.end
+    }
+
     pub(crate) fn course(&self) -> Course {
         *self.lock()
     }
