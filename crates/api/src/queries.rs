@@ -73,7 +73,7 @@ pub struct Progress {
     pub warmth: Warmth,
     /// CPU time on all workers together.
     pub core_seconds: f64,
-    /// A guess from the rate of replay so far.
+    /// A guess at when the replay will end, from its rate so far and from its slowest epoch.
     pub seconds_left: Option<f64>,
 }
 

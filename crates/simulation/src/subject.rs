@@ -71,11 +71,7 @@ impl Subject {
     }
 
     /// With evenly spaced checkpoints, and calls near enough to both ends to make a query span it.
-    pub(crate) fn with_checkpoints(
-        random: &mut StdRng,
-        instructions: u64,
-        count: u64,
-    ) -> Rc<Subject> {
+    pub fn with_checkpoints(random: &mut StdRng, instructions: u64, count: u64) -> Rc<Subject> {
         let is_spanned = |subject: &Rc<Subject>| {
             let span = subject.whole_question(Policy::Copy, Strategy::Backward).job.span();
             span.len() > subject.instructions().max(instructions) / 100 * 97

@@ -260,6 +260,26 @@ fn a_reader_that_is_slower_than_every_time_limit_moves_no_work() {
 }
 
 #[test]
+fn an_onlooker_can_tell_stolen_work_from_retried() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 2);
+        cluster.pace.replay = Duration::from_secs(60);
+        let question = question(&Subject::with_checkpoints(&mut cluster.random, 1000, 50), seed);
+        let is_crash = seed % 2 == 0;
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.strike(if is_crash { Fault::Crash(nodes[2]) } else { Fault::Slow(nodes[2], 10) });
+        let moves = |cluster: &Cluster| {
+            let epochs = cluster.epochs(nodes[0], query).into_iter();
+            epochs.fold((0, 0), |sum, epoch| (sum.0 + epoch.retries, sum.1 + epoch.thefts))
+        };
+        assert!(cluster.run_until(DEADLINE, |cluster| moves(cluster) != (0, 0)));
+        let (retries, thefts) = moves(&cluster);
+        assert_eq!((retries > 0, thefts > 0), (is_crash, !is_crash));
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
 fn a_cancelled_query_frees_every_core_within_a_second() {
     check(12, |seed| {
         let (mut cluster, nodes) = cluster(seed, 4, 2);

@@ -135,7 +135,8 @@ impl Attempt {
             answer_bytes: self.answer.bytes().into(),
             warmth,
             core_seconds: engine.cpu.as_secs_f64(),
-            seconds_left: (rate > 0.0 && done < total).then(|| (total - done) / rate),
+            seconds_left: (rate > 0.0 && done < total)
+                .then(|| engine.replay_left.as_secs_f64().max((total - done) / rate)),
         }
     }
 

@@ -64,6 +64,8 @@ pub struct Progress {
     pub backward: Option<usize>,
     pub forward: Option<usize>,
     pub workers: usize,
+    /// Until the slowest replay ends, as its worker reckons from that replay's own pace.
+    pub replay_left: Duration,
     /// As far as the workers have reported it.
     pub cpu: Duration,
 }

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
-use contrail_pipeline::{Admission, Answer, Failure, Fence, NodeId, Owner, Progress, QueryId};
+use contrail_pipeline::{
+    Admission, Answer, EpochView, Failure, Fence, NodeId, Owner, Progress, QueryId,
+};
 use contrail_query::Row;
 use rand::seq::IndexedRandom;
 
@@ -90,6 +92,11 @@ impl Cluster {
     /// `None` unless it has been answered.
     pub fn wait(&self, query: QueryId) -> Option<Duration> {
         self.clients[query.0 as usize].wait
+    }
+
+    /// What the web page would show, on asking this node.
+    pub fn epochs(&self, node: NodeId, query: QueryId) -> Vec<EpochView> {
+        self.nodes[&node].peer.epochs(query)
     }
 
     /// As its rightful coordinator sees it, while that lives.

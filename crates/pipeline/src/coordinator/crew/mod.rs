@@ -320,6 +320,8 @@ impl Crew {
             backward: crossed(false),
             forward: crossed(true),
             workers: self.cpu.len(),
+            replay_left: crate::TICK
+                * self.workers.values().map(Link::ticks_left).max().unwrap_or(0),
             cpu: self.cpu.values().fold(Duration::ZERO, |sum, &cpu| sum.saturating_add(cpu)),
         }
     }

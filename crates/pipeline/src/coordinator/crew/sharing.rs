@@ -231,7 +231,7 @@ impl Crew {
 }
 
 impl Link {
-    fn ticks_left(&self) -> u32 {
+    pub(super) fn ticks_left(&self) -> u32 {
         self.outlook.ticks_left.first().copied().unwrap_or(0)
     }
 }
