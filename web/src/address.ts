@@ -39,7 +39,8 @@ export function adjust(changes: Settings) {
 function takeToken() {
   const { token } = currentAddress().settings;
   if (token) {
-    setToken(token);
+    // Nodes speak only HTTPS. There, a stranger's link must not be able to replace the user's token.
+    if (location.protocol === "http:") setToken(token);
     adjust({ token: undefined });
   }
 }

@@ -14,7 +14,11 @@ export const counted = (count: Count, noun: string, plural = `${noun}s`) =>
   `${digits(count)} ${Number(count) === 1 ? noun : plural}`;
 
 export const rough = (count: Count) =>
-  Number(count).toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+  Number(count).toLocaleString("en-US", {
+    notation: "compact",
+    compactDisplay: "long",
+    maximumSignificantDigits: 3,
+  });
 
 export const span = (first: Count, last: Count) =>
   first === last ? `${first}` : `${first}–${last}`;
@@ -56,10 +60,8 @@ export function readTime(text: string, near: Time): bigint | undefined {
   return milliseconds >= 0 ? BigInt(milliseconds) * MILLISECOND : undefined;
 }
 
-export function channelLabel(first: number, last = first): string {
-  if (first === CLOCK_CHANNEL) return "clock";
-  return first === RANDOM_CHANNEL && first === last ? "random" : span(first, last);
-}
+export const channelLabel = (channel: number) =>
+  ({ [CLOCK_CHANNEL]: "clock", [RANDOM_CHANNEL]: "random" })[channel] ?? channel;
 
 export function channelName(first: number, last = first): string {
   if (first === CLOCK_CHANNEL) return "the clock";

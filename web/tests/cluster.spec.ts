@@ -31,12 +31,12 @@ test("a wrong reply leads to its cause, and a colleague sees the same", async ({
   await page.getByRole("link", { name: "morning" }).click();
 
   await test.step("search", async () => {
-    await search(page, { text: "via 1 2 3 4\\n", channel: "100", from: "11:00" });
-    await expect(region(page, "Events")).toContainText("1 event in all");
+    await search(page, { text: "ROUTE", channel: "100" });
+    await expect(region(page, "Events")).toContainText(/\d+ events in all/);
     await region(page, "Events").getByText("ROUTE seconds=36455").click();
     await byte(region(page, "Event"), 16).click();
     await expectSpelled(region(page, "Event"), "selected", "36455");
-    await photograph(page, "search");
+    await photograph(page, "search", 570);
   });
 
   const [inputs, outputs] = [region(page, "inputs"), region(page, "outputs")];
@@ -59,7 +59,7 @@ test("a wrong reply leads to its cause, and a colleague sees the same", async ({
     await expect(steps.first()).toContainText("read the input");
     await expect(steps.last()).toContainText("sent the output");
     await expect(region(page, "Path")).toContainText(/lay for 4 h/);
-    await photograph(page, "answer");
+    await photograph(page, "answer", 650);
   });
 
   await test.step("the link works on another node, where there is no token yet", async () => {
@@ -86,7 +86,6 @@ test("a wrong reply leads to its cause, and a colleague sees the same", async ({
     await page.keyboard.press("3");
     await expect(region(page, "Nodes").getByText(/\d of 2/)).toHaveCount(3);
     await expect(region(page, "Queries")).toContainText(/Where did bytes 14–18.*marta.*done/);
-    await photograph(page, "cluster");
   });
 });
 
@@ -122,6 +121,13 @@ test("three million results stream, page and narrow", async ({ page, cluster, ec
       }
       await expect(progress).toContainText(/[1-9]\d* reused/);
       await expect(outputs).toContainText("parcel P0 ");
+      for (const url of cluster.urls) {
+        const headers = { authorization: `Bearer ${cluster.token}` };
+        const reply = await page.request.get(`${url}/v1${page.url().split("#")[1]}/epochs`, {
+          headers,
+        });
+        expect((await reply.json()).epochs).not.toEqual([]);
+      }
       await button(page, "Cancel").click();
       await expect(page.getByRole("alert")).toContainText("cancelled by marta");
     } finally {

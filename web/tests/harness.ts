@@ -151,7 +151,10 @@ export async function drag(element: Locator, from: number, to: number) {
 }
 
 /** With SCREENSHOTS set to a folder, the tests leave the documents' pictures there. */
-export async function photograph(page: Page, name: string) {
-  const folder = process.env.SCREENSHOTS;
-  if (folder) await page.screenshot({ path: join(folder, `${name}.png`), animations: "disabled" });
+export async function photograph(page: Page, name: string, height: number) {
+  const [folder, size] = [process.env.SCREENSHOTS, page.viewportSize()];
+  if (!folder || !size) return;
+  await page.setViewportSize({ ...size, height });
+  await page.screenshot({ path: join(folder, `${name}.png`), animations: "disabled" });
+  await page.setViewportSize(size);
 }

@@ -61,6 +61,17 @@ test("an empty answer points to the policy that finds the flow", async ({ page }
   await expectSpelled(region(page, "inputs"), "marked", "looked up");
 });
 
+test("a click on a byte turns the inputs to its sources", async ({ page }) => {
+  await button(page, "What did the inputs touch?").click();
+  await button(page, "byte").click();
+  await expect(page.getByText(/3,000,\d+ rows/)).toBeVisible();
+  await page.goto(`${page.url()}?source=900000`);
+  await expect(region(page, "inputs")).toContainText("draw on no input from that time on");
+  await byte(region(page, "output 9"), 7).click();
+  await page.mouse.move(0, 0);
+  await expectSpelled(region(page, "inputs"), "lit", "P7");
+});
+
 test("a refused query is sent again under the same key, and a bad one is explained", async ({
   page,
 }) => {
@@ -101,4 +112,19 @@ test("only its own page gets in", async ({ uiLink, request }) => {
   const policy = (await request.get(origin)).headers()["content-security-policy"];
   expect(policy).toContain("default-src 'none'");
   expect(policy).not.toContain("unsafe");
+});
+
+test("the views refuse what makes no sense, and say why", async ({ uiLink, request }) => {
+  const [recording, token] = uiLink.replace("/#/", "/v1/").split("?token=");
+  for (const [path, reason] of Object.entries({
+    "events?contains=zz": "in hex",
+    "events?first_channel=9&last_channel=7": "the first channel, 9, is after the last, 7",
+    "timeline?from=2&to=1": "the first time, 2, is after the last, 1",
+    "events/input/18446744073709551615": "there is no input 18446744073709551615",
+  })) {
+    const reply = await request.get(`${recording}/${path}`, {
+      headers: { authorization: `Bearer ${token}` },
+    });
+    expect((await reply.json()).message).toContain(reason);
+  }
 });

@@ -24,5 +24,5 @@ pub use spec::Spec;
 pub use tokens::{IssuedToken, NewToken, Token, TokenList};
 pub use views::{
     AnswerPage, AnswerPageRequest, Cell, EventPage, EventSearch, EventSide, Excerpt,
-    ExcerptRequest, Lane, Panel, Picture, Stretch, Tie, Timeline, TimelineRequest,
+    ExcerptRequest, Lane, Panel, Picture, PictureRequest, Stretch, Tie, Timeline, TimelineRequest,
 };

@@ -121,6 +121,8 @@ pub struct Tie {
     pub sources: Vec<Stretch>,
     /// How many bytes, or events, the whole set has.
     pub size: Big,
+    /// The least of that set.
+    pub first_source: Big,
 }
 
 /// An excerpt's place in its list, and the first and the last offset of some bytes in its event.
@@ -129,6 +131,14 @@ pub struct Stretch {
     pub excerpt: u32,
     pub first: u32,
     pub last: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct PictureRequest {
+    /// The previous picture's `next_sink`.
+    pub first_sink: Option<Big>,
 }
 
 /// The events that take part in an answer, by time and channel.
@@ -140,8 +150,10 @@ pub struct Picture {
     pub columns: u32,
     pub inputs: Panel,
     pub outputs: Panel,
-    /// The answer is unfinished or very large, and only its beginning is shown.
-    pub partial: bool,
+    /// Where the rest begins, if the answer is unfinished or too large to draw at once.
+    pub next_sink: Option<Big>,
+    /// Looking up the events took too long, so the later ones are missing.
+    pub cut_short: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

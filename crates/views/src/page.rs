@@ -197,9 +197,10 @@ fn ties(groups: &[Group], outputs: &Listing, inputs: &Listing) -> Option<Vec<Tie
     for group in groups {
         let sources = inputs.stretches(&group.sources);
         let size = Big(group.sources.iter().map(|run| run.last - run.first + 1).sum());
+        let first_source = Big(group.sources[0].first);
         for sink in outputs.stretches(&group.sinks) {
             room = room.checked_sub(1 + sources.len())?;
-            ties.push(Tie { sink, sources: sources.clone(), size });
+            ties.push(Tie { sink, sources: sources.clone(), size, first_source });
         }
     }
     Some(ties)

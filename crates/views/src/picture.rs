@@ -51,7 +51,8 @@ impl PictureReader {
         let last = time_of(Side::Outputs, sinks.last().map(|run| run.last))?.max(first);
         let columns = Columns { times: Range { first, last }, count: COLUMNS };
 
-        let mut partial = stop != Stop::End;
+        let next_sink = sinks.last().filter(|_| stop != Stop::End).map(|run| Big(run.last + 1));
+        let mut cut_short = false;
         let mut panel = |side, runs: &[Range]| {
             let (mut tally, started_at) = (Tally::default(), Instant::now());
             for event in recording.events_among(side, grain, runs) {
@@ -64,7 +65,7 @@ impl PictureReader {
                 if tally.events.is_multiple_of(EVENTS_PER_CLOCK_READING)
                     && started_at.elapsed() > COUNTING_TIME_MAX
                 {
-                    partial = true;
+                    cut_short = true;
                     break;
                 }
             }
@@ -72,7 +73,7 @@ impl PictureReader {
         };
         let (inputs, outputs) = (panel(Side::Inputs, &sources)?, panel(Side::Outputs, &sinks)?);
         let (from, to, columns) = (Big(first), Big(last), COLUMNS as u32);
-        Ok(Picture { from, to, columns, inputs, outputs, partial })
+        Ok(Picture { from, to, columns, inputs, outputs, next_sink, cut_short })
     }
 }
 
@@ -147,7 +148,7 @@ mod tests {
         let stop = feed(&mut reader, &rows);
         let picture = reader.finish(&recording, Grain::Byte, stop).unwrap();
 
-        assert_eq!((picture.from, picture.to, picture.partial), (Big(1), Big(359), false));
+        assert_eq!((picture.from, picture.to, picture.next_sink), (Big(1), Big(359), None));
         let cells = vec![Cell { column: 179, events: Big(1), first: Big(718) }];
         assert_eq!(picture.outputs.lanes, [Lane { first_channel: 119, last_channel: 119, cells }]);
         let sum = |lane: &Lane| lane.cells.iter().map(|cell| cell.events.0).sum::<u64>();

@@ -140,8 +140,8 @@ mod tests {
         let recording = echo((0..count).map(|index| (index % 3, text_of(index))));
         for (text, times, channels) in [
             ("", Range { first: 262_000, last: 262_400 }, Range::ALL),
-            ("777>", Range::ALL, Range::ALL),
-            ("777>", Range::ALL, Range::only(1)),
+            ("7777>", Range::ALL, Range::ALL),
+            ("7777>", Range::ALL, Range::only(1)),
             ("<599999", Range::ALL, Range::ALL),
         ] {
             let fits = |&index: &u32| {

@@ -21,7 +21,16 @@ import { Awaiting, Working } from "../parts/Notice";
 import { counted } from "../words";
 import { Column } from "./Column";
 import { Path } from "./Path";
-import { excerptsOf, opposite, type Page, pairThrough, type Spot, tiedTo, tiesAt } from "./ties";
+import {
+  excerptsOf,
+  opposite,
+  type Page,
+  pairThrough,
+  type Spot,
+  sourceElsewhere,
+  tiedTo,
+  tiesAt,
+} from "./ties";
 
 const SIDES = ["input", "output"] as const;
 const POLL_MILLISECONDS = 400;
@@ -66,8 +75,12 @@ function useControls(status: QueryStatus, page: Page) {
     point,
     selected,
     isSelected,
-    select: (spot: Spot) =>
-      adjust({ event: keyOf(excerptAt(spot)), bytes: spot.offsets.join("-") }),
+    select(spot: Spot) {
+      // Until the pointer moves on, all of the selection's ties are lit, and not just one byte's.
+      point(undefined);
+      const source = sourceElsewhere(page, spot) ?? settings.source;
+      adjust({ event: keyOf(excerptAt(spot)), bytes: spot.offsets.join("-"), source });
+    },
     /** Asks about the selection if it is in this card, and otherwise about all that is marked there. */
     followUp(card: Spot) {
       const event = excerptAt(card);
@@ -154,6 +167,8 @@ function tell(page: Page, spot: Spot, lit: Map<number, Offsets[]>, grain: string
   const here = grain === "byte" ? `${counted(bytes, "byte")} of ${events}` : events;
   const most = Math.max(0, ...tiesAt(page, spot).map((tie) => Number(tie.size)));
   const isMore = spot.side === "output" && most > (grain === "byte" ? bytes : lit.size);
-  const elsewhere = isMore ? `, and to ${counted(most, grain)} or more in all` : "";
-  return `${subject}: tied to ${lit.size ? here : "nothing"} on this page${elsewhere}.`;
+  const inAll = `at least ${counted(most, grain)}`;
+  if (!lit.size && isMore)
+    return `${subject}: tied to ${inAll} on other pages. Click to turn to them.`;
+  return `${subject}: tied to ${lit.size ? here : "nothing"} on this page${isMore ? `, and to ${inAll} in all` : ""}.`;
 }

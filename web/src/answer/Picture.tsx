@@ -1,36 +1,40 @@
 // The whole answer over time and channel. A click goes to those events, and a drag asks about them alone.
 
 import { useQuery } from "@tanstack/react-query";
-import { amended, go } from "../address";
+import { amended, go, useAddress, whole } from "../address";
 import { api, body, type QueryStatus, type Schemas, type Side } from "../api/client";
 import { questionOf, selectorOf, type Term, UNBOUNDED } from "../api/question";
 import { useAsk } from "../parts/Asking";
 import { Awaiting } from "../parts/Notice";
 import { percent, TimeAxis, timeAt, timesOf, useBrush } from "../parts/time";
-import { channelLabel, counted, moment } from "../words";
+import { channelName, counted, moment } from "../words";
 
 type Drawing = Schemas["Picture"];
 type Lane = Schemas["Lane"];
 
 export function Picture({ status }: { status: QueryStatus }) {
-  const { id } = status;
+  const drawn = whole(useAddress().settings.drawn);
+  const params = { path: { id: status.id }, query: { first_sink: drawn } };
   const request = useQuery({
-    queryKey: ["picture", id],
-    queryFn: ({ signal }) =>
-      body(api.GET("/v1/queries/{id}/picture", { params: { path: { id } }, signal })),
+    queryKey: ["picture", params],
+    queryFn: ({ signal }) => body(api.GET("/v1/queries/{id}/picture", { params, signal })),
   });
   const picture = request.data;
-  if (!picture) return <Awaiting request={request} doing="Drawing the whole answer" />;
-  const least = picture.partial ? "at least " : "";
+  if (!picture) return <Awaiting request={request} doing="Drawing the answer" />;
+  const { next_sink: next, cut_short: isCutShort } = picture;
+  const least = isCutShort ? "at least " : "";
+  const drawFrom = (sink: string) => amended({ drawn: sink, sink, source: "" });
   return (
     <section className="panel chart" aria-label="Picture">
       <div className="legend">
         <span className="key input">{least + counted(picture.inputs.events, "input")}</span>
         <span className="key output">{least + counted(picture.outputs.events, "output")}</span>
-        {picture.partial && <strong>Only the start of this very large answer is drawn.</strong>}
-        <span className="dim">
+        <span className="dim grows">
           Click to go there. Drag along a lane to ask about that part alone.
         </span>
+        {(drawn || next) && <strong>This is one part of a very large answer.</strong>}
+        {drawn && <a href={drawFrom("")}>First part</a>}
+        {next && <a href={drawFrom(next)}>Next part</a>}
       </div>
       <div className="lanes">
         {(["input", "output"] as const).flatMap((side) =>
@@ -87,7 +91,7 @@ function LaneRow({ status, picture, side, lane }: LaneProps) {
   const peak = Math.max(...counts);
   return (
     <>
-      <span className="dim number">{channelLabel(lane.first_channel, lane.last_channel)}</span>
+      <span className="dim number">{channelName(lane.first_channel, lane.last_channel)}</span>
       <div className={`plot lane ${side}`} {...handlers}>
         <svg viewBox={`0 0 ${picture.columns} 1`} preserveAspectRatio="none" aria-hidden="true">
           {lane.cells.map(({ column, events }) => (

@@ -2,6 +2,7 @@
 
 import { useQuery } from "@tanstack/react-query";
 import { api, body, type QueryStatus, type Schemas } from "../api/client";
+import { secondsTaken } from "../lists/QueryTable";
 import { counted, digits, duration, rough } from "../words";
 
 type Epoch = Schemas["EpochProgress"];
@@ -24,9 +25,8 @@ export function Running({ status, onCancel }: { status: QueryStatus; onCancel: (
       <div className="legend">
         <strong>{stage(progress)}</strong>
         <span className="dim grows">
-          {progress &&
-            `${counted(progress.workers, "node")} · ${rough(Math.round(progress.core_seconds))} core-seconds · `}
-          coordinated by {status.coordinator}
+          {!!progress?.workers && `${counted(progress.workers, "node")} · `}
+          {duration(secondsTaken(status))} so far · coordinated by {status.coordinator}
         </span>
         <span className="key reused">{count((epoch) => epoch.reused)} reused</span>
         <span className="key stolen">{count((epoch) => epoch.thefts)} stolen</span>
@@ -74,7 +74,8 @@ function stage(progress?: Progress | null): string {
   const done = Math.floor(
     (100 * Number(progress.instructions_done)) / Number(progress.instructions),
   );
-  const left = progress.seconds_left && duration(Math.max(1, progress.seconds_left));
+  const left =
+    progress.seconds_left && duration(Math.ceil(progress.seconds_left)).replace(".0", "");
   return `Replayed ${done}%${left ? `, about ${left} left` : ""}`;
 }
 

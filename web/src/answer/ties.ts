@@ -51,11 +51,18 @@ export function pairThrough(
     const { position } = excerptsOf(page, side)[stretch.excerpt] as Excerpt;
     return BigInt(position) + BigInt(Math.max(stretch.first, own[0]?.offsets[0] ?? 0));
   };
-  for (const { sink, sources } of page.ties) {
+  const needsInput = spots.some((spot) => spot.side === "input");
+  for (const { sink, sources, first_source } of page.ties) {
     const output = end("output", sink);
     if (output === undefined) continue;
     const input = sources.map((source) => end("input", source)).find((one) => one !== undefined);
-    if (input !== undefined) return [input, output];
+    if (input !== undefined || !needsInput) return [input ?? BigInt(first_source), output];
   }
   return undefined;
+}
+
+/** Where the inputs must turn to, if these bytes of an output have sources but none on this page. */
+export function sourceElsewhere(page: Page, spot: Spot): string | undefined {
+  const ties = tiesAt(page, spot);
+  return ties.some((tie) => tie.sources.length) ? undefined : ties[0]?.first_source;
 }

@@ -27,7 +27,7 @@ export function aboutBytes(event: Excerpt, ranges: number[][], policy: Policy): 
   const terms = ranges.map(
     ([first, last]): Term => ({
       events: [event.number, event.number],
-      bytes: [String(first), String(last)],
+      bytes: first === 0 && last === event.length - 1 ? undefined : [`${first}`, `${last}`],
     }),
   );
   return { ...EVERYTHING, [selectorOf(event.side)]: terms, policy };

@@ -1,8 +1,7 @@
 // An event's bytes as text or hex. A click selects a word, a second click its byte, and a drag any run.
 
-import { memo, type PointerEvent, type ReactNode, useState } from "react";
+import { memo, type PointerEvent, useState } from "react";
 import type { Excerpt } from "../api/client";
-import { counted } from "../words";
 import {
   bytesOf,
   glyphOf,
@@ -15,7 +14,10 @@ import {
   wordsOf,
 } from "./selection";
 
+const NEWLINE = 10;
 const HEX_LINE_BYTES = 16;
+/** With more lines than this, those without marks are left out. */
+const UNFOLDED_LINES_MAX = 8;
 
 type Look = { excerpt: Excerpt; isHex: boolean; selection?: Offsets; lit?: Offsets[] };
 type Props = Look & {
@@ -57,11 +59,9 @@ export function Bytes({ onSelect, onPoint, ...look }: Props) {
       onPointerUp={release}
       onPointerLeave={leave}
     >
-      {first > 0 && <div className="omitted">{counted(first, "byte")} before</div>}
+      {first > 0 && <div className="fold" />}
       <Cells {...look} selection={dragged ?? selection} />
-      {last + 1 < excerpt.length && (
-        <div className="omitted">{counted(excerpt.length - last - 1, "byte")} after</div>
-      )}
+      {last + 1 < excerpt.length && <div className="fold" />}
     </div>
   );
 }
@@ -92,29 +92,44 @@ const Cells = memo(({ excerpt, isHex, selection, lit = [] }: Look) => {
       for (let at = Math.max(first - excerpt.offset, 0); at < end; at++) classes[at] += ` ${name}`;
     }
   }
-  const cells = (start: number, end: number, glyph: (byte: number) => ReactNode) =>
-    bytes.slice(start, end).map((byte, index) => {
-      const offset = excerpt.offset + start + index;
+  const cells = ([first, last]: Offsets, glyph: (byte: number) => string) =>
+    bytes.slice(first, last + 1).map((byte, index) => {
+      const offset = excerpt.offset + first + index;
       return (
-        <span key={offset} data-offset={offset} className={classes[start + index] || undefined}>
+        <span key={offset} data-offset={offset} className={classes[first + index] || undefined}>
           {glyph(byte)}
         </span>
       );
     });
-  if (!isHex) {
-    const glyph = (byte: number) => glyphOf(byte) + (byte === 10 ? "\n" : "");
-    return <div className="text">{cells(0, bytes.length, glyph)}</div>;
-  }
-  const lines = [];
-  for (let start = 0; start < bytes.length; start += HEX_LINE_BYTES) {
-    const end = start + HEX_LINE_BYTES;
-    lines.push(
-      <div key={start} className="hex">
-        <i>{excerpt.offset + start}</i>
-        <div className="digits">{cells(start, end, hexOf)}</div>
-        <div>{cells(start, end, (byte) => (isPrintable(byte) ? glyphOf(byte) : "."))}</div>
-      </div>,
+  const lines = linesOf(bytes, isHex);
+  const isFolded = lines.length > UNFOLDED_LINES_MAX && excerpt.marked.length > 0;
+  const isKept = lines.map(
+    ([first, last]) =>
+      !isFolded || classes.slice(first, last + 1).some((name) => /marked|selected/.test(name)),
+  );
+  return lines.map((line, index) => {
+    const key = line[0];
+    if (!isKept[index]) return isKept[index - 1] !== false && <div key={key} className="fold" />;
+    if (!isHex)
+      return (
+        <div key={key} className="text">
+          {cells(line, glyphOf)}
+        </div>
+      );
+    return (
+      <div key={key} className="hex">
+        <i>{excerpt.offset + key}</i>
+        <div className="digits">{cells(line, hexOf)}</div>
+        <div>{cells(line, (byte) => (isPrintable(byte) ? glyphOf(byte) : "."))}</div>
+      </div>
     );
-  }
-  return lines;
+  });
 }, isSameLook);
+
+/** Each line's first and last place in `bytes`. */
+function linesOf(bytes: number[], isHex: boolean): Offsets[] {
+  const endsLine = (at: number) =>
+    isHex ? (at + 1) % HEX_LINE_BYTES === 0 : bytes[at] === NEWLINE;
+  const ends = [...bytes.keys()].filter((at) => endsLine(at) || at === bytes.length - 1);
+  return ends.map((last, index) => [(ends[index - 1] ?? -1) + 1, last]);
+}

@@ -5,8 +5,9 @@ import { Awaiting } from "../parts/Notice";
 import { digits, size } from "../words";
 import { QueryTable } from "./QueryTable";
 
-/** The list of all nodes is long and seldom changes. Their load comes a page at a time. */
-const [LIST_MILLISECONDS, LOAD_MILLISECONDS] = [10_000, 2000];
+/** Each look reads the whole list of nodes from etcd, so a large cluster is looked at less often. */
+const pollMilliseconds = (cluster?: Schemas["ClusterView"]) =>
+  Math.max(2000, 10 * (cluster?.nodes.length ?? 0));
 
 export function ClusterView() {
   const { node: after } = useAddress().settings;
@@ -14,14 +15,14 @@ export function ClusterView() {
     queryKey: ["cluster"],
     queryFn: ({ signal }) => body(api.GET("/v1/cluster", { signal })),
     staleTime: 0,
-    refetchInterval: LIST_MILLISECONDS,
+    refetchInterval: ({ state }) => pollMilliseconds(state.data),
   });
   const load = useQuery({
     queryKey: ["load", after],
     queryFn: ({ signal }) =>
       body(api.GET("/v1/cluster/load", { params: { query: { after } }, signal })),
     staleTime: 0,
-    refetchInterval: LOAD_MILLISECONDS,
+    refetchInterval: pollMilliseconds(cluster.data),
     placeholderData: keepPreviousData,
   });
   return (

@@ -19,6 +19,8 @@ export const fractionOf = ({ from, to }: Times, time: bigint) =>
 export const percent = (fraction: number) => `${100 * fraction}%`;
 
 const TICKS_MAX = 12n;
+/** Further to the right, a label would be cut off. */
+const LAST_TICK = 0.97;
 const [SECOND, MINUTE, HOUR, DAY] = [1000, 60_000, 3_600_000, 86_400_000];
 const STEPS = [
   ...[1, 2, 5, 10, 20, 50, 100, 200, 500],
@@ -33,7 +35,11 @@ export function TimeAxis({ times }: { times: Times }) {
   const precision =
     milliseconds < SECOND ? "milliseconds" : milliseconds < MINUTE ? "seconds" : "minutes";
   const ticks = [];
-  for (let tick = ((times.from + step - 1n) / step) * step; tick <= times.to; tick += step) {
+  for (
+    let tick = ((times.from + step - 1n) / step) * step;
+    tick <= timeAt(times, LAST_TICK);
+    tick += step
+  ) {
     ticks.push(tick);
   }
   return (

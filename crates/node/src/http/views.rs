@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use contrail_api::{
     AnswerPage, AnswerPageRequest, ApiError, Big, ErrorCode, EventPage, EventSearch, EventSide,
-    Excerpt, ExcerptRequest, Note, Picture, QueryState, Timeline, TimelineRequest,
+    Excerpt, ExcerptRequest, Note, Picture, PictureRequest, QueryState, Timeline, TimelineRequest,
 };
 use contrail_machine::EventNumber;
 use contrail_peers::Piece;
@@ -118,8 +118,7 @@ async fn answer_page(
     Path(id): Path<String>,
     Parameters(request): Parameters<AnswerPageRequest>,
 ) -> Result<Json<AnswerPage>, ApiError> {
-    let after = request.first_sink.and_then(|first| first.0.checked_sub(1));
-    let mut reading = Reading::start(&*service, &id, after).await?;
+    let mut reading = Reading::start(&*service, &id, request.first_sink).await?;
     make(move || {
         let mut reader = PageReader::new(reading.grain);
         let stop = reading.feed(&mut reader)?;
@@ -130,13 +129,15 @@ async fn answer_page(
 }
 
 /// Counts the events of an answer by time and channel.
-#[utoipa::path(get, path = "/v1/queries/{id}/picture", tag = "views", params(("id" = String, Path)),
+#[utoipa::path(get, path = "/v1/queries/{id}/picture", tag = "views",
+    params(("id" = String, Path), PictureRequest),
     responses((status = OK, body = Picture), (status = "default", body = ApiError)))]
 async fn answer_picture(
     State(service): Shared,
     Path(id): Path<String>,
+    Parameters(PictureRequest { first_sink }): Parameters<PictureRequest>,
 ) -> Result<Json<Picture>, ApiError> {
-    let mut reading = Reading::start(&*service, &id, None).await?;
+    let mut reading = Reading::start(&*service, &id, first_sink).await?;
     make(move || {
         let mut reader = PictureReader::default();
         let stop = reading.feed(&mut reader)?;
@@ -149,14 +150,16 @@ impl Reading {
     async fn start(
         service: &dyn Service,
         id: &str,
-        after: Option<u64>,
+        first_sink: Option<Big>,
     ) -> Result<Reading, ApiError> {
         let id = parse_id(id)?;
         let status = service.status(id).await?;
         Ok(Reading {
             recording: service.open(parse("recording ID", &status.recording)?).await?,
             grain: status.query.parse().map_err(malformed)?.grain,
-            pieces: service.results(id, after).await?,
+            pieces: service
+                .results(id, first_sink.and_then(|first| first.0.checked_sub(1)))
+                .await?,
             is_running: status.state == QueryState::Running,
         })
     }

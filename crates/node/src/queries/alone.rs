@@ -29,8 +29,9 @@ use super::unknown_query;
 use crate::service::{PieceSource, Pieces};
 use crate::stored::unavailable;
 
-/// When there are this many, the oldest that has ended is forgotten.
+/// Queries that have ended are forgotten once there are this many newer ones, or this much text.
 const QUERIES_KEPT: usize = 200;
+const ANSWER_BYTES_KEPT: u64 = 4 << 30;
 
 pub(crate) struct LocalQueries {
     engine: Engine,
@@ -78,11 +79,7 @@ impl LocalQueries {
         if let Some((earlier, saved)) = records.iter().find(same_key) {
             return repeated(*earlier, saved.clone(), &record);
         }
-        let ended = records.iter().rfind(|(_, saved)| saved.ending.is_some());
-        if let Some((oldest, _)) = ended.filter(|_| records.len() >= QUERIES_KEPT) {
-            self.entries.lock().unwrap().remove(oldest);
-            Folder::new(self.store.clone(), oldest).delete().await.map_err(unavailable)?;
-        }
+        self.forget_old(&records).await?;
 
         let id = new_id();
         let run = match self.engine.admit(id, recording, record.query.clone()).await {
@@ -132,6 +129,19 @@ impl LocalQueries {
     pub(crate) fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError> {
         let feed = Feed::new(self.entry(id)?.attempt.clone(), after);
         Ok(Box::new(LocalResults { feed, cursor: Cursor::after(after) }))
+    }
+
+    async fn forget_old(&self, records: &[(QueryId, Record)]) -> Result<(), ApiError> {
+        let mut newer_bytes = 0;
+        for (newer, (id, record)) in records.iter().enumerate() {
+            let Some(ending) = &record.ending else { continue };
+            if newer >= QUERIES_KEPT || newer_bytes >= ANSWER_BYTES_KEPT {
+                self.entries.lock().unwrap().remove(id);
+                Folder::new(self.store.clone(), id).delete().await.map_err(unavailable)?;
+            }
+            newer_bytes += ending.progress.as_ref().map_or(0, |progress| progress.answer_bytes.0);
+        }
+        Ok(())
     }
 
     fn entry(&self, id: QueryId) -> Result<Arc<Entry>, ApiError> {
