@@ -44,8 +44,8 @@ version needs a way back when a guest breaks the convention, also in the epoch b
 logged an instruction, and `copy`, which logs none, still costs 2.7 times plain replay. Half of the samples fall on a dozen
 loads from the shadow. It is cache and TLB misses: the shadow is four times the size of a heap that already misses.
 
-**Left.** Under `index`, `sp` has an unknown tag like any other register, so every spill and reload makes unions: Duktape
-logs at 11 ns. In fact `sp` is almost always clean. If the recorder vouched for that, most of those would go.
+**Since then** the shadow has come to hold [one term for a word](word-shadow.md). That page also shows that this guess was only
+half right, and that a clean `sp`, which I had meant to try next, does not help `index`.
 
 **Testing.** Besides the structured random programs, there are "soups" that jump to each of their own instructions, also
 between the halves of a far call. Native code must match the interpreter's state, and the oracle's answers, at random cuts.
