@@ -27,7 +27,6 @@ pub(crate) struct Analysis {
     flows: Vec<Flow>,
     /// Before each instruction.
     states: Vec<State>,
-    is_shaped: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,11 +47,7 @@ impl Analysis {
         let nothing = State { live: 0, by_lane: 0, shapes: [Shape::CLEAN; 32] };
         let exact: Vec<Flow> =
             listing.instructions.iter().map(|one| Flow::of(one, policy)).collect();
-        let mut analysis = Analysis {
-            flows: exact.clone(),
-            states: vec![nothing; listing.len()],
-            is_shaped: shaped,
-        };
+        let mut analysis = Analysis { flows: exact.clone(), states: vec![nothing; listing.len()] };
         if (0..MOST_PASSES).all(|_| analysis.spread_liveness(listing, &exact)) {
             analysis.states.fill(State { shapes: nothing.shapes, ..State::ANY });
             analysis.flows = exact;
@@ -68,10 +63,6 @@ impl Analysis {
             analysis.spread_shapes(listing);
         }
         analysis
-    }
-
-    pub(crate) fn is_shaped(&self) -> bool {
-        self.is_shaped
     }
 
     pub(crate) fn before(&self, index: usize) -> &State {

@@ -35,10 +35,7 @@ pub struct Plain<'a, O>(&'a Native, &'a mut O);
 /// An observer that runs the machine natively, and logs what a [`Logger`] would, except for values
 /// that can never reach memory.
 #[derive(Debug)]
-pub struct Logging<'a>(&'a Native, &'a mut Logger, MetMisaligned);
-
-#[derive(Debug)]
-struct MetMisaligned(bool);
+pub struct Logging<'a>(&'a Native, &'a mut Logger);
 
 /// Each is made when first needed, and is `None` if it cannot be.
 #[derive(Debug)]
@@ -77,7 +74,7 @@ impl Native {
 
     /// For a machine that runs this program.
     pub fn logging<'a>(&'a self, logger: &'a mut Logger) -> Logging<'a> {
-        Logging(self, logger, MetMisaligned(false))
+        Logging(self, logger)
     }
 
     /// Whether this host can run the program natively.
@@ -104,7 +101,7 @@ impl Native {
         let Some(listing) = self.listing() else { return TURN_WITHOUT_NATIVE_CODE };
         loop {
             let Some(index) = listing.index_of(cpu.pc.0) else { return TURN_OUTSIDE_THE_LISTING };
-            if !listing.starts_block(index) || enter(listing, index, cpu) != run::Exit::Jumped {
+            if !listing.starts_block(index) || enter(listing, index, cpu) == run::Exit::Stopped {
                 return listing.index_of(cpu.pc.0).map_or(1, |index| listing.left_in_block(index));
             }
         }
@@ -159,17 +156,15 @@ impl Observer for Logging<'_> {
     }
 
     /// An epoch that begins inside a loop has registers of no known shape, and may keep them for
-    /// as long as the loop lasts. That is what the second compilation is for. It also serves
-    /// a guest whose records are misaligned.
+    /// as long as the loop lasts. That is what the second compilation is for.
     fn run_ahead(&mut self, cpu: &mut Cpu, memory: &mut Memory, until: InstructionCount) -> u64 {
-        let (native, mut tracker, MetMisaligned(has_met)) = (self.0, self.1.raw(), &mut self.2);
+        let (native, mut tracker) = (self.0, self.1.raw());
         native.run_ahead(cpu, |listing, index, cpu| {
-            for shaped in [!*has_met, false] {
+            for shaped in [true, false] {
                 if let Some(code) = native.logging_code(listing, tracker.policy(), shaped)
                     && let Some(exit) =
                         run::logging(code, listing, index, cpu, memory, until, &mut tracker)
                 {
-                    *has_met |= exit == run::Exit::Misaligned;
                     return exit;
                 }
             }

@@ -16,7 +16,8 @@ pub(crate) struct Frame<'a, 'b> {
     /// Only for logging, but here so that short offsets reach them.
     pub(crate) kept: [Kept; 32],
     pub(crate) pc: u32,
-    pub(crate) exit: Exit,
+    /// 1 if it left by a jump that it has no code for, and 0 if it stopped before `pc`.
+    pub(crate) jumped: u32,
     /// How many more instructions it may run.
     pub(crate) allowance: u64,
     pub(crate) memory: RawMemory,
@@ -41,13 +42,9 @@ pub(crate) struct Kept {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(u32)]
 pub(crate) enum Exit {
     /// The next instruction is for the interpreter.
     Stopped,
-    /// The same, because it was to be an anchor.
-    Misaligned,
-    /// By a jump that there is no code for.
     Jumped,
 }
 
@@ -98,7 +95,7 @@ pub(crate) fn logging(
     // SAFETY: native code wrote each entry that it counted, within the room left above.
     unsafe { tracker.close(&shadow, &log) };
     let state = match (exit, listing.index_of(cpu.pc.0)) {
-        (Exit::Stopped | Exit::Misaligned, Some(index)) => code.analysis().before(index),
+        (Exit::Stopped, Some(index)) => code.analysis().before(index),
         _ => &State::ANY,
     };
     state.spell_out(&kept, tracker);
@@ -131,7 +128,7 @@ impl Frame<'_, '_> {
         Frame {
             registers,
             pc: cpu.pc.0,
-            exit: Exit::Stopped,
+            jumped: 0,
             allowance: until.0.saturating_sub(cpu.instructions.0),
             memory: memory.raw(),
             jump_table: code.jump_table().as_ptr(),
@@ -177,6 +174,6 @@ impl Frame<'_, '_> {
         cpu.registers = self.registers;
         cpu.pc = Address(self.pc);
         cpu.instructions.0 += allowance - self.allowance;
-        self.exit
+        if self.jumped == 1 { Exit::Jumped } else { Exit::Stopped }
     }
 }

@@ -14,7 +14,7 @@ pub struct RawTracker<'a>(pub(crate) &'a mut Tracker);
 #[derive(Clone, Copy, Debug)]
 #[repr(C)]
 pub struct RawShadow {
-    /// At the offset of each word of memory: its untouched term less its present one, modulo 2^32.
+    /// At the offset of each word of memory: its term less its untouched one, modulo 2^32.
     pub slots: *mut u8,
     /// Indexed by a mixed word's special number, this gives its lanes.
     pub mixed: *mut [Term; 4],

@@ -1,7 +1,7 @@
 //! A term for every word of guest memory, at a cost only for the pages that an epoch writes.
 //!
 //! The shadow is one flat mapping, so a word's term is fetched beside the word itself and not
-//! after a miss in some directory. Its slot holds the word's untouched term less its present one, which
+//! after a miss in some directory. Its slot holds the term less the word's untouched one, which
 //! makes fresh memory right as it is. A word that is written by bytes is *mixed*: it has a special
 //! number, which names four terms of its own.
 
@@ -155,13 +155,13 @@ impl Shadow {
     /// A term, or a mixed word's special number.
     #[inline(always)]
     pub(super) fn get(&self, address: u32) -> Term {
-        Term(Term::untouched(address).0.wrapping_sub(self.slots()[address as usize / 4]))
+        Term(self.slots()[address as usize / 4].wrapping_add(Term::untouched(address).0))
     }
 
     /// For a word in a page that is known to be written.
     #[inline(always)]
     pub(super) fn set(&mut self, address: u32, term: Term) {
-        self.slots_mut()[address as usize / 4] = Term::untouched(address).0.wrapping_sub(term.0);
+        self.slots_mut()[address as usize / 4] = term.0.wrapping_sub(Term::untouched(address).0);
     }
 
     pub(super) fn prefetch(&self, address: u32) {
@@ -296,7 +296,7 @@ fn visit_group(first: u32, group: &[u32; GROUP_SLOTS], visit: &mut impl FnMut(u3
         changed &= changed - 1;
         let address = first + 4 * index;
         let slot = group[index as usize % GROUP_SLOTS];
-        visit(address, Term(Term::untouched(address).0.wrapping_sub(slot)));
+        visit(address, Term(slot.wrapping_add(Term::untouched(address).0)));
     }
 }
 

@@ -201,7 +201,7 @@ impl Compiler<'_> {
     }
 
     /// The host register that has a guest register's value, which is `spare` unless it is pinned.
-    pub(super) fn read(&mut self, register: Register, spare: u8) -> u8 {
+    fn read(&mut self, register: Register, spare: u8) -> u8 {
         let host = self.pinned[register.index()].unwrap_or(spare);
         self.copy_into(host, register);
         host

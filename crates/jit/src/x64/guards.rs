@@ -22,7 +22,7 @@ pub(super) struct Guards {
 /// A range no longer than a page touches only the pages of its two ends.
 const LONGEST_RANGE: i32 = PAGE_SIZE as i32 / 4;
 /// Instructions to look ahead through, which keeps compiling linear.
-pub(super) const LOOK_AHEAD: usize = 64;
+const LOOK_AHEAD: usize = 64;
 
 impl Guards {
     pub(super) fn forget(&mut self, base: Register) {

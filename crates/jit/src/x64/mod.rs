@@ -7,7 +7,7 @@
 //! | `r15` | guest memory |
 //! | `r14` | the allowance of instructions |
 //! | `r12` | when logging, the shadow's slots |
-//! | `r13` | when logging, the anchor, or else scratch |
+//! | `r13` | when logging, scratch |
 //! | the rest | the guest's busiest registers |
 //!
 //! Rare paths are gathered after all the blocks, to keep the common ones together.
@@ -28,7 +28,6 @@ macro_rules! field {
     };
 }
 
-mod anchor;
 mod arithmetic;
 mod guards;
 mod routines;
@@ -69,7 +68,6 @@ struct Compiler<'a> {
     index: usize,
     stop: Option<DynamicLabel>,
     guards: Guards,
-    anchor: Option<Register>,
     rare_paths: Vec<RarePath<'a>>,
 }
 
@@ -79,7 +77,6 @@ const FRAME_BIAS: i32 = 128;
 const RAX: u8 = 0;
 const RCX: u8 = 1;
 const RDX: u8 = 2;
-const R13: u8 = 13;
 /// `rbx`, `rsi`, `rdi` and `r8` to `r13`. Logging takes the last two for itself.
 const PINNABLE: [u8; 9] = [3, 6, 7, 8, 9, 10, 11, 12, 13];
 
@@ -105,7 +102,6 @@ impl Code {
             index: 0,
             stop: None,
             guards: Guards::default(),
-            anchor: None,
             rare_paths: Vec::new(),
         };
         let (prologue, unknown_jump) = compiler.entry_and_exits();
@@ -147,7 +143,7 @@ impl Code {
 impl<'a> Compiler<'a> {
     fn block(&mut self, block: Range<usize>) {
         let label = self.block_labels[block.start].expect("the start of a block");
-        (self.guards, self.anchor) = (Guards::default(), None);
+        self.guards = Guards::default();
         for index in block.clone() {
             (self.index, self.stop) = (index, None);
             if index == block.start {
@@ -164,7 +160,6 @@ impl<'a> Compiler<'a> {
             let shapes = self.track(&instruction);
             self.execute(&instruction);
             self.guards.forget(instruction.rd);
-            self.anchor.take_if(|base| *base == instruction.rd);
             if index + 1 == block.end {
                 self.leave_block(&instruction, &shapes);
             }

@@ -1,5 +1,4 @@
-//! The code that all blocks share. A routine keeps every register but `rax`, `rcx`, `rdx` and the
-//! vectors, unless it says otherwise.
+//! The code that all blocks share. A routine keeps every register but the scratch ones.
 
 use contrail_epoch::{Moves, RecentNode, Term};
 use dynasmrt::{AssemblyOffset, DynasmApi, DynasmLabelApi};
@@ -8,7 +7,7 @@ use super::{
     Compiler, FRAME_BIAS,
     taint::{FIRST_OF_CELL, FIRST_SPECIAL},
 };
-use crate::run::{Exit, load_slowly, store_slowly};
+use crate::run::{load_slowly, store_slowly};
 
 impl Compiler<'_> {
     /// Returns the prologue, and the way out for a jump to the address in `eax`.
@@ -31,7 +30,7 @@ impl Compiler<'_> {
         let unknown_jump = self.assembler.offset();
         emit!(self
             ; ->unknown_jump:
-            ; mov DWORD [rbp + field!(exit)], Exit::Jumped as i32
+            ; mov DWORD [rbp + field!(jumped)], 1
             ; ->stop:
             ; mov [rbp + field!(pc)], eax
             ; mov [rbp + field!(allowance)], r14
@@ -60,7 +59,6 @@ impl Compiler<'_> {
         emit!(self
             ; .align 16
             ; ->unite_distinct:
-            ; push r13
             ; cmp eax, [rbp + field!(first_warm_node)]
             ; jb >look_up
             ; mov edx, eax
@@ -109,7 +107,6 @@ impl Compiler<'_> {
             ; jne >new
             ; mov eax, [rdx + 8]
             ; known:
-            ; pop r13
             ; ret
             ; new:
         );
@@ -126,7 +123,6 @@ impl Compiler<'_> {
             ; sbb eax, -1
             ; mov [rdx], r13
             ; mov [rdx + 8], eax
-            ; pop r13
             ; ret
         );
     }
@@ -154,7 +150,6 @@ impl Compiler<'_> {
             ; imul ecx, edx, half(2) - half(0)
             ; add ecx, half(0)
             ; ->pick:
-            ; push r13
         );
         self.look_up();
         emit!(self; stc);
@@ -228,8 +223,8 @@ impl Compiler<'_> {
             ; and ecx, -4
             ; mov eax, ecx
             ; shr eax, 1
-            ; add eax, FIRST_OF_CELL
-            ; sub eax, r13d
+            ; neg eax
+            ; lea eax, [r13 + rax + FIRST_OF_CELL.wrapping_neg()]
             ; mov [r12 + rcx], eax
             ; pop rax
             ; ret

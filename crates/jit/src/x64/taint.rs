@@ -25,9 +25,6 @@ impl Compiler<'_> {
         let flow = analysis.flow(self.index);
         let after = shapes_after(shapes, rd, &flow);
         let is_live = analysis.live_after(self.listing, self.index)[0] >> rd & 1 == 1;
-        if is_live || matches!(flow, Flow::Store { .. }) {
-            self.drop_anchor(instruction);
-        }
         let operand = |register: Register| Operand::of(register.index(), shapes);
         let result = match flow {
             Flow::Store { width, value, address } => {
@@ -147,24 +144,18 @@ impl Compiler<'_> {
 
     /// Leaves in `eax` a term whose lanes are the bytes, and above the width the highest of them.
     fn load_term(&mut self, instruction: &Instruction, width: u8) {
+        self.address_into(RAX, instruction.rs1, instruction.immediate as i32);
         let loaded = self.assembler.new_dynamic_label();
-        if self.is_anchored(instruction) {
-            let (base, offset) = (self.read(instruction.rs1, RCX), instruction.immediate as i32);
-            emit!(self; lea eax, [r13 + offset / 2]; sub eax, [r12 + Rq(base) + offset]);
-        } else {
-            self.address_into(RCX, instruction.rs1, instruction.immediate as i32);
-            if width > 1 {
-                let misaligned = self.rarely(move |this| {
-                    emit!(this; mov eax, ecx; mov edx, width.into());
-                    emit!(this; call ->load_slowly; jmp =>loaded);
-                });
-                emit!(self; test cl, width as i8 - 1; jnz =>misaligned);
-            }
-            if width < 4 {
-                emit!(self; mov edx, ecx; and ecx, -4; and edx, 3);
-            }
-            emit!(self; mov eax, ecx; shr eax, 1; add eax, FIRST_OF_CELL; sub eax, [r12 + rcx]);
+        if width > 1 {
+            let misaligned = self.rarely(move |this| {
+                emit!(this; mov edx, width.into(); call ->load_slowly; jmp =>loaded);
+            });
+            emit!(self; test al, width as i8 - 1; jnz =>misaligned);
         }
+        if width < 4 {
+            emit!(self; mov edx, eax; and eax, -4; and edx, 3);
+        }
+        emit!(self; mov ecx, [r12 + rax]; shr eax, 1; lea eax, [rax + rcx + FIRST_OF_CELL]);
         if width == 2 {
             return emit!(self; call ->load_half; =>loaded);
         }
@@ -197,11 +188,6 @@ impl Compiler<'_> {
         }
         self.add_whole(address);
 
-        if self.is_anchored(instruction) {
-            let (base, offset) = (self.read(instruction.rs1, RDX), instruction.immediate as i32);
-            emit!(self; lea ecx, [r13 + offset / 2]; sub ecx, eax);
-            return emit!(self; mov [r12 + Rq(base) + offset], ecx);
-        }
         self.address_into(RDX, instruction.rs1, instruction.immediate as i32);
         let stored = self.assembler.new_dynamic_label();
         if width > 1 {
@@ -212,8 +198,8 @@ impl Compiler<'_> {
             emit!(self; test dl, width as i8 - 1; jnz =>misaligned);
         }
         if width == 4 {
-            emit!(self; mov ecx, edx; shr ecx, 1; add ecx, FIRST_OF_CELL; sub ecx, eax);
-            emit!(self; mov [r12 + rdx], ecx);
+            emit!(self; mov ecx, edx; shr ecx, 1; sub eax, FIRST_OF_CELL; sub eax, ecx);
+            emit!(self; mov [r12 + rdx], eax);
         } else {
             self.store_in_mixed_word(width, stored);
         }
@@ -222,7 +208,6 @@ impl Compiler<'_> {
 
     /// The term is in `eax`, and the address in `edx`.
     fn store_in_mixed_word(&mut self, width: u8, stored: DynamicLabel) {
-        self.anchor = None;
         let [unmixed, mixed] = self.detour(move |this| {
             // Storing clean bytes among clean bytes, say, changes nothing.
             emit!(this; cmp eax, r13d; jne >mix; test al, 1; jnz =>stored);
@@ -231,10 +216,9 @@ impl Compiler<'_> {
         emit!(self
             ; mov ecx, edx
             ; and ecx, -4
-            ; mov r13d, ecx
-            ; shr r13d, 1
-            ; add r13d, FIRST_OF_CELL
-            ; sub r13d, [r12 + rcx]
+            ; mov r13d, [r12 + rcx]
+            ; shr ecx, 1
+            ; lea r13d, [r13 + rcx + FIRST_OF_CELL]
             ; cmp r13d, FIRST_SPECIAL
             ; jb =>unmixed
             ; =>mixed
