@@ -65,6 +65,7 @@ summaries sooner when memory is short. Another is that an event may have 368 MiB
 | the shadow 2,112 bytes out of step with memory, against stalls on equal low address bits | `copy` on chains: 0.70 and 0.80 ns to 0.59 and 0.61; routing unchanged | yes |
 | unions with no branch and no table of recent ones | routing 2.66 + 0.35 to 2.68 + 0.90; Duktape 1.32 + 0.06 to 1.28 + 0.15 | no |
 | assuming that returns keep the calling convention, which is not exact | routing 2.66 to 2.55; Duktape 1.32 to 1.18 | no |
+| the words at one base share an alignment check and an address (`6e5decf`) | `data`: routing 2.04 to 2.02, Duktape 1.40 to 1.37, chains 0.90 to 0.85 | no |
 | collecting old nodes too whenever they had grown by half | 4.3 ns on blow-up under `index`; now only while it frees half | no |
 | not marking old nodes again before spelling out | with the row above, routing's sealing went from about twice the old to 1.35 times | yes |
 
