@@ -1,6 +1,9 @@
 //! Replays epochs into summaries, within a budget of memory.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use contrail_epoch::{EventTooLarge, Logger};
 use contrail_jit::Native;
@@ -37,6 +40,8 @@ enum Setback {
 
 /// With less than this, or than the guest's own size, epochs would end too often to be of use.
 const LEAST_GRAPH_BYTES: u64 = 8 << 20;
+/// Measured on the skew guest. It only steers where replays are cut.
+const SEALING_A_UNION: Duration = Duration::from_nanos(50);
 
 impl Workshop {
     pub(crate) fn new(
@@ -180,7 +185,9 @@ fn log(
         replay.run(next_stop(replay, build, loan)?, &mut native.logging(logger)).map_err(failed)?;
         let now = replay.machine().cpu.instructions;
         let has_room = logger.tidy().map_err(Setback::Cramped)?;
-        if build.control.ends_at(now) || !has_room {
+        let is_over = build.control.ends_at(now) || !has_room;
+        build.control.owe(SEALING_A_UNION.saturating_mul(logger.surviving_unions()), is_over);
+        if is_over {
             return Ok(now);
         }
     }

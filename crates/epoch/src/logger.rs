@@ -156,6 +156,12 @@ impl Logger {
         Ok(!self.wants_pause())
     }
 
+    /// About how many sealing would have to keep, if the epoch ended now.
+    pub fn surviving_unions(&self) -> u32 {
+        let Ledger { weighed, old, is_dense, .. } = self.ledger;
+        (if is_dense { weighed.weight } else { old.weight }) as u32
+    }
+
     pub fn raw(&mut self) -> RawTracker<'_> {
         RawTracker(&mut self.tracker)
     }

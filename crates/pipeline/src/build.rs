@@ -1,6 +1,9 @@
 //! A replay that a peer has asked for, and how it follows and shortens one that is under way.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::{
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
 
 use contrail_machine::{InstructionCount, Span};
 
@@ -30,6 +33,9 @@ pub(crate) struct Course {
     claimed: InstructionCount,
     pub(crate) is_abandoned: bool,
     pub(crate) is_suspended: bool,
+    /// What its graph will add to the time that any sealing takes.
+    pub(crate) debt: Duration,
+    pub(crate) is_sealing: bool,
 }
 
 impl BuildControl {
@@ -40,6 +46,8 @@ impl BuildControl {
             claimed: span.start,
             is_abandoned: false,
             is_suspended: false,
+            debt: Duration::ZERO,
+            is_sealing: false,
         }))
     }
 
@@ -69,6 +77,7 @@ impl BuildControl {
     pub fn claim(&self, now: InstructionCount, until: InstructionCount) -> InstructionCount {
         let mut course = self.lock();
         let stop = until.min(course.span.end);
+        course.is_sealing = false;
         (course.reached, course.claimed) = (Some(now), course.claimed.max(stop));
         stop
     }
@@ -84,6 +93,13 @@ impl BuildControl {
     pub fn is_all_claimed(&self) -> bool {
         let course = self.lock();
         course.claimed == course.span.end
+    }
+
+    /// Says how long its graph so far will take to seal, and whether that begins now. It may begin
+    /// before the end, if the graph has filled its memory.
+    pub fn owe(&self, debt: Duration, is_sealing: bool) {
+        let mut course = self.lock();
+        (course.debt, course.is_sealing) = (debt, is_sealing);
     }
 
     pub(crate) fn course(&self) -> Course {

@@ -43,6 +43,8 @@ enum Scenario {
     Crowd,
     /// The cost of one epoch that is ten times as dear.
     DearEpoch,
+    /// The same, when most of that is in its sealing.
+    DenseEpoch,
     /// The cost of one machine that is ten times as slow.
     SlowMachine,
     /// The cost of one restore that the store keeps waiting.
@@ -90,6 +92,7 @@ fn main() -> ExitCode {
             Crowd { nodes: nodes.unwrap_or(5000), cores_per_query: 800, later_rounds: 3 }.run(seed)
         }
         Scenario::DearEpoch => hindered(seed, shape, Hindrance::DearEpoch),
+        Scenario::DenseEpoch => hindered(seed, shape, Hindrance::DenseEpoch),
         Scenario::SlowMachine => hindered(seed, shape, Hindrance::SlowMachine),
         Scenario::StuckRestore => hindered(seed, shape, Hindrance::StuckRestore),
         Scenario::LateKill => hindered(seed, shape, Hindrance::Kill),

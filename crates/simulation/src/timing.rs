@@ -24,6 +24,8 @@ pub struct Shape {
 pub enum Hindrance {
     /// One epoch's worth of the run takes ten times as long to log.
     DearEpoch,
+    /// The same in all, but three quarters of that time go on sealing, as with the skew guest.
+    DenseEpoch,
     /// One machine does everything ten times as slowly.
     SlowMachine,
     /// One restore waits for the store for as long as the whole query should take, twice over.
@@ -74,6 +76,7 @@ impl Shape {
             best_luck: 0.9,
             restore: millis(400),
             seal: millis(400),
+            longest_seal: millis(1200),
             step: millis(1),
             // A closed port takes a node off the list at once.
             lease: millis(10),
@@ -109,14 +112,13 @@ pub fn hindered(seed: u64, shape: Shape, hindrance: Hindrance) -> Tally {
     let question = shape.question(&mut cluster, Policy::Copy);
     let (victim, spared) = (nodes[nodes.len() - 1], f64::from(HANDICAP - 1));
     let extra = match hindrance {
-        Hindrance::DearEpoch => {
+        Hindrance::DearEpoch | Hindrance::DenseEpoch => {
+            cluster.pace.dear_seal_share =
+                if hindrance == Hindrance::DenseEpoch { 3.0 } else { 0.0 };
+            let effort = f64::from(HANDICAP) / (1.0 + cluster.pace.dear_seal_share);
             let (span, len) = (question.job.span(), question.job.span().len() / epochs);
             let start = span.start.0 + len * cluster.random.random_range(0..epochs);
-            cluster.dear.push((
-                question.job.series,
-                Span::new(start, start + len),
-                HANDICAP.into(),
-            ));
+            cluster.dear.push((question.job.series, Span::new(start, start + len), effort));
             spared / epochs as f64
         }
         Hindrance::SlowMachine => {

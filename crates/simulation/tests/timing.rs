@@ -29,6 +29,11 @@ fn idle_cores_share_a_dear_epoch() {
 }
 
 #[test]
+fn they_allow_for_one_that_is_dear_to_seal() {
+    assert_adds_at_most(25, |seed| hindered(seed, Shape::SMALL, Hindrance::DenseEpoch));
+}
+
+#[test]
 fn others_take_the_work_of_a_slow_machine() {
     assert_adds_at_most(30, |seed| hindered(seed, Shape::SMALL, Hindrance::SlowMachine));
 }

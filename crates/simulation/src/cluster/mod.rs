@@ -69,6 +69,10 @@ pub struct Pace {
     pub seal: Duration,
     /// Sealing also takes this part of the time that the logging took.
     pub seal_share: f64,
+    /// The same, in a dear stretch.
+    pub dear_seal_share: f64,
+    /// A graph that takes this long to seal has filled its memory, and is sealed at once.
+    pub longest_seal: Duration,
     /// How many times faster plain replay is than logging.
     pub plain_speedup: f64,
     /// Under `index`, logging takes this many times as long, and so does each second's sealing. Its
@@ -128,6 +132,8 @@ impl Default for Pace {
             restore: Duration::ZERO,
             seal: Duration::ZERO,
             seal_share: 0.0,
+            dear_seal_share: 0.0,
+            longest_seal: Duration::MAX,
             plain_speedup: 2.5,
             index_factor: 1,
             step: millis(5),

@@ -16,6 +16,8 @@ pub(super) struct Replay {
     /// How long it takes for each instruction, on a healthy node.
     pace: Duration,
     stage: Stage,
+    /// What it has logged adds this much to its sealing.
+    debt: Duration,
 }
 
 /// What a replay is doing until its next event.
@@ -59,7 +61,8 @@ impl Cluster {
         let pace = self.pace.replay.mul_f64(luck / instructions as f64);
         let restore = self.pace.restore * node.slowness;
         self.tally.add("core-milliseconds of replay", restore.as_millis() as usize);
-        let replay = Replay { build, pace, stage: Stage::Reaching(checkpoint) };
+        let replay =
+            Replay { build, pace, stage: Stage::Reaching(checkpoint), debt: Duration::ZERO };
         let wait = self.next_restore_waits.take_if(|(node, _)| *node == id).map(|(_, wait)| wait);
         self.schedule(restore + wait.unwrap_or_default(), id, Event::Replay(replay));
     }
@@ -78,10 +81,20 @@ impl Cluster {
             Stage::Reaching(_) if build.control.is_abandoned() => {
                 Finished::with_mishap(build.id, Mishap::Abandoned)
             }
+            Stage::Reaching(now)
+                if replay.debt >= self.pace.longest_seal && !build.control.ends_at(now) =>
+            {
+                self.tally.add("core-milliseconds of replay", replay.debt.as_millis() as usize);
+                build.control.owe(replay.debt, true);
+                let (time, debt) = (replay.debt, Duration::ZERO);
+                return self.schedule(time, id, Event::Replay(Replay { debt, ..replay }));
+            }
             Stage::Reaching(now) => {
                 let (time, stage) = self.next_stage(&replay, now, self.nodes[&id].slowness);
                 self.tally.add("core-milliseconds of replay", time.as_millis() as usize);
-                return self.schedule(time, id, Event::Replay(Replay { stage, ..replay }));
+                build.control.owe(replay.debt, matches!(stage, Stage::Sealing));
+                let debt = replay.debt + time.mul_f64(self.seal_share(build, now));
+                return self.schedule(time, id, Event::Replay(Replay { stage, debt, ..replay }));
             }
         };
         self.nodes.get_mut(&id).expect("it is running").replays.remove(&build.id);
@@ -111,9 +124,7 @@ impl Cluster {
     ) -> (Duration, Stage) {
         let Build { series, span, ref control, .. } = replay.build;
         if control.ends_at(now) {
-            let logged = (now.0 - span.start.0) as f64 * self.factor(series).powi(2);
-            let time = self.pace.seal + replay.pace.mul_f64(logged * self.pace.seal_share);
-            return (time * slowness, Stage::Sealing);
+            return (self.pace.seal * slowness + replay.debt, Stage::Sealing);
         }
         let (limit, effort) = match now < span.start {
             true => (span.start, 1.0 / self.pace.plain_speedup),
@@ -131,6 +142,16 @@ impl Cluster {
             *dear == series && (span.start..span.end).contains(&at)
         };
         self.dear.iter().find(covers).map_or(1.0, |&(_, _, effort)| effort) * self.factor(series)
+    }
+
+    /// The time that sealing will take for each second of replay from `at`.
+    fn seal_share(&self, build: &Build, at: InstructionCount) -> f64 {
+        let is_dear = self.effort(build.series, at) > self.factor(build.series);
+        match at < build.span.start {
+            true => 0.0,
+            false if is_dear => self.pace.dear_seal_share,
+            false => self.pace.seal_share * self.factor(build.series),
+        }
     }
 
     fn factor(&self, series: Series) -> f64 {

@@ -6,7 +6,7 @@ use contrail_machine::{InstructionCount, Span};
 
 use super::{Ledger, Tier};
 use crate::{
-    BuildControl, Series,
+    BuildControl, Series, TICK,
     forecast::{Costs, Mean, Stretch},
 };
 
@@ -24,6 +24,8 @@ pub(super) struct Replay {
     seen: Option<InstructionCount>,
     ticks_restoring: f64,
     ticks_sealing: f64,
+    /// In ticks, as last seen.
+    debt: f64,
 }
 
 /// The recent pace is that of about the last half second in which it got anywhere.
@@ -49,6 +51,7 @@ impl Replay {
             seen: None,
             ticks_restoring: 0.0,
             ticks_sealing: 0.0,
+            debt: 0.0,
         }
     }
 
@@ -97,13 +100,17 @@ impl Replay {
             self.ticks_restoring += 1.0;
             return;
         };
+        let debt = course.debt.div_duration_f64(TICK);
+        let new_debt = (debt - std::mem::replace(&mut self.debt, debt)).max(0.0);
         if before < course.span.start {
             costs.plain.add(1.0, now.min(course.span.start).0.saturating_sub(before.0));
-        } else if before < course.span.end {
-            let logged = now.0.saturating_sub(before.0);
+        } else if before < course.span.end && !(course.is_sealing && before == now) {
+            // A dense graph can take far longer to seal than to log, so that is part of the pace.
+            let (ticks, logged) = (1.0 + new_debt, now.0.saturating_sub(before.0));
             self.recent.fade(if logged > 0 { FADING } else { 1.0 });
-            self.recent.add(1.0, logged);
-            costs.log.add(1.0, logged);
+            self.recent.add(ticks, logged);
+            costs.log.add(ticks, logged);
+            self.ticks_sealing = 0.0;
         } else {
             self.ticks_sealing += 1.0;
         }
@@ -111,7 +118,7 @@ impl Replay {
 
     /// Only a whole sealing says what one costs.
     pub(super) fn count_sealing(&self, costs: &mut Costs) {
-        costs.seal.add(self.ticks_sealing, 1);
+        costs.seal.add((self.ticks_sealing - self.debt).max(0.0), 1);
     }
 
     /// `None` while nothing is known of its pace.
@@ -127,7 +134,11 @@ impl Replay {
                 plain + (costs.restoring() - self.ticks_restoring).abs()
             }
         };
-        let lead_out = (costs.sealing() - self.ticks_sealing).abs();
+        let owed = (costs.sealing() + self.debt - self.ticks_sealing).abs();
+        let (lead_in, lead_out) = match course.is_sealing && !course.rest().is_empty() {
+            true => (owed, costs.sealing()),
+            false => (lead_in, owed),
+        };
         let pace = self.recent.pace().or(self.inherited_pace).or(ledger.pace())?;
         Some(Stretch { rest: course.rest(), lead_in, lead_out, pace })
     }
