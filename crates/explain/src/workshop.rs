@@ -26,8 +26,10 @@ pub(crate) type Idle = Mutex<Vec<Memory>>;
 
 /// Beside the guest's own memory, a leg's replay gets at least this, if there is that much.
 const LEAST_TRACER_BYTES: u64 = 256 << 20;
-/// Tracing must not slow the queries that have been accepted.
-const NICENESS: i32 = 10;
+/// A person waits for an explanation, so its legs rank with a narrow query's replays. Those that
+/// are traced for another node are many, and must not slow the queries that have been accepted.
+const OWN_NICENESS: i32 = 3;
+const HELPING_NICENESS: i32 = 13;
 
 impl Workshop {
     pub(crate) fn new(limits: Limits) -> Workshop {
@@ -47,7 +49,7 @@ impl Workshop {
         let (share, all) = (self.share(subject)?, mebibytes(self.limits.memory_bytes));
         let within = async |mebibytes| {
             let room = self.memory.clone().acquire_many_owned(mebibytes).await;
-            self.trace_in(room.expect("it is never closed"), subject, leg).await
+            self.trace_in(room.expect("it is never closed"), subject, leg, OWN_NICENESS).await
         };
         match within(share).await {
             Err(Error::OverBudget) if share < all => within(all).await,
@@ -58,7 +60,7 @@ impl Workshop {
     /// `None` if there is no room now, or it fails.
     pub(crate) async fn trace_if_idle(&self, subject: &Subject, leg: Leg) -> Option<Path> {
         let room = self.memory.clone().try_acquire_many_owned(self.share(subject).ok()?).ok()?;
-        self.trace_in(room, subject, leg).await.ok()?
+        self.trace_in(room, subject, leg, HELPING_NICENESS).await.ok()?
     }
 
     /// In MiB. It is at least a core's share, so the budget limits the threads too.
@@ -76,9 +78,12 @@ impl Workshop {
         room: OwnedSemaphorePermit,
         subject: &Subject,
         leg: Leg,
+        niceness: i32,
     ) -> Result<Option<Path>, Error> {
         let (subject, idle, limits) = (subject.clone(), self.idle(), self.limits);
         on_thread(move |is_abandoned| {
+            // On Linux this is the thread's own.
+            _ = rustix::process::nice(niceness);
             let used = lock(&idle).pop();
             if room.num_permits() == mebibytes(limits.memory_bytes) as usize {
                 lock(&idle).clear();
@@ -101,8 +106,6 @@ pub(crate) async fn on_thread<T: Send + 'static>(
 ) -> Result<T, Error> {
     let (sender, receiver) = oneshot::channel();
     let run = move || {
-        // On Linux this is the thread's own.
-        _ = rustix::process::nice(NICENESS);
         let outcome = work(&|| sender.is_closed());
         _ = sender.send(outcome);
     };

@@ -1,0 +1,70 @@
+# Explaining a flow
+
+The question is one real path from an input byte to an output byte, in a run of up to 3e12 instructions. Summaries know which
+locations lead to which, but not by what instructions. An instruction trace of even one epoch is tens of gigabytes.
+
+All figures are from a 32-core machine shared with other work, at a load of 30 to 150, so trust the CPU times before the waits.
+
+## Finding the epochs
+
+Options, of which only the last was built:
+
+- **Trace forward from the source, all the way.** It needs no summaries. But the tracer does about 200 million instructions a
+  second and cannot be divided, which is four hours at 3e12.
+- **Report, at each cut, every location that the source reaches and the sink uses,** and choose among them afterwards. That is a
+  pure function of the query, like other findings. But it can be the whole heap at each of thousands of cuts, and a choice at
+  one cut limits the next, so the replays would have to run in turn.
+- **Choose during the pass.** Prune backward from the sink, then go forward and keep one location at each cut, the same one if
+  possible. Pruning is exact, so whichever is kept leads on to the sink. This is a *trail*: `passes/src/trail.rs`. It is
+  planned, admitted and recovered as a narrow query is, and shares its summaries.
+
+The price is that a trail depends on the cuts. If a worker is replaced, its epochs may be cut otherwise and the legs may not
+meet. So every summary reports both ends of its leg, the reader checks that they meet, and asks again if not.
+
+A summary counts a location as unwritten if it ends as it began. A saved and restored register therefore seems to rest, and such
+an epoch is not replayed. The path leaves out that round trip.
+
+## Finding the instructions
+
+The legs are independent, so they are replayed side by side. Each starts from one tagged byte, logs every move of what is derived
+from it, and reads the path back from the end. Where two operands are tagged, the shorter path wins.
+
+The log must be bounded, and one byte can spread everywhere. Collecting the log was considered, and fails when the path itself is
+long. Halving the leg again and again costs a replay for each halving. Instead, when the log is full, the tracer keeps only
+*marks*: at each, it notes where every tagged value was at the mark before. That gives many waypoints in one replay, and a second
+replay traces between them, from one byte each time. If the marks outgrow their budget, those far from the middle are dropped.
+The shadow takes four bytes for each byte of a page that holds a tag, and passing that budget is an error.
+
+| run | moves on the path | steps | replayed | warm wait | CPU |
+|---|---|---|---|---|---|
+| routing 1e10, the slow route | 45 | 30 | 2.3e8 | 1.9 s | 3.9 s |
+| the same, with no flow | 0 | 0 | 0 | 0.7 s | 1.6 s |
+| routing 4e9 as one epoch, with one checkpoint | 45 | 30 | 3.0e8 | 3.2 s | 6.1 s |
+| routing 1e9 under `index`, from the hash seed | 23,721 | 59 | 3.4e8 | 5.2 s | 7.3 s |
+| chains 4e9, a token that never rests | 294,542 | 7 | 4.0e9 | 2.8 s on 10 cores | 19 s |
+| chains 1e9, a hash chain | 506,000 | 24 | not noted | 1.4 s on 8 cores | 5.0 s |
+| the same with `--memory 300MiB` | 508,000 | 19 | not noted | 8.5 s | 8.4 s |
+
+These are whole runs of the command, which loads its summaries from a cache folder. Cold, the slow route at 1e11 took 470
+core-seconds and replayed 1.4e7 instructions. Nothing larger has been explained.
+
+I expected legs of 4e9 instructions, 20 s each, and designed a watchpoint so that a resting value could be skipped at native speed.
+It was not built: with 1.2 GiB a core, an epoch of that length came out as many summaries, and a leg is one summary. With more
+memory the legs are longer, at about 5 s for each 1e9.
+
+At first only the node that was asked traced legs. A value that moves in every epoch would then take half an hour at 3e12 on eight
+cores, by extrapolation. Now other nodes take legs while they have room. The token above took 8.9 s on two cores, and 2.7 s on four
+nodes of two. At a niceness of 10 and a load of 90, the warm slow route took 7 s on that cluster, so a node's own legs now rank with replays.
+
+## Folding
+
+Folding whenever an address recurs would hide the story: `memcpy` takes a value in at 06:10 and out at noon. So a site is an
+instruction with its caller, and a loop is a site that recurs four times closely or eight times loosely. Harsher rules apply only
+while there are more than 200 steps. Folding works on folded steps too, so it runs as the path grows, and again when legs are joined.
+
+## Names
+
+`addr2line` recurses over inlined functions and indexes whole units, so a hostile file could exhaust the stack or the memory, and it
+does not name variables. One flat walk with `gimli` gives functions, lines and variables for the few hundred addresses on a path.
+Following a base register's type, to say `arc->seconds` and not `0xd654c`, did more for reading a path than anything else.
+Variables whose location is a computed expression get no name.
