@@ -45,7 +45,40 @@ A delta against the key, rather than against the checkpoint before, was not buil
 each delta would repeat all earlier changes, which is quadratic when checkpoints are close together. A chain lies in one
 stretch of one stream, so its chunks are requested together anyway.
 
-Comparing and copying stay on the guest's thread. Handing the work over would need a copy of nearly every page first.
+## The guest's wait
+
+Recording missed its target at 1e11 instructions, where 720 checkpoints come close together. The guest must wait while its pages
+are compared, since handing the work over would need a copy of nearly every page first. Each changed page was visited twice, on the
+guest's thread. Now it is visited once, and up to six threads share the pages. The stored bytes, and so the identity, are the same.
+
+Routing at 1e10 with 334 checkpoints, into memory. All three ran side by side, once, under a load of 45:
+
+| seconds | wait | CPU of the guest's thread | CPU in all |
+|---|---|---|---|
+| plain replay | 11.9 | 11.2 | 11.3 |
+| recording, before | 15.6 | 15.1 | 24.1 |
+| recording, now | 13.7 | 12.2 | 24.1 |
+
+## Restoring side by side
+
+On real machines a restore read 45 MB, and a loaded store took 0.11 to 0.3 s over each chunk, so it now asks for 32 at once and
+not 8. (The gain from that alone was not measured.) Over half of its CPU time is hashing and unpacking chunks, and a node's cores
+start neighbouring epochs, which often have the same key. So other threads unpack three chunks ahead, once for all who are reading.
+
+Routing at 1e11, about 230 MB, from a folder into reused memory. Ranges of four rounds, under a load of 100 to 300:
+
+| restores at once | before: wait | CPU | now: wait | CPU |
+|---|---|---|---|---|
+| 1 | 0.52 to 0.69 | 0.54 to 0.72 | 0.33 to 0.42 | 0.58 to 0.79 |
+| 8, of consecutive checkpoints | 1.36 to 1.41 | 4.9 to 6.0 | 0.67 to 0.83 | 2.4 to 2.9 |
+| 8, five checkpoints apart | 0.87 to 1.18 | 4.7 to 4.8 | 0.51 to 0.57 | 3.2 to 3.9 |
+| 8, twenty apart (two rounds) | 0.78 to 0.80 | 4.7 to 5.3 | 0.85 to 0.97 | 4.8 to 5.4 |
+
+The `restore` phase's CPU time now leaves out unpacking; the process's total has it. The first version raised the peak of eight
+restores from 3.2 to 4.3 GB. It asked a folder for 32 chunks too, and allocated on the helping threads, whose arenas keep what is freed.
+
+**Checking fewer state hashes** in a replay, one for every 4 instructions a byte of memory, took logging 1.5e9 instructions across
+ten checkpoints from 3.54 to 3.50 s. That is not worth a weaker check, and was dropped.
 
 ## A wrong guess
 

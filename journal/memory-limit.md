@@ -43,3 +43,6 @@ and the query fails only if all of them together are too little.
 
 **What remains.** Findings are not spilled, so all-to-all on that `routing` run ends with an error under 512 MiB, at a peak
 of 493. `blowup` under 64 MiB kept to the limit but had not finished after 100 s.
+
+**Who waits for the disk.** Whoever brought a summary to a full shelf wrote others out, so a narrow query could wait for summaries
+under `index`. Now a thread of the shelf's own does that for `data` and `copy`, while the shelf is within 15% over its share.

@@ -88,9 +88,6 @@ A guest with a table of 500 MB, which reads 200 random words of it for each mess
 a limit of 8 GiB. The peak was 2.7 GiB, and the answer was the oracle's, in 23 s of CPU against 75. The shadow filled
 its budget several times, and each time the epoch began a new summary.
 
-## What remains
+## What came next
 
-- Under `index`, 14 to 20% of the instructions leave a live union, it seems mostly one for each lane of a load. Sealing costs about 50 ns
-  for each, and only logging fewer will bring the policy near its target.
-- The bitmap of leaves is not in the budget. It takes half of the memory that it covers, in pages of 512 bytes, so a guest
-  that computes with one byte of every 512 can add half of its address space.
+[sealing-in-buckets.md](sealing-in-buckets.md) replaced the bitmap of leaves, which was outside the budget, and the form of the edges.

@@ -19,7 +19,7 @@ sweep. Times 800 epochs in a row, that alone misses the 5 s for a warm query.
   coordinator's tiling does not change, so running out of memory needs no message.
 - *A summary carries its own events,* so a warm query reads nothing from the store.
 
-[sealing.md](sealing.md) says how they were later made smaller and cheaper.
+[sealing.md](sealing.md) and [sealing-in-buckets.md](sealing-in-buckets.md) say how they were later made smaller and cheaper.
 
 **First figures** (interpreter; 16 jobs on a busy 32-core machine, so times are high). Routing server, 1e10 instructions, 48 epochs:
 

@@ -19,6 +19,8 @@ pub(crate) struct Unions {
 const RECENT_UNIONS: usize = 1 << 14;
 /// How many unions are opened in search of an older one. More find little, and take time.
 const MOST_OPENED: usize = 6;
+/// Older ones are not opened, since they have left the cache.
+const WARM_UNIONS: usize = 1 << 16;
 const NO_UNION: ([Tag; 2], Tag) = ([Tag::CLEAN; 2], Tag::CLEAN);
 
 impl Unions {
@@ -69,19 +71,23 @@ impl Unions {
     /// if it is a leaf, which is therefore sought only among the parents.
     #[inline(always)]
     fn is_seen_to_hold(&self, whole: Tag, part: Tag) -> bool {
-        let Some(index) = whole.as_union() else { return false };
+        let first_warm = Tag::union(self.parents.len().saturating_sub(WARM_UNIONS));
+        if whole < first_warm {
+            return false;
+        }
+        let parents = |union: Tag| self.parents[(union.0 - Tag::FIRST_UNION.0) as usize];
         if part < Tag::FIRST_UNION {
-            return self.parents[index].contains(&part);
+            return parents(whole).contains(&part);
         }
         let (mut queue, mut len) = ([whole; 2 * MOST_OPENED + 1], 1);
         for next in 0..MOST_OPENED {
-            let [older, newer] = self.parents[(queue[next].0 - Tag::FIRST_UNION.0) as usize];
+            let [older, newer] = parents(queue[next]);
             if (older == part) | (newer == part) {
                 return true;
             }
             for parent in [newer, older] {
                 queue[len] = parent;
-                len += usize::from(parent > part);
+                len += usize::from(parent > part.max(first_warm));
             }
             if next + 1 == len {
                 break;

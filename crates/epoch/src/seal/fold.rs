@@ -4,7 +4,11 @@
 //! that *owns* it, so a long chain or a knot of diamonds becomes one vertex with many parents.
 
 use super::uses::{BUCKET_TAGS, Buckets, Store};
-use crate::{BLOCK, Reach, pages, prefetch::prefetch, tag::Tag};
+use crate::{
+    BLOCK, Reach, pages,
+    prefetch::{STEPS_AHEAD, prefetch},
+    tag::Tag,
+};
 
 /// Until the leaves have been counted, a vertex goes by its *rank*: 1 for the newest, and so on
 /// back. A *user* is a rank, with the kinds of port that the vertex leads to in the bits above.
@@ -77,6 +81,9 @@ impl Folder {
         for index in (first..store.unswept).rev() {
             prefetch(store.entries, index.wrapping_sub(UNIONS_AHEAD));
             prefetch(users, index.wrapping_sub(UNIONS_AHEAD));
+            for parent in store.entries[index.saturating_sub(STEPS_AHEAD)] {
+                prefetch(users, parent.as_union().unwrap_or(index));
+            }
             let mut owner = users[index];
             if owner == 0 {
                 continue;
