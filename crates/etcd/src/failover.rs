@@ -1,7 +1,7 @@
 //! Sends one request to as many members as it takes.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use etcd_client::Client;
@@ -28,7 +28,7 @@ const ROUND_PAUSE: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub(crate) struct Members {
     clients: Arc<[Client]>,
-    preferred: watch::Sender<usize>,
+    preferred: Arc<AtomicUsize>,
     /// How many calls have been answered.
     answers: Arc<AtomicU64>,
     is_silent: watch::Sender<bool>,
@@ -37,17 +37,13 @@ pub(crate) struct Members {
 impl Members {
     pub(crate) fn new(clients: Vec<Client>) -> Members {
         // A random start spreads the nodes over the members.
-        let preferred = watch::Sender::new(rand::random_range(0..clients.len()));
+        let preferred = Arc::new(rand::random_range(0..clients.len()).into());
         Members {
             clients: clients.into(),
             preferred,
             answers: Arc::default(),
             is_silent: watch::Sender::new(false),
         }
-    }
-
-    pub(crate) fn preferred(&self) -> watch::Receiver<usize> {
-        self.preferred.subscribe()
     }
 
     pub(crate) fn silence(&self) -> watch::Receiver<bool> {
@@ -62,7 +58,7 @@ impl Members {
     {
         let (start, answers_before) = (Instant::now(), self.answers.load(Relaxed));
         let deadline = start + CALL_DEADLINE;
-        let first = *self.preferred.borrow();
+        let first = self.preferred.load(Relaxed);
         let attempt = |number: usize| {
             let member = (first + number) % self.clients.len();
             let response = request(self.clients[member].clone());
@@ -80,7 +76,7 @@ impl Members {
                         self.answers.fetch_add(1, Relaxed);
                         self.set_silent(false);
                         if member != first {
-                            self.preferred.send_replace(member);
+                            self.preferred.store(member, Relaxed);
                         }
                         return Ok(value);
                     }

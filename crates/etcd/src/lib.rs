@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use etcd_client::{Certificate, Client, ConnectOptions, GetResponse, Identity, TlsOptions};
 pub use etcd_client::{
-    Compare, CompareOp, DeleteOptions, EventType, GetOptions, KeyValue, PutOptions, SortOrder,
-    SortTarget, Txn, TxnOp, TxnOpResponse, TxnResponse, WatchOptions, WatchStream,
+    Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, PutOptions, SortOrder, SortTarget,
+    Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
 pub use failover::HEDGE_AFTER;
 use failover::Members;
@@ -141,19 +141,6 @@ impl Etcd {
             Ok(_) | Err(Error::LeaseExpired) => Ok(()),
             Err(error) => Err(error),
         }
-    }
-
-    /// A watch is only a hint: etcd 3.4 can lose or repeat events, and the member may fall silent.
-    pub async fn watch(&self, key: &str, options: WatchOptions) -> Result<WatchStream, Error> {
-        let options = &options;
-        let watch =
-            |mut client: Client| async move { client.watch(key, Some(options.clone())).await };
-        self.members.call(watch).await
-    }
-
-    /// Changes whenever another member becomes the preferred one: the cue to renew a watch.
-    pub fn failovers(&self) -> tokio::sync::watch::Receiver<usize> {
-        self.members.preferred()
     }
 }
 
