@@ -185,13 +185,20 @@ def measure(options, nodes):
         with Crowd(options.contrail, Path(folder)) as crowd:
             cold, warm = questions(crowd, options, nodes)
             crowd.prepare(nodes, options.cores_per_query)
-            phases = {"start": start(crowd, nodes), "quiet": quiet(crowd, options, nodes)}
-            phases["cold"] = burst(crowd, options, cold)
-            phases["warm"] = burst(crowd, options, warm)
-            phases["alone"] = one_by_one(crowd, warm)
-            phases["etcd's leader frozen"] = election(crowd, nodes)
-            phases["in all"] = {"living nodes dropped from the list": crowd.lapses()}
-    return {f"{phase}: {name}": value for phase in phases for name, value in phases[phase].items()}
+            phases = {
+                "start": lambda: start(crowd, nodes),
+                "quiet": lambda: quiet(crowd, options, nodes),
+                "cold": lambda: burst(crowd, options, cold),
+                "warm": lambda: burst(crowd, options, warm),
+                "alone": lambda: one_by_one(crowd, warm),
+                "etcd's leader frozen": lambda: election(crowd, nodes),
+                "in all": lambda: {"living nodes dropped from the list": crowd.lapses()},
+            }
+            figures = {}
+            for phase, run in phases.items():
+                print(f"{time.strftime('%T')} {nodes} nodes: {phase}", file=sys.stderr)
+                figures |= {f"{phase}: {name}": value for name, value in run().items()}
+    return figures
 
 
 def main():

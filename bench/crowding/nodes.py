@@ -120,7 +120,8 @@ class Crowd:
     def start(self, index):
         command = [self.program, "node", "--settings", self.folder / f"crowd-{index}.toml"]
         with open(self.folder / f"crowd-{index}.log", "a") as log:
-            return subprocess.Popen(command, env=ENVIRONMENT, stderr=log)
+            # The kernel shares the cores among sessions, and a keeper's node has its own too.
+            return subprocess.Popen(command, env=ENVIRONMENT, stderr=log, start_new_session=True)
 
     def restart(self, index):
         self.nodes[index].kill()
