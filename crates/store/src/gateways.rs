@@ -16,6 +16,7 @@ use object_store::{
     ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, RetryConfig,
 };
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::failover::{Failover, Pulse};
 
@@ -23,8 +24,8 @@ use crate::failover::{Failover, Pulse};
 const REACH_PERIOD: Duration = Duration::from_millis(200);
 /// Probes fall on different storage daemons, so one that is frozen does not silence them all.
 const PROBES_AT_ONCE: usize = 4;
-/// Enough to pass over one silent gateway.
-const PROBE_PATIENCE: Duration = Duration::from_millis(600);
+/// How many periods the probes get, which is enough to pass over one silent gateway.
+const PROBE_PATIENCE_PERIODS: u32 = 3;
 const DELETES_AT_ONCE: usize = 16;
 /// A damaged header must not make us reserve more than this ahead of the bytes.
 const RESERVATION_BYTES_MAX: u64 = 64 << 20;
@@ -79,17 +80,25 @@ impl Gateways {
 
     /// Never returns. Reports each time that the whole store goes out of this node's reach or
     /// comes back, far sooner than a request gives up. It sends nothing while requests succeed.
+    ///
+    /// A probe is never given up for a new one. Each would open a connection, and a thousand nodes
+    /// that did so would keep a busy store from ever answering.
     pub async fn watch_reach(&self, report: impl Fn(bool)) {
-        let (mut was_in_reach, mut names) = (true, 0u64..);
+        let (mut was_in_reach, mut names, mut silent_periods) = (true, 0u64.., 0);
+        let probe = |name| async move { self.head(&format!("probe/{name}").into()).await };
+        let mut probes = FuturesUnordered::new();
         loop {
-            tokio::time::sleep(REACH_PERIOD).await;
-            let probe = |name| async move { self.head(&format!("probe/{name}").into()).await };
-            let mut probes: FuturesUnordered<_> =
-                names.by_ref().take(PROBES_AT_ONCE).map(probe).collect();
-            // A probe ends this soon only with an answer, which is that there is no such object.
-            let in_reach = self.0.silence() < REACH_PERIOD
-                || tokio::time::timeout(PROBE_PATIENCE, probes.next()).await.is_ok()
-                || self.0.silence() < PROBE_PATIENCE;
+            let end = Instant::now() + REACH_PERIOD;
+            // The answer to a probe is that there is no such object, and it ends the silence.
+            _ = timeout_at(end, probes.by_ref().count()).await;
+            sleep_until(end).await;
+            if self.0.silence() < REACH_PERIOD {
+                silent_periods = 0;
+            } else {
+                silent_periods += 1;
+                probes.extend(names.by_ref().take(PROBES_AT_ONCE - probes.len()).map(probe));
+            }
+            let in_reach = silent_periods <= PROBE_PATIENCE_PERIODS;
             if std::mem::replace(&mut was_in_reach, in_reach) != in_reach {
                 tracing::warn!(in_reach, "the store's reach from this node has changed");
                 report(in_reach);
@@ -204,4 +213,48 @@ async fn get_whole(
 
 fn unrepeatable(operation: &str) -> Error {
     Error::NotSupported { source: format!("{operation} cannot be repeated safely").into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use contrail_settings::{Durability, Secret};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_store_is_reported_and_not_flooded_with_probes() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let gateways = Gateways::connect(&StoreSettings {
+            endpoints: vec![format!("http://{}", listener.local_addr().unwrap())],
+            bucket: "bucket".into(),
+            region: "region".into(),
+            access_key: "key".into(),
+            secret_key: Secret::new("secret"),
+            ca: None,
+            durability: Durability::Vouched,
+        })
+        .unwrap();
+        let (reports, mut connections, object) = (RefCell::new(Vec::new()), Vec::new(), "a".into());
+        let accept = async {
+            loop {
+                connections.push(listener.accept().await.unwrap());
+            }
+        };
+        let after_the_report = async {
+            while reports.borrow().is_empty() {
+                tokio::time::sleep(REACH_PERIOD).await;
+            }
+            tokio::time::sleep(10 * REACH_PERIOD).await;
+        };
+        tokio::select! {
+            outcome = gateways.head(&object) => panic!("the request ended first: {outcome:?}"),
+            () = gateways.watch_reach(|in_reach| reports.borrow_mut().push(in_reach)) => {}
+            () = accept => {}
+            () = after_the_report => {}
+        }
+        assert_eq!((reports.into_inner(), connections.len()), (vec![false], 1 + PROBES_AT_ONCE));
+    }
 }
