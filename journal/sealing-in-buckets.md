@@ -45,6 +45,9 @@ unions under `index`. Best of three or four on warm memory, in ms and MB:
 | blow-up, 2e7 | 264, 28.2 | 333, 19.0 | 364, 18.7 |
 | skew, its dear phase, 4e6 | 296, 20.7 | 391, 13.0 | 397, 11.2 |
 
+Then the tables of where lists start went from whole bytes to bits. That left the times as they were, and under `index` took
+routing to 55.5 MB and Duktape to 15.7.
+
 ## Simplifying
 
 Each way was tried on real logs. Thousands of edges left, under `index`:
@@ -78,5 +81,5 @@ would leave 60% of routing's edges and 41% of Duktape's, but needs a second fold
 
 ## What remains
 
-Routing takes about 0.1 bytes an instruction under `data`, half of it in ports. Under `index` it takes 0.75, or 2.2 TB at full size,
+Routing takes about 0.1 bytes an instruction under `data`, half of it in ports. Under `index` it takes about 0.7, or 2 TB at full size,
 and sealing it takes 7 ns an instruction.

@@ -17,7 +17,7 @@ use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 pub struct Adjacency {
     pub(crate) groups: Vec<Group>,
     /// For each shape, its lists and then their table. The table is one byte that gives the width
-    /// of its entries, and then how far before the table each list starts, and a 0.
+    /// of its entries in bits, and then how far before the table each list starts, and a 0.
     pub(crate) bytes: Vec<u8>,
 }
 
@@ -78,10 +78,11 @@ impl Adjacency {
         if filled & bit != 0 {
             let width = usize::from(self.bytes[table]);
             let list = (filled & (bit - 1)).count_ones() as usize;
-            let entries = read(&self.bytes, table + 1 + list * width);
-            let mask = (1 << (8 * width)) - 1;
-            let [start, end] = [entries, entries >> (8 * width)];
-            rest = table - (start & mask) as usize..table - (end & mask) as usize;
+            let [start, end] = [list * width, (list + 1) * width].map(|at| {
+                let entry = read(&self.bytes, table + 1 + at / 8) >> (at % 8);
+                table - (entry & ((1 << width) - 1)) as usize
+            });
+            rest = start..end;
         }
         Items { bytes: &self.bytes, rest, key, last_far: base }
     }
@@ -190,13 +191,18 @@ impl Packer {
             (lists, rest) = (lists + 1, rest & (rest - 1));
         }
 
-        let (table, width) = (len, len.ilog2() as usize / 8 + 1);
+        let (table, width) = (len, len.ilog2() as usize + 1);
         bytes[table] = width as u8;
         len += 1;
+        let (mut pending, mut pending_bits) = (0, 0);
         for start in starts[..lists].iter().chain([&table]) {
-            write(bytes, len, (table - start) as u64);
-            len += width;
+            pending |= ((table - start) as u64) << pending_bits;
+            write(bytes, len, pending);
+            let whole_bytes = (pending_bits + width) / 8;
+            (pending, pending_bits) = (pending >> (8 * whole_bytes), (pending_bits + width) % 8);
+            len += whole_bytes;
         }
+        len += pending_bits.div_ceil(8);
         let table = u32::try_from(self.keep_shape(len) + table).expect("the log has a limit");
         Group { filled, table, base }
     }
