@@ -48,13 +48,18 @@ The shadow takes four bytes for each byte of a page that holds a tag, and passin
 These are whole runs of the command, which loads its summaries from a cache folder. Cold, the slow route at 1e11 took 470
 core-seconds and replayed 1.4e7 instructions. Nothing larger has been explained.
 
-I expected legs of 4e9 instructions, 20 s each, and designed a watchpoint so that a resting value could be skipped at native speed.
-It was not built: with 1.2 GiB a core, an epoch of that length came out as many summaries, and a leg is one summary. With more
-memory the legs are longer, at about 5 s for each 1e9.
+**A warm explanation costs as much as its summaries are long,** about 5 s for each 1e9 instructions, even if the value rests through
+nearly all of them. The figures above have short summaries, because memory was short. On four nodes of two cores the slow route at
+1e10 replayed 2.2e9 instructions and took 7 s warm, where its query took 0.05 s and its trail 0.4 s. A summary of 4e9 would take 20 s.
+I first blamed the threads' low priority; the nodes' CPU times showed otherwise.
+
+The remedy is designed and not built: a watchpoint, which keeps one page's stores off the native fast path. A plain replay then finds
+the last store to a leg's end, and the tracer stops there. At the other end it can start shortly before the sink if the leg's start was
+not overwritten, and fall back to the whole leg if that finds no path.
 
 At first only the node that was asked traced legs. A value that moves in every epoch would then take half an hour at 3e12 on eight
 cores, by extrapolation. Now other nodes take legs while they have room. The token above took 8.9 s on two cores, and 2.7 s on four
-nodes of two. At a niceness of 10 and a load of 90, the warm slow route took 7 s on that cluster, so a node's own legs now rank with replays.
+nodes of two.
 
 ## Folding
 
