@@ -69,6 +69,10 @@ impl<'a> Sweep<'a> {
         for shard in shards {
             let (mut renamed, mut unmatched) = (vec![None; shard.sets.len()], Vec::new());
             overlaps(&shard.runs, ports.by_place(), |places, run, port| {
+                let vertices = port.vertices_at(places);
+                if !self.admits_any(vertices.clone()) {
+                    return;
+                }
                 let label = *renamed[run.label.index()].get_or_insert_with(|| {
                     let set = &shard.sets[run.label];
                     let mut insert = || self.labels.insert(set.clone());
@@ -80,7 +84,7 @@ impl<'a> Sweep<'a> {
                         }
                     }
                 });
-                self.add(port.vertices_at(places), label);
+                self.add(vertices, label);
             });
             unmatched.into_iter().for_each(|label| self.labels.release(label));
         }
