@@ -17,7 +17,7 @@ pub(crate) struct Marks {
     /// For each group of blocks, its index in `groups`. The group at 0 stays empty.
     directory: Vec<u32>,
     groups: Vec<Group>,
-    /// How many vertices the closed blocks have, and how many such blocks there are.
+    /// How many vertices the blocks closed in this stage have, and how many such blocks there are.
     pub(crate) count: u32,
     pub(crate) blocks: usize,
 }
@@ -35,7 +35,7 @@ struct Group {
     /// A bit for each block that has been reached and not closed.
     open: u64,
     reached: [u64; GROUP as usize],
-    /// For each closed block, how many vertices were closed before it.
+    /// For each closed block, how many vertices were closed before it in its stage.
     before: [u32; GROUP as usize],
 }
 
@@ -48,8 +48,13 @@ impl Marks {
         Marks { directory, groups: vec![EMPTY], count: 0, blocks: 0 }
     }
 
-    pub(crate) fn group_count(&self) -> u32 {
-        self.directory.len() as u32
+    pub(crate) fn all_groups(&self) -> Range<u32> {
+        0..self.directory.len() as u32
+    }
+
+    /// Ranks start again from 0.
+    pub(crate) fn begin_stage(&mut self) {
+        (self.count, self.blocks) = (0, 0);
     }
 
     #[inline]
@@ -108,10 +113,10 @@ impl Marks {
         (up_to_it >> (BLOCK - 1) == 1).then(rank)
     }
 
-    /// The blocks that have a reached vertex, in ascending order.
-    pub(crate) fn reached_blocks(&self) -> impl Iterator<Item = u32> {
-        let groups = (0..).zip(&self.directory).filter(|(_, index)| **index != 0);
-        let blocks = groups.flat_map(|(group, _)| group * GROUP..(group + 1) * GROUP);
+    /// The blocks of some groups that have a reached vertex, in ascending order.
+    pub(crate) fn reached_blocks(&self, groups: Range<u32>) -> impl Iterator<Item = u32> {
+        let groups = groups.filter(|&group| self.directory[group as usize] != 0);
+        let blocks = groups.flat_map(|group| group * GROUP..(group + 1) * GROUP);
         blocks.filter(|&block| self.reached(block) != 0)
     }
 
@@ -155,6 +160,10 @@ impl Vertices {
     pub(crate) fn in_block(&self, block: u32) -> u64 {
         self.0.get(block as usize).copied().unwrap_or(0)
     }
+}
+
+pub(crate) fn group_of(vertex: u32) -> u32 {
+    vertex / (BLOCK * GROUP)
 }
 
 /// The bits of some vertices, at least one, in the word of the block that they are all in.

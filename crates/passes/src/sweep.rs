@@ -3,6 +3,9 @@
 //! A sweep first finds what it reaches, in a bitmap, and notes the edges that it takes. Only then
 //! does it attach labels, in an array with no gaps. When all the seeds have one label, as in the
 //! pruning pass or a query about one event, there is no second part.
+//!
+//! The notes on a dense graph would be far larger than the graph. So a long sweep goes in stages,
+//! and an edge that leaves one stage is a seed of a later one.
 
 use std::ops::Range;
 
@@ -11,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     labels::{Label, Labels},
-    marks::{Claims, Marks, Vertices, bits_of, first_bit},
+    marks::{Claims, Marks, Vertices, bits_of, first_bit, group_of},
     overlap::overlaps,
     shard::{MOST_SETS_MATCHED, Run, Shard},
 };
@@ -55,6 +58,10 @@ const BLOCKS_PER_POLL: u32 = 256;
 const VERTICES_PER_POLL: usize = 16_384;
 /// In place of the rank of a target that was not worth visiting.
 const DROPPED: u32 = u32::MAX;
+/// And in place of the rank of one in a later stage.
+const LATER: u32 = u32::MAX - 1;
+/// Each stage looks at all the seeds that are left, so it takes at least as many edges, or these.
+const LEAST_EDGES_PER_STAGE: usize = 1 << 19;
 /// Looking up the ports of one block costs about as much as scanning this many ports in order.
 const BLOCK_COST_IN_PORTS: usize = 64;
 
@@ -118,13 +125,14 @@ impl<'a> Sweep<'a> {
     pub(crate) fn run_to(
         &mut self,
         ports: &Ports,
-        visit: impl FnMut(u32, u64),
+        mut visit: impl FnMut(u32, u64),
     ) -> Result<Vec<Run>, Interrupted> {
         let (mut track, mut runs) = (Track::default(), Vec::new());
+        let mut groups = self.marks.all_groups();
         let Some(&(_, only_label)) = self.seeds.first() else { return Ok(runs) };
         if !self.has_several_labels {
-            self.spread::<false>(&mut track, visit)?;
-            for port in self.reached_ports(ports) {
+            let stage = self.spread::<false>(&mut groups, &mut track, visit)?;
+            for port in self.reached_ports(ports, &stage) {
                 let (block, mut bits) = self.reached_of(&port);
                 while bits != 0 {
                     let low = bits.trailing_zeros();
@@ -137,34 +145,42 @@ impl<'a> Sweep<'a> {
             return Ok(runs);
         }
 
-        self.spread::<true>(&mut track, visit)?;
-        let ports = self.reached_ports(ports);
-        let labels = self.attach_labels(track, &ports)?;
-        for port in ports {
-            let (block, mut bits) = self.reached_of(&port);
-            for &label in &labels[self.marks.ranks(port.vertices())] {
-                let vertex = block * BLOCK + bits.trailing_zeros();
-                bits &= bits - 1;
-                Run::append(&mut runs, port.places_of(vertex..vertex + 1), label);
+        while !groups.is_empty() {
+            let stage = self.spread::<true>(&mut groups, &mut track, &mut visit)?;
+            let ports = self.reached_ports(ports, &stage);
+            let labels = self.attach_labels(&mut track, &ports, &stage)?;
+            for port in ports {
+                let (block, mut bits) = self.reached_of(&port);
+                for &label in &labels[self.marks.ranks(port.vertices())] {
+                    let vertex = block * BLOCK + bits.trailing_zeros();
+                    bits &= bits - 1;
+                    Run::append(&mut runs, port.places_of(vertex..vertex + 1), label);
+                }
             }
         }
+        // This sort merges the stages' runs, which are each in order.
+        runs.sort_by_key(|run| run.start);
         Ok(runs)
     }
 
     /// Sweeps, for no more than the marks.
     pub(crate) fn run(&mut self) -> Result<(), Interrupted> {
-        self.spread::<false>(&mut Track::default(), |_, _| {})
+        self.spread::<false>(&mut self.marks.all_groups(), &mut Track::default(), |_, _| {})
+            .map(drop)
     }
 
+    /// Takes the groups of the next stage from `groups`, and returns them.
     fn spread<const TRACKED: bool>(
         &mut self,
+        groups: &mut Range<u32>,
         track: &mut Track,
         mut visit: impl FnMut(u32, u64),
-    ) -> Result<(), Interrupted> {
-        let (groups, ascending, mut swept) =
-            (self.marks.group_count(), self.route.ascending, 0_u32);
-        for step in 0..groups {
-            let group = if ascending { step } else { groups - 1 - step };
+    ) -> Result<Range<u32>, Interrupted> {
+        let (before, ascending, mut swept) = (groups.clone(), self.route.ascending, 0_u32);
+        self.marks.begin_stage();
+        while track.targets.len() < self.seeds.len().max(LEAST_EDGES_PER_STAGE)
+            && let Some(group) = if ascending { groups.next() } else { groups.next_back() }
+        {
             let open = self.marks.open_blocks(group);
             open.clone().for_each(|block| self.route.reach.prefetch(block));
             self.route.edges.prefetch(open);
@@ -178,7 +194,7 @@ impl<'a> Sweep<'a> {
                 }
             }
         }
-        Ok(())
+        Ok(if ascending { before.start..groups.start } else { groups.end..before.end })
     }
 
     /// Marks go on all targets, and those not worth visiting are dropped a block at a time. Returns
@@ -211,15 +227,18 @@ impl<'a> Sweep<'a> {
     }
 
     /// In ascending order of place.
-    fn reached_ports(&self, ports: &Ports) -> Vec<Port> {
-        let is_reached = |port: &Port| self.reached_of(port).1 != 0;
+    fn reached_ports(&self, ports: &Ports, stage: &Range<u32>) -> Vec<Port> {
+        let is_reached =
+            |port: &Port| stage.contains(&group_of(port.vertex.0)) && self.reached_of(port).1 != 0;
         let all = ports.by_place();
         if self.marks.blocks * BLOCK_COST_IN_PORTS > all.len() {
             return all.iter().copied().filter(is_reached).collect();
         }
         // In separate loops, the reads of many ports can wait for memory at once.
         let mut indexes = Vec::new();
-        self.marks.reached_blocks().for_each(|block| indexes.extend(ports.in_block(block)));
+        self.marks
+            .reached_blocks(stage.clone())
+            .for_each(|block| indexes.extend(ports.in_block(block)));
         indexes.retain(|&index| is_reached(&all[index as usize]));
         indexes.sort_unstable();
         indexes.into_iter().map(|index| all[index as usize]).collect()
@@ -233,18 +252,31 @@ impl<'a> Sweep<'a> {
     }
 
     /// Returns a label for each rank. Only those of the vertices of `ports` are sure to be held.
-    fn attach_labels(&mut self, track: Track, ports: &[Port]) -> Result<Vec<Label>, Interrupted> {
+    fn attach_labels(
+        &mut self,
+        track: &mut Track,
+        ports: &[Port],
+        stage: &Range<u32>,
+    ) -> Result<Vec<Label>, Interrupted> {
         let Sweep { route, marks, labels, seeds, .. } = self;
+        let is_in_stage = |vertex: u32| stage.contains(&group_of(vertex));
         let mut by_rank = vec![Label::NONE; marks.count as usize];
-        for (vertices, label) in std::mem::take(seeds) {
+        for (vertices, label) in seeds.extract_if(.., |seed| is_in_stage(seed.0.start)) {
             by_rank[marks.ranks(vertices)].iter_mut().for_each(|held| labels.absorb(held, label));
             labels.release(label);
         }
         let mut is_wanted = vec![false; by_rank.len()];
         ports.iter().for_each(|port| is_wanted[marks.ranks(port.vertices())].fill(true));
 
-        let Track { sources, targets: mut ranks } = track;
-        ranks.iter_mut().for_each(|target| *target = marks.rank(*target).unwrap_or(DROPPED));
+        let (Track { sources, targets: ranks }, mut next_seed) = (track, seeds.len());
+        for target in ranks.iter_mut() {
+            if is_in_stage(*target) {
+                *target = marks.rank(*target).unwrap_or(DROPPED);
+            } else {
+                seeds.push((*target..*target + 1, Label::NONE));
+                *target = LATER;
+            }
+        }
         let mut start = 0;
         for batch in sources.chunks(VERTICES_PER_POLL) {
             if (route.should_stop)() {
@@ -257,6 +289,9 @@ impl<'a> Sweep<'a> {
                     prefetch(&by_rank, *ranks.get(edge + STEPS_AHEAD).unwrap_or(&0) as usize);
                     if let Some(held) = by_rank.get_mut(ranks[edge] as usize) {
                         labels.absorb(held, label);
+                    } else if ranks[edge] == LATER {
+                        seeds[next_seed].1 = labels.hold(label);
+                        next_seed += 1;
                     }
                 }
                 if !is_wanted[source] {
@@ -264,6 +299,8 @@ impl<'a> Sweep<'a> {
                 }
             }
         }
+        sources.clear();
+        ranks.clear();
         Ok(by_rank)
     }
 }
