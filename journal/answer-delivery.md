@@ -4,7 +4,7 @@
 machine stalls Ceph for over 10 s. The reader may be slow, absent, or on another node, and the coordinator may change.
 
 **Choice.** The canonical text is a pure function of the query, so it is cut at fixed offsets into parts of 4 MiB, and every
-attempt writes the same bytes under the same names. Overlapping coordinators, late writes and repairs then need no rules.
+attempt writes the same text under the same names. Overlapping coordinators, late writes and repairs then need no rules.
 
 - Up to 32 KiB, the answer goes into etcd with the write that marks it done, and the store is not touched.
 - The coordinator holds the last eight parts and the tail. An answer of up to 36 MiB reaches its reader while the store is stalled.
@@ -40,6 +40,10 @@ whose stream had ended well and which a racing cancellation then ended as `cance
 **A bug in that fix.** The cancellation then ended the query with no stored answer, and freed its recording. It was 1 of 4,248
 queries on thirteen machines, and showed only as a warning in a log, because its reader had it computed again. The cancellation
 now leaves the query done but under repair, so a successor stores the answer before the recording can be deleted.
+
+**Large answers.** On real machines a REPORT's 351 MiB reached its reader at 85 to 140 MB/s. The writer could be only eight parts ahead
+of the store, which is the likely cause. Now a writer may borrow more parts from a 32nd of the node's memory, and parts are stored
+compressed. Such rows repeat, so zstd's long matching pays: 87 MB became 6.5 MB in 0.13 s, against 26.8 MB in 0.5 s without it.
 
 **Not done.** While the store is stalled, a finished answer above 32 KiB that has left memory is waited for, though it could
 be computed again. A row is held whole by the node that serves it, however long it is.

@@ -61,6 +61,8 @@ no step found none in the simulation's and the engine's tests.
 Of REPORT's 1.2 s, its launch took 0.23 s on one core and the hops 0.65 s; its answer has 19 million runs. A faster cold query
 would leave it above a twentieth. Dividing the launch is the next thing to try.
 
+[cheaper-hops.md](cheaper-hops.md) goes on from here, and finds that changes of node do matter.
+
 ## What was not done
 
 - *Streaming the pass-through ahead of the sweep.* It needs frontiers in several parts on the network. With shards, a boundary
