@@ -30,6 +30,8 @@ struct PackedShard {
     runs: PackedRuns,
 }
 
+/// With several each, a helper that wakes late holds nobody up.
+const FRAMES_PER_HELPER: usize = 4;
 const COMPRESSION_LEVEL: i32 = 1;
 /// A frontier has at most one run for each byte of memory, and real ones are far smaller.
 const MOST_UNPACKED_BYTES: u64 = 8 << 30;
@@ -38,8 +40,9 @@ const MOST_EXPANSION: u64 = 1 << 15;
 
 impl Frontier {
     pub fn pack(&self, helpers: &dyn Helpers) -> Vec<u8> {
-        let lists = self.divide(helpers.parts_for(self.run_count()));
-        let worth_sharing = map(helpers, lists.len(), &lists, |&shards| {
+        let threads = helpers.parts_for(self.run_count());
+        let lists = self.divide(1 + (threads - 1) * FRAMES_PER_HELPER);
+        let worth_sharing = map(helpers, threads, &lists, |&shards| {
             let of = |shard| sets_of(shard).filter_map(|(set, is_shared)| is_shared.then_some(set));
             shards.iter().flat_map(of).collect::<Vec<&IdSet>>()
         });
@@ -48,7 +51,7 @@ impl Frontier {
 
         let frames: Vec<Option<&[Shard]>> =
             [None].into_iter().chain(lists.iter().copied().map(Some)).collect();
-        let frames = map(helpers, lists.len(), &frames, |shards| {
+        let frames = map(helpers, threads, &frames, |shards| {
             let Some(shards) = shards else { return frame(&shared.tokens()) };
             let mut shapes = Shapes::default();
             let pack = |shard| PackedShard {

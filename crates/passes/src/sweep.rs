@@ -60,8 +60,9 @@ const VERTICES_PER_POLL: usize = 16_384;
 const DROPPED: u32 = u32::MAX;
 /// And in place of the rank of one in a later stage.
 const LATER: u32 = u32::MAX - 1;
-/// Each stage looks at all the seeds that are left, so it takes at least as many edges, or these.
-const LEAST_EDGES_PER_STAGE: usize = 1 << 19;
+/// A stage takes half as many edges as the graph has vertices, up to this. But it looks at all the
+/// seeds that are left, so it takes at least as many as those.
+const MOST_EDGES_PER_STAGE: usize = 1 << 22;
 /// Looking up the ports of one block costs about as much as scanning this many ports in order.
 const BLOCK_COST_IN_PORTS: usize = 64;
 
@@ -178,7 +179,8 @@ impl<'a> Sweep<'a> {
     ) -> Result<Range<u32>, Interrupted> {
         let (before, ascending, mut swept) = (groups.clone(), self.route.ascending, 0_u32);
         self.marks.begin_stage();
-        while track.targets.len() < self.seeds.len().max(LEAST_EDGES_PER_STAGE)
+        let share = MOST_EDGES_PER_STAGE.min(self.route.reach.vertex_count() / 2);
+        while track.targets.len() <= share.max(self.seeds.len())
             && let Some(group) = if ascending { groups.next() } else { groups.next_back() }
         {
             let open = self.marks.open_blocks(group);

@@ -83,7 +83,13 @@ pub(crate) enum Work {
 pub(crate) enum Product {
     Sealed(Arc<dyn Sealed>),
     Launched(Pass, Vec<Launched>),
-    Carried { pass: Pass, outgoing: Frontier, arrivals: Arc<[Arrivals]> },
+    /// Freeing `spent` would keep the chain waiting, so it is handed back.
+    Carried {
+        pass: Pass,
+        outgoing: Frontier,
+        arrivals: Arc<[Arrivals]>,
+        spent: Option<Arc<Frontier>>,
+    },
     Pruned(Arc<[Pruning]>),
     Harvested(Findings),
     Packed(Parcel),
@@ -186,7 +192,12 @@ impl Work {
                     Ok(arrivals)
                 })?;
                 let outgoing = outgoing.expect("an epoch has at least one summary");
-                Product::Carried { pass: site.pass, outgoing, arrivals: arrivals.into() }
+                Product::Carried {
+                    pass: site.pass,
+                    outgoing,
+                    arrivals: arrivals.into(),
+                    spent: (!incoming.is_empty()).then_some(incoming),
+                }
             }
             Work::Prune { site, arrivals } => Product::Pruned(
                 site.each(stop, helpers, |hop, index| hop.prune(&arrivals[index]))?.into(),

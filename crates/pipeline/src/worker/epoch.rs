@@ -173,7 +173,7 @@ impl Epoch {
         let trail = self.trail.as_mut().expect("a busy epoch keeps its trail");
         match product {
             Product::Launched(pass, launched) => trail.launched = Some((pass, launched)),
-            Product::Carried { pass, outgoing, arrivals } => {
+            Product::Carried { pass, outgoing, arrivals, .. } => {
                 trail.arrivals = Some((pass, arrivals));
                 if !self.crossed.contains(&pass) {
                     self.crossed.push(pass);

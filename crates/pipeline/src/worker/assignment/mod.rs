@@ -165,7 +165,10 @@ impl Assignment {
         let epoch = self.epoch_mut(span).expect("steps end when their epoch is taken away");
         epoch.busy = false;
         match finished.outcome {
-            Ok(product) => {
+            Ok(mut product) => {
+                if let Product::Carried { spent: spent @ Some(_), .. } = &mut product {
+                    context.discard(spent.take());
+                }
                 if let Some((pass, frontier)) = epoch.keep(product, &job) {
                     let (cut, _) = epoch.far_side(pass);
                     let name = self.name(pass, cut);
