@@ -68,6 +68,7 @@ summaries sooner when memory is short. Another is that an event may have 368 MiB
 | the words at one base share an alignment check and an address (`6e5decf`) | `data`: routing 2.04 to 2.02, Duktape 1.40 to 1.37, chains 0.90 to 0.85 | no |
 | collecting old nodes too whenever they had grown by half | 4.3 ns on blow-up under `index`; now only while it frees half | no |
 | not marking old nodes again before spelling out | with the row above, routing's sealing went from about twice the old to 1.35 times | yes |
+| when the budget is full, ending the summary unless a quarter of the roots' worth is young; it was 1/64 | 4e9 of routing in 1,500 MiB: collecting 0.44 to 0.30, the same size | yes |
 
 **A bug that the simulation found.** The shadow keeps its pages from one epoch to the next, and at first they counted against the
 budget. So where a summary ended depended on what the thread had done before, and a seed no longer determined a run. Small budgets

@@ -66,6 +66,8 @@ pub struct EventTooLarge {
 const LEAST_GARBAGE: usize = 1 << 17;
 /// A collection scans the written pages, and does so this much faster than it sweeps nodes.
 const SCANNED_WORDS_PER_NODE: usize = 4;
+/// With more, collecting for the little room that it gives costs more than a new summary does.
+const MOST_ROOTS_PER_YOUNG_NODE: usize = 4;
 /// These keep terms, tags and offsets within their ranges, whatever the budget.
 const MOST_WEIGHT: usize = 1 << 25;
 const MOST_CHANGED_WORDS: usize = 1 << 25;
@@ -141,8 +143,7 @@ impl Logger {
         let roots = self.tracker.shadow.written_words() / SCANNED_WORDS_PER_NODE
             + 2 * (self.ledger.changed_words + 4 * old_mixed_words);
         if weighed.weight >= self.room() {
-            // With few young nodes, it is something else that has filled the budget.
-            if is_dense || young < roots / 64 {
+            if is_dense || young < roots / MOST_ROOTS_PER_YOUNG_NODE {
                 return Ok(false);
             }
             self.collect();
