@@ -27,16 +27,22 @@ the parts of a divided sweep took three times the CPU of one sweep, and were har
 |---|---|---|---|---|
 | one REPORT | 1e10 | 32 | 1.05 | 0.83 |
 | one REPORT | 2e9 | 794 | 0.82 | 0.41 |
+| one REPORT | 2e9 | 3,173 | 2.51 | 0.71 |
 | a window | 1e10 | 14 | 2.03 | 0.99 |
 | all 407 statistics replies | 1e10 | 34 | 8.0 | 7.7 |
 | all-to-all | 1e10 | 34 | 35.8 | 27.7 |
 | all-to-all | 2e9 | 801 | 14.2 | 12.6 |
+| all-to-all | 2e9 | 3,204 | 34.0 | 23.6 |
 | `index`, 256 inputs to one REPORT | 2e9 | 7 | 1.73 | 0.40 |
 | `index`, 256 inputs to all outputs | 2e9 | 7 | 1.96 | 1.34 |
 
 **What it costs elsewhere.** On the blow-up guest, whose graph is dense, a forward query went from 0.11 s to 0.26 s, and all-to-all from
 9.5 s to 10.9 s. The summaries' lists were packed more tightly in the same period, and the two causes were not told apart. The
 notes of a dense sweep also took more memory than its summary, so it now goes in stages.
+
+With many short epochs, all-to-all's CPU on the chain's own thread rose, from 8.4 s to 11.3 s at 3,204 epochs, and its wait from 13 s
+to 22 s. Wide steps had meanwhile been given a lower priority, which on that busy machine keeps their helpers away. It was not measured
+on a quiet one, so this may be a true loss.
 
 ## What is left: the chain is still serial
 
@@ -57,4 +63,4 @@ These ways to overlap hops were weighed on paper only.
 
 - *That the sweep waited for memory.* Two fifths of its samples were on one load. Prefetching moved them elsewhere, and gained a tenth at most.
 - *That postcard was what made packing dear.* Without it zstd was, and the gain was a fifth.
-- *That all-to-all would gain most.* Two thirds of it is harvests, which build and walk the sums of 72 REPORTs, and they did not change.
+- *That all-to-all would gain most.* Over half of it was harvests, which build and walk the sums of 72 REPORTs, and they hardly changed.
