@@ -41,6 +41,11 @@ message of 64 MiB really took 1,743 MiB, and one `send` of nearly all memory pas
 either kind of event is charged 24 bytes a byte. A replay that cannot afford one starts again with other cores' shares,
 and the query fails only if all of them together are too little.
 
+**Unions that no node weighed.** A word under an address or a key is one node, and four unions each time that it is spelt out.
+A guest that looked words up in a table and sent them twelve times peaked at 1,648 MiB under a limit of 1,000 (`index`, one
+core); copying 40 MB peaked at 827. Sent runs and a sample of the changed words are now weighed too: 681 and 652. `routing` under
+`data` took the same time and memory. Remembering each node's lanes would have mended only the repeats.
+
 **What remains.** Findings are not spilled, so all-to-all on that `routing` run ends with an error under 512 MiB, at a peak
 of 493. `blowup` under 64 MiB kept to the limit but had not finished after 100 s.
 

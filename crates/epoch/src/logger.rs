@@ -38,6 +38,8 @@ struct Ledger {
     /// The changed words when they were last estimated, and how many more there may be by now.
     changed_words: usize,
     unseen_words: usize,
+    /// The unions that spelling out those words will take, beyond the weight of their nodes.
+    deferred_unions: usize,
     /// The nodes that have been weighed, and their weight.
     weighed: Tally,
     /// The nodes that have been through a collection.
@@ -134,7 +136,8 @@ impl Logger {
         self.weigh();
         self.ledger.unseen_words += Logger::STRIDE as usize;
         if self.ledger.unseen_words > self.ledger.changed_words.max(self.room() / 2) {
-            self.ledger.changed_words = self.tracker.shadow.estimate_changed_words();
+            (self.ledger.changed_words, self.ledger.deferred_unions) =
+                self.tracker.estimate_changes();
             self.ledger.unseen_words = 0;
         }
 
@@ -191,6 +194,7 @@ impl Logger {
         let Tally { nodes, weight } = &mut self.ledger.weighed;
         *weight += self.tracker.log.weight_from(*nodes);
         *nodes = self.tracker.log.len();
+        self.tracker.sent.weigh(&self.tracker.log);
     }
 
     /// Old nodes die too, so all are looked at again once they take much of the room.
@@ -223,6 +227,10 @@ impl Logger {
         (left / BYTES_PER_SEALED_UNION).min(MOST_WEIGHT)
     }
 
+    fn deferred_unions(&self) -> usize {
+        self.ledger.deferred_unions + self.tracker.sent.deferred_unions()
+    }
+
     /// What is held now, and what sealing will make of it.
     fn bytes_apart_from_nodes(&self) -> usize {
         let events = self.inputs.memory_bytes() + self.outputs.memory_bytes();
@@ -230,6 +238,7 @@ impl Logger {
             + self.ledger.changed_words * BYTES_PER_CHANGED_WORD
             + self.tracker.shadow.mixed_words() * BYTES_PER_MIXED_WORD
             + 4 * self.tracker.sent.bytes()
+            + self.deferred_unions() * BYTES_PER_SEALED_UNION
             + 2 * events
     }
 }
@@ -267,6 +276,7 @@ impl Observer for Logger {
             || self.inputs.end().max(self.outputs.end()) >= MOST_EVENT_BYTES
             || self.ledger.changed_words.max(self.tracker.shadow.mixed_words())
                 >= MOST_CHANGED_WORDS
+            || self.deferred_unions() >= MOST_WEIGHT
             || self.bytes_apart_from_nodes() >= self.budget_bytes
             || unweighed > 8 * Logger::STRIDE as usize
     }
@@ -305,3 +315,61 @@ impl fmt::Display for EventTooLarge {
 }
 
 impl error::Error for EventTooLarge {}
+
+#[cfg(test)]
+mod tests {
+    use contrail_machine::{Channel, EventNumber, Position, Time, decode};
+    use contrail_testkit::Guest;
+
+    use super::*;
+
+    const BUDGET: usize = 16 << 20;
+    const TABLE: u32 = 0x100_0000;
+    const TURN_BYTES: u32 = 1 << 16;
+
+    /// Each word gets its own lanes and an address, in one node that is four unions when spelt out.
+    fn touch_words(logger: &mut Logger, turn: u32) {
+        // These are `lw x5, 0(x6)` and `sw x5, 0(x0)`.
+        let instructions = [0x0003_2283, 0x0050_2023].map(decode);
+        for address in (TABLE + turn * TURN_BYTES..).step_by(4).take(TURN_BYTES as usize / 4) {
+            instructions.iter().for_each(|one| logger.instruction(one.op, one, Address(address)));
+        }
+    }
+
+    fn assert_unions_fit_the_budget(mut take_turn: impl FnMut(&mut Logger, u32)) {
+        let mut logger = Logger::new();
+        logger.begin(&Guest::random(1, 100).start().0, Policy::Index, BUDGET);
+        for turn in 0.. {
+            take_turn(&mut logger, turn);
+            if !logger.tidy().unwrap() {
+                break;
+            }
+        }
+        logger.lowering.lower(&mut logger.tracker, 0, &mut logger.graph);
+        let bytes = logger.graph.unions.parents.len() * BYTES_PER_SEALED_UNION;
+        assert!((BUDGET / 4..BUDGET / 8 * 9).contains(&bytes), "{bytes}");
+    }
+
+    #[test]
+    fn the_unions_of_changed_words_count_against_the_budget() {
+        assert_unions_fit_the_budget(touch_words);
+    }
+
+    #[test]
+    fn the_unions_of_words_that_are_sent_again_and_again_count_against_the_budget() {
+        assert_unions_fit_the_budget(|logger, turn| {
+            if turn == 0 {
+                touch_words(logger, turn);
+            }
+            let event = Event {
+                number: EventNumber(turn.into()),
+                position: Position((turn * TURN_BYTES).into()),
+                len: TURN_BYTES,
+                channel: Channel(1),
+                time: Time(0),
+                instruction: InstructionCount(turn.into()),
+            };
+            logger.output(&event, Address(TABLE), &[]);
+        });
+    }
+}

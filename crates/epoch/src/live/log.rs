@@ -54,6 +54,17 @@ impl Log {
         self.entries[first..].iter().map(weight).sum::<u32>() as usize
     }
 
+    /// Whether spelling out a lane of the term may take a union that its node's weight leaves out.
+    /// It does where something that all lanes share, such as an address, has yet to be added.
+    pub(super) fn defers_unions(&self, term: Term) -> bool {
+        let defers = |&entry: &Entry| match Node::of(entry) {
+            Node::Union(a, b) => a.is_apart() | b.is_apart(),
+            Node::Pick(from, _) => from.is_apart(),
+            Node::Input { .. } | Node::Assembly => false,
+        };
+        self.entries.get(term.node()).is_some_and(defers)
+    }
+
     #[inline(always)]
     pub(super) fn unite(&mut self, a: Term, b: Term) -> Term {
         let (greater, lesser) = (a.max(b), a.min(b));

@@ -54,8 +54,8 @@ impl Lowering {
     /// marking them. Sealing drops any that are not.
     pub(crate) fn lower(&mut self, tracker: &mut Tracker, young: usize, graph: &mut Graph) {
         let Lowering { marks, changed, bases } = self;
+        pages::empty_with_room(changed, tracker.estimate_changes().0 / 4 * 5);
         let Tracker { registers, shadow, log, sent, .. } = tracker;
-        pages::empty_with_room(changed, shadow.estimate_changed_words() / 4 * 5);
         changed.extend((4..).step_by(4).zip(registers[1..].iter().copied()));
         shadow.drain_changes(|address, term| changed.push((address, term)));
 

@@ -36,8 +36,17 @@ impl Tracker {
         pages::empty_with_room(&mut self.log.entries, generous_bytes / 2 / size_of::<[Term; 2]>());
         pages::empty_with_room(&mut self.shadow.mixed, generous_bytes / 8 / size_of::<[Term; 4]>());
         self.log.forget_recent();
-        self.sent.runs.clear();
-        self.sent.old = 0;
+        self.sent.clear();
+    }
+
+    /// About how many words have changed, and how many unions spelling them out will take.
+    pub(crate) fn estimate_changes(&mut self) -> (usize, usize) {
+        let (log, mut words, mut deferring) = (&self.log, 0, 0);
+        let step = self.shadow.sample_changes(|term| {
+            words += 1;
+            deferring += usize::from(term.is_apart() && log.defers_unions(term));
+        });
+        (words * step, 4 * deferring * step)
     }
 
     #[inline(always)]

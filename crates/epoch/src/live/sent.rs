@@ -1,6 +1,6 @@
 //! What the bytes of an epoch's outputs held when they were sent.
 
-use super::{Term, shadow::Shadow};
+use super::{Term, log::Log, shadow::Shadow};
 
 /// Ascending by place, and without the bytes that were clean.
 #[derive(Default)]
@@ -8,6 +8,9 @@ pub(crate) struct Sent {
     pub(super) runs: Vec<Run>,
     /// How many runs there were at the last collection.
     pub(super) old: usize,
+    /// How many runs have been weighed, and the unions that spelling those out may take.
+    weighed: usize,
+    unions: usize,
 }
 
 /// Consecutive bytes that hold one uniform term, or else consecutive lanes of one cell.
@@ -21,6 +24,26 @@ pub(super) struct Run {
 }
 
 impl Sent {
+    pub(super) fn clear(&mut self) {
+        self.runs.clear();
+        (self.old, self.weighed, self.unions) = (0, 0, 0);
+    }
+
+    /// A word that is sent again and again is spelt out each time, for no new node.
+    pub(crate) fn weigh(&mut self, log: &Log) {
+        let unions = |run: &Run| match log.defers_unions(run.first) {
+            true if run.steps => usize::from(run.len),
+            defers => usize::from(defers),
+        };
+        self.unions += self.runs[self.weighed..].iter().map(unions).sum::<usize>();
+        self.weighed = self.runs.len();
+    }
+
+    /// The runs that have not been weighed are taken at their worst.
+    pub(crate) fn deferred_unions(&self) -> usize {
+        self.unions + 4 * (self.runs.len() - self.weighed)
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         size_of_val(&self.runs[..])
     }

@@ -103,19 +103,20 @@ impl Shadow {
         self.written.len() * PAGE_SLOTS
     }
 
-    /// About how many words are not as the epoch found them. A server writes to nearly every page
-    /// of its heap and changes few of its words, and counting at each store would cost too much.
-    pub(crate) fn estimate_changed_words(&mut self) -> usize {
+    /// Visits some of the words that are not as the epoch found them, and returns how many each
+    /// stands for. A server writes to nearly every page of its heap and changes few of its words,
+    /// and counting at each store would cost too much.
+    pub(super) fn sample_changes(&mut self, mut visit: impl FnMut(Term)) -> usize {
         let groups = self.written_words() / GROUP_SLOTS;
-        let (step, mut changed) = (groups.div_ceil(SAMPLES).max(1), 0);
+        let step = groups.div_ceil(SAMPLES).max(1);
         for first in (0..groups).step_by(step) {
             self.sampler = self.sampler.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             let slot = (first + (self.sampler >> 33) as usize % step) % groups * GROUP_SLOTS;
-            let page = &self.slots()[page_slots(self.written[slot / PAGE_SLOTS])];
-            let group = &page[slot % PAGE_SLOTS..][..GROUP_SLOTS];
-            changed += group.iter().filter(|&&slot| slot != 0).count();
+            let first = page_slots(self.written[slot / PAGE_SLOTS]).start + slot % PAGE_SLOTS;
+            let group = self.slots()[first..].first_chunk().expect("pages have whole groups");
+            visit_group(4 * first as u32, group, &mut |_, term| visit(term));
         }
-        changed * step
+        step
     }
 
     /// The term of the word that has this address, unless that is mixed.
