@@ -73,3 +73,8 @@ while there are more than 200 steps. Folding works on folded steps too, so it ru
 does not name variables. One flat walk with `gimli` gives functions, lines and variables for the few hundred addresses on a path.
 Following a base register's type, to say `arc->seconds` and not `0xd654c`, did more for reading a path than anything else.
 Variables whose location is a computed expression get no name.
+
+**A trail can name the wrong lane.** Native code gives a register the union of its lanes in all four, when nothing later tells
+them apart. No answer changes, but a trail that crossed a cut in such a register could name a lane that never held the value, and a
+property test ended in "summary and replay disagree". A leg now ends in whichever lane has the value, and the legs after it start
+again from there. That wastes what they had traced, at the few cuts where the value is only in a register.

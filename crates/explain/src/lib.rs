@@ -119,30 +119,10 @@ impl Explainer {
             return Ok(no_flow);
         };
 
-        let total = legs.iter().map(|&leg| subject.span_of(leg).len()).sum();
-        let (mut path, mut done, instructions_traced) = (Path::default(), 0, Big(total));
-        let (crew, _idle) = (Crew::new(&self.workshop, &subject, helpers), self.workshop.idle());
-        let trace = |leg| crew.trace(leg).map_ok(move |part| (leg, part));
-        let mut traces = stream::iter(legs).map(trace).buffered(LEGS_AHEAD_PER_CORE * crew.size());
-        report(Activity::Tracing { done, total });
-        while let Some(traced) = traces.next().await {
-            match traced? {
-                (leg, Some(part)) => {
-                    path.append(part);
-                    done += subject.span_of(leg).len();
-                    report(Activity::Tracing { done, total });
-                }
-                // A trail says nothing of a source and a sink that lie in one summary.
-                (Leg { from: None, to: None, .. }, None) => {
-                    return Ok(Explanation { instructions_traced, ..no_flow });
-                }
-                (leg, None) => {
-                    let problem =
-                        format!("summary and replay disagree on instructions {}", leg.span);
-                    return Err(Error::Internal(problem));
-                }
-            }
-        }
+        let instructions_traced = Big(subject.instructions_of(&legs));
+        let Some(path) = self.trace(&subject, legs, helpers, report).await? else {
+            return Ok(Explanation { instructions_traced, ..no_flow });
+        };
         let recording = subject.recording.clone();
         let steps = on_thread(move |_| describe::steps(&recording, &path.into_folds())).await?;
         Ok(Explanation { flows: true, steps, instructions_traced })
@@ -151,6 +131,46 @@ impl Explainer {
     /// Traces a leg for another node's [`Helper`], unless there is no room for that now.
     pub async fn help(&self, errand: &[u8]) -> Option<Vec<u8>> {
         crew::help(&self.engine, &self.workshop, errand).await
+    }
+
+    /// Traces the legs side by side and joins their paths. `None` if there is no flow.
+    async fn trace(
+        &self,
+        subject: &Subject,
+        mut legs: Vec<Leg>,
+        helpers: &[Box<dyn Helper>],
+        report: &(dyn Fn(Activity) + Sync),
+    ) -> Result<Option<Path>, Error> {
+        let (total, _idle) = (subject.instructions_of(&legs), self.workshop.idle());
+        let (mut path, mut done, mut next) = (Path::default(), 0, 0);
+        report(Activity::Tracing { done, total });
+        while next < legs.len() {
+            let crew = Crew::new(&self.workshop, subject, helpers);
+            let trace = |leg| crew.trace(leg).map_ok(move |part| (leg, part));
+            let traces = stream::iter(legs[next..].to_vec()).map(trace);
+            let mut traces = traces.buffered(LEGS_AHEAD_PER_CORE * crew.size());
+            while let Some(traced) = traces.next().await {
+                let (leg, part) = match traced? {
+                    (leg, Some(part)) => (leg, part),
+                    // A trail says nothing of a source and a sink that lie in one summary.
+                    (Leg { from: None, to: None, .. }, None) => return Ok(None),
+                    (Leg { span, .. }, None) => {
+                        let problem = format!("summary and replay disagree on instructions {span}");
+                        return Err(Error::Internal(problem));
+                    }
+                };
+                path.append(part);
+                (done, next) = (done + subject.span_of(leg).len(), next + 1);
+                report(Activity::Tracing { done, total });
+                // The value is in another lane than the trail said, so the next leg starts again.
+                let end = path.end.map(|location| location.0);
+                if let Some(later) = legs.get_mut(next).filter(|later| later.from != end) {
+                    later.from = end;
+                    break;
+                }
+            }
+        }
+        Ok(Some(path))
     }
 }
 

@@ -30,6 +30,8 @@ pub(crate) enum Role {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Path {
     folds: Vec<Fold>,
+    /// Where it leaves the value, unless that has gone out.
+    pub(crate) end: Option<Location>,
 }
 
 /// Consecutive moves that are told as one step.
@@ -70,6 +72,7 @@ impl Path {
     }
 
     pub(crate) fn append(&mut self, later: Path) {
+        self.end = later.end;
         later.folds.into_iter().for_each(|fold| self.push(fold));
     }
 

@@ -31,6 +31,12 @@ impl Location {
         Location(register.index() as u32 * 4 + lane)
     }
 
+    /// Itself, and then the other lanes of its register, if it is in one.
+    pub(crate) fn and_other_lanes(self) -> impl Iterator<Item = Location> {
+        let count = if self.in_register().is_some() { 4 } else { 1 };
+        (0..count).map(move |other| Location(self.0 ^ other))
+    }
+
     /// The number of its register, and its lane.
     pub(crate) fn in_register(self) -> Option<(usize, usize)> {
         (self.0 < REGISTER_LOCATIONS).then_some((self.0 as usize / 4, self.0 as usize % 4))

@@ -100,6 +100,10 @@ impl Subject {
         self.span(Stage::of(leg))
     }
 
+    pub(crate) fn instructions_of(&self, legs: &[Leg]) -> u64 {
+        legs.iter().map(|&leg| self.span_of(leg).len()).sum()
+    }
+
     fn span(&self, Stage { from, to }: Stage) -> Span {
         Span {
             start: from.map_or(self.source.event.instruction, |from| from.at),
@@ -158,9 +162,13 @@ impl Walk<'_> {
             ..call(replay, self.subject.sink, Role::Output)
         });
         let to = stage.to.map(|to| to.location).or(output.map(|output| output.from));
-        Ok(self.tracer.way_to(to.expect("a stage ends somewhere")).map(|way| match way {
+        // Where only the union of a register's lanes matters, a summary may have it in all four.
+        let mut ends = to.expect("a stage ends somewhere").and_other_lanes();
+        let found = ends.find_map(|end| Some((end, self.tracer.way_to(end)?)));
+        Ok(found.map(|(end, way)| match way {
             Way::Moves(moves) => {
                 let mut path = Path::default();
+                path.end = stage.to.and(Some(end));
                 path.extend(input.into_iter().chain(moves).chain(output));
                 vec![Part::Traced(path)]
             }

@@ -174,6 +174,12 @@ proptest! {
     }
 }
 
+/// Native code puts the union of a register's lanes in all four, if nothing will tell them apart.
+#[test]
+fn a_trail_may_cross_a_cut_in_a_lane_that_does_not_hold_the_value() {
+    check(16_438_877_741_412_504_658, 300, 2, Policy::Data, limits());
+}
+
 #[test]
 fn a_byte_that_is_not_there_and_too_little_memory_are_errors() {
     let guest = Guest::random(1, 6000);
