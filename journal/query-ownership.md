@@ -38,5 +38,5 @@ again whenever the query gets further than ever before. From three deaths on, a 
 suspect; at six it fails. Those numbers are a judgement. A healthy query that cannot advance, say with the store down, does
 fail if six coordinators die meanwhile. The test uses just that, since we have no query that really kills a node.
 
-**Expiry uses no wall clock.** One node with a clock a year ahead would erase every answer. The senior node notes etcd's
+**Expiry uses no wall clock.** One node with a clock a year ahead would erase every answer. The first steward notes etcd's
 revision each hour by its steady clock, and a query expires when it ended 168 notes ago. Outages only make that longer.

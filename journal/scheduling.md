@@ -16,7 +16,7 @@ Smaller decisions, each with the alternative that was rejected without being bui
 - *Frontiers used on the node that made them are dropped.* A wide one is as large as a summary. If it is wanted again, it is remade.
 - *Time is a count of ticks.* With a clock, a coordinator that wakes from a pause takes every worker for dead.
 - *Placement by survey.* Hashing each epoch to a node needs no survey, but 800 epochs thrown at 100 machines leave some
-  with twice their share. The hash only ranks the nodes to ask. Epochs are then dealt evenly, in unbroken blocks.
+  with twice their share. The hash only [ranks the nodes](membership.md) to ask. Epochs are then dealt evenly, in unbroken blocks.
 - *No leased owner for a shared replay.* Replays belong to the worker and not to a query, and the survey reports those
   under way, so simultaneous queries meet on the same epochs with no state in etcd.
 - *Admission reserves a share, and lends idle cores.* Exclusive cores would make a small cluster refuse a second cold
