@@ -2,8 +2,9 @@
 //!
 //! A node that is only half alive keeps its leases and answers its pings, so nobody else can tell.
 //! It can, but it cannot tell whether the others are any better off. So an ailing node refuses
-//! nothing and only *gives way*: it is slower to call itself ready and to adopt a query, and tells
-//! those who read from it. A healthy node then wins each race, and if there is none, work goes on.
+//! only what it cannot do, and otherwise *gives way*: it is slower to call itself ready and to adopt
+//! a query, and tells those who read from it. A healthy node then wins each race, and if there is
+//! none, work goes on.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Longer than a client's head start for the node that it has, and than the stewards' polls.
 const HANDICAP: Duration = Duration::from_millis(500);
+/// On top of the silence after which etcd counts as out of reach.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(1);
 const PULSE: Duration = Duration::from_millis(100);
 /// A node is slow when its timers are this late on average. One long pause is not enough.
 const LATENESS_MAX: Duration = Duration::from_millis(50);
@@ -33,6 +36,8 @@ const WITNESS_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Ailment {
     NoEtcd,
+    /// It has had none for longer than an election takes.
+    LostEtcd,
     /// It has no etcd, and needs that to find a recording in the store.
     NoCatalog,
     NoStore,
@@ -75,6 +80,9 @@ impl Health {
                 self.set(Ailment::NoEtcd, is_silent);
                 if !is_silent {
                     self.set(Ailment::NoCatalog, false);
+                    self.set(Ailment::LostEtcd, false);
+                } else if timeout(ELECTION_PATIENCE, silence.clone().changed()).await.is_err() {
+                    self.set(Ailment::LostEtcd, true);
                 }
             }
         };

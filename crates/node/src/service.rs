@@ -12,6 +12,7 @@ use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
 
 use crate::Node;
+use crate::health::Ailment;
 use crate::http::recordings::{refusal, saved};
 
 #[async_trait::async_trait]
@@ -56,7 +57,13 @@ pub(crate) trait PieceSource: Send {
 #[async_trait::async_trait]
 impl Service for Node {
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError> {
-        self.tokens.check(secret).await
+        // Every request needs etcd, so this sends a client elsewhere long before a call would fail.
+        tokio::select! {
+            token = self.tokens.check(secret) => token,
+            () = self.health.suffers(&[Ailment::LostEtcd], contrail_etcd::HEDGE_AFTER) => {
+                Err(ApiError::new(ErrorCode::Unavailable, "this node has lost etcd"))
+            }
+        }
     }
 
     async fn cluster(&self) -> Result<ClusterView, ApiError> {

@@ -1,11 +1,13 @@
 //! Nodes that keep their leases and answer their clients, and yet cannot do their work.
 
+use std::time::Duration;
+
 use contrail_api::QueryState;
 use contrail_client::Error;
 use contrail_launcher::testing::TestCluster;
 use tokio::net::TcpListener;
 
-use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended};
+use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
 
 /// A port that takes connections and never answers, and its address.
 async fn black_hole() -> (TcpListener, String) {
@@ -37,7 +39,7 @@ async fn a_reader_takes_the_query_from_a_deaf_coordinator_that_holds_its_lease()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_without_the_store_sends_its_clients_elsewhere() {
+async fn a_node_without_the_store_or_etcd_sends_its_clients_elsewhere() {
     let (_hole, nowhere) = black_hole().await;
     let site = Site::with_settings(3, |settings| {
         if settings.name == "node-0" {
@@ -46,7 +48,7 @@ async fn a_node_without_the_store_sends_its_clients_elsewhere() {
     })
     .await;
     let (recording, (query, expected)) = (site.record_echo(1).await, echo(1));
-    let stranded = site.through(0).with_patience(std::time::Duration::ZERO);
+    let stranded = site.through(0).with_patience(Duration::ZERO);
     let Err(Error::Unreachable(reason)) = stranded.submit(&recording, &query).await else {
         panic!("the node took a query that it cannot serve");
     };
@@ -58,4 +60,13 @@ async fn a_node_without_the_store_sends_its_clients_elsewhere() {
         assert_answer(&client, &client.submit(&recording, &query).await.unwrap().id, &expected)
             .await;
     }
+
+    // A client asks whether a node is ready only when it chooses one, which this does beforehand.
+    let settled = site.through(0).with_patience(Duration::ZERO);
+    settled.cluster().await.unwrap();
+    site.on(&["etcd-0", "etcd-1", "etcd-2"], TestCluster::pause);
+    let is_unready = async || stranded.cluster().await.unwrap_err().to_string().contains("/readyz");
+    eventually("the node is no longer ready", is_unready).await;
+    let refusal = settled.cluster().await.unwrap_err();
+    assert!(refusal.to_string().contains("this node has lost etcd"), "{refusal}");
 }
