@@ -1,5 +1,7 @@
 # Keeping narrow queries out from behind dear ones
 
+Giving way and the number of places have since been [replaced](turns-and-suspension.md). The rule for overload stands.
+
 **Problem.** In a loaded benchmark, warm narrow queries waited up to 100 s beside a cold `index` query that took 320 s. And at
 three times the full load, accepted queries waited 88% longer, against a promise of 20%.
 

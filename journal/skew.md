@@ -53,15 +53,43 @@ With one epoch a core the targets failed at first: +30%, +53% and +53% at the me
 - Eight lost epochs went whole to three nodes. They are now cut anew, a part for each core that is left.
 - A node offered a core and then used it for a tail of its own, so what it was handed waited a whole wave.
 - Cores that came free one by one split what had been helped already, while a longer replay elsewhere got nothing. They now
-  count those about to come free, and leave alone what has under 90% of the query's longest time to go (60% and 80% did
+  count those about to come free, and leave alone what has under 60% of the query's longest time to go (80% and 90% did
   about as well).
 - A worker that was given up on was sent empty orders, and dropped all that it could have had back.
 
+## A second round
+
+Each figure is the simulated wait for each second of the ideal, as the median and the worst seed, before and after that one change.
+
+| change | scenario | before | after |
+|---|---|---|---|
+| A worker that is still restoring borrows the median worker's pace. It had asked for no help until it knew its own, which was the benchmark's "fixed 2 to 3 s". | `slow-machine --tenths 2` | 2.31, 2.36 | 1.32, 1.53 |
+| A restore that is far overdue gets a second copy elsewhere. | `stuck-restore` | not run | 1.21, 1.26 |
+| Lost epochs are cut over idle cores on a large cluster too. | `late-kill --large` | 1.52, 1.60 | 1.44, 1.49 |
+| No tail is taken from a replay that ends before the longest one that gets no help. | `late-pause` | 1.21, 1.43 | 1.22, 1.28 |
+| A handover carries the pace. | `dear-epoch` | 1.22, 1.36 | 1.19, 1.28 |
+| A replay says what its graph will take to seal, and that counts in its pace. | `dense-epoch --tenths 2` | 1.60, 1.94 | 1.43, 1.59 |
+
+The skew guest's wait on a quiet machine is now 1.22 times its CPU shared evenly, from 1.74. **That is not a shorter wait:** it rose
+from 6.3 to 9.5 s, since other changes took its sealing from 62 to 184 core-seconds, and more work is easier to share.
+
+Tried in the simulation for no gain, and not committed:
+
+- Offering cores 0.3 s before any is free: a dear epoch went from 1.22 to 1.34, and a late kill from 1.47 to 1.66.
+- Reporting a free core at once, and not at the next heartbeat: 1.20 against 1.19.
+- Sealing whenever 0.4 s is owed, and not only when memory is full: 1.47 against 1.43.
+- Waiting to cut while a replay is still slowing down: 1.24 against 1.22.
+
+Forking a running machine for a helper was not built. It serves only cores of the same node, and in the traces those were busy
+when help was needed.
+
 ## Misses
 
-- The worst seeds above. After a late kill, three nodes redo a quarter of the run and restore and seal once more, which is
-  about 45% before anything goes wrong.
-- At 3e12 instructions on 800 cores (8 seeds), a dear epoch adds 57% at the median and 97% at worst, a slow machine 24% and 34%,
-  and a kill 52% and 60%. The whole wait is 8.2 s there, and plain replay to the far end of one checkpoint's interval takes 2.8 s.
-  Only closer checkpoints, or sending a running machine's state, would mend that.
+- At 3e12 instructions on 800 cores (8 seeds), a dear epoch adds 42% at the median and 61% at worst. The whole wait is 8.3 s there,
+  and plain replay to the far end of one checkpoint's interval takes 2.8 s. Only closer checkpoints, or sending a running machine's
+  state, would mend that.
+- On a query of 2 s, a dear epoch adds 45%, a slow machine 32% and a late kill 63%, since restoring and sealing once more take 0.8 s.
+- **On 128 real cores stealing gains little.** A cold query at 1e11 took 5.5 to 6.0 s, 5.9 s with fixed cuts, and 3.0 s if its CPU were
+  shared evenly. A helper's restore takes 0.55 s, so the late ones end the wait. And each tail on another node costs every later wide
+  pass two crossings of the network.
 - Nodes outside a query's 800 cores replace lost workers, but take no tails.
