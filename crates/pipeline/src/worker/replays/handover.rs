@@ -183,7 +183,10 @@ impl Replays {
         let Some(replay) = task.and_then(|task| self.running.get_mut(&task)) else {
             return whole(stretch.rest);
         };
-        let cut = thief.best_cut(stretch);
+        // A tail on another node costs every later wide pass two more crossings of the network, so
+        // it must gain as much as the helper spends on restoring and sealing.
+        let least_gain = thief.costs.restoring() + thief.costs.sealing();
+        let cut = thief.best_cut(stretch).filter(|cut| stretch.time() - cut.1 >= least_gain);
         let copy = whole(replay.control.span()).filter(|&(_, finish)| {
             let is_as_good = cut.is_none_or(|(_, if_cut)| finish < COPY_ALLOWANCE * if_cut);
             replay.is_stuck(&thief.costs) || thief.advantage > 1.0 && is_as_good
