@@ -45,5 +45,11 @@ now leaves the query done but under repair, so a successor stores the answer bef
 of the store, which is the likely cause. Now a writer may borrow more parts from a 32nd of the node's memory, and parts are stored
 compressed. Such rows repeat, so zstd's long matching pays: 87 MB became 6.5 MB in 0.13 s, against 26.8 MB in 0.5 s without it.
 
+**A third.** If that successor then failed, the query was `done` and its reader got a failed query's error. Two more attempts now follow, and
+after them the reader gets `answer_lost`, with the reason.
+
+**The 25 ms were mostly wasted** on an answer that goes to the store. Its reader now asks for the vouching at once, and a deletion waits a moment
+for the query. Side by side on a very busy machine, the command's median for 423 KB fell from 126 ms to 105 ms; for an empty answer it was 42 and 40 ms.
+
 **Not done.** While the store is stalled, a finished answer above 32 KiB that has left memory is waited for, though it could
 be computed again. A row is held whole by the node that serves it, however long it is.

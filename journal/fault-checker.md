@@ -42,4 +42,4 @@ Its heartbeats are fine, so nothing took its epochs. Three ways were weighed; on
    different storage daemons. If none is answered in 1.5 s, its reports say so, and coordinators move its stuck epochs,
    unless most workers say the same.
 
-A coordinator in that state still needs 25 s, the store's deadline, to give up a query whose answer is too large for etcd.
+Those times have since been cut to 0.2 s and 0.6 s, and a coordinator in that state [gives way](half-dead-nodes.md) too.

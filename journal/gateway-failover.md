@@ -26,7 +26,7 @@ writes are refused.
 | one node paused | 12.5 s | |
 
 A paused node is dear because the client notices it by a ping, which must be given 8 s since it queues behind the chunks
-on a slow link. We left that: nobody's query waits for it.
+on a slow link. We left that at first. The client now [races health checks](half-dead-nodes.md) instead.
 
 **The chunk cache** trusts nothing on its disk. A file is checked against its name when it is read, so there is no index,
 lock or sync to get wrong, and a disk that is full, damaged or old is just a miss.

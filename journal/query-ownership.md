@@ -32,6 +32,8 @@ the signal until etcd names a successor, six trials each:
 The slowest warm query in the 3 s after each etcd member in turn was paused took 0.28, 1.40 and 1.29 s; after each was
 killed, 0.05, 1.26 and 0.03 s. The long ones fit an election. No query changed hands in those runs.
 
+A waiting client's node no longer waits for the lease: see [half-dead-nodes.md](half-dead-nodes.md).
+
 **A query that kills its coordinators.** From outside, the kernel's out-of-memory kill looks like any other, so a plain count
 of attempts would fail healthy queries on a bad day. The count therefore covers only processes that are gone, and starts
 again whenever the query gets further than ever before. From three deaths on, a query shares its coordinator with no other

@@ -38,5 +38,5 @@ Six clients read and wrote small objects through one gateway, and one wrote to e
 | etcd's leader | 1.7 s | 1.4 s |
 | the return of any of them | 0.3 s or less | 0.5 s or less |
 
-The grace for a silent storage daemon is 5 s. Shorter ones were not tried; at this one, no client waited more than 0.5 s outside a fault, at a load
-of 75 to 100. etcd keeps its default timeouts.
+The grace for a silent storage daemon was 5 s. Shorter ones were not tried; at this one, no client waited more than 0.5 s outside a fault, at a load
+of 75 to 100. etcd kept its default timeouts. Both were [shortened later](half-dead-nodes.md).
