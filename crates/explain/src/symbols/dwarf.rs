@@ -1,7 +1,7 @@
 //! Functions, lines and variables from DWARF, for a few instructions.
 //!
-//! It reads each unit once, holds one at a time and never recurses, so a hostile file can cost only
-//! time, which has a limit. A general symbolizer indexes the whole file, and promises neither.
+//! It reads each unit once, holds one at a time and never recurses, and a [`Meter`] limits what each
+//! step reads. A general symbolizer indexes the whole file, and promises none of this.
 
 use std::{
     ops::Range,
@@ -9,21 +9,25 @@ use std::{
 };
 
 use gimli::{
-    AttributeValue, BaseAddresses, CfaRule, DebugFrame, EndianSlice, Expression, LittleEndian,
-    Operation, UnwindContext, UnwindSection, constants as dw,
+    AttributeValue, BaseAddresses, CfaRule, DebugFrame, Expression, Operation, UnwindContext,
+    UnwindSection, constants as dw,
 };
-use object::{Object, ObjectSection, read::elf::ElfFile32};
 
-use super::{Sites, printable, types};
+use super::{
+    Sites,
+    meter::{Meter, Reader},
+    printable,
+    sections::Sections,
+    types,
+};
 
-pub(super) type Reader<'a> = EndianSlice<'a, LittleEndian>;
 pub(super) type Unit<'u, 'a> = gimli::UnitRef<'u, Reader<'a>>;
 pub(super) type Entry<'a> = gimli::DebuggingInformationEntry<Reader<'a>>;
 
 struct Walk<'s, 'a> {
     sites: &'s mut Sites,
     frames: DebugFrame<Reader<'a>>,
-    deadline: Instant,
+    meter: &'a Meter,
 }
 
 /// The file is malformed, or time is up.
@@ -32,16 +36,16 @@ struct Stop;
 /// The largest built-in guest takes a hundredth of this.
 const TIME_LIMIT: Duration = Duration::from_secs(5);
 const DEEPEST_SCOPE: usize = 256;
+/// A line program may define files as it goes.
+const MOST_FILES_IN_A_UNIT: usize = 1 << 16;
 
-pub(super) fn read(file: &ElfFile32<'_, object::LittleEndian>, sites: &mut Sites) {
-    let section = |name| {
-        let data = file.section_by_name(name).and_then(|section| section.data().ok());
-        EndianSlice::new(data.unwrap_or_default(), LittleEndian)
-    };
+pub(super) fn read(sections: &Sections<'_>, sites: &mut Sites) {
+    let meter = Meter::new(Instant::now() + TIME_LIMIT);
+    let section = |name| meter.reader(sections.named(name));
     let Ok(dwarf) = gimli::Dwarf::load(|id| Ok::<_, std::convert::Infallible>(section(id.name())));
     let mut frames = DebugFrame::from(section(".debug_frame"));
     frames.set_address_size(4);
-    let mut walk = Walk { sites, frames, deadline: Instant::now() + TIME_LIMIT };
+    let mut walk = Walk { sites, frames, meter: &meter };
     let mut headers = dwarf.units();
     while walk.check_time().is_ok()
         && let Ok(Some(header)) = headers.next()
@@ -55,10 +59,14 @@ pub(super) fn read(file: &ElfFile32<'_, object::LittleEndian>, sites: &mut Sites
 
 impl<'a> Walk<'_, 'a> {
     fn lines(&mut self, unit: Unit<'_, 'a>) -> Result<(), Stop> {
+        self.check_time()?;
         let mut rows = unit.line_program.clone().ok_or(Stop)?.rows();
         let mut before: Option<gimli::LineRow> = None;
         while let Some((header, &row)) = rows.next_row()? {
             self.check_time()?;
+            if header.file_names().len() > MOST_FILES_IN_A_UNIT {
+                return Err(Stop);
+            }
             let Some(last) = before.replace(row).filter(|last| !last.end_sequence()) else {
                 continue;
             };
@@ -93,9 +101,10 @@ impl<'a> Walk<'_, 'a> {
                     if scopes.len() < DEEPEST_SCOPE =>
                 {
                     let covered = self.covered_by(unit, entry)?;
-                    for pc in &covered {
-                        let function = &mut self.site(*pc).code.function;
-                        *function = types::name(unit, entry).or(function.take());
+                    if let Some(name) = covered.first().and_then(|_| types::name(unit, entry)) {
+                        for &pc in &covered {
+                            self.site(pc).code.function = Some(name.clone());
+                        }
                     }
                     scopes.push((entry.depth(), covered));
                 }
@@ -171,6 +180,7 @@ impl<'a> Walk<'_, 'a> {
             };
             let site = self.site(pc);
             site.accessed = accessed.or(site.accessed.take());
+            self.check_time()?;
         }
         Ok(())
     }
@@ -192,7 +202,7 @@ impl<'a> Walk<'_, 'a> {
     }
 
     fn check_time(&self) -> Result<(), Stop> {
-        if Instant::now() < self.deadline { Ok(()) } else { Err(Stop) }
+        if self.meter.renew() { Ok(()) } else { Err(Stop) }
     }
 }
 

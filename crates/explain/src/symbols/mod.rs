@@ -1,17 +1,23 @@
 //! What the guest's ELF file calls things.
 //!
 //! The file is not trusted. Whatever in it is malformed merely goes without a name, and names are
-//! cut short and stripped of control characters before they reach a terminal.
+//! cut short and stripped of all that could steer a terminal or reorder a line.
 
 mod dwarf;
+mod meter;
+mod sections;
 mod types;
 
 use std::collections::BTreeMap;
 
 use contrail_api::Code;
 use contrail_machine::{Address, Instruction};
-use object::{LittleEndian, Object, ObjectSymbol, SymbolKind, read::elf::ElfFile32};
+use object::{
+    LittleEndian,
+    elf::{STT_FUNC, STT_OBJECT, Sym32},
+};
 
+use self::sections::Sections;
 use crate::rules::{load_width, store_width};
 
 pub(crate) struct Symbols<'a> {
@@ -19,13 +25,14 @@ pub(crate) struct Symbols<'a> {
     functions: Vec<Symbol>,
     globals: Vec<Symbol>,
     sites: Sites,
-    file: Option<ElfFile32<'a, LittleEndian>>,
+    /// The symbols' names, each ending in a zero.
+    names: &'a [u8],
 }
 
 struct Symbol {
-    address: u64,
-    size: u64,
-    index: object::SymbolIndex,
+    address: u32,
+    size: u32,
+    name_offset: u32,
 }
 
 /// By address.
@@ -54,19 +61,16 @@ impl<'a> Symbols<'a> {
                 .map(|one| (one.rs1.index() as u16, i64::from(one.immediate as i32)));
             (u64::from(pc.0), Site { access, ..Site::default() })
         };
-        let (mut sites, file) = (wanted.map(site).collect(), ElfFile32::parse(elf).ok());
-        if let Some(file) = &file {
-            dwarf::read(file, &mut sites);
-        }
-        let [functions, globals] = [SymbolKind::Text, SymbolKind::Data].map(|kind| {
-            let all = file.iter().flat_map(|file| file.symbols());
-            let mut symbols: Vec<Symbol> = (all.filter(|one| one.kind() == kind && one.size() > 0))
-                .map(|one| Symbol { address: one.address(), size: one.size(), index: one.index() })
-                .collect();
+        let (mut sites, sections) = (wanted.map(site).collect(), Sections::of(elf));
+        dwarf::read(&sections, &mut sites);
+        let (table, names) = sections.symbols();
+        let [functions, globals] = [STT_FUNC, STT_OBJECT].map(|kind| {
+            let all = table.iter().filter(|one| one.st_type() == kind).map(Symbol::from);
+            let mut symbols: Vec<Symbol> = all.filter(|symbol| symbol.size > 0).collect();
             symbols.sort_by_key(|symbol| symbol.address);
             symbols
         });
-        Symbols { functions, globals, sites, file }
+        Symbols { functions, globals, sites, names }
     }
 
     pub(crate) fn code(&self, pc: Address) -> Code {
@@ -97,58 +101,28 @@ impl<'a> Symbols<'a> {
         self.sites.get(&pc.0.into())
     }
 
-    fn find(&self, symbols: &[Symbol], address: Address) -> Option<(String, u64)> {
-        let address = u64::from(address.0);
+    fn find(&self, symbols: &[Symbol], Address(address): Address) -> Option<(String, u32)> {
         let symbol = symbols[..symbols.partition_point(|one| one.address <= address)].last()?;
         let offset = Some(address - symbol.address).filter(|&offset| offset < symbol.size)?;
-        let name = self.file.as_ref()?.symbol_by_index(symbol.index).ok()?.name_bytes().ok()?;
+        let name = self.names.get(symbol.name_offset as usize..)?;
         // GCC adds suffixes to the names of static locals and of specialised functions.
-        Some((printable(name.split(|&byte| byte == b'.').next()?), offset))
+        let len = name.iter().take(LONGEST_NAME).take_while(|byte| !b"\0.".contains(byte)).count();
+        Some((printable(&name[..len]), offset))
+    }
+}
+
+impl From<&Sym32<LittleEndian>> for Symbol {
+    fn from(entry: &Sym32<LittleEndian>) -> Symbol {
+        let [address, size, name_offset] =
+            [entry.st_value, entry.st_size, entry.st_name].map(|field| field.get(LittleEndian));
+        Symbol { address, size, name_offset }
     }
 }
 
 fn printable(name: &[u8]) -> String {
     let text = String::from_utf8_lossy(&name[..name.len().min(LONGEST_NAME)]);
-    text.replace(char::is_control, "?")
+    text.replace(|one: char| !matches!(one, ' '..='~') && !one.is_alphanumeric(), "?")
 }
 
 #[cfg(test)]
-mod tests {
-    use object::ObjectSection;
-    use rand::{Rng, SeedableRng, rngs::StdRng};
-
-    use super::*;
-
-    /// All that is said of some instructions throughout the program.
-    fn names(elf: &[u8], program: &contrail_machine::Program) -> Vec<String> {
-        let (start, code) = program.code().next().unwrap();
-        let wanted = || (start.0..).step_by(4).map(Address).zip(code.iter().map(Some)).step_by(13);
-        let symbols = Symbols::read(elf, wanted());
-        let of = |(pc, _)| {
-            let Code { function, file, .. } = symbols.code(pc);
-            [function, file, symbols.in_register(pc, 10), symbols.accessed_by(pc)]
-        };
-        wanted().flat_map(of).flatten().collect()
-    }
-
-    #[test]
-    fn damaged_debug_information_costs_only_names() {
-        let elf = contrail_workload::Guest::Routing.elf();
-        let (program, file) = (
-            contrail_machine::Program::load(elf).unwrap(),
-            ElfFile32::<LittleEndian>::parse(elf).unwrap(),
-        );
-        assert!(names(elf, &program).iter().any(|name| name.contains("->")));
-        let sections: Vec<_> = file.sections().filter_map(|section| section.file_range()).collect();
-        for seed in 0..300 {
-            let (mut damaged, mut random) = (elf.to_vec(), StdRng::seed_from_u64(seed));
-            for &(start, len) in sections.iter().filter(|section| section.1 > 0) {
-                for _ in 0..random.random_range(0..40) {
-                    let byte = [0, 0x1B, 0xFF, random.random()][random.random_range(0..4)];
-                    damaged[random.random_range(start..start + len) as usize] = byte;
-                }
-            }
-            assert!(!names(&damaged, &program).concat().contains(char::is_control), "seed {seed}");
-        }
-    }
-}
+mod tests;

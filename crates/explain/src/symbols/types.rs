@@ -3,13 +3,16 @@
 use gimli::{AttributeValue, DwAt, constants as dw};
 
 use super::{
-    dwarf::{Entry, Reader, Unit},
+    dwarf::{Entry, Unit},
+    meter::Reader,
     printable,
 };
 
 /// Chains of origins, of qualifiers and of nested structures may be cycles in a hostile file.
 const LONGEST_CHAIN: usize = 8;
 const MOST_MEMBERS: usize = 1024;
+/// An attribute may take no bytes, so the meter does not see what a great many of them cost.
+const MOST_ATTRIBUTES: usize = 64;
 
 pub(super) fn name<'a>(unit: Unit<'_, 'a>, entry: &Entry<'a>) -> Option<String> {
     let name = unit.attr_string(inherited(unit, entry, dw::DW_AT_name)?).ok()?;
@@ -72,6 +75,9 @@ fn member_at<'a>(
         let Some(entry) = entries.next_dfs().ok()?.filter(|entry| entry.depth() > 0) else {
             return found;
         };
+        if !is_modest(entry) {
+            return None;
+        }
         let start = entry.attr(dw::DW_AT_data_member_location).and_then(|at| at.udata_value());
         if let Some(start) = start.filter(|&start| entry.depth() == 1 && start <= offset) {
             found = Some((start, entry.clone()));
@@ -106,5 +112,9 @@ fn inherited<'a>(
 
 fn follow<'a>(unit: Unit<'_, 'a>, reference: AttributeValue<Reader<'a>>) -> Option<Entry<'a>> {
     let AttributeValue::UnitRef(offset) = reference else { return None };
-    unit.entry(offset).ok()
+    unit.entry(offset).ok().filter(is_modest)
+}
+
+fn is_modest(entry: &Entry<'_>) -> bool {
+    entry.attrs().len() <= MOST_ATTRIBUTES
 }
