@@ -21,8 +21,14 @@ Options, of which only the last was built:
 The price is that a trail depends on the cuts. If a worker is replaced, its epochs may be cut otherwise and the legs may not
 meet. So every summary reports both ends of its leg, the reader checks that they meet, and asks again if not.
 
-A summary counts a location as unwritten if it ends as it began. A saved and restored register therefore seems to rest, and such
-an epoch is not replayed. The path leaves out that round trip.
+A summary counts a location as unwritten if it ends derived from itself alone. A saved and restored register therefore seems to
+rest, and such an epoch is not replayed. We first thought that the path lost only such round trips. But `byte += 7` and
+`word ^= mask` look just the same, so the one instruction that had spoilt a value was told as "it rests". Random guests never showed it.
+
+Summaries could say which pages were stored to, but that would replay every epoch that touches a neighbour, and marking each store
+would cost every query. Instead the location's content is read at both ends of each rest, by plain replay, and a rest whose ends differ
+is halved until the legs are found (`rests.rs`). That costs two restores for each rest. What is still left out is a trip that
+brings back the very same byte.
 
 ## Finding the instructions
 
@@ -71,6 +77,8 @@ while there are more than 200 steps. Folding works on folded steps too, so it ru
 
 `addr2line` recurses over inlined functions and indexes whole units, so a hostile file could exhaust the stack or the memory, and it
 does not name variables. One flat walk with `gimli` gives functions, lines and variables for the few hundred addresses on a path.
+A deadline between calls was not enough: one search of the frames can read a terabyte, and a line table's header costs over a hundred
+bytes of memory for each of its own. So `gimli` reads through a meter, which gives it 512 KiB between two looks at the clock.
 Following a base register's type, to say `arc->seconds` and not `0xd654c`, did more for reading a path than anything else.
 Variables whose location is a computed expression get no name.
 

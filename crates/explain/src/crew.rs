@@ -57,7 +57,7 @@ impl<'a> Crew<'a> {
         subject: &'a Subject,
         helpers: &'a [Box<dyn Helper>],
     ) -> Crew<'a> {
-        let own = std::iter::repeat_n(None, workshop.limits.cores.max(1) as usize);
+        let own = std::iter::repeat_n(None, workshop.cores());
         let lent =
             helpers.iter().flat_map(|one| std::iter::repeat_n(Some(&**one), one.cores() as usize));
         let (freed, free) = mpsc::unbounded_channel();

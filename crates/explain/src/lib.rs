@@ -8,6 +8,7 @@ mod assembly;
 mod crew;
 mod describe;
 mod path;
+mod rests;
 mod rules;
 mod shadow;
 mod stage;
@@ -115,10 +116,12 @@ impl Explainer {
         let recording = recording.clone();
         let subject = on_thread(move |_| Subject::find(recording, request)).await?;
         let no_flow = Explanation { flows: false, steps: Vec::new(), instructions_traced: Big(0) };
-        let Some(legs) = trail::moving_legs(&self.engine, &subject, report).await? else {
+        let Some(legs) = trail::legs(&self.engine, &subject, report).await? else {
             return Ok(no_flow);
         };
 
+        let _idle = self.workshop.idle();
+        let legs = rests::leave_out(legs, &self.workshop, &subject).await?;
         let instructions_traced = Big(subject.instructions_of(&legs));
         let Some(path) = self.trace(&subject, legs, helpers, report).await? else {
             return Ok(Explanation { instructions_traced, ..no_flow });
@@ -141,7 +144,7 @@ impl Explainer {
         helpers: &[Box<dyn Helper>],
         report: &(dyn Fn(Activity) + Sync),
     ) -> Result<Option<Path>, Error> {
-        let (total, _idle) = (subject.instructions_of(&legs), self.workshop.idle());
+        let total = subject.instructions_of(&legs);
         let (mut path, mut done, mut next) = (Path::default(), 0, 0);
         report(Activity::Tracing { done, total });
         while next < legs.len() {

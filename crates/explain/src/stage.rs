@@ -1,7 +1,7 @@
 //! Replays one leg of a trail, and finds the instructions that carried the value through it.
 
 use contrail_engine::Leg;
-use contrail_machine::{Event, InstructionCount, Memory, Register, Span};
+use contrail_machine::{Address, Event, InstructionCount, Memory, Register, Span};
 use contrail_query::Policy;
 use contrail_recording::{Recording, Replay};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ enum Part {
 
 struct Walk<'a> {
     subject: &'a Subject,
-    is_abandoned: &'a dyn Fn() -> bool,
+    allowance: Allowance<'a>,
     shadow_bytes: u64,
     tracer: Tracer,
 }
@@ -70,16 +70,14 @@ impl Subject {
         let capacity = allowance.most_moves.min(spare as usize / 2 / BYTES_PER_ENTRY).max(1);
         let mut walk = Walk {
             subject: self,
-            is_abandoned: allowance.is_abandoned,
+            allowance,
             shadow_bytes: spare.saturating_sub((capacity * BYTES_PER_ENTRY) as u64),
             tracer: Tracer::new(self.recording.program().clone(), self.policy, capacity),
         };
         let mut parts = vec![Part::Open(Stage::of(leg))];
         // Each round is one replay, which traces every open stage or cuts it into shorter ones.
         while let Some(first) = parts.iter().find_map(Part::open) {
-            let start = self.span(first).start;
-            let checkpoint = self.recording.checkpoints().into_iter().rfind(|&at| at <= start);
-            let mut replay = self.recording.replay_from(checkpoint.unwrap_or(start), memory)?;
+            let mut replay = self.replay_before(self.span(first).start, memory)?;
             for part in std::mem::take(&mut parts) {
                 let found = match part {
                     Part::Open(stage) => walk.cross(&mut replay, stage)?,
@@ -93,6 +91,31 @@ impl Subject {
         let Some(Part::Traced(mut path)) = parts.pop() else { unreachable!("no part is open") };
         path.shorten();
         Ok((Some(path), memory))
+    }
+
+    /// Returns the byte of memory or the whole register that is at a waypoint, and the memory for reuse.
+    pub(crate) fn read(
+        &self,
+        Waypoint { at, location }: Waypoint,
+        memory: Memory,
+        allowance: Allowance<'_>,
+    ) -> Result<(u32, Memory), Error> {
+        let mut replay = self.replay_before(at, memory)?;
+        allowance.skip(&mut replay, at)?;
+        let machine = replay.machine();
+        let content = match location.in_register() {
+            Some((register, _)) => machine.cpu.registers[register],
+            None => {
+                machine.memory.read(Address(location.0), 1).expect("a value lies there")[0].into()
+            }
+        };
+        Ok((content, replay.into_memory()))
+    }
+
+    /// It stands at the last checkpoint that is not after `start`.
+    fn replay_before(&self, start: InstructionCount, memory: Memory) -> Result<Replay, Error> {
+        let checkpoint = self.recording.checkpoints().into_iter().rfind(|&at| at <= start);
+        Ok(self.recording.replay_from(checkpoint.unwrap_or(start), memory)?)
     }
 
     /// The instructions that tracing a leg replays, from the source's call or up to the sink's.
@@ -140,9 +163,7 @@ impl Walk<'_> {
     /// The stage's path, or else shorter stages. `None` if the value does not get through.
     fn cross(&mut self, replay: &mut Replay, stage: Stage) -> Result<Option<Vec<Part>>, Error> {
         let Span { start, end } = self.subject.span(stage);
-        while let Some(stop) = self.next_stop(replay, PLAIN_STRIDE, start)? {
-            replay.run_plainly(stop, &mut ())?;
-        }
+        self.allowance.skip(replay, start)?;
         let input = stage.from.is_none().then(|| call(replay, self.subject.source, Role::Input));
         if input.is_some() {
             replay.run(InstructionCount(start.0 + 1), &mut ())?;
@@ -150,7 +171,7 @@ impl Walk<'_> {
         let from = stage.from.map(|from| from.location).or(input.map(|input| input.from));
         let span = Span { start: replay.machine().cpu.instructions, end };
         self.tracer.begin(span, from.expect("a stage starts somewhere"));
-        while let Some(stop) = self.next_stop(replay, self.tracer.stride(), end)? {
+        while let Some(stop) = self.allowance.next_stop(replay, self.tracer.stride(), end)? {
             self.tracer.tidy();
             replay.run(stop, &mut self.tracer)?;
             if self.tracer.shadow_bytes() > self.shadow_bytes {
@@ -179,6 +200,16 @@ impl Walk<'_> {
                 ends.map(|(from, to)| Part::Open(Stage { from, to })).collect()
             }
         }))
+    }
+}
+
+impl Allowance<'_> {
+    /// Replays up to `end`, following nothing.
+    fn skip(&self, replay: &mut Replay, end: InstructionCount) -> Result<(), Error> {
+        while let Some(stop) = self.next_stop(replay, PLAIN_STRIDE, end)? {
+            replay.run_plainly(stop, &mut ())?;
+        }
+        Ok(())
     }
 
     fn next_stop(

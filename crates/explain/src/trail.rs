@@ -11,8 +11,8 @@ use crate::{
 /// A trail's legs fail to meet only if a worker was replaced while it was being found.
 const MOST_TRAILS: u32 = 3;
 
-/// `None` if there is no flow.
-pub(crate) async fn moving_legs(
+/// From the source's leg to the sink's, or `None` if there is no flow.
+pub(crate) async fn legs(
     engine: &Engine,
     subject: &Subject,
     report: &(dyn Fn(Activity) + Sync),
@@ -30,8 +30,8 @@ pub(crate) async fn moving_legs(
         }
         let meet =
             |[a, b]: &[Leg; 2]| (a.span.end, a.to) == (b.span.start, b.from) && a.to.is_some();
-        if first.from.is_none() && sink < last.span.end && legs.array_windows().all(meet) {
-            legs.retain(|leg| !leg.rests);
+        let has_ends = first.from.is_none() && sink < last.span.end && !last.rests;
+        if has_ends && legs.array_windows().all(meet) {
             return Ok(Some(legs));
         }
     }

@@ -10,11 +10,12 @@ use crate::{
     Error, Limits,
     path::Path,
     stage::{Allowance, Subject},
+    tracer::Waypoint,
 };
 
 #[derive(Debug)]
 pub(crate) struct Workshop {
-    pub(crate) limits: Limits,
+    limits: Limits,
     /// A permit for each MiB.
     memory: Arc<Semaphore>,
     idle: Mutex<Weak<Idle>>,
@@ -37,6 +38,10 @@ impl Workshop {
         Workshop { limits, memory, idle: Mutex::default() }
     }
 
+    pub(crate) fn cores(&self) -> usize {
+        self.limits.cores.max(1) as usize
+    }
+
     pub(crate) fn idle(&self) -> Arc<Idle> {
         let mut known = lock(&self.idle);
         let idle = known.upgrade().unwrap_or_default();
@@ -48,8 +53,7 @@ impl Workshop {
     pub(crate) async fn trace(&self, subject: &Subject, leg: Leg) -> Result<Option<Path>, Error> {
         let (share, all) = (self.share(subject)?, mebibytes(self.limits.memory_bytes));
         let within = async |mebibytes| {
-            let room = self.memory.clone().acquire_many_owned(mebibytes).await;
-            self.trace_in(room.expect("it is never closed"), subject, leg, OWN_NICENESS).await
+            self.trace_in(self.room(mebibytes).await, subject, leg, OWN_NICENESS).await
         };
         match within(share).await {
             Err(Error::OverBudget) if share < all => within(all).await,
@@ -61,6 +65,18 @@ impl Workshop {
     pub(crate) async fn trace_if_idle(&self, subject: &Subject, leg: Leg) -> Option<Path> {
         let room = self.memory.clone().try_acquire_many_owned(self.share(subject).ok()?).ok()?;
         self.trace_in(room, subject, leg, HELPING_NICENESS).await.ok()?
+    }
+
+    /// The content at a waypoint. It waits for room.
+    pub(crate) async fn read(&self, subject: &Subject, waypoint: Waypoint) -> Result<u32, Error> {
+        let (room, subject) = (self.room(self.share(subject)?).await, subject.clone());
+        let read =
+            move |memory, allowance: Allowance<'_>| subject.read(waypoint, memory, allowance);
+        self.work_in(room, OWN_NICENESS, read).await
+    }
+
+    async fn room(&self, mebibytes: u32) -> OwnedSemaphorePermit {
+        self.memory.clone().acquire_many_owned(mebibytes).await.expect("it is never closed")
     }
 
     /// In MiB. It is at least a core's share, so the budget limits the threads too.
@@ -80,7 +96,19 @@ impl Workshop {
         leg: Leg,
         niceness: i32,
     ) -> Result<Option<Path>, Error> {
-        let (subject, idle, limits) = (subject.clone(), self.idle(), self.limits);
+        let subject = subject.clone();
+        self.work_in(room, niceness, move |memory, allowance| subject.trace(leg, memory, allowance))
+            .await
+    }
+
+    /// The work gets a guest's memory, and gives it back for reuse.
+    async fn work_in<T: Send + 'static>(
+        &self,
+        room: OwnedSemaphorePermit,
+        niceness: i32,
+        work: impl FnOnce(Memory, Allowance<'_>) -> Result<(T, Memory), Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (idle, limits) = (self.idle(), self.limits);
         on_thread(move |is_abandoned| {
             // On Linux this is the thread's own.
             _ = rustix::process::nice(niceness);
@@ -90,10 +118,9 @@ impl Workshop {
             }
             let memory = used.map_or_else(Memory::new, Ok).map_err(|_| Error::OverBudget)?;
             let (bytes, most_moves) = ((room.num_permits() as u64) << 20, limits.most_moves);
-            let (path, memory) =
-                subject.trace(leg, memory, Allowance { bytes, most_moves, is_abandoned })?;
+            let (outcome, memory) = work(memory, Allowance { bytes, most_moves, is_abandoned })?;
             lock(&idle).push(memory);
-            Ok(path)
+            Ok(outcome)
         })
         .await
     }

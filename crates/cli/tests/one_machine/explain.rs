@@ -1,8 +1,23 @@
-//! `contrail explain` on the routing server, whose ELF file has names for nearly everything.
+//! `contrail explain` on guests whose ELF files have names for nearly everything.
 
 use serde_json::{Value, json};
 
 use crate::harness::Folder;
+
+/// Long after its input and long before its output, it changes two bytes where they lie.
+const MEDDLER: &str = "#include <contrail.h>
+    volatile unsigned char kept[3];
+    static void idle(void) { for (volatile int round = 0; round < 100000; round++); }
+    int main(void) {
+        contrail_random((void *)kept, 3);
+        idle();
+        kept[0] += 7;
+        kept[1] ^= 32;
+        idle();
+        kept[0] += 9;
+        idle();
+        contrail_send((void *)kept, 3, 1);
+    }";
 
 /// A folder with `rec`, and the mistyped request and the slow route that it caused.
 fn incident() -> (Folder, [Value; 2]) {
@@ -73,4 +88,23 @@ fn events_may_stand_for_their_bytes_and_mistakes_are_named() {
         2,
         &["there is no input position"],
     );
+}
+
+#[test]
+fn a_byte_that_is_changed_where_it_lies_is_not_said_to_rest() {
+    let (folder, kit) = (Folder::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests/kit"));
+    folder.write("guest.c", MEDDLER);
+    folder.ok(&format!(
+        "'{kit}/build' -o guest.elf guest.c && printf TRAFFIC1 | \
+         contrail record guest.elf --traffic - --out rec --checkpoint-every 20000"
+    ));
+    let instructions = folder.json("contrail info rec --json")["instructions"].as_u64().unwrap();
+    for (position, stores_wanted) in [(0, 2), (1, 1), (2, 0)] {
+        let explanation = folder.json(&format!(
+            "contrail explain rec --input-position {position} --output-position {position} --jobs 32 --json"
+        ));
+        let steps = explanation["steps"].as_array().unwrap();
+        assert_eq!(steps.iter().filter(|step| step["kind"] == "store").count(), stores_wanted);
+        assert!(explanation["instructions_traced"].as_u64().unwrap() < instructions / 2);
+    }
 }

@@ -110,7 +110,10 @@ fn validate(
         let (place, between) = (byte(&step.to), span(step).end..span(next).start);
         assert_eq!(place, byte(&next.from));
         assert!(witness::flows(&run[between.clone()], place, place), "{step:?}");
-        // Only within an epoch that was not replayed may the value leave and come back.
+        // Only within epochs that were not replayed may the value leave, and come back the same.
+        let [left, found] =
+            [between.start, between.end].map(|end| witness::value_after(&run[..end], place));
+        assert_eq!(left, found, "{step:?}");
         let overwrites = |&at: &usize| run[at].writes.iter().any(|write| write.0 == place);
         assert!(between.filter(overwrites).all(|at| !epochs.contains(&epoch(at))), "{step:?}");
     }

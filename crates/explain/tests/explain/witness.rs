@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use contrail_machine::{Instruction, InstructionCount, Op, decode};
+use contrail_machine::{Address, Instruction, InstructionCount, Op, decode};
 use contrail_query::Policy;
 use contrail_testkit::Guest;
 
@@ -17,6 +17,8 @@ pub(crate) struct Executed {
     pub(crate) pc: u32,
     /// Each byte that it wrote, with the bytes whose sets went into it.
     pub(crate) writes: Vec<(Byte, Vec<Byte>)>,
+    /// What each of those bytes then held.
+    values: Vec<u8>,
     /// The value of `a0` before it, which for a call is the buffer.
     pub(crate) buffer: u32,
 }
@@ -30,7 +32,7 @@ pub(crate) fn run(guest: &Guest, policy: Policy) -> Vec<Executed> {
         let instruction = decode(u32::from_le_bytes(word));
         let Ok(_) = machine.run(InstructionCount(count), &mut world, &mut ());
         let (buffer, call) = (before.registers[10], before.registers[17]);
-        let writes = if instruction.op == Op::Ecall {
+        let writes: Vec<_> = if instruction.op == Op::Ecall {
             let received = (machine.cpu.input_position.0 - before.input_position.0) as u32;
             let results = lanes(10).into_iter().chain(lanes(11).into_iter().filter(|_| call == 1));
             let memory = (0..received).map(|offset| Byte::Memory(buffer + offset));
@@ -39,7 +41,12 @@ pub(crate) fn run(guest: &Guest, policy: Policy) -> Vec<Executed> {
             let base = before.registers[instruction.rs1.index()];
             writes(&instruction, base.wrapping_add(instruction.immediate), policy)
         };
-        run.push(Executed { pc: before.pc.0, writes, buffer });
+        let value = |byte| match byte {
+            Byte::Lane(register, lane) => (machine.cpu.registers[register] >> (8 * lane)) as u8,
+            Byte::Memory(address) => machine.memory.read(Address(address), 1).unwrap()[0],
+        };
+        let values = writes.iter().map(|write| value(write.0)).collect();
+        run.push(Executed { pc: before.pc.0, writes, values, buffer });
     }
     run
 }
@@ -52,6 +59,13 @@ pub(crate) fn flows(instructions: &[Executed], from: Byte, to: Byte) -> bool {
         needed.extend(used.into_iter().flat_map(|(_, sources)| sources));
     }
     needed.contains(&from)
+}
+
+/// What these instructions last wrote to a byte.
+pub(crate) fn value_after(instructions: &[Executed], byte: Byte) -> Option<u8> {
+    let written =
+        |one: &Executed| Some(one.values[one.writes.iter().position(|write| write.0 == byte)?]);
+    instructions.iter().rev().find_map(written)
 }
 
 fn writes(instruction: &Instruction, address: u32, policy: Policy) -> Vec<(Byte, Vec<Byte>)> {
