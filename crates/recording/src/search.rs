@@ -6,7 +6,7 @@
 use std::{
     collections::VecDeque,
     num::NonZeroUsize,
-    sync::{Arc, Mutex},
+    sync::{Arc, LazyLock, Mutex},
 };
 
 use contrail_machine::{Event, Position};
@@ -40,8 +40,6 @@ struct Wanted {
     side: Side,
     selector: Selector,
     text: Finder<'static>,
-    /// Many more pieces are fetched at once than are unpacked, to hide the store's latency.
-    cores: Arc<Semaphore>,
     /// Used again, because fresh memory takes longer to touch than to search.
     buffers: Mutex<Vec<Vec<u8>>>,
 }
@@ -73,6 +71,13 @@ const MOST_STORED_BYTES: u64 = 128 << 20;
 const MOST_CORES: usize = 24;
 const MOST_EVENTS_PER_SCAN: usize = 1 << 14;
 
+/// Many more pieces are fetched at once than are unpacked, to hide the store's latency. All of a
+/// process's searches share these, so that several take no more from its queries than one does.
+static CORES: LazyLock<Semaphore> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    Semaphore::new(cores.min(MOST_CORES))
+});
+
 impl Recording {
     /// `text` must lie within one event, though not within its selected bytes. Every event
     /// contains an empty text.
@@ -93,7 +98,6 @@ impl Recording {
         }
         waiting.reverse();
         let text = Finder::new(text).into_owned();
-        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let largest = waiting.iter().map(|part| part.piece.chunk.size).max().unwrap_or(1);
         Search {
             wanted: Arc::new(Wanted {
@@ -101,7 +105,6 @@ impl Recording {
                 side,
                 selector: selector.clone(),
                 text,
-                cores: Arc::new(Semaphore::new(cores.min(MOST_CORES))),
                 buffers: Mutex::default(),
             }),
             waiting,
@@ -148,7 +151,7 @@ impl Search {
         let (wanted, storage) = (self.wanted.clone(), self.wanted.recording.storage().clone());
         self.wanted.recording.storage().spawn(async move {
             let stored = storage.fetch(part.piece.chunk).join().await?;
-            let core = wanted.cores.clone().acquire_owned().await;
+            let core = CORES.acquire().await;
             let scan = storage.compute(move || {
                 let scan = wanted.scan(part, &stored);
                 drop(core);

@@ -14,7 +14,7 @@ use contrail_query::{Grain, Range};
 use contrail_recording::{Recording, Side};
 use contrail_views::{AnswerReader, PageReader, PictureReader, Search, Stop};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
@@ -29,6 +29,9 @@ use crate::service::{Pieces, Service, unreadable};
 static SLOTS: Semaphore = Semaphore::const_new(4);
 const TURN_TIMEOUT: Duration = Duration::from_secs(5);
 const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
+
+/// The right to make one view.
+struct Turn(SemaphorePermit<'static>);
 
 /// An answer, from some row on, and what is needed to tell it in events.
 struct Reading {
@@ -59,7 +62,8 @@ async fn timeline(
     let recording = service.open(parse("recording ID", &id)?).await?;
     let (first, last) = recording.times().map_or((0, 0), |(first, last)| (first.0, last.0));
     let times = range("time", from.map_or(first, |from| from.0), to.map_or(last, |to| to.0))?;
-    make(move || contrail_views::timeline(&recording, times).map_err(unreadable)).await
+    let turn = Turn::wait().await?;
+    turn.make(move || contrail_views::timeline(&recording, times).map_err(unreadable)).await
 }
 
 /// Finds events by content, time and channel.
@@ -86,7 +90,8 @@ async fn search_events(
         start: start.unwrap_or_default().0,
     };
     let recording = service.open(parse("recording ID", &id)?).await?;
-    make(move || contrail_views::search(&recording, &search).map_err(unreadable)).await
+    let turn = Turn::wait().await?;
+    turn.make(move || contrail_views::search(&recording, &search).map_err(unreadable)).await
 }
 
 /// Reads one event, or up to 8 KiB of it.
@@ -99,7 +104,8 @@ async fn read_event(
     Parameters(ExcerptRequest { offset }): Parameters<ExcerptRequest>,
 ) -> Result<Json<Excerpt>, ApiError> {
     let (recording, side) = (service.open(parse("recording ID", &id)?).await?, side_of(side));
-    make(move || {
+    let turn = Turn::wait().await?;
+    turn.make(move || {
         let found =
             contrail_views::event(&recording, side, EventNumber(number), offset.unwrap_or(0));
         let missing =
@@ -118,8 +124,9 @@ async fn answer_page(
     Path(id): Path<String>,
     Parameters(request): Parameters<AnswerPageRequest>,
 ) -> Result<Json<AnswerPage>, ApiError> {
-    let mut reading = Reading::start(&*service, &id, request.first_sink).await?;
-    make(move || {
+    let turn = Turn::wait().await?;
+    let mut reading = Reading::start(&*service, &id, request.first_sink, &turn).await?;
+    turn.make(move || {
         let mut reader = PageReader::new(reading.grain);
         let stop = reading.feed(&mut reader)?;
         let first_source = request.first_source.unwrap_or_default().0;
@@ -137,8 +144,9 @@ async fn answer_picture(
     Path(id): Path<String>,
     Parameters(PictureRequest { first_sink }): Parameters<PictureRequest>,
 ) -> Result<Json<Picture>, ApiError> {
-    let mut reading = Reading::start(&*service, &id, first_sink).await?;
-    make(move || {
+    let turn = Turn::wait().await?;
+    let mut reading = Reading::start(&*service, &id, first_sink, &turn).await?;
+    turn.make(move || {
         let mut reader = PictureReader::default();
         let stop = reading.feed(&mut reader)?;
         reader.finish(&reading.recording, reading.grain, stop).map_err(unreadable)
@@ -147,10 +155,12 @@ async fn answer_picture(
 }
 
 impl Reading {
+    /// Views that are only waiting must not use up the streams that queries' clients need.
     async fn start(
         service: &dyn Service,
         id: &str,
         first_sink: Option<Big>,
+        _: &Turn,
     ) -> Result<Reading, ApiError> {
         let id = parse_id(id)?;
         let status = service.status(id).await?;
@@ -188,14 +198,21 @@ impl Reading {
     }
 }
 
-/// The thread keeps its slot even if the client goes away.
-async fn make<T: Send + 'static>(
-    view: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
-) -> Result<Json<T>, ApiError> {
-    let slot = timeout(TURN_TIMEOUT, SLOTS.acquire()).await;
-    let slot = slot.map_err(|_| ApiError::busy("this node is making too many views at once", 1))?;
-    let made = tokio::task::spawn_blocking(move || (view(), drop(slot)).0).await;
-    made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?.map(Json)
+impl Turn {
+    async fn wait() -> Result<Turn, ApiError> {
+        let slot = timeout(TURN_TIMEOUT, SLOTS.acquire()).await.ok().and_then(Result::ok);
+        slot.map(Turn)
+            .ok_or_else(|| ApiError::busy("this node is making too many views at once", 1))
+    }
+
+    /// The thread keeps the turn even if the client goes away.
+    async fn make<T: Send + 'static>(
+        self,
+        view: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<Json<T>, ApiError> {
+        let made = tokio::task::spawn_blocking(move || (view(), drop(self.0)).0).await;
+        made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?.map(Json)
+    }
 }
 
 fn range(what: &str, first: u64, last: u64) -> Result<Range, ApiError> {
