@@ -17,7 +17,7 @@ web/dist/index.html: $(PAGE_SOURCES) web/index.html web/vite.config.ts docs/open
 # Node.js from elsewhere brings its own npm, with which Debian's would conflict.
 web/node_modules: web/package-lock.json
 	@command -v npm >/dev/null || scripts/set-up page
-	cd web && npm ci --silent
+	cd web && npm ci --loglevel=error
 	@touch $@
 
 # Run it after changing the API. The page's client is generated from this document.

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use bytesize::ByteSize;
 use contrail_live::{Bridge, FIRST_CHANNEL};
 use contrail_recording::{Cadence, Error, Options, Progress, Recording, Traffic, TrafficReader};
@@ -78,8 +78,11 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn bridge(address: &str) -> anyhow::Result<Bridge> {
-    let listener =
-        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"));
+    let listener = TcpListener::bind(address).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidInput => anyhow!("expected an address such as 127.0.0.1:7000"),
+        _ => error.into(),
+    });
+    let listener = listener.with_context(|| format!("cannot listen on {address}"));
     let stop = super::node::stop_signal().context("cannot watch for signals")?;
     let bridge = Bridge::new(listener.map_err(bad_input)?, stop)?;
     eprintln!(
