@@ -49,15 +49,16 @@ impl Crowd {
             queries.push(ask(&mut cluster, &subject));
             subjects.push(subject);
         }
-        fail_until_answered(&mut cluster, &mut std::iter::repeat(Fault::Crash));
+        fail_until_answered(&mut cluster, &mut std::iter::repeat(Fault::Crash), DEADLINE);
         cluster.tally.rename(WAIT, "a cold query's wait");
 
         let kinds: [fn(NodeId) -> Fault; 2] = [Fault::Crash, |node| Fault::Pause(node, PAUSE)];
         let mut faults = kinds.into_iter().cycle();
         for _ in 0..later_rounds {
             faults.by_ref().take(FAILURES_BETWEEN_ROUNDS).for_each(|one| fail(&mut cluster, one));
+            let deadline = cluster.now() + DEADLINE;
             queries.extend(subjects.iter().map(|subject| ask(&mut cluster, subject)));
-            fail_until_answered(&mut cluster, &mut faults);
+            fail_until_answered(&mut cluster, &mut faults, deadline);
         }
         cluster.await_endings(DEADLINE);
         cluster.tally.rename(WAIT, "a later query's wait");
@@ -87,8 +88,8 @@ fn ask(cluster: &mut Cluster, subject: &Rc<Subject>) -> QueryId {
 fn fail_until_answered(
     cluster: &mut Cluster,
     faults: &mut impl Iterator<Item = impl Fn(NodeId) -> Fault>,
+    deadline: Duration,
 ) {
-    let deadline = cluster.now() + DEADLINE;
     while !cluster.running().is_empty() {
         assert!(cluster.now() < deadline, "progress: {:?} have not ended", cluster.running());
         fail(cluster, faults.next().expect("they never run out"));
