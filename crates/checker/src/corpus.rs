@@ -9,9 +9,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use contrail_machine::InstructionCount;
-use contrail_query::Query;
-use contrail_recording::{Options, Recording};
+use contrail_machine::{InstructionCount, Position};
+use contrail_query::{Query, Range};
+use contrail_recording::{Options, Recording, Side};
 use contrail_sequential::Plan;
 use contrail_workload::{Guest, Workload};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,12 +21,17 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
+use crate::history::sink_of;
+use crate::lookups::{self, Lookup};
 use crate::questions;
 
 const FILE_NAME: &str = "corpus.json";
 /// A question is left out if its answer passes this, or the oracle's memory the next.
-const ANSWER_BYTES_MAX: usize = 2 << 20;
+pub(crate) const ANSWER_BYTES_MAX: usize = 2 << 20;
 const ORACLE_MEMORY_BYTES: u64 = 1 << 30;
+/// The first run also has two large answers, of up to these sizes. One fills a few stored parts,
+/// and the other more than a coordinator may hold without borrowing memory.
+const LARGE_ANSWER_BYTES: [usize; 2] = [10 << 20, 40 << 20];
 /// An empty answer proves little, so a run keeps only this many questions that have one.
 const EMPTY_ANSWERS_MAX: usize = 1;
 /// A recording has between half this many checkpoints and this many.
@@ -64,7 +69,10 @@ pub(crate) struct Run {
     pub instructions: u64,
     pub seed: u64,
     pub output_sha256: String,
+    /// Those with large answers come last.
     pub questions: Vec<Question>,
+    pub large_questions: usize,
+    pub lookups: Vec<Lookup>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,7 +87,7 @@ pub async fn prepare(folder: &Path, recipe: Recipe) -> Result<()> {
     let mut runs = Vec::new();
     for (guest, divisor) in GUESTS.into_iter().chain([(Guest::Routing, u64::MAX)]) {
         let instructions = (recipe.instructions / divisor).max(guest.fewest_instructions().0);
-        runs.push(Run::prepare(guest, Recipe { instructions, ..recipe }));
+        runs.push(Run::prepare(guest, Recipe { instructions, ..recipe }, runs.is_empty()));
     }
     let corpus = Corpus { runs: futures::future::try_join_all(runs).await? };
     fs::create_dir_all(folder)?;
@@ -98,6 +106,7 @@ impl Run {
     async fn prepare(
         guest: Guest,
         Recipe { instructions, questions, seed }: Recipe,
+        has_large_answers: bool,
     ) -> Result<Run> {
         let workload = Workload::new(guest, InstructionCount(instructions), seed)?;
         let (recording, queries) = spawn_blocking(move || -> Result<_> {
@@ -111,6 +120,10 @@ impl Run {
             Ok((generated.recording, queries))
         })
         .await??;
+        let large = spawn_blocking({
+            let recording = recording.clone();
+            move || if has_large_answers { large_questions(&recording) } else { Ok(Vec::new()) }
+        });
         let jobs = std::thread::available_parallelism()?.get().div_ceil(GUESTS.len());
         let answers = stream::iter(queries).map(|query| {
             let recording = recording.clone();
@@ -125,7 +138,18 @@ impl Run {
             "no question about `{guest}` has an answer of a usable size"
         );
         let output_sha256 = recording.facts().output_sha256.clone();
-        Ok(Run { guest: guest.name().into(), instructions, seed, output_sha256, questions })
+        let (lookups, mut questions) = spawn_blocking(move || {
+            (lookups::draw(&mut StdRng::seed_from_u64(seed), &recording, &questions), questions)
+        })
+        .await?;
+        let (guest, lookups, large) = (guest.name().into(), lookups?, large.await??);
+        let large_questions = large.len();
+        questions.extend(large);
+        Ok(Run { guest, instructions, seed, output_sha256, questions, large_questions, lookups })
+    }
+
+    pub(crate) fn usual_questions(&self) -> usize {
+        self.questions.len() - self.large_questions
     }
 
     /// Blocking. Each `edition` gives another recording of the same run.
@@ -145,23 +169,49 @@ impl Run {
 }
 
 fn ask_oracle(recording: &Recording, query: Query) -> Result<Option<Question>> {
-    let plan = Handle::current().block_on(Plan::new(recording, &query))?;
+    let answer = begin_answer(recording, &query, ANSWER_BYTES_MAX)?;
+    Ok(answer
+        .filter(|text| text.len() <= ANSWER_BYTES_MAX)
+        .map(|answer| Question { query, answer }))
+}
+
+/// Every byte against every byte, for as many of the first outputs as each size allows.
+fn large_questions(recording: &Recording) -> Result<Vec<Question>> {
+    let [.., bytes_max] = LARGE_ANSWER_BYTES;
+    let text = begin_answer(recording, &Query::default(), bytes_max)?;
+    let text = text.context("the oracle has too little memory for the large answers")?;
+    let cut = |bytes: usize| -> Result<Question> {
+        let mut query = Query::default();
+        if text.len() <= bytes {
+            return Ok(Question { query, answer: text.clone() });
+        }
+        let sink = text[..bytes].lines().rev().find_map(sink_of).context("a row is too long")?;
+        let first_left_out = recording.event_at(Side::Outputs, Position(sink))?;
+        let first_left_out = first_left_out.context("the answer names no such byte")?;
+        let last =
+            first_left_out.number.0.checked_sub(1).context("the first output is too large")?;
+        query.sinks.terms[0].events = Range { first: 0, last };
+        let is_kept = |line: &&str| sink_of(line) < Some(first_left_out.position.0);
+        Ok(Question { query, answer: text.split_inclusive('\n').take_while(is_kept).collect() })
+    };
+    LARGE_ANSWER_BYTES.into_iter().map(cut).collect()
+}
+
+/// The whole answer, or a beginning of it that is longer than `bytes_max`. Gives nothing if the
+/// oracle runs out of memory.
+fn begin_answer(recording: &Recording, query: &Query, bytes_max: usize) -> Result<Option<String>> {
+    let plan = Handle::current().block_on(Plan::new(recording, query))?;
     let mut text = Vec::new();
     let outcome = plan.run(ORACLE_MEMORY_BYTES, &mut |rows, _| {
         rows.iter().for_each(|row| row.write_canonical(&mut text));
-        if text.len() > ANSWER_BYTES_MAX {
-            ControlFlow::Break(())
-        } else {
-            ControlFlow::Continue(())
-        }
+        if text.len() > bytes_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
-    if text.len() > ANSWER_BYTES_MAX
-        || matches!(outcome, Err(contrail_sequential::Error::OverBudget(_)))
-    {
-        return Ok(None);
+    match outcome {
+        _ if text.len() > bytes_max => {}
+        Err(contrail_sequential::Error::OverBudget(_)) => return Ok(None),
+        outcome => _ = outcome?,
     }
-    outcome?;
-    Ok(Some(Question { query, answer: String::from_utf8(text)? }))
+    Ok(Some(String::from_utf8(text)?))
 }
 
 fn parse_count(text: &str) -> Result<u64, std::num::ParseFloatError> {

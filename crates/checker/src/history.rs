@@ -65,6 +65,17 @@ pub(crate) enum Request {
         after: Option<u64>,
     },
     ListQueries,
+    /// `lookup` is a place among the run's own.
+    Explain {
+        recording: String,
+        run: usize,
+        lookup: usize,
+    },
+    Search {
+        recording: String,
+        run: usize,
+        lookup: usize,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +109,39 @@ pub(crate) enum Reply {
     Query(Status),
     Queries(Vec<Status>),
     Rows(Rows),
+    Explanation(Explanation),
+    Events(EventPage),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Explanation {
+    pub flows: bool,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub kind: String,
+    pub instruction: String,
+    pub from: Option<Place>,
+    pub to: Option<Place>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub register: Option<String>,
+    pub byte: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EventPage {
+    pub events: Vec<FoundEvent>,
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FoundEvent {
+    pub number: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,4 +17,5 @@ pub mod faults;
 mod history;
 mod lab;
 pub mod load;
+mod lookups;
 mod questions;

@@ -44,5 +44,8 @@ async fn every_promise_holds_under_load_and_faults() {
     for promise in [Promise::ExactAnswer, Promise::QuerySaved, Promise::RecordingSaved] {
         assert!(report.verdict.checks(promise) >= STRIKES.len(), "{promise:?} was hardly tried");
     }
+    for promise in [Promise::TrueExplanation, Promise::ExactSearch] {
+        assert_ne!(report.verdict.checks(promise), 0, "{promise:?} was never tried");
+    }
     folder.disable_cleanup(false);
 }

@@ -8,6 +8,7 @@ use crate::history::{Exchange, Mark, Reply, Request, Seconds, State, Status, Sub
 
 #[derive(Debug)]
 pub(super) struct Ledger<'a> {
+    pub corpus: &'a Corpus,
     pub history: &'a [Exchange],
     pub faults: &'a [Fault],
     /// Every attempt at each submission.
@@ -33,6 +34,7 @@ pub(super) struct QueryLife<'a> {
 impl<'a> Ledger<'a> {
     pub(super) fn new(corpus: &'a Corpus, history: &'a [Exchange], faults: &'a [Fault]) -> Self {
         let mut ledger = Ledger {
+            corpus,
             history,
             faults,
             submissions: BTreeMap::new(),
@@ -49,10 +51,8 @@ impl<'a> Ledger<'a> {
         }
         for exchange in history {
             match &exchange.reply {
-                Reply::Query(status) => ledger.note(corpus, exchange, status),
-                Reply::Queries(page) => {
-                    page.iter().for_each(|each| ledger.note(corpus, exchange, each))
-                }
+                Reply::Query(status) => ledger.note(exchange, status),
+                Reply::Queries(page) => page.iter().for_each(|each| ledger.note(exchange, each)),
                 _ => {}
             }
             if let Request::Status { query }
@@ -75,7 +75,7 @@ impl<'a> Ledger<'a> {
         })
     }
 
-    fn note(&mut self, corpus: &'a Corpus, exchange: &'a Exchange, status: &'a Status) {
+    fn note(&mut self, exchange: &'a Exchange, status: &'a Status) {
         let submitted = match &exchange.request {
             Request::Submit(submission) => Some(submission.mark),
             _ => None,
@@ -88,7 +88,7 @@ impl<'a> Ledger<'a> {
         let Request::Submit(submission) = &attempts[0].request else { return };
         let life = self.queries.entry(&status.id).or_insert_with(|| QueryLife {
             submission,
-            oracle: &corpus.runs[submission.run].questions[submission.question].answer,
+            oracle: &self.corpus.runs[submission.run].questions[submission.question].answer,
             submitted: attempts.iter().map(|attempt| attempt.began).fold(f64::MAX, f64::min),
             acknowledged: None,
             exchanges: Vec::new(),
@@ -122,6 +122,8 @@ fn recording_of(request: &Request) -> Option<&str> {
         Request::Save { recording, .. }
         | Request::Fetch { recording, .. }
         | Request::Delete { recording }
+        | Request::Explain { recording, .. }
+        | Request::Search { recording, .. }
         | Request::Submit(Submission { recording, .. }) => Some(recording),
         _ => None,
     }

@@ -2,6 +2,7 @@
 
 mod costs;
 mod ledger;
+mod lookups;
 mod overload;
 mod queries;
 mod recordings;
@@ -14,7 +15,7 @@ use std::path::Path;
 
 use anyhow::Result;
 
-use crate::corpus::Corpus;
+use crate::corpus::{ANSWER_BYTES_MAX, Corpus};
 use crate::fault_log;
 use crate::history::{self, Exchange, Reply, Request, Seconds, State};
 use crate::load::KNOCKER;
@@ -37,6 +38,8 @@ pub enum Promise {
     RecordingSaved,
     ThreeCopies,
     DeletedStaysDeleted,
+    TrueExplanation,
+    ExactSearch,
     HonestErrors,
     OverloadIsRefused,
     ServiceResumes,
@@ -74,8 +77,11 @@ impl Report {
     fn add(&mut self, ledger: &Ledger<'_>) {
         queries::check(ledger, &mut self.verdict);
         recordings::check(ledger, &mut self.verdict);
+        lookups::check(ledger, &mut self.verdict);
         self.overload += &overload::check(ledger, &mut self.verdict);
-        for exchange in ledger.history.iter().filter(|exchange| !exchange.reply.is_open()) {
+        // Clients ask again after an internal error, but it is a bug all the same.
+        let is_judged = |reply: &Reply| !reply.is_open() || reply.code() == Some("internal");
+        for exchange in ledger.history.iter().filter(|exchange| is_judged(&exchange.reply)) {
             let outcome =
                 queries::require(is_honest(exchange), "a sound request got this", exchange);
             self.verdict.judge(Promise::HonestErrors, &exchange.client, outcome);
@@ -102,6 +108,7 @@ impl Report {
         for life in ledger.queries.values() {
             let is_knock = life.acknowledged.is_some_and(|each| each.client.starts_with(KNOCKER));
             count("queries", 1);
+            count("queries with a large answer", (life.oracle.len() > ANSWER_BYTES_MAX).into());
             count("queries that were tiny, and read only in the audit", is_knock.into());
             count(
                 "queries taken over",
@@ -126,11 +133,13 @@ fn is_honest(exchange: &Exchange) -> bool {
     };
     let allowed: &[&str] = match exchange.request {
         Request::Results { .. } => {
-            return !["unauthenticated", "forbidden", "malformed_request"].contains(&code);
+            return !["unauthenticated", "forbidden", "malformed_request", "internal"]
+                .contains(&code);
         }
         Request::Status { .. } | Request::Cancel { .. } => &["unknown_query"],
         Request::Submit(_) => &["busy", "unknown_recording", "bad_input"],
         Request::Fetch { .. } => &["unknown_recording", "unknown_chunk", "bad_recording"],
+        Request::Explain { .. } | Request::Search { .. } => &["busy", "unknown_recording"],
         Request::Delete { .. } => &["unknown_recording", "recording_in_use"],
         _ => &[],
     };

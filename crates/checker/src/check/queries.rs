@@ -42,7 +42,7 @@ pub(super) fn require(holds: bool, problem: &str, exchange: &Exchange) -> Result
     if holds { Ok(()) } else { Err(blame(problem, exchange)) }
 }
 
-fn blame(problem: impl std::fmt::Display, exchange: &Exchange) -> String {
+pub(super) fn blame(problem: impl std::fmt::Display, exchange: &Exchange) -> String {
     format!("{problem}: {}", serde_json::to_string(exchange).expect("an exchange is JSON"))
 }
 

@@ -1,11 +1,14 @@
 //! A sound history passes, and each way of spoiling it breaks the promise that it should.
 
+use serde_json::json;
+
 use super::Promise::*;
 use super::*;
 use crate::corpus::{Question, Run};
 use crate::fault_log::{Fault, NO_QUORUM, SEVERAL, TOO_FEW_STORAGE};
 use crate::history::{AUDITOR, Digest, Ending, Mark, Progress, Refusal, Rows, Status, Submission};
 use crate::load::overload::{FULL_LOAD, TRIPLE_LOAD};
+use crate::lookups::Lookup;
 
 const ANSWER: &str = "3\t1-2\n5\t7\n9\t1,4\n";
 /// Places in the sound history, which are also the times at which the exchanges begin.
@@ -80,7 +83,11 @@ impl Trial {
 
     fn report(&self) -> Report {
         let questions = vec![Question { query: Default::default(), answer: ANSWER.into() }];
-        let corpus = Corpus { runs: vec![Run { questions, ..Run::default() }] };
+        let flow =
+            |calls| Lookup::Explain { input: 1, output: 3, policy: Default::default(), calls };
+        let search = Lookup::Search { side: "input".into(), hex: "00".into(), matches: vec![2, 4] };
+        let lookups = vec![flow(Some([10, 30])), flow(None), search];
+        let corpus = Corpus { runs: vec![Run { questions, lookups, ..Run::default() }] };
         let mut report = Report::default();
         report.add(&Ledger::new(&corpus, &self.history, &self.faults));
         report
@@ -152,7 +159,9 @@ fn a_query_that_is_forgotten_stuck_or_revived_is_found() {
     Trial::sound().with(AUDIT_ROWS, refused("unavailable")).breaks(&[QueryEnds]);
     Trial::sound().then(watch("q"), running()).breaks(&[EndIsFinal]);
     Trial::sound().with(LAST_ROWS, refused("crashed")).breaks(&[EndIsFinal, ServiceResumes]);
-    Trial::sound().with(WATCH, refused("unauthenticated")).breaks(&[HonestErrors]);
+    for code in ["unauthenticated", "internal"] {
+        Trial::sound().with(WATCH, refused(code)).breaks(&[HonestErrors]);
+    }
 }
 
 #[test]
@@ -204,6 +213,49 @@ fn a_recording_that_is_lost_changed_or_acknowledged_too_soon_is_found() {
     Trial::sound().under(TOO_FEW_STORAGE, SEVERAL, began, began + 0.4).breaks(&[]);
     let too_soon = Trial::sound().under(TOO_FEW_STORAGE, SEVERAL, began, began + 0.6);
     too_soon.breaks(&[ThreeCopies, ServiceResumes]);
+}
+
+#[test]
+fn an_explanation_that_denies_invents_or_breaks_a_path_is_found() {
+    let explained = |lookup, flows, steps: &[(&str, u64, u32, u32)]| {
+        let steps = steps.iter().map(|(kind, instruction, from, to)| {
+            let instruction = instruction.to_string();
+            json!({"kind": kind, "instruction": instruction, "from": {"byte": from}, "to": {"byte": to}})
+        });
+        let body = json!({"flows": flows, "steps": Vec::from_iter(steps)});
+        let reply = Reply::Explanation(serde_json::from_value(body).unwrap());
+        Trial::sound().then(Request::Explain { recording: "r".into(), run: 0, lookup }, reply)
+    };
+    let path @ [input, load, output] =
+        [("input", 10, 0, 1), ("load", 20, 1, 2), ("output", 30, 2, 0)];
+    explained(0, true, &path).breaks(&[]);
+    explained(1, false, &[]).breaks(&[]);
+    for trial in [
+        explained(0, false, &[]),
+        explained(1, true, &path),
+        explained(0, true, &[input, load]),
+        explained(0, true, &[input, output]),
+        explained(0, true, &[input, ("load", 40, 1, 2), output]),
+    ] {
+        trial.breaks(&[TrueExplanation]);
+    }
+}
+
+#[test]
+fn a_search_that_misses_or_invents_an_event_is_found() {
+    let searched = |numbers: &[&str], next: Option<&str>| {
+        let events = Vec::from_iter(numbers.iter().map(|number| json!({"number": number})));
+        let page = serde_json::from_value(json!({"events": events, "next": next})).unwrap();
+        let request = Request::Search { recording: "r".into(), run: 0, lookup: 2 };
+        Trial::sound().then(request, Reply::Events(page))
+    };
+    searched(&["2", "4"], None).breaks(&[]);
+    searched(&["2"], Some("9")).breaks(&[]);
+    for trial in
+        [searched(&["2"], None), searched(&["4"], Some("9")), searched(&["2", "3", "4"], None)]
+    {
+        trial.breaks(&[ExactSearch]);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod audit;
 mod commands;
 mod http;
+mod looker;
 pub(crate) mod overload;
 mod querier;
 mod results;
@@ -35,7 +36,7 @@ const SUPPLIERS: usize = 2;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Crowd {
-    /// How many users query at once, beside those who upload and the one who runs commands.
+    /// How many users query at once, beside a few who upload, run commands, search and so on.
     #[arg(long, default_value_t = 8)]
     pub clients: usize,
     /// The `contrail` program.
@@ -85,6 +86,8 @@ pub(crate) async fn run(
     }
     clients.push(uploader::trickle(user("trickler", 0).await?, scene).boxed_local());
     clients.push(querier::knock(user(KNOCKER, 0).await?, scene).boxed_local());
+    clients.push(querier::ask_much(user("hoarder", 0).await?, scene).boxed_local());
+    clients.push(looker::run(user("looker", 0).await?, scene).map(Ok).boxed_local());
     let client = administrator.renamed("shell".into());
     let shell = commands::Shell { client, contrail: &crowd.contrail, client_file, scene };
     clients.push(async move { shell.run().await }.boxed_local());

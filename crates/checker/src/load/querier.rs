@@ -28,29 +28,55 @@ const CANCEL_ONE_IN: u32 = 10;
 const CANCEL_MILLISECONDS_MAX: u64 = 1500;
 /// One submission in this many goes to two nodes at once, and as many are repeated at the end.
 const REPEAT_ONE_IN: u32 = 5;
+/// The audit reads every large answer again, so there must not be too many.
+const LARGE_QUERY_PAUSE: Duration = Duration::from_secs(1);
+const LARGE_QUERIES_PER_RECORDING: usize = 4;
 
 pub(super) async fn run(client: Client, scene: &Scene) {
     while let Some(submission) = scene.next_submission().await {
-        let (call, submitted) = (submit_call(&scene.corpus, &submission), history::now());
-        let twin = async {
-            if rand::random_ratio(1, REPEAT_ONE_IN) {
-                client.attempt(&call, http::patience(0)).await;
-            }
-        };
-        let ((reply, _), ()) = tokio::join!(client.insist(&call), twin);
-        let Reply::Query(status) = reply else {
-            sleep(BUSY_PAUSE).await;
-            continue;
-        };
-        let query = &status.id;
-        let reading = results::follow(&client, query, |node| scene.streams_from(query, node));
-        if tokio::join!(reading, watch(&client, query, scene), maybe_cancel(&client, query)).0 {
-            scene.answered(submitted);
+        ask(&client, scene, &submission).await;
+    }
+}
+
+/// Asks for large answers, on recordings of its own. It then deletes each, so that
+/// an answer which the store lacks cannot be made good by computing it again.
+pub(super) async fn ask_much(client: Client, scene: &Scene) -> Result<()> {
+    let (run, first_run) = (0, &scene.corpus.runs[0]);
+    while !scene.stop.is_cancelled() {
+        let saved = uploader::upload(&client, scene, run).await?;
+        let Some(Saved { recording, .. }) = saved else { continue };
+        for _ in (0..LARGE_QUERIES_PER_RECORDING).take_while(|_| !scene.stop.is_cancelled()) {
+            sleep(LARGE_QUERY_PAUSE).await;
+            let question =
+                rand::random_range(first_run.usual_questions()..first_run.questions.len());
+            let recording = recording.clone();
+            ask(&client, scene, &Submission { mark: Mark::fresh(), recording, run, question })
+                .await;
         }
-        scene.query_ended(query);
+        uploader::delete(&client, recording).await;
+    }
+    Ok(())
+}
+
+async fn ask(client: &Client, scene: &Scene, submission: &Submission) {
+    let (call, submitted) = (submit_call(&scene.corpus, submission), history::now());
+    let twin = async {
         if rand::random_ratio(1, REPEAT_ONE_IN) {
             client.attempt(&call, http::patience(0)).await;
         }
+    };
+    let ((reply, _), ()) = tokio::join!(client.insist(&call), twin);
+    let Reply::Query(status) = reply else {
+        return sleep(BUSY_PAUSE).await;
+    };
+    let query = &status.id;
+    let reading = results::follow(client, query, |node| scene.streams_from(query, node));
+    if tokio::join!(reading, watch(client, query, scene), maybe_cancel(client, query)).0 {
+        scene.answered(submitted);
+    }
+    scene.query_ended(query);
+    if rand::random_ratio(1, REPEAT_ONE_IN) {
+        client.attempt(&call, http::patience(0)).await;
     }
 }
 

@@ -11,6 +11,9 @@ use crate::history::{Digest, Ending, Refusal, Reply, Request, Rows};
 
 /// A client that hangs up on purpose does so after at most this many bytes of rows.
 const HANG_UP_BYTES_MAX: usize = 1 << 20;
+/// The others do so only in a large answer, after up to this many, so that cursors fall into every
+/// stored part.
+const LATE_HANG_UP_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug)]
 enum Format {
@@ -52,7 +55,10 @@ pub(super) async fn follow(client: &Client, query: &str, connected: impl Fn(&str
         let connection = Connection {
             format: if rand::random() { Format::Canonical } else { Format::Ndjson },
             patience: http::patience(silences),
-            hang_up_bytes: if rand::random() { rand::random_range(1..=scale) } else { usize::MAX },
+            hang_up_bytes: match rand::random() {
+                true => rand::random_range(1..=scale),
+                false => rand::random_range(2 * HANG_UP_BYTES_MAX..LATE_HANG_UP_BYTES_MAX),
+            },
             text: Vec::new(),
         };
         let mut pending = client.begin(node, Request::Results { query: query.into(), after });

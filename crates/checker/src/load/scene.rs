@@ -63,10 +63,14 @@ impl Scene {
 
     /// Gives nothing once it is time to stop.
     pub(super) async fn next_submission(&self) -> Option<Submission> {
-        let Saved { recording, run } =
-            self.wait_for(|view| view.recordings.iter().choose(&mut rand::rng()).cloned()).await?;
-        let question = rand::random_range(0..self.corpus.runs[run].questions.len());
+        let Saved { recording, run } = self.any_recording().await?;
+        let question = rand::random_range(0..self.corpus.runs[run].usual_questions());
         Some(Submission { mark: Mark::fresh(), recording, run, question })
+    }
+
+    /// One of those in use, or nothing once it is time to stop.
+    pub(super) async fn any_recording(&self) -> Option<Saved> {
+        self.wait_for(|view| view.recordings.iter().choose(&mut rand::rng()).cloned()).await
     }
 
     /// Waits until the queriers could use another recording, or it is time to stop.

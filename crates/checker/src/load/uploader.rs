@@ -25,12 +25,17 @@ pub(super) async fn supply(client: Client, scene: &Scene) -> Result<()> {
         let run = rand::random_range(0..scene.corpus.runs.len() - 1);
         let retired = upload(&client, scene, run).await?.and_then(|saved| scene.offer(saved));
         if let Some(Saved { recording, .. }) = retired.filter(|_| rand::random()) {
-            let path = format!("/v1/recordings/{recording}");
-            let call = Call::new(Request::Delete { recording }, Method::DELETE, path, Body::None);
-            client.insist(&call).await;
+            delete(&client, recording).await;
         }
     }
     Ok(())
+}
+
+pub(super) async fn delete(client: &Client, recording: String) {
+    let path = format!("/v1/recordings/{recording}");
+    client
+        .insist(&Call::new(Request::Delete { recording }, Method::DELETE, path, Body::None))
+        .await;
 }
 
 /// Uploads tiny recordings, so that every fault comes right after some acknowledgement.
