@@ -154,7 +154,7 @@ impl Health {
         }
     }
 
-    fn has(&self, ailments: &[Ailment]) -> bool {
+    pub(crate) fn has(&self, ailments: &[Ailment]) -> bool {
         ailments.iter().any(|ailment| self.ailments.borrow().contains(ailment))
     }
 

@@ -89,7 +89,7 @@ impl Service for Node {
     async fn open(&self, id: RecordingId) -> Result<Recording, ApiError> {
         // The shelf alone would still give a recording that has been deleted.
         self.describe(id).await?;
-        self.storage.shelf.open(id).await.map_err(unreadable)
+        unless_deleted(self, id, self.storage.shelf.open(id).await.map_err(unreadable)).await
     }
 
     async fn explain(
@@ -97,7 +97,8 @@ impl Service for Node {
         id: RecordingId,
         request: ExplanationRequest,
     ) -> Result<Explanation, ApiError> {
-        self.queries.explain(&self.open(id).await?, request).await
+        let outcome = self.queries.explain(&self.open(id).await?, request).await;
+        unless_deleted(self, id, outcome).await
     }
 
     async fn submit(
@@ -129,6 +130,19 @@ impl Service for Node {
     async fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError> {
         Ok(Box::new(self.queries.results(id, after).await?))
     }
+}
+
+/// Only a saved query keeps its recording from being deleted. Any other reader may find chunks
+/// gone, and must not call that damage.
+pub(crate) async fn unless_deleted<T>(
+    service: &dyn Service,
+    id: RecordingId,
+    outcome: Result<T, ApiError>,
+) -> Result<T, ApiError> {
+    if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::BadRecording) {
+        service.describe(id).await?;
+    }
+    outcome
 }
 
 pub(crate) fn unreadable(error: contrail_recording::Error) -> ApiError {

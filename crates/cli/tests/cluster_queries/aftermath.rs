@@ -1,5 +1,7 @@
 //! What is left of a query once it has ended.
 
+use std::time::Duration;
+
 use contrail_api::{ErrorCode, QueryState};
 use contrail_launcher::testing::TestCluster;
 use contrail_settings::Limits;
@@ -56,6 +58,14 @@ async fn a_vouched_answer_that_cannot_be_computed_again_is_lost_and_not_failed()
     site.on(&["node-0"], TestCluster::kill);
     site.on(GATEWAYS, TestCluster::resume);
 
+    damage_chunks(&site).await;
+    site.on(&["node-0"], TestCluster::start);
+    let answer = within_limit("the error", site.client.answer(&id)).await;
+    assert_eq!(code(answer.map(|text| text.len())), ErrorCode::AnswerLost);
+    assert_eq!(site.client.status(&id).await.unwrap().state, QueryState::Done);
+}
+
+async fn damage_chunks(site: &Site) {
     let settings = site.cluster.node_settings(0).unwrap();
     std::fs::remove_dir_all(settings.data.join("chunks")).unwrap();
     let store = Gateways::connect(&settings.store).unwrap();
@@ -64,10 +74,47 @@ async fn a_vouched_answer_that_cannot_be_computed_again_is_lost_and_not_failed()
             store.put(&object.location, "damage".into()).await.unwrap();
         }
     }
-    site.on(&["node-0"], TestCluster::start);
-    let answer = within_limit("the error", site.client.answer(&id)).await;
-    assert_eq!(code(answer.map(|text| text.len())), ErrorCode::AnswerLost);
-    assert_eq!(site.client.status(&id).await.unwrap().state, QueryState::Done);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recording_that_is_deleted_under_a_reader_is_not_called_damaged() {
+    let site = Site::start(1).await;
+    let (client, recording) = (&site.client, site.record_echo(100).await);
+    let get = async |route: &str| {
+        let path = format!("/v1/recordings/{recording}/{route}");
+        client.json::<Value>(|node| node.stream(&path)).await
+    };
+    get("timeline").await.unwrap();
+    // Damage stands in for the chunks' removal, which would race with the readers.
+    damage_chunks(&site).await;
+    site.on(GATEWAYS, TestCluster::pause);
+    let deletion = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let resumption = async {
+            eventually("it is unlisted", async || client.recordings().await.unwrap().is_empty())
+                .await;
+            site.on(GATEWAYS, TestCluster::resume);
+        };
+        tokio::join!(client.delete_recording(recording.parse().unwrap()), resumption).0.unwrap();
+    };
+    let explanation = get("explanation?input_position=5&output_position=5");
+    let (explanation, search, ()) = tokio::join!(explanation, get("events?contains=00"), deletion);
+    assert_eq!([code(explanation), code(search)], [ErrorCode::UnknownRecording; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_lost_the_store_sends_away_the_reader_of_a_stored_answer() {
+    let site = Site::start(2).await;
+    let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
+    let id = site.through(0).submit(&recording, &query).await.unwrap().id;
+    ended(&site.client, &id).await;
+    site.on(GATEWAYS, TestCluster::pause);
+    let (reader, path) = (site.through(1), format!("/v1/queries/{id}/results"));
+    let stream = reader.exchange(|node| node.stream(&path), |response| response.text());
+    let stream = within_limit("the stream's end", stream).await.unwrap();
+    assert!(stream.contains("this node has lost the store"), "{stream}");
+    site.on(GATEWAYS, TestCluster::resume);
+    assert_answer(&reader, &id, &expected).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,7 +11,7 @@ use contrail_api::{
 use contrail_machine::EventNumber;
 use contrail_peers::Piece;
 use contrail_query::{Grain, Range};
-use contrail_recording::{Recording, Side};
+use contrail_recording::{Recording, RecordingId, Side};
 use contrail_views::{AnswerReader, PageReader, PictureReader, Search, Stop};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -22,7 +22,7 @@ use super::extract::{Parameters, Path, malformed};
 use super::queries::parse_id;
 use super::recordings::parse;
 use super::{Shared, SharedRoutes};
-use crate::service::{Pieces, Service, unreadable};
+use crate::service::{Pieces, Service, unless_deleted, unreadable};
 
 /// Each view takes a core and some memory that admission does not know of, so a process makes only
 /// a few at once. Another waits a while for its turn, and is then refused.
@@ -63,7 +63,10 @@ async fn timeline(
     let (first, last) = recording.times().map_or((0, 0), |(first, last)| (first.0, last.0));
     let times = range("time", from.map_or(first, |from| from.0), to.map_or(last, |to| to.0))?;
     let turn = Turn::wait().await?;
-    turn.make(move || contrail_views::timeline(&recording, times).map_err(unreadable)).await
+    turn.make(&*service, recording.id(), move || {
+        contrail_views::timeline(&recording, times).map_err(unreadable)
+    })
+    .await
 }
 
 /// Finds events by content, time and channel.
@@ -91,7 +94,10 @@ async fn search_events(
     };
     let recording = service.open(parse("recording ID", &id)?).await?;
     let turn = Turn::wait().await?;
-    turn.make(move || contrail_views::search(&recording, &search).map_err(unreadable)).await
+    turn.make(&*service, recording.id(), move || {
+        contrail_views::search(&recording, &search).map_err(unreadable)
+    })
+    .await
 }
 
 /// Reads one event, or up to 8 KiB of it.
@@ -105,7 +111,7 @@ async fn read_event(
 ) -> Result<Json<Excerpt>, ApiError> {
     let (recording, side) = (service.open(parse("recording ID", &id)?).await?, side_of(side));
     let turn = Turn::wait().await?;
-    turn.make(move || {
+    turn.make(&*service, recording.id(), move || {
         let found =
             contrail_views::event(&recording, side, EventNumber(number), offset.unwrap_or(0));
         let missing =
@@ -126,7 +132,7 @@ async fn answer_page(
 ) -> Result<Json<AnswerPage>, ApiError> {
     let turn = Turn::wait().await?;
     let mut reading = Reading::start(&*service, &id, request.first_sink, &turn).await?;
-    turn.make(move || {
+    turn.make(&*service, reading.recording.id(), move || {
         let mut reader = PageReader::new(reading.grain);
         let stop = reading.feed(&mut reader)?;
         let first_source = request.first_source.unwrap_or_default().0;
@@ -146,7 +152,7 @@ async fn answer_picture(
 ) -> Result<Json<Picture>, ApiError> {
     let turn = Turn::wait().await?;
     let mut reading = Reading::start(&*service, &id, first_sink, &turn).await?;
-    turn.make(move || {
+    turn.make(&*service, reading.recording.id(), move || {
         let mut reader = PictureReader::default();
         let stop = reading.feed(&mut reader)?;
         reader.finish(&reading.recording, reading.grain, stop).map_err(unreadable)
@@ -208,10 +214,13 @@ impl Turn {
     /// The thread keeps the turn even if the client goes away.
     async fn make<T: Send + 'static>(
         self,
+        service: &dyn Service,
+        recording: RecordingId,
         view: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<Json<T>, ApiError> {
         let made = tokio::task::spawn_blocking(move || (view(), drop(self.0)).0).await;
-        made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?.map(Json)
+        let made = made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+        unless_deleted(service, recording, made).await.map(Json)
     }
 }
 

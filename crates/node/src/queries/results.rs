@@ -18,6 +18,7 @@ use super::Queries;
 use super::attempt::{Feed, HEARTBEAT};
 use super::ledger::Standing;
 use super::relay::Relay;
+use crate::health::Ailment;
 use crate::service::PieceSource;
 use crate::stored::unavailable;
 
@@ -27,6 +28,9 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(4);
 const SEARCH_PAUSE_MIN: Duration = Duration::from_millis(2);
 /// How often one stream may find the stored answer lost and have it computed again.
 const REPAIRS_MAX: u32 = 3;
+/// A node that has lost the store keeps the reader of a stored answer for this many heartbeats. All
+/// nodes may be in that state, so the reader is not sent away at once.
+const STORELESS_HEARTBEATS_MAX: u32 = 10;
 
 pub(crate) struct Results {
     queries: Arc<Queries>,
@@ -38,6 +42,7 @@ pub(crate) struct Results {
     /// The stored answer could not be read, and has not been computed again since.
     is_lost: bool,
     repairs: u32,
+    storeless_heartbeats: u32,
     _slot: OwnedSemaphorePermit,
 }
 
@@ -71,6 +76,7 @@ impl Queries {
             relay: None,
             is_lost: false,
             repairs: 0,
+            storeless_heartbeats: 0,
             _slot,
         };
         results.source = Some(results.search(Instant::now() + SEARCH_PATIENCE).await?);
@@ -122,7 +128,10 @@ impl Results {
             }
             Source::Stored(reader, summary, progress) => {
                 match timeout(HEARTBEAT, reader.next()).await {
-                    Err(_) => Some(Piece::Note(Note::Progress(progress.clone()))),
+                    Err(_) => {
+                        self.note_wait_for_store()?;
+                        Some(Piece::Note(Note::Progress(progress.clone())))
+                    }
                     Ok(Ok(Some(text))) => Some(Piece::Text(text)),
                     Ok(Ok(None)) => Some(Piece::Note(Note::End(summary.clone()))),
                     Ok(Err(error)) => self.note_loss(error).map(|()| None)?,
@@ -189,6 +198,15 @@ impl Results {
             }
             Err(error) => self.note_loss(error).map(|()| None),
         }
+    }
+
+    fn note_wait_for_store(&mut self) -> Result<(), ApiError> {
+        let is_storeless = self.queries.parts.health.has(&[Ailment::NoStore]);
+        self.storeless_heartbeats = if is_storeless { self.storeless_heartbeats + 1 } else { 0 };
+        if self.storeless_heartbeats > STORELESS_HEARTBEATS_MAX {
+            return Err(unavailable("this node has lost the store"));
+        }
+        Ok(())
     }
 
     fn note_loss(&mut self, error: contrail_answers::Error) -> Result<(), ApiError> {
