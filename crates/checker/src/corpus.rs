@@ -209,7 +209,7 @@ fn begin_answer(recording: &Recording, query: &Query, bytes_max: usize) -> Resul
     match outcome {
         _ if text.len() > bytes_max => {}
         Err(contrail_sequential::Error::OverBudget(_)) => return Ok(None),
-        outcome => _ = outcome?,
+        outcome => outcome?,
     }
     Ok(Some(String::from_utf8(text)?))
 }
