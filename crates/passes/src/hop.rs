@@ -154,7 +154,7 @@ impl<'a> Hop<'a> {
         let mut sweep = self.sweep(toward, self.should_stop);
         self.seed(&mut sweep);
         sweep.add_shards(&arrivals.frontier.shards, self.near_side());
-        let reached = sweep.run_to(side.ports, |_, _| {})?;
+        let reached = sweep.run_to(side.ports, |ports| side.sift(ports), |_, _| {})?;
         let found = side.selected(&reached, &mut sweep.labels);
         match self.pass.is_forward() {
             true => harvest.add_sinks(&found, &mut sweep.labels, self.should_stop),
@@ -196,7 +196,7 @@ impl<'a> Hop<'a> {
         sweep: &mut Sweep<'_>,
         visit: impl FnMut(u32, u64),
     ) -> Result<Frontier, Interrupted> {
-        let runs = sweep.run_to(self.far_side().0, visit)?;
+        let runs = sweep.run_to(self.far_side().0, |_| {}, visit)?;
         for run in &runs {
             sweep.labels.settle(run.label, self.should_stop)?;
         }
@@ -301,5 +301,54 @@ impl Arrivals {
 impl fmt::Debug for Hop<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Hop({:?} through {})", self.pass, self.summary.span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use contrail_epoch::Logger;
+    use contrail_machine::{
+        Address, Channel, Event, EventNumber, InstructionCount, Observer, Position, Time,
+    };
+
+    use super::*;
+    use crate::{Allowance, InTurn};
+
+    const PAGE_BYTES: u32 = 1 << 16;
+    const COPIES: u64 = 100;
+
+    /// Harvests a page that came in once and went out many times, and is stopped at the tenth look.
+    fn rows_of_a_short_harvest(query: &[u8]) -> Result<usize, Interrupted> {
+        let event = |number: u64| Event {
+            number: EventNumber(number),
+            position: Position(number * u64::from(PAGE_BYTES)),
+            len: PAGE_BYTES,
+            channel: Channel(1),
+            time: Time(0),
+            instruction: InstructionCount(number),
+        };
+        let (mut logger, page, looks) = (Logger::new(), Address(1 << 20), AtomicU32::new(0));
+        logger.input(&event(0), page, &[]);
+        (0..COPIES).for_each(|number| logger.output(&event(number), page, &[]));
+        let hop = Hop {
+            summary: &logger.seal(InstructionCount(COPIES)),
+            query: &Query::from_json(query).unwrap(),
+            pass: Pass::Forward,
+            seeds: Span::new(0, COPIES),
+            pruning: None,
+            should_stop: &|| looks.fetch_add(1, Relaxed) >= 9,
+            helpers: &InTurn { parts: 1 },
+        };
+        let mut harvest = Harvest::new(Cursor::default(), Allowance::UNLIMITED);
+        hop.harvest(&Arrivals::default(), &mut harvest).map(|()| harvest.into_rows().len())
+    }
+
+    #[test]
+    fn a_harvest_labels_only_the_selected_copies_and_can_be_stopped_among_them() {
+        let one_copy = rows_of_a_short_harvest(br#"{"sinks": [{"events": [70, 70]}]}"#);
+        assert_eq!(one_copy.unwrap(), PAGE_BYTES as usize);
+        assert!(rows_of_a_short_harvest(b"{}").is_err());
     }
 }

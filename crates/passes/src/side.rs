@@ -2,13 +2,13 @@
 
 use std::ops::Range as Offsets;
 
-use contrail_epoch::{Events, Ports, Stretch};
+use contrail_epoch::{Events, Port, Ports, Stretch};
 use contrail_machine::{Event, Span};
 use contrail_query::{Grain, Range, Selector, Term};
 
 use crate::{
     labels::{Label, Labels},
-    overlap::{overlaps, reaching_past},
+    overlap::{overlapping, overlaps, reaching_past},
     shard::Run,
 };
 
@@ -54,6 +54,24 @@ impl Side<'_> {
                 }
             });
         }
+    }
+
+    /// Drops, from ports in ascending order, those that plainly have no selected byte. A page that
+    /// is sent again and again would otherwise cost a label for each byte of each copy.
+    pub(crate) fn sift(&self, ports: &mut Vec<Port>) {
+        if self.selector.terms.contains(&Term::EVERYTHING) {
+            return;
+        }
+        let (mut selection, mut event_end) = (Selection::new(self.selector), 0);
+        ports.retain(|port| {
+            let places = port.places();
+            if event_end <= places.start {
+                let (event, offsets) = self.events.get(self.events.index_at(places.start));
+                selection.move_to(&event, offsets.start);
+                event_end = offsets.end;
+            }
+            event_end < places.end || !overlapping(&selection.stretches, places).is_empty()
+        });
     }
 
     /// Keeps the reached bytes that the query selects, and names them by its grain.

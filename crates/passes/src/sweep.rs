@@ -56,6 +56,7 @@ struct Track {
 /// How much is swept between two looks at whether to stop.
 const BLOCKS_PER_POLL: u32 = 256;
 const VERTICES_PER_POLL: usize = 16_384;
+const PORTS_PER_POLL: usize = 4096;
 /// In place of the rank of a target that was not worth visiting.
 const DROPPED: u32 = u32::MAX;
 /// And in place of the rank of one in a later stage.
@@ -122,10 +123,12 @@ impl<'a> Sweep<'a> {
     }
 
     /// Sweeps, and returns the labels that reach `ports`, in ascending order of place. `visit` is
-    /// shown the number of each reached block, with a bit for each reached vertex.
+    /// shown the number of each reached block, with a bit for each reached vertex. `sift` may drop
+    /// reached ports that are of no interest.
     pub(crate) fn run_to(
         &mut self,
         ports: &Ports,
+        sift: impl Fn(&mut Vec<Port>),
         mut visit: impl FnMut(u32, u64),
     ) -> Result<Vec<Run>, Interrupted> {
         let (mut track, mut runs) = (Track::default(), Vec::new());
@@ -148,9 +151,13 @@ impl<'a> Sweep<'a> {
 
         while !groups.is_empty() {
             let stage = self.spread::<true>(&mut groups, &mut track, &mut visit)?;
-            let ports = self.reached_ports(ports, &stage);
+            let mut ports = self.reached_ports(ports, &stage);
+            sift(&mut ports);
             let labels = self.attach_labels(&mut track, &ports, &stage)?;
-            for port in ports {
+            for (port, count) in ports.into_iter().zip(1_usize..) {
+                if count.is_multiple_of(PORTS_PER_POLL) && (self.route.should_stop)() {
+                    return Err(Interrupted);
+                }
                 let (block, mut bits) = self.reached_of(&port);
                 for &label in &labels[self.marks.ranks(port.vertices())] {
                     let vertex = block * BLOCK + bits.trailing_zeros();
