@@ -46,6 +46,12 @@ A guest that looked words up in a table and sent them twelve times peaked at 1,6
 core); copying 40 MB peaked at 827. Sent runs and a sample of the changed words are now weighed too: 681 and 652. `routing` under
 `data` took the same time and memory. Remembering each node's lanes would have mended only the repeats.
 
+**Copies that nobody asked about.** A harvest labelled every reached byte of every output, and only then asked the selector. The
+sources of one copy of a 1 MiB page, which was sent hundreds of times, took 992 MiB under a limit of 400. Ports are now sifted first.
+
+**Where the limit can still be passed.** The passes look at memory only between steps of their work. All-to-all on events of several
+megabytes was refused at 797 MiB under a limit of 700. With the interpreter, a guest of masks and shifts peaked at 226 under 200.
+
 **What remains.** Findings are not spilled, so all-to-all on that `routing` run ends with an error under 512 MiB, at a peak
 of 493. `blowup` under 64 MiB kept to the limit but had not finished after 100 s.
 
