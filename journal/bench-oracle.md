@@ -20,6 +20,8 @@ a pass takes one to four minutes, and a query that builds on the last answer can
    ones are one pass with all their sources. Chosen: 60 queries take 21 jobs, the longest being two passes. A test compares
    this with a pass for each query.
 
+Wide queries have since come to [share passes too](checking-at-full-size.md).
+
 **What it costs in realism.** Only a forward query builds on the answer before it; a backward one does not. `index` queries
 have at most 256 sources and the grain `event`. The engine must still replay and summarise the whole run under `index`,
 so cold work is measured, but its passes are spared the widest sets.
