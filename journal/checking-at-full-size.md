@@ -26,7 +26,7 @@ prove little. A coordinator can be given a fixed stride instead.
 - At 3e10 the backward passes ran out of memory after six minutes, and the driver said nothing while the others ran on. It now says
   so at once, and lets a pass take twice its share.
 - We guessed that three times the run would cost the oracle three times as much. A pass for six wide queries under `index` took
-  about 100 s at 1e10; at 3e10 one took 1,071 s, and seven had not ended after 20 minutes or more. The mix stayed at 1e10.
+  about 100 s at 1e10; at 3e10 one took 1,071 s, and six had not ended after 20 minutes or more. The mix stayed at 1e10.
 - With 256 placement groups on 30 hosts, one host served no reads and another 1.55 times its share. With 1,024 none was idle, but
   the busiest still sent 1.5 times the average, copies included, and the fullest still held 1.2 times. Reads rose from 4.1 to
   7.1 GB/s, but on other machines, so we cannot credit the change.
