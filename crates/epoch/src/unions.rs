@@ -11,12 +11,14 @@ use crate::{
 pub(crate) struct Unions {
     /// The older first.
     pub(crate) parents: Vec<[Tag; 2]>,
-    /// By a hash of their parents.
-    recent: Box<[([Tag; 2], Tag); RECENT_UNIONS]>,
+    /// By a hash of their parents. Its length is a power of two.
+    recent: Vec<([Tag; 2], Tag)>,
 }
 
 /// Few enough to stay in the processor's cache.
 const RECENT_UNIONS: usize = 1 << 14;
+/// A small epoch has a smaller table to clear.
+const LEAST_RECENT_UNIONS: usize = 1 << 8;
 /// How many unions are opened in search of an older one. More find little, and take time.
 const MOST_OPENED: usize = 6;
 /// Older ones are not opened, since they have left the cache.
@@ -25,13 +27,14 @@ const NO_UNION: ([Tag; 2], Tag) = ([Tag::CLEAN; 2], Tag::CLEAN);
 
 impl Unions {
     pub(crate) fn new() -> Unions {
-        let recent = vec![NO_UNION; RECENT_UNIONS].try_into().expect("the length is right");
-        Unions { parents: Vec::new(), recent }
+        Unions { parents: Vec::new(), recent: vec![NO_UNION; LEAST_RECENT_UNIONS] }
     }
 
     pub(crate) fn reset(&mut self, expected: usize) {
         pages::empty_with_room(&mut self.parents, expected);
-        self.recent.fill(NO_UNION);
+        self.recent.clear();
+        let len = expected.next_power_of_two().clamp(LEAST_RECENT_UNIONS, RECENT_UNIONS);
+        self.recent.resize(len, NO_UNION);
     }
 
     #[inline(always)]
@@ -59,7 +62,8 @@ impl Unions {
             return newer;
         }
         let hash = (older.0 ^ newer.0.rotate_left(15)).wrapping_mul(0x9E37_79B1);
-        let (parents, tag) = &mut self.recent[(hash >> (32 - RECENT_UNIONS.ilog2())) as usize];
+        let slot = (hash >> (32 - RECENT_UNIONS.ilog2())) as usize & (self.recent.len() - 1);
+        let (parents, tag) = &mut self.recent[slot];
         if *parents != [older, newer] {
             (*parents, *tag) = ([older, newer], Tag::union(self.parents.len()));
             self.parents.push([older, newer]);

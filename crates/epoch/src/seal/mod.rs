@@ -10,6 +10,8 @@ mod leaves;
 mod link;
 mod uses;
 
+use std::collections::BTreeSet;
+
 use contrail_machine::Span;
 
 pub(crate) use self::{changes::Changes, uses::BUCKET_TAGS};
@@ -135,10 +137,8 @@ impl Sealer {
     fn number_leaves(&mut self, uses: &mut [Use], vertices: &mut Vertices) {
         let Sealer { edges, leaves, roots, .. } = self;
         let Vertices { buckets, reach, entries, inputs, cuts } = vertices;
-        for bucket in 0..Tag::FIRST_WORD.0 / BUCKET_TAGS {
-            if edges.is_empty(bucket) && roots.iter().all(|filed| filed.is_empty(bucket)) {
-                continue;
-            }
+        let in_use = roots.iter().chain([&*edges]).flat_map(Buckets::in_use);
+        for &bucket in BTreeSet::from_iter(in_use).range(..Tag::FIRST_WORD.0 / BUCKET_TAGS) {
             leaves.clear();
             for filed in &*roots {
                 filed.visit(uses, bucket, |uses| {

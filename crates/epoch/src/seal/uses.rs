@@ -24,13 +24,16 @@ pub(super) struct Store<'a> {
 pub(super) struct Buckets {
     /// For each bucket, where its next use goes. At the start of a chunk, it needs a new one.
     ends: Box<[u32; BUCKETS]>,
-    /// Where each bucket's chunks start.
-    chunks: Vec<Vec<u32>>,
+    /// For each bucket, its index among those in use, counting from 1.
+    places: Box<[u16; BUCKETS]>,
+    /// Each bucket that is in use, and where its chunks start. A small epoch pays only for these.
+    used: Vec<(u32, Vec<u32>)>,
 }
 
 /// How many tags a bucket covers. A word is filed with its bytes.
 pub(crate) const BUCKET_TAGS: u32 = 1 << 17;
 const BUCKETS: usize = (u32::MAX / BUCKET_TAGS) as usize + 1;
+const _: () = assert!(BUCKETS <= u16::MAX as usize);
 const CHUNK: usize = 64;
 
 impl Store<'_> {
@@ -53,12 +56,14 @@ impl Store<'_> {
 impl Buckets {
     pub(super) fn new() -> Buckets {
         let ends = vec![0; BUCKETS].try_into().expect("the length is right");
-        Buckets { ends, chunks: vec![Vec::new(); BUCKETS] }
+        let places = vec![0; BUCKETS].try_into().expect("the length is right");
+        Buckets { ends, places, used: Vec::new() }
     }
 
     pub(super) fn reset(&mut self) {
-        self.ends.fill(0);
-        self.chunks.iter_mut().for_each(Vec::clear);
+        for (bucket, _) in self.used.drain(..) {
+            (self.ends[bucket as usize], self.places[bucket as usize]) = (0, 0);
+        }
     }
 
     #[inline(always)]
@@ -72,8 +77,9 @@ impl Buckets {
         self.ends[bucket] = end as u32 + 1;
     }
 
-    pub(super) fn is_empty(&self, bucket: u32) -> bool {
-        self.ends[bucket as usize] == 0
+    /// The buckets that are not empty, in no order.
+    pub(super) fn in_use(&self) -> impl Iterator<Item = u32> {
+        self.used.iter().map(|&(bucket, _)| bucket)
     }
 
     /// Where a bucket's uses lie in the store, in the order of filing.
@@ -82,7 +88,8 @@ impl Buckets {
         bucket: u32,
     ) -> impl DoubleEndedIterator<Item = std::ops::Range<usize>> + Clone {
         let end = self.ends[bucket as usize] as usize;
-        self.chunks[bucket as usize].iter().map(move |&start| {
+        let used = self.used.get(self.place(bucket as usize));
+        used.map_or(&[][..], |(_, chunks)| chunks).iter().map(move |&start| {
             let start = start as usize;
             start..if end.wrapping_sub(start + 1) < CHUNK { end } else { start + CHUNK }
         })
@@ -106,8 +113,10 @@ impl Buckets {
 
     /// Starts to read every bucket again, for [`Buckets::take`].
     pub(super) fn rewind(&mut self) {
-        self.ends.fill(0);
-        self.chunks.iter_mut().for_each(|chunks| chunks.reverse());
+        for (bucket, chunks) in &mut self.used {
+            self.ends[*bucket as usize] = 0;
+            chunks.reverse();
+        }
     }
 
     /// What has become of the next use that was filed under this tag's bucket.
@@ -116,7 +125,8 @@ impl Buckets {
         let bucket = (first_byte(tag) / BUCKET_TAGS) as usize;
         let mut next = self.ends[bucket] as usize;
         if next.is_multiple_of(CHUNK) {
-            next = self.chunks[bucket].pop().expect("each use is taken once") as usize;
+            let place = self.place(bucket);
+            next = self.used[place].1.pop().expect("each use is taken once") as usize;
         }
         self.ends[bucket] = next as u32 + 1;
         uses[next]
@@ -130,9 +140,18 @@ impl Buckets {
 
     #[cold]
     fn add_chunk(&mut self, store: &mut Store<'_>, bucket: usize) -> usize {
-        let start = store.take_chunk();
-        self.chunks[bucket].push(start as u32);
+        if self.places[bucket] == 0 {
+            self.used.push((bucket as u32, Vec::new()));
+            self.places[bucket] = self.used.len() as u16;
+        }
+        let (start, place) = (store.take_chunk(), self.place(bucket));
+        self.used[place].1.push(start as u32);
         start
+    }
+
+    /// For an empty bucket, this is past the last that is in use.
+    fn place(&self, bucket: usize) -> usize {
+        usize::from(self.places[bucket]).wrapping_sub(1)
     }
 }
 
