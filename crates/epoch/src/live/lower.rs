@@ -31,14 +31,16 @@ pub(crate) struct Lowering {
 /// A cell in tags. It takes the place of its node's entry.
 #[derive(Clone, Copy)]
 struct Lowered {
-    /// [`NO_BASE`], or the first of four consecutive tags of bytes, or [`FIRST_LISTED_BASE`] and an
-    /// index among the bases.
+    /// [`NO_BASE`], or the first of four consecutive tags of bytes or of unions, or
+    /// [`FIRST_LISTED_BASE`] and an index among the bases.
     base: u32,
     shared: Tag,
 }
 
 const NO_BASE: u32 = 0;
+/// Listed bases take the range of the words' tags.
 const FIRST_LISTED_BASE: u32 = Tag::FIRST_WORD.0;
+const MOST_LISTED_BASES: u32 = Tag::FIRST_UNION.0 - FIRST_LISTED_BASE;
 
 struct Speller<'a> {
     unions: &'a mut Unions,
@@ -71,7 +73,7 @@ impl Lowering {
         marks.spread(&log.entries);
 
         let Graph { unions, changes, outputs } = graph;
-        bases.clear();
+        pages::empty_with_room(bases, log.len());
         unions.reset(log.len() + changed.len());
         changes.reset(changed.len());
         pages::empty_with_room(outputs, sent.runs.len());
@@ -86,7 +88,7 @@ impl Lowering {
                 None => prefetch(entries, later.node().min(entries.len())),
             }
             let tags = match mixed_index(term) {
-                Some(index) => shadow.mixed[index].map(|lane| speller.tag(entries, lane)),
+                Some(index) => each_lane(|lane| speller.tag(entries, shadow.mixed[index][lane])),
                 None => speller.lanes(entries, term),
             };
             add_word(changes, location, tags);
@@ -143,7 +145,7 @@ impl Speller<'_> {
             }
             Node::Assembly => {
                 let ([a, b], [c, d]) = (entries[index - 2], entries[index - 1]);
-                let lanes = [a, b, c, d].map(|lane| self.tag(entries, lane));
+                let lanes = each_lane(|lane| self.tag(entries, [a, b, c, d][lane]));
                 self.listed(lanes, Tag::CLEAN)
             }
         }
@@ -182,7 +184,10 @@ impl Speller<'_> {
     fn lanes(&mut self, entries: &[Entry], term: Term) -> Lanes {
         match self.term(entries, term) {
             Lowered { base: NO_BASE, shared } => [shared; 4],
-            Lowered { base, shared } => self.base(base).map(|own| self.unions.unite(own, shared)),
+            Lowered { base, shared } => {
+                let own = self.base(base);
+                each_lane(|lane| self.unions.unite(own[lane], shared))
+            }
         }
     }
 
@@ -193,7 +198,7 @@ impl Speller<'_> {
             return Lowered { base: a.base.max(b.base), shared };
         }
         let (a, b) = (self.base(a.base), self.base(b.base));
-        let lanes = [0, 1, 2, 3].map(|lane| self.unions.unite(a[lane], b[lane]));
+        let lanes = each_lane(|lane| self.unions.unite(a[lane], b[lane]));
         self.listed(lanes, shared)
     }
 
@@ -202,25 +207,30 @@ impl Speller<'_> {
         // A lane that is left clean must not get what the others share.
         let fills_all = moves.reached_from(Moves::ALL_LANES) == Moves::ALL_LANES;
         let (in_each, shared) = if fills_all { (Tag::CLEAN, shared) } else { (shared, Tag::CLEAN) };
-        let lanes = [0, 1, 2, 3].map(|lane| match moves.sources(lane) {
-            0 => Tag::CLEAN,
-            sources => {
-                let taken = (0..4).filter(|source| sources >> source & 1 == 1);
-                taken.fold(in_each, |tag, source| self.unions.unite(tag, own[source]))
+        let lanes = each_lane(|lane| {
+            let mut sources = moves.sources(lane as u8);
+            let mut tag = if sources == 0 { Tag::CLEAN } else { in_each };
+            while sources != 0 {
+                tag = self.unions.unite(tag, own[sources.trailing_zeros() as usize % 4]);
+                sources &= sources - 1;
             }
+            tag
         });
         self.listed(lanes, shared)
     }
 
+    /// The lanes are compared one by one, since reading all four would wait for their stores.
+    #[inline(always)]
     fn listed(&mut self, lanes: Lanes, shared: Tag) -> Lowered {
-        if lanes == [lanes[0]; 4] {
-            return Lowered { base: NO_BASE, shared: self.unions.unite(lanes[0], shared) };
-        }
-        if lanes[0] != Tag::CLEAN
-            && lanes[3] < Tag::FIRST_WORD
-            && lanes == Tag::untouched(lanes[0].0)
-        {
-            return Lowered { base: lanes[0].0, shared };
+        let [first, second, third, last] = lanes.map(|tag| tag.0);
+        let step = second.wrapping_sub(first);
+        if step <= 1 && third.wrapping_sub(second) == step && last.wrapping_sub(third) == step {
+            if step == 0 {
+                return Lowered { base: NO_BASE, shared: self.unions.unite(Tag(first), shared) };
+            }
+            if first != NO_BASE && (last < Tag::FIRST_WORD.0 || first >= Tag::FIRST_UNION.0) {
+                return Lowered { base: first, shared };
+            }
         }
         self.bases.push(lanes);
         Lowered { base: FIRST_LISTED_BASE + self.bases.len() as u32 - 1, shared }
@@ -228,12 +238,18 @@ impl Speller<'_> {
 
     #[inline(always)]
     fn base(&self, base: u32) -> Lanes {
-        match base.checked_sub(FIRST_LISTED_BASE) {
-            Some(index) => self.bases[index as usize],
-            None if base == NO_BASE => [Tag::CLEAN; 4],
-            None => Tag::untouched(base),
+        match base.wrapping_sub(FIRST_LISTED_BASE) {
+            index @ ..MOST_LISTED_BASES => self.bases[index as usize],
+            _ if base == NO_BASE => [Tag::CLEAN; 4],
+            _ => Tag::untouched(base),
         }
     }
+}
+
+/// An array's `map` is left as a call if its closure is large, and its result goes through memory.
+#[inline(always)]
+fn each_lane(mut tag: impl FnMut(usize) -> Tag) -> Lanes {
+    [tag(0), tag(1), tag(2), tag(3)]
 }
 
 #[inline(always)]
