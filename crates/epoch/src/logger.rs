@@ -29,6 +29,8 @@ pub struct Logger {
     inputs: Events,
     outputs: Events,
     ledger: Ledger,
+    /// Of all the epochs so far, whose sealing has left memory that is cheap to use again.
+    sealed_weight: usize,
     refused: Option<EventTooLarge>,
 }
 
@@ -47,7 +49,9 @@ struct Ledger {
     /// The old nodes are not looked at again until they weigh this much.
     settled_weight: usize,
     old_mixed_words: usize,
-    /// Whether the last collection kept so much that another would not pay.
+    /// Whether the last collection kept most of what it looked at.
+    kept_most: bool,
+    /// Whether it kept so much that another would not pay.
     is_dense: bool,
 }
 
@@ -66,6 +70,14 @@ pub struct EventTooLarge {
 
 /// Collecting this many costs more than starting to, and they still fit in the processor's cache.
 const LEAST_GARBAGE: usize = 1 << 17;
+/// A collection that kept most is tried again only on this many, and then given up.
+const LEAST_DENSE_NODES: usize = 8 * LEAST_GARBAGE;
+/// Fresh memory costs more than the sealing that is done in it. So a new logger ends a graph that
+/// keeps most of its nodes at this weight, and later at a share of all that it has sealed.
+const FIRST_DENSE_WEIGHT: usize = 1 << 22;
+const SEALED_PER_DENSE_WEIGHT: usize = 3;
+/// With less, the ports that the next summary repeats would be too great a share of it.
+const LEAST_WEIGHT_PER_PORT: usize = 24;
 /// A collection scans the written pages, and does so this much faster than it sweeps nodes.
 const SCANNED_WORDS_PER_NODE: usize = 4;
 /// With more, collecting for the little room that it gives costs more than a new summary does.
@@ -109,6 +121,7 @@ impl Logger {
             inputs: Events::default(),
             outputs: Events::default(),
             ledger: Ledger::default(),
+            sealed_weight: 0,
             refused: None,
         }
     }
@@ -141,12 +154,15 @@ impl Logger {
             self.ledger.unseen_words = 0;
         }
 
-        let Ledger { weighed, old, old_mixed_words, is_dense, .. } = self.ledger;
+        let Ledger { weighed, old, old_mixed_words, kept_most, is_dense, .. } = self.ledger;
         let young = weighed.nodes - old.nodes + self.young_mixed_words();
         let roots = self.tracker.shadow.written_words() / SCANNED_WORDS_PER_NODE
             + 2 * (self.ledger.changed_words + 4 * old_mixed_words);
+        if kept_most && weighed.weight >= self.dense_room() {
+            return Ok(weighed.nodes >= roots && self.collect_all_if_it_pays());
+        }
         if weighed.weight >= self.room() {
-            if is_dense || young < roots / MOST_ROOTS_PER_YOUNG_NODE {
+            if young < roots / MOST_ROOTS_PER_YOUNG_NODE {
                 return Ok(false);
             }
             self.collect();
@@ -154,7 +170,8 @@ impl Logger {
             return Ok(self.ledger.weighed.weight < self.room() / 4 * 3 && !self.wants_pause());
         }
         // A collection costs as much as the roots, so waiting for as much garbage bounds its share.
-        if young >= roots.max(LEAST_GARBAGE) && !is_dense {
+        let least = if kept_most { LEAST_DENSE_NODES } else { LEAST_GARBAGE };
+        if young >= roots.max(least) && !is_dense {
             self.collect();
         }
         Ok(!self.wants_pause())
@@ -162,8 +179,8 @@ impl Logger {
 
     /// About how many sealing would have to keep, if the epoch ended now.
     pub fn surviving_unions(&self) -> u32 {
-        let Ledger { weighed, old, is_dense, .. } = self.ledger;
-        (if is_dense { weighed.weight } else { old.weight }) as u32
+        let Ledger { weighed, old, kept_most, .. } = self.ledger;
+        (if kept_most { weighed.weight } else { old.weight }) as u32
     }
 
     pub fn raw(&mut self) -> RawTracker<'_> {
@@ -175,6 +192,7 @@ impl Logger {
         let events = [&mut self.inputs, &mut self.outputs].map(std::mem::take);
         let young =
             if self.ledger.is_dense { self.tracker.log.len() } else { self.ledger.old.nodes };
+        self.sealed_weight += self.surviving_unions() as usize;
         self.lowering.lower(&mut self.tracker, young, &mut self.graph);
         self.sealer.seal(Span { start: self.start, end }, &mut self.graph, events)
     }
@@ -197,12 +215,32 @@ impl Logger {
         self.tracker.sent.weigh(&self.tracker.log);
     }
 
+    /// Nodes that outlive a collection may still die, as when a table is built again and again.
+    /// Returns whether there is now room to go on.
+    fn collect_all_if_it_pays(&mut self) -> bool {
+        if self.collector.count_live(&mut self.tracker) > self.ledger.weighed.nodes / 4 * 3 {
+            self.ledger.is_dense = true;
+            return false;
+        }
+        self.collect_from(Tally::default());
+        self.ledger.kept_most = true;
+        self.ledger.weighed.weight < self.dense_room() / 8 * 7 && !self.wants_pause()
+    }
+
     /// Old nodes die too, so all are looked at again once they take much of the room.
     fn collect(&mut self) {
         let Ledger { weighed: before, old, settled_weight, .. } = self.ledger;
         let is_full = old.weight > settled_weight.max(self.room() / 2);
-        let kept = if is_full { Tally::default() } else { old };
-        let young = before.nodes - kept.nodes + self.young_mixed_words();
+        self.collect_from(if is_full { Tally::default() } else { old });
+        if is_full {
+            let after = self.ledger.old.weight;
+            let has_paid = after < before.weight / 2;
+            self.ledger.settled_weight = if has_paid { 2 * after } else { usize::MAX };
+        }
+    }
+
+    fn collect_from(&mut self, kept: Tally) {
+        let young = self.ledger.weighed.nodes - kept.nodes + self.young_mixed_words();
         self.collector.collect(&mut self.tracker, kept.nodes);
         self.ledger.weighed = kept;
         self.weigh();
@@ -210,11 +248,8 @@ impl Logger {
         let ledger = &mut self.ledger;
         (ledger.old, ledger.old_mixed_words) = (ledger.weighed, self.tracker.shadow.mixed_words());
         let survivors = ledger.old.nodes - kept.nodes;
-        ledger.is_dense = survivors > young.max(8 * LEAST_GARBAGE) / 4 * 3;
-        if is_full {
-            let has_paid = ledger.old.weight < before.weight / 2;
-            ledger.settled_weight = if has_paid { 2 * ledger.old.weight } else { usize::MAX };
-        }
+        ledger.kept_most = survivors > young.max(LEAST_GARBAGE) / 4 * 3;
+        ledger.is_dense = survivors > young.max(LEAST_DENSE_NODES) / 4 * 3;
     }
 
     fn young_mixed_words(&self) -> usize {
@@ -225,6 +260,13 @@ impl Logger {
     fn room(&self) -> usize {
         let left = self.budget_bytes.saturating_sub(self.bytes_apart_from_nodes());
         (left / BYTES_PER_SEALED_UNION).min(MOST_WEIGHT)
+    }
+
+    /// The same, for a graph that keeps most of its nodes.
+    fn dense_room(&self) -> usize {
+        let worth_its_memory = FIRST_DENSE_WEIGHT.max(self.sealed_weight / SEALED_PER_DENSE_WEIGHT);
+        let worth_its_ports = self.ledger.changed_words * LEAST_WEIGHT_PER_PORT;
+        self.room().min(worth_its_memory.max(worth_its_ports))
     }
 
     fn deferred_unions(&self) -> usize {
