@@ -10,7 +10,7 @@ use contrail_query::Policy;
 
 use crate::{
     Events, RawTracker, Summary, Term,
-    live::{Collector, Lowering, Tracker},
+    live::{Alive, Collector, Lowering, Tracker},
     seal::{Graph, Sealer},
 };
 
@@ -29,8 +29,6 @@ pub struct Logger {
     inputs: Events,
     outputs: Events,
     ledger: Ledger,
-    /// Of all the epochs so far, whose sealing has left memory that is cheap to use again.
-    sealed_weight: usize,
     refused: Option<EventTooLarge>,
 }
 
@@ -53,6 +51,8 @@ struct Ledger {
     kept_most: bool,
     /// Whether it kept so much that another would not pay.
     is_dense: bool,
+    /// How many nodes there were when the live ones were all marked, unless collected since.
+    marked_nodes: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -72,21 +72,17 @@ pub struct EventTooLarge {
 const LEAST_GARBAGE: usize = 1 << 17;
 /// A collection that kept most is tried again only on this many, and then given up.
 const LEAST_DENSE_NODES: usize = 8 * LEAST_GARBAGE;
-/// Fresh memory costs more than the sealing that is done in it. So a new logger ends a graph that
-/// keeps most of its nodes at this weight, and later at a share of all that it has sealed.
-const FIRST_DENSE_WEIGHT: usize = 1 << 22;
-const SEALED_PER_DENSE_WEIGHT: usize = 3;
-/// With less, the ports that the next summary repeats would be too great a share of it.
-const LEAST_WEIGHT_PER_PORT: usize = 24;
 /// A collection scans the written pages, and does so this much faster than it sweeps nodes.
 const SCANNED_WORDS_PER_NODE: usize = 4;
 /// With more, collecting for the little room that it gives costs more than a new summary does.
 const MOST_ROOTS_PER_YOUNG_NODE: usize = 4;
 /// These keep terms, tags and offsets within their ranges, whatever the budget.
-const MOST_WEIGHT: usize = 1 << 25;
+const MOST_NODES: usize = 1 << 25;
+const MOST_WEIGHT: usize = 1 << 27;
+const MOST_DEFERRED_UNIONS: usize = 1 << 25;
 const MOST_CHANGED_WORDS: usize = 1 << 25;
 const MOST_EVENT_BYTES: u32 = 1 << 28;
-const LARGEST_EVENT: u32 = 4 * (Term::NODES - MOST_WEIGHT as u32 - (1 << 22));
+const LARGEST_EVENT: u32 = 4 * (Term::NODES - MOST_NODES as u32 - (1 << 22));
 /// An event of this size is taken even under a budget that it passes.
 const ALWAYS_ALLOWED_EVENT: u32 = 1 << 20;
 /// Each byte of an event may become a vertex, with its tag, its ports and its places in the edges.
@@ -121,7 +117,6 @@ impl Logger {
             inputs: Events::default(),
             outputs: Events::default(),
             ledger: Ledger::default(),
-            sealed_weight: 0,
             refused: None,
         }
     }
@@ -148,7 +143,8 @@ impl Logger {
         }
         self.weigh();
         self.ledger.unseen_words += Logger::STRIDE as usize;
-        if self.ledger.unseen_words > self.ledger.changed_words.max(self.room() / 2) {
+        if self.ledger.unseen_words > self.ledger.changed_words.max(self.room().min(MOST_NODES) / 2)
+        {
             (self.ledger.changed_words, self.ledger.deferred_unions) =
                 self.tracker.estimate_changes();
             self.ledger.unseen_words = 0;
@@ -158,14 +154,18 @@ impl Logger {
         let young = weighed.nodes - old.nodes + self.young_mixed_words();
         let roots = self.tracker.shadow.written_words() / SCANNED_WORDS_PER_NODE
             + 2 * (self.ledger.changed_words + 4 * old_mixed_words);
-        if kept_most && weighed.weight >= self.dense_room() {
-            return Ok(weighed.nodes >= roots && self.collect_all_if_it_pays());
-        }
         if weighed.weight >= self.room() {
             if young < roots / MOST_ROOTS_PER_YOUNG_NODE {
                 return Ok(false);
+            } else if !is_dense {
+                self.collect();
+            } else if self.lowering.mark_all(&mut self.tracker) < weighed.nodes / 2 {
+                // Nodes that outlived a collection have died since, as in a table that is rebuilt.
+                self.collect_from(Tally::default());
+            } else {
+                self.ledger.marked_nodes = Some(weighed.nodes);
+                return Ok(false);
             }
-            self.collect();
             // Going on with less room than this would mean collecting all the time.
             return Ok(self.ledger.weighed.weight < self.room() / 4 * 3 && !self.wants_pause());
         }
@@ -190,10 +190,12 @@ impl Logger {
     pub fn seal(&mut self, end: InstructionCount) -> Summary {
         assert!(self.refused.is_none(), "an epoch that refused an event has no true summary");
         let events = [&mut self.inputs, &mut self.outputs].map(std::mem::take);
-        let young =
-            if self.ledger.is_dense { self.tracker.log.len() } else { self.ledger.old.nodes };
-        self.sealed_weight += self.surviving_unions() as usize;
-        self.lowering.lower(&mut self.tracker, young, &mut self.graph);
+        let alive = match self.tracker.log.len() {
+            nodes if self.ledger.marked_nodes == Some(nodes) => Alive::Marked,
+            nodes if self.ledger.is_dense => Alive::Before(nodes),
+            _ => Alive::Before(self.ledger.old.nodes),
+        };
+        self.lowering.lower(&mut self.tracker, alive, &mut self.graph);
         self.sealer.seal(Span { start: self.start, end }, &mut self.graph, events)
     }
 
@@ -215,18 +217,6 @@ impl Logger {
         self.tracker.sent.weigh(&self.tracker.log);
     }
 
-    /// Nodes that outlive a collection may still die, as when a table is built again and again.
-    /// Returns whether there is now room to go on.
-    fn collect_all_if_it_pays(&mut self) -> bool {
-        if self.collector.count_live(&mut self.tracker) > self.ledger.weighed.nodes / 4 * 3 {
-            self.ledger.is_dense = true;
-            return false;
-        }
-        self.collect_from(Tally::default());
-        self.ledger.kept_most = true;
-        self.ledger.weighed.weight < self.dense_room() / 8 * 7 && !self.wants_pause()
-    }
-
     /// Old nodes die too, so all are looked at again once they take much of the room.
     fn collect(&mut self) {
         let Ledger { weighed: before, old, settled_weight, .. } = self.ledger;
@@ -242,7 +232,7 @@ impl Logger {
     fn collect_from(&mut self, kept: Tally) {
         let young = self.ledger.weighed.nodes - kept.nodes + self.young_mixed_words();
         self.collector.collect(&mut self.tracker, kept.nodes);
-        self.ledger.weighed = kept;
+        (self.ledger.weighed, self.ledger.marked_nodes) = (kept, None);
         self.weigh();
 
         let ledger = &mut self.ledger;
@@ -259,14 +249,9 @@ impl Logger {
     /// The weight of the nodes that the budget has room for.
     fn room(&self) -> usize {
         let left = self.budget_bytes.saturating_sub(self.bytes_apart_from_nodes());
-        (left / BYTES_PER_SEALED_UNION).min(MOST_WEIGHT)
-    }
-
-    /// The same, for a graph that keeps most of its nodes.
-    fn dense_room(&self) -> usize {
-        let worth_its_memory = FIRST_DENSE_WEIGHT.max(self.sealed_weight / SEALED_PER_DENSE_WEIGHT);
-        let worth_its_ports = self.ledger.changed_words * LEAST_WEIGHT_PER_PORT;
-        self.room().min(worth_its_memory.max(worth_its_ports))
+        // A node weighs at least one.
+        let Tally { nodes, weight } = self.ledger.weighed;
+        (left / BYTES_PER_SEALED_UNION).min(MOST_WEIGHT).min(weight - nodes + MOST_NODES)
     }
 
     fn deferred_unions(&self) -> usize {
@@ -318,7 +303,7 @@ impl Observer for Logger {
             || self.inputs.end().max(self.outputs.end()) >= MOST_EVENT_BYTES
             || self.ledger.changed_words.max(self.tracker.shadow.mixed_words())
                 >= MOST_CHANGED_WORDS
-            || self.deferred_unions() >= MOST_WEIGHT
+            || self.deferred_unions() >= MOST_DEFERRED_UNIONS
             || self.bytes_apart_from_nodes() >= self.budget_bytes
             || unweighed > 8 * Logger::STRIDE as usize
     }
@@ -387,9 +372,43 @@ mod tests {
                 break;
             }
         }
-        logger.lowering.lower(&mut logger.tracker, 0, &mut logger.graph);
+        logger.lowering.lower(&mut logger.tracker, Alive::Before(0), &mut logger.graph);
         let bytes = logger.graph.unions.parents.len() * BYTES_PER_SEALED_UNION;
         assert!((BUDGET / 4..BUDGET / 8 * 9).contains(&bytes), "{bytes}");
+    }
+
+    /// How many turns fit, if each sums some tables into the next of `results` others.
+    fn turns_of_summing(results: u32, most_turns: u32) -> u32 {
+        // These are `lw x5, 0(x6)`, `lw x7, 0(x6)`, `add x5, x5, x7` and `sw x5, 0(x6)`.
+        let [first, next, add, store] =
+            [0x0003_2283, 0x0003_2383, 0x0072_82B3, 0x0053_2023].map(decode);
+        let mut logger = Logger::new();
+        logger.begin(&Guest::random(1, 100).start().0, Policy::Data, 16 * BUDGET);
+        let mut was_dense = false;
+        let turns = (0..most_turns).take_while(|turn| {
+            for word in 0..TURN_BYTES / 64 {
+                let mut run = |one: &Instruction, address: u32| {
+                    logger.instruction(one.op, one, Address(address + 4 * word))
+                };
+                run(&first, TABLE + turn % results * TURN_BYTES);
+                for table in 0..32 {
+                    run(&next, 2 * TABLE + table * TURN_BYTES);
+                    run(&add, 0);
+                }
+                run(&store, 3 * TABLE + turn % results * TURN_BYTES / 16);
+            }
+            was_dense |= logger.ledger.is_dense;
+            logger.tidy().unwrap()
+        });
+        let turns = turns.count() as u32;
+        assert!(was_dense);
+        turns
+    }
+
+    #[test]
+    fn a_dense_graph_goes_on_only_if_its_old_nodes_die() {
+        assert_eq!(turns_of_summing(64, 250), 250);
+        assert!(turns_of_summing(250, 250) < 200);
     }
 
     #[test]

@@ -35,17 +35,6 @@ pub(super) struct Marks {
 const WORDS_AHEAD: usize = 8;
 
 impl Collector {
-    /// How many nodes a collection of all would keep, for a third of its cost.
-    pub(crate) fn count_live(&mut self, tracker: &mut Tracker) -> usize {
-        let (marks, Tracker { registers, shadow, log, sent, .. }) = (&mut self.marks, tracker);
-        marks.reset(0, log.len());
-        shadow.for_each_change(|_, term| marks.mark(term));
-        registers.iter().chain(shadow.mixed.as_flattened()).for_each(|&term| marks.mark(term));
-        sent.runs.iter().for_each(|run| marks.mark(run.first));
-        marks.spread(&log.entries);
-        marks.words[..marks.spare / 64].iter().map(|word| word.count_ones() as usize).sum()
-    }
-
     /// Looks only at the nodes from `young` on, which is 0 or where the last collection left off.
     /// No older node can lead to them.
     pub(crate) fn collect(&mut self, tracker: &mut Tracker, young: usize) {
@@ -134,6 +123,10 @@ impl Marks {
                 }
             }
         }
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.words[..self.spare / 64].iter().map(|word| word.count_ones() as usize).sum()
     }
 
     /// Visits the index of each marked node, in the order of the log.

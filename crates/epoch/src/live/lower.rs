@@ -28,6 +28,15 @@ pub(crate) struct Lowering {
     bases: Vec<Lanes>,
 }
 
+/// What is known of the nodes that are alive. Sealing drops any that are not after all.
+#[derive(Clone, Copy)]
+pub(crate) enum Alive {
+    /// Those before this one are taken to be, which saves marking them.
+    Before(usize),
+    /// [`Lowering::mark_all`] has marked them.
+    Marked,
+}
+
 /// A cell in tags. It takes the place of its node's entry.
 #[derive(Clone, Copy)]
 struct Lowered {
@@ -52,25 +61,39 @@ impl Lowering {
         Lowering { marks: Marks::default(), changed: Vec::new(), bases: Vec::new() }
     }
 
-    /// It uses up the tracker's state. The nodes before `young` are taken to be alive, which saves
-    /// marking them. Sealing drops any that are not.
-    pub(crate) fn lower(&mut self, tracker: &mut Tracker, young: usize, graph: &mut Graph) {
+    /// Returns how many nodes are alive. The marks hold until a node is added or collected.
+    pub(crate) fn mark_all(&mut self, tracker: &mut Tracker) -> usize {
+        let (marks, Tracker { registers, shadow, log, sent, .. }) = (&mut self.marks, tracker);
+        // Otherwise a dead node could be found there, and used again.
+        log.forget_recent();
+        marks.reset(0, log.len());
+        shadow.for_each_change(|_, term| marks.mark(term));
+        registers.iter().chain(shadow.mixed.as_flattened()).for_each(|&term| marks.mark(term));
+        sent.runs.iter().for_each(|run| marks.mark(run.first));
+        marks.spread(&log.entries);
+        marks.count()
+    }
+
+    /// It uses up the tracker's state.
+    pub(crate) fn lower(&mut self, tracker: &mut Tracker, alive: Alive, graph: &mut Graph) {
         let Lowering { marks, changed, bases } = self;
         pages::empty_with_room(changed, tracker.estimate_changes().0 / 4 * 5);
         let Tracker { registers, shadow, log, sent, .. } = tracker;
         changed.extend((4..).step_by(4).zip(registers[1..].iter().copied()));
         shadow.drain_changes(|address, term| changed.push((address, term)));
 
-        marks.reset(young, log.len());
-        for (&(_, term), &(_, later)) in with_later(changed) {
-            prefetch(&shadow.mixed, mixed_index(later).unwrap_or(0));
-            match mixed_index(term) {
-                Some(index) => shadow.mixed[index].iter().for_each(|&lane| marks.mark(lane)),
-                None => marks.mark(term),
+        if let Alive::Before(young) = alive {
+            marks.reset(young, log.len());
+            for (&(_, term), &(_, later)) in with_later(changed) {
+                prefetch(&shadow.mixed, mixed_index(later).unwrap_or(0));
+                match mixed_index(term) {
+                    Some(index) => shadow.mixed[index].iter().for_each(|&lane| marks.mark(lane)),
+                    None => marks.mark(term),
+                }
             }
+            sent.runs.iter().for_each(|run| marks.mark(run.first));
+            marks.spread(&log.entries);
         }
-        sent.runs.iter().for_each(|run| marks.mark(run.first));
-        marks.spread(&log.entries);
 
         let Graph { unions, changes, outputs } = graph;
         pages::empty_with_room(bases, log.len());
@@ -78,7 +101,9 @@ impl Lowering {
         changes.reset(changed.len());
         pages::empty_with_room(outputs, sent.runs.len());
         let mut speller = Speller { unions, bases };
-        (0..young).for_each(|index| speller.replace(&mut log.entries, index));
+        if let Alive::Before(young) = alive {
+            (0..young).for_each(|index| speller.replace(&mut log.entries, index));
+        }
         marks.for_each(&mut log.entries, |entries, index| speller.replace(entries, index));
 
         let entries = &log.entries[..];

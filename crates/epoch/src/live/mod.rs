@@ -16,7 +16,11 @@ mod term;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use self::{collect::Collector, lower::Lowering, rules::Tracker};
+pub(crate) use self::{
+    collect::Collector,
+    lower::{Alive, Lowering},
+    rules::Tracker,
+};
 pub use self::{
     log::RecentNode,
     moves::Moves,

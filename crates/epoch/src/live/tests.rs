@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use contrail_machine::{Address, decode};
 use contrail_query::Policy;
 
-use super::{Collector, Lowering, Tracker};
+use super::{Alive, Collector, Lowering, Tracker};
 use crate::{Port, seal::Graph, tag::Tag};
 
 const BUFFER: u32 = 0x2_0FE0;
@@ -60,7 +60,12 @@ fn outcome(
         }
     }
     let mut graph = Graph::new();
-    Lowering::new().lower(&mut tracker, young, &mut graph);
+    let (mut lowering, mut alive) = (Lowering::new(), Alive::Before(young));
+    if collects && seed.is_multiple_of(2) {
+        lowering.mark_all(&mut tracker);
+        alive = Alive::Marked;
+    }
+    lowering.lower(&mut tracker, alive, &mut graph);
     ([&graph.changes.kept, &graph.outputs].map(|ports| leaves(&graph.unions.parents, ports)), freed)
 }
 
