@@ -73,3 +73,44 @@ summaries sooner when memory is short. Another is that an event may have 368 MiB
 **A bug that the simulation found.** The shadow keeps its pages from one epoch to the next, and at first they counted against the
 budget. So where a summary ended depended on what the thread had done before, and a seed no longer determined a run. Small budgets
 now count a bound that depends only on the epoch.
+
+## Dense graphs
+
+The skew guest's cold query at 1.7e10 had gone from 62 to 184 core-seconds of sealing on 32 cores. **That gap did not appear on
+four cores in 12 GiB:** logging and sealing took 30.5 + 50.9 s with a tag for each byte, and 22.8 + 63.0 s with terms. The run on 32
+cores was not repeated, so its cause is not known. The likeliest is fresh memory. The dear phase is now shared among more cores,
+each touches about 600 MB to seal it, and clearing those pages was a tenth to a fifth of a thread's samples, and over a third on blow-up.
+Spelling out was a quarter of the samples, and the rest was the sealer, at about 3 edges an instruction.
+
+Samples of `perf`, on one thread, with old and new side by side:
+
+| change | what was counted | before | after |
+|---|---|---|---|
+| four consecutive unions need no listed base, and lanes stay in registers | skew: spelling out | 4,400 | 3,600 |
+| a collection that keeps most is next tried on eight times as many nodes | skew: collecting, in ns an instruction | 8.8 | 4.0 |
+| looking for unions to save rests while it saves under one in 16 | blow-up: spelling out | 2,900 | 2,100 |
+| a full dense graph is marked, and its garbage is not spelt out | routing, `index`: spelling out and marking | 5,400 | 4,600 |
+
+A marked graph that is half dead is collected, and goes on. And the limit that terms set had been put on weight, at a quarter of the
+old limit on unions, so no amount of memory could hold one round of the skew guest's rebuilding. It is now on nodes.
+
+Whole cold queries on two cores, side by side on a busy machine, with equal answers. Seconds of CPU for logging + sealing, and MB of summaries:
+
+| | before | after |
+|---|---|---|
+| skew 1.7e10, in 6.4 GB | 20.4 + 59.0, 1,658 | 18.3 + 55.6, 1,656 |
+| the same, in 48 GB | 21.2 + 58.9, 1,644 | 24.9 + 5.0, 249 |
+| blow-up 1e9 | 2.2 + 9.0, 241 | 2.4 + 8.3, 238 |
+| Duktape 1e9, `data` | 1.65 + 0.22 | 1.76 + 0.20 |
+| Duktape 1e9, `index` | 6.7 + 6.1, 260 | 7.1 + 5.7, 261 |
+| routing 1e10, `data` | 24.6 + 7.9, 981 | 25.0 + 8.1, 1,005 |
+| routing, part of it under `index` | 10.2 + 12.5, 654 | 10.9 + 11.9, 654 |
+
+So with ordinary memory **only 4 to 7% came back** on the dense guests, and the others are a tie. SHA-256 was not measured again.
+
+**Tried and dropped** (`7417e77`): ending a dense summary early while a logger's memory is fresh, at a weight that grows with what it
+has sealed. It halved the peak on the skew guest, from 615 to 291 MB, with no clear gain in time. But it cannot know that a table will
+be rebuilt: at 1e9 it made that guest's summaries five times larger, and blow-up's a fifth.
+
+**Tiny epochs.** Sealing one cost about 250 µs, in clearing and scanning every bucket. Only the buckets in use are now visited, and
+the table of recent unions is sized to the log. An epoch of 300 instructions takes 17 µs.
