@@ -74,6 +74,7 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
     let nodes = shape.nodes.max(1);
     let cores = shape.cores_per_node.unwrap_or((machine_cores() / u32::from(nodes)).max(1));
     let memory = (MEMORY_PER_CORE * cores).min(ByteSize(machine_memory().0 / 2 / u64::from(nodes)));
+    let memory = shape.memory_per_node.unwrap_or(memory);
     let defaults = Resources {
         first_port: Some(first_port),
         data: Some("../../data".into()),
@@ -81,8 +82,9 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
         logs: Some("../../logs".into()),
         storage_size: Some(shape.storage_size),
         cores: Some(cores),
-        memory: Some(shape.memory_per_node.unwrap_or(memory)),
-        summary_cache: Some(CACHE),
+        memory: Some(memory),
+        // It bounds all of a node's summaries, so a smaller one would leave memory unused.
+        summary_cache: Some(CACHE.max(ByteSize(memory.0 / 2))),
         chunk_cache: Some(CACHE),
     };
     let cluster = ClusterFile { defaults, hosts: hosts.collect(), ..ClusterFile::default() };
