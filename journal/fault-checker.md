@@ -43,3 +43,15 @@ Its heartbeats are fine, so nothing took its epochs. Three ways were weighed; on
    unless most workers say the same.
 
 Those times have since been cut to 0.2 s and 0.6 s, and a coordinator in that state [gives way](half-dead-nodes.md) too.
+
+## Keeping up with the system
+
+No answer in the load passed 2 MiB, so none filled even one stored part, and nobody asked for an explanation or a search. Two
+clients were added, and the others' load was left as it was.
+
+- **Large answers** are every byte against every byte, cut after as many outputs as fit 10 and 40 MiB. One run of the oracle gives both.
+- **An explanation has no one right value,** since any path will do. The oracle's rows give pairs that flow, and the byte just past
+  a run of sources gives one that does not. The checker holds a path to its two ends and to being unbroken.
+
+The first campaign with them found the two bugs of `docs/reliability.md`. The second of those broke no promise: it showed only as a
+longest wait of 26 s, beside a table of stalls that stopped at 6 s. That table follows a query's status, and this query had ended.
