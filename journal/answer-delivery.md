@@ -45,6 +45,18 @@ now leaves the query done but under repair, so a successor stores the answer bef
 of the store, which is the likely cause. Now a writer may borrow more parts from a 32nd of the node's memory, and parts are stored
 compressed. Such rows repeat, so zstd's long matching pays: 87 MB became 6.5 MB in 0.13 s, against 26.8 MB in 0.5 s without it.
 
+**The wire.** On later machines the same REPORT spent 7.5 of its 10 s on the way to a client that could take 50 MB/s. For one
+at 1e10 instructions, whose 253 rows have 86.8 MB:
+
+| | MB | |
+|---|---|---|
+| zstd -1, as an HTTP library would apply it | 26.8 | 0.7 s of CPU, so slower than no compression on a fast link |
+| the same with long matching, in the 8 MiB window that HTTP allows | 3.0 | 0.12 s; but a window for each open stream, and no help once a row is longer than it |
+| **gaps in place of positions, and a mark for a repeated row** | **2.8** | keeps only the last row |
+
+From the store, it then took 0.09 to 0.11 s over loopback against 0.14 to 0.16, and 0.11 s against 1.66 at 50 MB/s. The client's CPU did not
+rise. It is asked for with `Accept`, so old nodes and new clients mix. Between a coordinator and a relaying node the text is still canonical.
+
 **A third.** If that successor then failed, the query was `done` and its reader got a failed query's error. Two more attempts now follow, and
 after them the reader gets `answer_lost`, with the reason.
 

@@ -7,6 +7,7 @@
 //! A [`Writer`] holds only the newest parts in memory and never waits for a [`Reader`]: one
 //! that falls behind reads from the store. A small answer never touches the store at all.
 
+mod compact;
 mod cursor;
 mod folder;
 mod reader;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+pub use crate::compact::{Compactor, Expander, MalformedRow};
 pub use crate::cursor::Cursor;
 pub use crate::folder::Folder;
 pub use crate::reader::Reader;

@@ -15,9 +15,9 @@ pub use error::{ApiError, ErrorCode};
 pub use explanations::{Code, Explanation, ExplanationRequest, Place, Repeats, Step, StepKind};
 pub use number::Big;
 pub use queries::{
-    AnswerSummary, EpochList, EpochProgress, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery, Note,
-    Progress, QueryFilter, QueryPage, QueryState, QueryStatus, ResultsFormat, ResultsRequest,
-    Warmth,
+    AnswerSummary, COMPACT_ROWS, EpochList, EpochProgress, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK,
+    NewQuery, Note, Progress, QueryFilter, QueryPage, QueryState, QueryStatus, ResultsFormat,
+    ResultsRequest, Warmth,
 };
 pub use recordings::{NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload};
 pub use spec::Spec;

@@ -8,6 +8,8 @@ use crate::{ApiError, Big, Spec};
 
 /// The header that makes a submission safe to repeat.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// The media type of canonical rows in their shorter spelling, which a reader may accept.
+pub const COMPACT_ROWS: &str = "text/vnd.contrail.compact";
 /// In a canonical stream, begins each line that is a [`Note`] and not a row.
 pub const NOTE_MARK: u8 = b'#';
 

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use contrail_answers::Cursor;
+use contrail_answers::{Cursor, Expander};
 use contrail_api::{
-    AnswerSummary, Big, ErrorCode, NOTE_MARK, Note, Progress, ResultsFormat, ResultsRequest,
+    AnswerSummary, Big, COMPACT_ROWS, ErrorCode, NOTE_MARK, Note, Progress, ResultsFormat,
+    ResultsRequest,
 };
 use memchr::memchr;
 use reqwest::Response;
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use sha2::{Digest, Sha256};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,6 +24,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 const PATIENCE_FACTOR: u32 = 10;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 const NOTE_BYTES_MAX: usize = 1 << 20;
+/// Compact rows are expanded until they have this many bytes, and then handed out.
+const PIECE_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
 pub struct Results {
@@ -36,6 +40,10 @@ pub struct Results {
     /// The beginning of a note whose end has not arrived.
     note: Vec<u8>,
     cursor: Cursor,
+    /// `None` if the node sends canonical rows, as one of an older release does.
+    expander: Option<Expander>,
+    /// Whole lines that the cursor has let through, and that have not been handed out.
+    rows: Bytes,
     /// Of all rows, if the stream began with the first.
     digest: Option<Sha256>,
     progress: Option<Progress>,
@@ -63,6 +71,8 @@ impl Client {
             unread: Bytes::new(),
             note: Vec::new(),
             cursor: Cursor::after(after),
+            expander: None,
+            rows: Bytes::new(),
             digest: after.is_none().then(Sha256::new),
             progress: None,
             failing_since: None,
@@ -113,7 +123,9 @@ impl Results {
 
     async fn next_on_this_connection(&mut self) -> Result<Piece, Error> {
         loop {
-            if self.response.is_none() || self.unread.is_empty() {
+            if !self.rows.is_empty() {
+                return self.take_rows().map(Piece::Rows);
+            } else if self.response.is_none() || self.unread.is_empty() {
                 self.unread = self.receive().await?;
             } else if !self.note.is_empty() || self.unread[0] == NOTE_MARK {
                 if let Some(note) = self.take_note()? {
@@ -121,13 +133,19 @@ impl Results {
                 }
             } else {
                 let before_note = memchr(NOTE_MARK, &self.unread).unwrap_or(self.unread.len());
-                let rows = self.cursor.feed(&self.unread.split_to(before_note));
-                if !rows.is_empty() {
-                    self.digest.iter_mut().for_each(|digest| digest.update(&rows));
-                    return Ok(Piece::Rows(rows));
-                }
+                self.rows = self.cursor.feed(&self.unread.split_to(before_note));
             }
         }
+    }
+
+    fn take_rows(&mut self) -> Result<Bytes, Error> {
+        let rows = match &mut self.expander {
+            Some(expander) => (expander.expand(&mut self.rows, PIECE_BYTES))
+                .map_err(|error| Error::Garbled(error.to_string()))?,
+            None => std::mem::take(&mut self.rows),
+        };
+        self.digest.iter_mut().for_each(|digest| digest.update(&rows));
+        Ok(rows)
     }
 
     async fn receive(&mut self) -> Result<Bytes, Error> {
@@ -137,9 +155,15 @@ impl Results {
                 self.note.clear();
                 let after = self.cursor.restart().map(Big);
                 let request = ResultsRequest { after, format: ResultsFormat::Canonical };
-                let build = |node: &Node| node.stream(&self.path).query(&request);
+                let build = |node: &Node| {
+                    node.stream(&self.path).query(&request).header(ACCEPT, COMPACT_ROWS)
+                };
                 let opening = self.client.exchange_at(build, |response| async { Ok(response) });
-                self.response.insert(opening.await?)
+                let opened = self.response.insert(opening.await?);
+                let is_compact =
+                    opened.0.headers().get(CONTENT_TYPE).is_some_and(|it| it == COMPACT_ROWS);
+                self.expander = is_compact.then(Expander::default);
+                opened
             }
         };
         let chunk = async {

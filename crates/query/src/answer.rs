@@ -45,7 +45,8 @@ impl Row {
         self.write_sources(text);
     }
 
-    fn write_sources(&self, text: &mut Vec<u8>) {
+    /// Appends the part of the line that follows the sink: from the tab to the newline.
+    pub fn write_sources(&self, text: &mut Vec<u8>) {
         let (mut digits, mut separator) = (itoa::Buffer::new(), b'\t');
         for run in &self.sources {
             text.push(separator);

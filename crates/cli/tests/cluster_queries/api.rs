@@ -30,6 +30,7 @@ async fn the_api_keeps_its_rules() {
     an_answer_over_the_limit_fails(&site, &recording).await;
     a_replay_that_diverges_fails_its_query(&site, &recording).await;
     json_has_no_number_that_javascript_would_round(&site, &recording).await;
+    rows_are_compact_only_for_a_reader_that_accepts_that(&site, &recording).await;
     emptied_caches_make_a_recording_cold(&site, &recording).await;
     a_user_has_a_share_and_may_cancel(&site, &recording).await;
     a_full_cluster_is_busy(&site).await;
@@ -140,6 +141,16 @@ async fn json_has_no_number_that_javascript_would_round(site: &Site, recording: 
     assert_eq!(lines[0], json!({"sink": "6", "sources": [["6", "6"]]}));
     assert_eq!((lines.len(), &lines[1]["end"]["rows"]), (2, &json!("2")));
     assert_eq!(ended(&site.client, id).await.progress.unwrap().warmth, Warmth::Warm);
+}
+
+async fn rows_are_compact_only_for_a_reader_that_accepts_that(site: &Site, recording: &str) {
+    let id = site.client.submit(recording, &echo(1).0).await.unwrap().id;
+    let path = format!("/v1/queries/{id}/results?format=canonical&after=5");
+    for (accepted, row) in [("*/*", "6\t6"), ("text/plain, text/vnd.contrail.compact", "6\t60")] {
+        let request = |node: &Node| node.request(Method::GET, &path).header("accept", accepted);
+        let text = site.client.exchange(request, |response| response.text()).await.unwrap();
+        assert_eq!(text.lines().find(|line| !line.starts_with('#')), Some(row));
+    }
 }
 
 /// With the store stalled, an answer that is too large for etcd keeps its query running.

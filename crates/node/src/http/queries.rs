@@ -8,9 +8,10 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
+use contrail_answers::Compactor;
 use contrail_api::{
-    ApiError, EpochList, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery, Note,
-    QueryFilter, QueryPage, QueryStatus, ResultsFormat, ResultsRequest,
+    ApiError, COMPACT_ROWS, EpochList, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery,
+    Note, QueryFilter, QueryPage, QueryStatus, ResultsFormat, ResultsRequest,
 };
 use contrail_engine::QueryId;
 use contrail_peers::Piece;
@@ -30,6 +31,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(450);
 struct Lines {
     results: Pieces,
     format: ResultsFormat,
+    /// Only for a reader of canonical rows that accepts compact ones.
+    compactor: Option<Compactor>,
     progress_sent_at: Option<Instant>,
 }
 
@@ -115,22 +118,29 @@ async fn cancel_query(
 #[utoipa::path(get, path = "/v1/queries/{id}/results", tag = "queries",
     params(("id" = String, Path), ResultsRequest),
     responses((status = OK, description = "Lines, each a `JsonRow` or a `Note`.",
-        content((JsonRow = "application/x-ndjson"), (String = "text/plain"))),
+        content((JsonRow = "application/x-ndjson"), (String = "text/plain"),
+            (String = "text/vnd.contrail.compact"))),
         (status = "default", body = ApiError)))]
 async fn query_results(
     State(service): Shared,
     Path(id): Path<String>,
+    headers: HeaderMap,
     Parameters(ResultsRequest { after, format }): Parameters<ResultsRequest>,
 ) -> Result<Response, ApiError> {
     let results = service.results(parse_id(&id)?, after.map(|sink| sink.0)).await?;
-    let body =
-        stream::unfold(Some(Lines { results, format, progress_sent_at: None }), |lines| async {
-            let mut lines = lines?;
-            let (text, is_last) = lines.next().await;
-            Some((Ok::<_, Infallible>(text), (!is_last).then_some(lines)))
-        });
+    let accepted = headers.get(header::ACCEPT).and_then(|types| types.to_str().ok());
+    let is_compact = format == ResultsFormat::Canonical
+        && accepted.is_some_and(|types| types.split(',').any(|one| one.trim() == COMPACT_ROWS));
+    let compactor = is_compact.then(Compactor::default);
+    let lines = Lines { results, format, compactor, progress_sent_at: None };
+    let body = stream::unfold(Some(lines), |lines| async {
+        let mut lines = lines?;
+        let (text, is_last) = lines.next().await;
+        Some((Ok::<_, Infallible>(text), (!is_last).then_some(lines)))
+    });
     let content_type = match format {
         ResultsFormat::Ndjson => "application/x-ndjson",
+        ResultsFormat::Canonical if is_compact => COMPACT_ROWS,
         ResultsFormat::Canonical => "text/plain; charset=utf-8",
     };
     let headers = [(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "no-store")];
@@ -154,7 +164,10 @@ impl Lines {
         }
     }
 
-    fn rows(&self, canonical: Bytes) -> Bytes {
+    fn rows(&mut self, canonical: Bytes) -> Bytes {
+        if let Some(compactor) = &mut self.compactor {
+            return compactor.compact(&canonical);
+        }
         if self.format == ResultsFormat::Canonical {
             return canonical;
         }
