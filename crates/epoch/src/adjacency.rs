@@ -1,23 +1,31 @@
 //! Many short lists of numbers, packed so that any one can be read in place.
 //!
 //! Most items are close to their key or to the item before them, so each is stored as a difference
-//! in one to five bytes. A loop in the guest leaves the same differences over and over, so groups of
-//! keys whose lists pack to the same bytes share one copy.
+//! in one to five bytes. Guests work on strings, words and tables, and that saves bytes in three ways:
+//!
+//! - Consecutive items of a list are a *range*, which is stored as its first and a count.
+//! - Consecutive keys are a *run* if from each to the next, every item either stays or grows by one.
+//!   The bytes of a string that was copied through a pointer are such a run, and have one list.
+//! - Groups of keys whose lists pack to the same bytes have one *shape*, and share one copy.
 
 use std::{hash::BuildHasher, ops::Range};
 
 use bytemuck::{Pod, Zeroable};
 use rustc_hash::FxBuildHasher;
 
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
+use crate::{
+    bits::{BitWriter, SLACK, bits, mask, read, read_bits, width_of, write},
+    prefetch::{CACHE_LINE_BYTES, prefetch},
+};
 
 /// A list of numbers, in no particular order, for each of the keys from 0 up. Most vertices are
 /// leaves or roots, so an empty list takes only two bits.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Adjacency {
     pub(crate) groups: Vec<Group>,
-    /// For each shape, its lists and then their table. The table is one byte that gives the width
-    /// of its entries in bits, and then how far before the table each list starts, and a 0.
+    /// For each shape, its lists and then their table. The table's first byte gives the width of
+    /// its entries in bits. If that has [`HAS_RUNS`], a word follows with a bit for each key that has
+    /// a list of its own. The entries say how far before the table each list starts, and end with a 0.
     pub(crate) bytes: Vec<u8>,
 }
 
@@ -53,8 +61,16 @@ pub(crate) struct Sorter {
 struct Items<'a> {
     bytes: &'a [u8],
     rest: Range<usize>,
+    /// The first of its run, and how many keys further on the one is that was asked for.
     key: u32,
+    steps: u32,
+    /// 1 if the run has several keys. Then each item has a bit that says whether it grows.
+    growth_bits: u32,
     last_far: u32,
+    last: u32,
+    /// How many items of a range are still to come, and what each adds to the last.
+    left_in_range: u32,
+    direction: u32,
 }
 
 pub(crate) const GROUP: usize = u64::BITS as usize;
@@ -63,9 +79,15 @@ pub(crate) const GROUP: usize = u64::BITS as usize;
 const NEARNESS: u32 = 1 << 12;
 const MOST_ITEM_BYTES: usize = 5;
 const USUAL_LIST_BYTES: usize = 8;
-const MOST_TABLE_BYTES: usize = 1 + (GROUP + 1) * size_of::<u32>();
-/// Everything is read and written this many bytes at a time, so as many follow the last table.
-const SLACK: usize = size_of::<u64>();
+/// A range's count is a byte that no item starts with: five clear bits, the direction, and a short
+/// count. If that is 0, a long count follows in a byte of its own.
+const DIRECTION_SHIFT: usize = MOST_ITEM_BYTES;
+const SHORT_COUNTS: Range<usize> = 2..5;
+const LONG_COUNTS: Range<usize> = SHORT_COUNTS.end..SHORT_COUNTS.end + 256;
+const HAS_RUNS: u8 = 0x80;
+/// Leaving out fewer lists does not pay for the word that says which.
+const LEAST_LISTS_SAVED: u32 = 3;
+const MOST_TABLE_BYTES: usize = 1 + size_of::<u64>() + (GROUP + 1) * size_of::<u32>();
 /// Few enough to stay in the processor's cache.
 const MOST_SHAPES_KNOWN: usize = 1 << 15;
 
@@ -73,18 +95,35 @@ impl Adjacency {
     #[inline]
     pub fn of(&self, key: u32) -> impl Iterator<Item = u32> {
         let Group { filled, table, base } = self.groups[key as usize / GROUP];
-        let (bit, table) = (1 << (key as usize % GROUP), table as usize);
-        let mut rest = 0..0;
-        if filled & bit != 0 {
-            let width = usize::from(self.bytes[table]);
-            let list = (filled & (bit - 1)).count_ones() as usize;
-            let [start, end] = [list * width, (list + 1) * width].map(|at| {
-                let entry = read(&self.bytes, table + 1 + at / 8) >> (at % 8);
-                table - (entry & ((1 << width) - 1)) as usize
+        let (bytes, table, offset) = (&self.bytes[..], table as usize, key % GROUP as u32);
+        let (mut rest, mut steps, mut growth_bits) = (0..0, 0, 0);
+        if filled >> offset & 1 == 1 {
+            let (has_runs, width) = (bytes[table] >= HAS_RUNS, bytes[table] & !HAS_RUNS);
+            let firsts = select(has_runs, read(bytes, table + 1), filled);
+            let so_far = firsts << (u64::BITS - 1 - offset);
+            steps = so_far.leading_zeros();
+            growth_bits = ((filled & !firsts) >> (offset - steps)) as u32 >> 1 & 1;
+
+            let entries = 8 * (table + 1 + usize::from(has_runs) * size_of::<u64>());
+            let lists = so_far.count_ones() as usize;
+            let [start, end] = [lists - 1, lists].map(|list| {
+                let entry = read_bits(bytes, entries + list * usize::from(width));
+                table - (entry & mask(width)) as usize
             });
             rest = start..end;
         }
-        Items { bytes: &self.bytes, rest, key, last_far: base }
+        let (key, last_far) = (key - steps, base);
+        Items {
+            bytes,
+            rest,
+            key,
+            steps,
+            growth_bits,
+            last_far,
+            last: 0,
+            left_in_range: 0,
+            direction: 0,
+        }
     }
 
     /// A bit for each key, of the 64 from `64 * group` on, whose list is not empty.
@@ -107,21 +146,49 @@ impl Adjacency {
 impl Iterator for Items<'_> {
     type Item = u32;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<u32> {
-        if self.rest.is_empty() {
-            return None;
+        if self.left_in_range == 0 {
+            if self.rest.is_empty() {
+                return None;
+            }
+            let word = read(self.bytes, self.rest.start);
+            if word.trailing_zeros() < MOST_ITEM_BYTES as u32 {
+                self.take_item(word);
+                return Some(self.last);
+            }
+            self.take_range(word);
         }
-        // From the lowest bit: the length in unary, whether it is far, the sign, and the rest.
-        let word = read(self.bytes, self.rest.start);
+        self.left_in_range -= 1;
+        self.last = self.last.wrapping_add(self.direction);
+        Some(self.last)
+    }
+}
+
+impl Items<'_> {
+    /// From the lowest bit: the length in unary, whether it is far, perhaps whether it grows, the
+    /// sign, and the rest.
+    #[inline(always)]
+    fn take_item(&mut self, word: u64) {
         let len = word.trailing_zeros() + 1;
         let code = word >> len & ((1 << (7 * len)) - 1);
         self.rest.start += len as usize;
-        let difference = (code >> 2) as u32 ^ (code as u32 >> 1 & 1).wrapping_neg();
-        let is_far = code & 1 == 1;
+        let (is_far, growth) = (code & 1 == 1, code as u32 >> 1 & self.growth_bits);
+        let folded = (code >> 1 >> self.growth_bits) as u32;
+        let difference = folded >> 1 ^ (folded & 1).wrapping_neg();
         let item = select(is_far, self.last_far, self.key).wrapping_add(difference);
         self.last_far = select(is_far, item, self.last_far);
-        Some(item)
+        self.last = item.wrapping_add(growth * self.steps);
+    }
+
+    #[inline(always)]
+    fn take_range(&mut self, word: u64) {
+        let [short, long, ..] = word.to_le_bytes().map(usize::from);
+        self.direction = (short as u32 >> DIRECTION_SHIFT & 1).wrapping_neg() | 1;
+        let short = short >> (DIRECTION_SHIFT + 1);
+        let count = select(short == 0, LONG_COUNTS.start + long, SHORT_COUNTS.start - 1 + short);
+        self.left_in_range = count as u32;
+        self.rest.start += 1 + usize::from(short == 0);
     }
 }
 
@@ -172,37 +239,29 @@ impl Packer {
             self.bytes.resize(room, 0);
         }
 
+        let firsts = filled & !continuing_keys(filled, bounds, items);
         let (bytes, mut len) = (&mut self.bytes[self.len..], 0);
-        let (mut starts, mut lists, mut rest) = ([0; GROUP], 0, filled);
+        let (mut starts, mut lists, mut rest) = ([0; GROUP], 0, firsts);
         while rest != 0 {
             let offset = rest.trailing_zeros() as usize % GROUP;
-            let (key, mut last_far) = (first_key + offset as u32, base);
+            let key = first_key + offset as u32;
+            let (start, end) = (bounds[offset] as usize, bounds[offset + 1] as usize);
+            let is_run = (filled & !firsts) >> offset & 2 != 0;
+            let grown = &items[select(is_run, end, start)..][..end - start];
             starts[lists % GROUP] = len;
-            for &item in &items[bounds[offset] as usize..bounds[offset + 1] as usize] {
-                let is_far = item.wrapping_sub(key).wrapping_add(NEARNESS) >= 2 * NEARNESS;
-                let difference = item.wrapping_sub(select(is_far, last_far, key)) as i32;
-                last_far = select(is_far, item, last_far);
-                let folded = (difference << 1 ^ difference >> 31) as u32;
-                let marked = u64::from(folded) << 2 | u64::from(is_far) << 1 | 1;
-                let more_bytes = usize::from(MORE_BYTES[marked.ilog2() as usize]);
-                write(bytes, len, marked << more_bytes);
-                len += more_bytes + 1;
-            }
+            len = pack_list(bytes, len, [key, base], [&items[start..end], grown], is_run);
             (lists, rest) = (lists + 1, rest & (rest - 1));
         }
 
-        let (table, width) = (len, len.ilog2() as usize + 1);
-        bytes[table] = width as u8;
-        len += 1;
-        let (mut pending, mut pending_bits) = (0, 0);
+        let (table, width, has_runs) = (len, width_of(len as u64), firsts != filled);
+        bytes[table] = width | select(has_runs, HAS_RUNS, 0);
+        write(bytes, table + 1, firsts);
+        len += 1 + usize::from(has_runs) * size_of::<u64>();
+        let mut entries = BitWriter::new(&mut bytes[len..]);
         for start in starts[..lists].iter().chain([&table]) {
-            pending |= ((table - start) as u64) << pending_bits;
-            write(bytes, len, pending);
-            let whole_bytes = (pending_bits + width) / 8;
-            (pending, pending_bits) = (pending >> (8 * whole_bytes), (pending_bits + width) % 8);
-            len += whole_bytes;
+            entries.push((table - start) as u64, width);
         }
-        len += pending_bits.div_ceil(8);
+        len += entries.bytes_used();
         let table = u32::try_from(self.keep_shape(len) + table).expect("the log has a limit");
         Group { filled, table, base }
     }
@@ -265,6 +324,74 @@ impl Sorter {
     }
 }
 
+/// A bit for each key that is in a run, and is not its first.
+#[inline(always)]
+fn continuing_keys(filled: u64, bounds: &[u32; GROUP + 1], items: &[u32]) -> u64 {
+    let len = |key: usize| bounds[key + 1].wrapping_sub(bounds[key]);
+    let are_as_long = bits(std::array::from_fn(|key| key > 0 && len(key) == len(key - 1)));
+    let (mut continuing, mut rest) = (0_u64, filled & are_as_long);
+    while rest != 0 {
+        let key = rest.trailing_zeros() as usize % GROUP;
+        let (start, len) = (bounds[key] as usize, len(key) as usize);
+        // The second key of a run sets the growth that the others must keep to.
+        let model = start - len * (continuing >> (key - 1) & 1) as usize;
+        let growth = |at: usize| items[at].wrapping_sub(items[at - len]);
+        let follows = (0..len).all(|index| {
+            (growth(start + index) <= 1) & (growth(start + index) == growth(model + index))
+        });
+        continuing |= u64::from(follows) << key;
+        rest &= rest - 1;
+    }
+    if continuing.count_ones() < LEAST_LISTS_SAVED { 0 } else { continuing }
+}
+
+/// Writes a list at `len`, and returns its end. `grown` is the list of the run's second key, if it
+/// has one, or else the same again.
+#[inline(always)]
+fn pack_list(
+    bytes: &mut [u8],
+    mut len: usize,
+    [key, mut last_far]: [u32; 2],
+    [items, grown]: [&[u32]; 2],
+    is_run: bool,
+) -> usize {
+    let mut index = 0;
+    while let Some(&item) = items.get(index) {
+        let is_far = item.wrapping_sub(key).wrapping_add(NEARNESS) >= 2 * NEARNESS;
+        let difference = item.wrapping_sub(select(is_far, last_far, key)) as i32;
+        last_far = select(is_far, item, last_far);
+        let folded = (difference << 1 ^ difference >> 31) as u32;
+        let growth = grown[index].wrapping_sub(item);
+        let code = u64::from(folded) << u32::from(is_run) | u64::from(growth);
+        let marked = code << 2 | u64::from(is_far) << 1 | 1;
+        let more_bytes = usize::from(MORE_BYTES[marked.ilog2() as usize]);
+        write(bytes, len, marked << more_bytes);
+        (len, index) = (len + more_bytes + 1, index + 1);
+
+        // Clamping, in place of a test of the length, leaves one branch that is seldom taken.
+        let after = |count: usize| items[(index + count).min(items.len() - 1)].wrapping_sub(item);
+        let direction = after(0);
+        if (direction.wrapping_add(1) | 2 != 2) | (after(1) != direction.wrapping_mul(2)) {
+            continue;
+        }
+        let follows = |&at: &usize| {
+            items[at].wrapping_sub(items[at - 1]) == direction
+                && grown[at].wrapping_sub(items[at]) == growth
+        };
+        let count = (index..items.len()).take(LONG_COUNTS.end - 1).take_while(follows).count();
+        if count >= SHORT_COUNTS.start {
+            let is_long = count >= LONG_COUNTS.start;
+            let long = count.wrapping_sub(LONG_COUNTS.start) << u8::BITS;
+            let short = (count + 1 - SHORT_COUNTS.start) << (DIRECTION_SHIFT + 1);
+            let code =
+                select(is_long, long, short) | usize::from(direction != 1) << DIRECTION_SHIFT;
+            write(bytes, len, code as u64);
+            (len, index) = (len + 1 + usize::from(is_long), index + count);
+        }
+    }
+    len
+}
+
 /// By the highest bit of an item's code and its marker, how many bytes it needs after the first.
 const MORE_BYTES: [u8; 64] = {
     let (mut table, mut bit) = ([0; 64], 1);
@@ -280,29 +407,9 @@ pub(crate) fn start_cursors(lengths: &mut [u32]) -> usize {
     lengths.iter_mut().fold(0, |start, length| start + std::mem::replace(length, start)) as usize
 }
 
-/// A bit for each flag. Made from an array, the flags compile to vector instructions.
-#[inline]
-pub(crate) fn bits(flags: [bool; 64]) -> u64 {
-    /// Moves the lowest bit of each of eight bytes into the highest byte.
-    const GATHER: u64 = 0x0102_0408_1020_4080;
-    let flags = flags.map(u8::from);
-    let eights = flags.as_chunks().0.iter().rev();
-    eights.fold(0, |bits, &eight| bits << 8 | u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56)
-}
-
 #[inline(always)]
-fn select(condition: bool, then: u32, otherwise: u32) -> u32 {
+fn select<T>(condition: bool, then: T, otherwise: T) -> T {
     std::hint::select_unpredictable(condition, then, otherwise)
-}
-
-#[inline(always)]
-fn read(bytes: &[u8], at: usize) -> u64 {
-    u64::from_le_bytes(bytes[at..at + SLACK].try_into().expect("the length is fixed"))
-}
-
-#[inline(always)]
-fn write(bytes: &mut [u8], at: usize, word: u64) {
-    bytes[at..at + SLACK].copy_from_slice(&word.to_le_bytes());
 }
 
 #[cfg(test)]
@@ -343,6 +450,37 @@ mod tests {
                 (0..len).map(|item| key + noise(seed + item) % (2 * NEARNESS)).collect()
             });
         }
+    }
+
+    #[test]
+    fn runs_and_ranges_of_every_length_read_back_and_take_little_room() {
+        let list = |key: u32| {
+            let stretch = [1, 2, 3, 4, 7, 100][noise(key / 256) as usize % 6];
+            let (seed, steps) = (noise(key / stretch), key % stretch);
+            let range = |part: u32| {
+                let choice = noise(seed ^ part);
+                let first = select(choice & 1 == 0, key - steps, noise(choice));
+                let len = [1, 1, 2, 3, 4, 5, 6, 260, 261, 262, 600][(choice >> 8) as usize % 11];
+                let direction = (choice >> 1 & 1).wrapping_neg() | 1;
+                // Now and then, only a part of a range grows.
+                let growing = [0, len, len, len / 2][choice as usize >> 2 & 3];
+                (0..len).map(move |index: u32| {
+                    let grown = first.wrapping_add(steps * u32::from(index < growing));
+                    grown.wrapping_add(index.wrapping_mul(direction))
+                })
+            };
+            (0..seed % 4).flat_map(range).collect()
+        };
+        let packed = check(12_800, list);
+        assert!(packed.bytes.len() < 12_800 * 6, "{}", packed.bytes.len());
+    }
+
+    #[test]
+    fn items_that_rise_and_fall_by_chance_read_back() {
+        check(64_000, |key| {
+            let len = 1 + noise(key / 8) % 3;
+            (0..len).map(|index| 1000 + noise(4 * key + index) % 3).collect()
+        });
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use contrail_machine::{EventNumber, Position, Span};
 
-use crate::{Adjacency, Events, Ports, Reaches, Summary, pages};
+use crate::{Adjacency, Events, Ports, Reaches, Summary, pages, port_list::PackedPorts};
 
 impl Summary {
     pub fn memory_bytes(&self) -> usize {
@@ -57,7 +57,7 @@ impl Summary {
         }
         let mut columns = [lists(&self.parents), lists(&self.children)].concat();
         for ports in [&self.entries, &self.exits, &self.inputs, &self.outputs] {
-            columns.push(cast_slice(&ports.ports));
+            columns.extend([cast_slice(&ports.ports.chunks), &ports.ports.bytes[..]]);
             columns.extend(lists(&ports.by_block));
         }
         columns.push(cast_slice(&self.reach.0));
@@ -88,7 +88,8 @@ impl Columns<'_> {
     }
 
     fn ports(&mut self) -> io::Result<Ports> {
-        Ok(Ports { ports: self.column()?, by_block: self.adjacency()? })
+        let ports = PackedPorts { chunks: self.column()?, bytes: self.column()? };
+        Ok(Ports { ports, by_block: self.adjacency()? })
     }
 
     fn events(&mut self, [number, position]: [u64; 2]) -> io::Result<Events> {

@@ -6,11 +6,13 @@
 //! exact for every register and byte at its end, wherever it was cut.
 
 mod adjacency;
+mod bits;
 mod columns;
 mod events;
 mod live;
 mod logger;
 mod pages;
+mod port_list;
 mod ports;
 mod prefetch;
 mod reach;
@@ -23,6 +25,7 @@ pub use adjacency::Adjacency;
 pub use events::Events;
 pub use live::{Moves, RawLog, RawShadow, RawTracker, RecentNode, Term};
 pub use logger::{EventTooLarge, Logger};
+pub use port_list::{PortList, gallop};
 pub use ports::{BLOCK, Port, Ports};
 pub use prefetch::{STEPS_AHEAD, prefetch};
 pub use reach::{Reach, Reaches};

@@ -5,8 +5,9 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 
 use crate::{
-    Adjacency, Vertex,
+    Adjacency, PortList, Vertex,
     adjacency::{GROUP, Packer, Sorter},
+    port_list::PackedPorts,
     prefetch::STEPS_AHEAD,
     seal::BUCKET_TAGS,
     tag::Tag,
@@ -20,7 +21,7 @@ pub const BLOCK: u32 = 64;
 #[derive(Debug, PartialEq, Eq)]
 pub struct Ports {
     /// In ascending order of place, and not overlapping.
-    pub(crate) ports: Vec<Port>,
+    pub(crate) ports: PackedPorts,
     /// For each block of vertices, the indexes of its ports. No port spans two blocks.
     pub(crate) by_block: Adjacency,
 }
@@ -44,8 +45,9 @@ const BY_WORD: u16 = 2;
 const ALL_TOGETHER: u16 = u16::BITS as u16;
 
 impl Ports {
-    pub fn by_place(&self) -> &[Port] {
-        &self.ports
+    #[inline]
+    pub fn by_place(&self) -> PortList<'_> {
+        self.ports.list()
     }
 
     /// The indexes, among all by place, of the ports of a block of vertices.
@@ -54,17 +56,17 @@ impl Ports {
         self.by_block.of(block)
     }
 
-    pub(crate) fn index(mut ports: Vec<Port>, vertices: usize, sorter: &mut Sorter) -> Ports {
-        ports.shrink_to_fit();
+    pub(crate) fn index(ports: &[Port], vertices: usize, sorter: &mut Sorter) -> Ports {
         let pairs = ports.iter().map(|port| port.vertex.0 / BLOCK).zip(0..);
         let blocks = (vertices / BLOCK as usize).next_multiple_of(GROUP);
         let mut packer = Packer::new(blocks, ports.len());
         sorter.sort(0..blocks as u32, pairs, &mut packer);
-        Ports { ports, by_block: packer.finish(blocks) }
+        Ports { ports: PackedPorts::new(ports), by_block: packer.finish(blocks) }
     }
 }
 
 impl Port {
+    #[inline]
     pub fn places(&self) -> Range<u32> {
         self.place..self.place + u32::from(self.len)
     }
@@ -91,6 +93,19 @@ impl Port {
             self.place + ((vertex - self.vertex.0) << self.shift).min(self.len.into())
         };
         place_of(vertices.start)..place_of(vertices.end)
+    }
+
+    #[inline(always)]
+    pub(crate) fn new(places: Range<u32>, vertex: Vertex, stride: u8) -> Port {
+        let shifts = u32::from_le_bytes([BY_BYTE as u8, BY_WORD as u8, ALL_TOGETHER as u8, 0]);
+        let shift = u16::from((shifts >> (8 * stride)) as u8);
+        Port { place: places.start, vertex, len: (places.end - places.start) as u16, shift }
+    }
+
+    /// How its vertex grows, in two bits.
+    #[inline(always)]
+    pub(crate) fn stride(&self) -> u8 {
+        u8::from(self.shift >= BY_WORD) + u8::from(self.shift >= ALL_TOGETHER)
     }
 
     /// What stands in for the vertex until the port is sealed.

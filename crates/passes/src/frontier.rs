@@ -65,7 +65,7 @@ impl Frontier {
         Some(&self.shards[index])
     }
 
-    pub(crate) fn within(&self, places: &[impl Placed]) -> Frontier {
+    pub(crate) fn within(&self, places: &[impl Placed + Copy]) -> Frontier {
         Frontier { shards: self.shards.iter().filter_map(|shard| shard.within(places)).collect() }
     }
 

@@ -211,7 +211,7 @@ impl<'a> Hop<'a> {
     /// locations that the summary leaves clean.
     fn split(&self, shard: &Shard) -> [Option<Shard>; 2] {
         if !self.pass.is_forward() {
-            let arriving = shard.within(&self.summary.written);
+            let arriving = shard.within(&self.summary.written[..]);
             let passing = shard.without_its(arriving.as_ref().map_or(&[], |own| &own.runs));
             return [arriving, passing];
         }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     id_set::{IdSet, Identity, Uniter},
     labels::Label,
-    overlap::{Placed, overlapping, overlaps, reaching_past},
+    overlap::{List, Placed, overlapping, overlaps, reaching_past},
     stencil::Stencil,
 };
 
@@ -86,11 +86,11 @@ impl Shard {
         Shard { number: runs[0].start / SHARD_PLACES, runs: runs.into(), sets }
     }
 
-    pub(crate) fn within(&self, places: &[impl Placed]) -> Option<Shard> {
+    pub(crate) fn within(&self, places: impl List) -> Option<Shard> {
         self.reduced_to(self.runs_within(places))
     }
 
-    pub(crate) fn without(&self, places: &[impl Placed]) -> Option<Shard> {
+    pub(crate) fn without(&self, places: &[impl Placed + Copy]) -> Option<Shard> {
         self.without_its(&self.runs_within(places))
     }
 
@@ -148,13 +148,13 @@ impl Shard {
         }
     }
 
-    fn runs_within(&self, places: &[impl Placed]) -> Vec<Run> {
+    fn runs_within(&self, places: impl List) -> Vec<Run> {
         let start = self.number * SHARD_PLACES;
         let shard = start..start.saturating_add(SHARD_PLACES);
         let (places, mut candidates) = (overlapping(places, shard.clone()), &self.runs[..]);
         let filtered: Vec<Run>;
         if candidates.len().min(places.len()) * LOPSIDED_AT > candidates.len().max(places.len()) {
-            let stencil = Stencil::new(shard, places);
+            let stencil = Stencil::new(shard, places.items());
             let may_overlap = |run: &Run| stencil.may_overlap(run.places());
             filtered = candidates.iter().copied().filter(may_overlap).collect();
             candidates = &filtered;

@@ -70,7 +70,7 @@ impl Side<'_> {
                 selection.move_to(&event, offsets.start);
                 event_end = offsets.end;
             }
-            event_end < places.end || !overlapping(&selection.stretches, places).is_empty()
+            event_end < places.end || !overlapping(&selection.stretches[..], places).is_empty()
         });
     }
 
@@ -87,7 +87,7 @@ impl Side<'_> {
                     selection.move_to(&event, offsets.start);
                     (event, offsets)
                 });
-                overlaps(&[*run], &selection.stretches, |places, _, _| {
+                overlaps(&[*run], &selection.stretches[..], |places, _, _| {
                     let ids = self.ids(event, places);
                     match found.last_mut() {
                         Some((last, label)) if *last == ids => labels.absorb(label, run.label),

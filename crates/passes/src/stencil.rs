@@ -17,9 +17,9 @@ const PLACES_PER_BIT: u32 = 4;
 
 impl Stencil {
     /// Each of `items` must overlap `shard`.
-    pub(crate) fn new(shard: Range<u32>, items: &[impl Placed]) -> Stencil {
+    pub(crate) fn new(shard: Range<u32>, items: impl Iterator<Item = impl Placed>) -> Stencil {
         let mut stencil = Stencil { shard, words: [0; _] };
-        for item in items {
+        items.for_each(|item| {
             let (words, [first, last]) = stencil.locate(item.places());
             match &mut stencil.words[words] {
                 [only] => *only |= first & last,
@@ -29,7 +29,7 @@ impl Stencil {
                 }
                 [] => unreachable!("no item is empty"),
             }
-        }
+        });
         stencil
     }
 

@@ -241,16 +241,19 @@ impl<'a> Sweep<'a> {
             |port: &Port| stage.contains(&group_of(port.vertex.0)) && self.reached_of(port).1 != 0;
         let all = ports.by_place();
         if self.marks.blocks * BLOCK_COST_IN_PORTS > all.len() {
-            return all.iter().copied().filter(is_reached).collect();
+            // Unlike `collect`, this runs as one tight loop for each chunk of ports.
+            let mut reached = Vec::new();
+            all.iter().filter(is_reached).for_each(|port| reached.push(port));
+            return reached;
         }
         // In separate loops, the reads of many ports can wait for memory at once.
         let mut indexes = Vec::new();
         self.marks
             .reached_blocks(stage.clone())
             .for_each(|block| indexes.extend(ports.in_block(block)));
-        indexes.retain(|&index| is_reached(&all[index as usize]));
+        indexes.retain(|&index| is_reached(&all.get(index as usize)));
         indexes.sort_unstable();
-        indexes.into_iter().map(|index| all[index as usize]).collect()
+        indexes.into_iter().map(|index| all.get(index as usize)).collect()
     }
 
     /// The block of a port, and the bits of its reached vertices.

@@ -7,7 +7,8 @@ use super::{
 };
 use crate::{
     Adjacency, BLOCK, Reach, Reaches,
-    adjacency::{Packer, Sorter, bits, start_cursors},
+    adjacency::{Packer, Sorter, start_cursors},
+    bits::bits,
     prefetch::prefetch,
 };
 

@@ -60,7 +60,7 @@ struct Vertices {
 }
 
 /// The exits and the outputs. The "vertex" of each is a tag at first.
-type Roots = [Vec<Port>; 2];
+type Roots<'a> = [&'a mut Vec<Port>; 2];
 
 impl Graph {
     pub(crate) fn new() -> Graph {
@@ -81,7 +81,7 @@ impl Sealer {
 
     /// Leaves the graph in pieces.
     pub(crate) fn seal(&mut self, span: Span, graph: &mut Graph, events: [Events; 2]) -> Summary {
-        let mut roots = [&mut graph.changes.kept, &mut graph.outputs].map(std::mem::take);
+        let mut roots = [&mut graph.changes.kept, &mut graph.outputs];
         let log = &mut graph.unions.parents;
         self.file(log, &roots);
 
@@ -95,7 +95,7 @@ impl Sealer {
         let filed = Filed { uses: log, edges: &self.edges, buckets: &buckets };
         let [parents, children] = link(filed, &mut self.folder, &mut reach, &mut self.sorter);
         let [exits, outputs] = roots;
-        let [entries, inputs, exits, outputs] = [entries, inputs, exits, outputs]
+        let [entries, inputs, exits, outputs] = [&entries, &inputs, exits, outputs]
             .map(|ports| Ports::index(ports, reach.vertex_count(), &mut self.sorter));
         let [mut input_events, mut output_events] = events;
         input_events.entries.shrink_to_fit();
@@ -116,7 +116,7 @@ impl Sealer {
     }
 
     /// Replaces the log by the uses of tags.
-    fn file(&mut self, log: &mut Vec<Use>, roots: &Roots) {
+    fn file(&mut self, log: &mut Vec<Use>, roots: &Roots<'_>) {
         self.folder.reset(log.len());
         let mut store = Store::new(log);
         for ((ports, filed), kind) in roots.iter().zip(&mut self.roots).zip(SINKS) {
@@ -195,7 +195,7 @@ impl Sealer {
     }
 
     /// Replaces the tag of each root by its vertex.
-    fn resolve(&mut self, uses: &[Use], roots: &mut Roots, vertices: &mut Vertices) {
+    fn resolve(&mut self, uses: &[Use], roots: &mut Roots<'_>, vertices: &mut Vertices) {
         let (ranks, Vertices { reach, cuts, .. }) = (&self.folder.users, vertices);
         let count = reach.vertex_count() as u32;
         for (side, ports) in roots.iter_mut().enumerate() {

@@ -73,7 +73,7 @@ impl Maker {
 
 fn places(ports: &Ports) -> impl Iterator<Item = (u32, usize)> {
     let ports = ports.by_place().iter();
-    ports.flat_map(|port| port.places().map(|place| (place, port.vertex_at(place).0 as usize)))
+    ports.flat_map(|port| port.places().map(move |place| (place, port.vertex_at(place).0 as usize)))
 }
 
 fn edges(adjacency: &Adjacency, count: usize) -> impl Iterator<Item = (usize, usize)> {
@@ -108,7 +108,7 @@ fn check_indexes(summary: &Summary) {
         (&summary.exits, Reach::TO_EXIT),
         (&summary.outputs, Reach::TO_OUTPUT),
     ] {
-        for (index, port) in (0..).zip(ports.by_place()) {
+        for (index, port) in (0..).zip(ports.by_place().iter()) {
             let block = port.vertex.0 / BLOCK;
             assert_eq!((port.vertices().end - 1) / BLOCK, block);
             assert!(ports.in_block(block).any(|listed| listed == index));
