@@ -28,7 +28,13 @@ async fn every_promise_holds_under_load_and_faults() {
         .await
         .unwrap();
     let campaign = Campaign {
-        shape: Shape { nodes: 4, cores_per_node: 1, isolated: false },
+        shape: Shape {
+            nodes: 4,
+            cores_per_node: 1,
+            memory_per_core_mib: Shape::MEMORY_PER_CORE_MIB,
+            summary_cache_mib: Shape::SUMMARY_CACHE_MIB,
+            isolated: false,
+        },
         crowd: Crowd { clients: 3, contrail: env!("CARGO_BIN_EXE_contrail").into() },
         faults: STRIKES.len(),
         strikes: STRIKES.map(|strike| strike.parse().unwrap()).into(),

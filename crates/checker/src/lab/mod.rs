@@ -31,6 +31,12 @@ pub struct Shape {
     pub nodes: usize,
     #[arg(long, default_value_t = 2)]
     pub cores_per_node: u32,
+    /// With little, summaries spill to the disk.
+    #[arg(long, default_value_t = Shape::MEMORY_PER_CORE_MIB)]
+    pub memory_per_core_mib: u32,
+    /// Of each node. With little, summaries are evicted.
+    #[arg(long, default_value_t = Shape::SUMMARY_CACHE_MIB)]
+    pub summary_cache_mib: u32,
     /// Give each process a network namespace and a file system of its own. It needs root.
     /// Without it there are no partitions, full disks or lost writes.
     #[arg(long)]
@@ -64,6 +70,11 @@ struct Process {
     detail: String,
 }
 
+impl Shape {
+    pub const MEMORY_PER_CORE_MIB: u32 = 2048;
+    pub const SUMMARY_CACHE_MIB: u32 = 128;
+}
+
 impl Lab {
     pub(crate) fn start(contrail: &Path, folder: &Path, shape: Shape) -> Result<Lab> {
         fs::create_dir(folder).with_context(|| format!("cannot create {}", folder.display()))?;
@@ -71,12 +82,13 @@ impl Lab {
         let mut lab =
             Lab { contrail, folder, network: Network::new(shape.isolated)?, machines: Vec::new() };
         let mut text = format!(
-            "[defaults]\nfirst_port = {}\ncores = {}\nmemory = '{}GiB'\nstorage_size = '6GiB'\n\
-             summary_cache = '128MiB'\nchunk_cache = '64MiB'\nlogs = {:?}\n\
+            "[defaults]\nfirst_port = {}\ncores = {}\nmemory = '{}MiB'\nstorage_size = '6GiB'\n\
+             summary_cache = '{}MiB'\nchunk_cache = '64MiB'\nlogs = {:?}\n\
              [limits]\nqueries_kept = 1000000\n",
             lab.network.first_port,
             shape.cores_per_node,
-            shape.cores_per_node * 2,
+            shape.cores_per_node * shape.memory_per_core_mib,
+            shape.summary_cache_mib,
             lab.folder.join("logs"),
         );
         for (role, name) in contrail_launcher::host_names(shape.nodes) {
