@@ -65,17 +65,19 @@ pub(crate) enum Request {
         after: Option<u64>,
     },
     ListQueries,
-    /// `lookup` is a place among the run's own.
-    Explain {
-        recording: String,
-        run: usize,
-        lookup: usize,
-    },
-    Search {
-        recording: String,
-        run: usize,
-        lookup: usize,
-    },
+    Explain(Inquiry),
+    Search(Inquiry),
+}
+
+/// A request for an explanation, or for one page of a search.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    pub recording: String,
+    pub run: usize,
+    /// A place among the run's own.
+    pub lookup: usize,
+    /// The `next` of the page before.
+    pub start: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,7 +143,9 @@ pub(crate) struct EventPage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FoundEvent {
+    pub side: String,
     pub number: String,
+    pub instruction: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -301,7 +305,20 @@ impl Rows {
     }
 }
 
+impl Request {
+    pub(crate) fn inquiry(&self) -> Option<&Inquiry> {
+        match self {
+            Request::Explain(inquiry) | Request::Search(inquiry) => Some(inquiry),
+            _ => None,
+        }
+    }
+}
+
 impl Reply {
+    pub(crate) fn answers_an_inquiry(&self) -> bool {
+        matches!(self, Reply::Explanation(_) | Reply::Events(_))
+    }
+
     /// The code of an error, whether it came in place of a stream or at the end of one.
     pub(crate) fn code(&self) -> Option<&str> {
         match self {

@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use crate::corpus::Question;
 
 const SEARCHES_PER_SIDE: usize = 3;
-const SEARCHED_TEXT_BYTES_MAX: usize = 8;
-/// One more than a page may hold, so that a page which should have a sequel is known to.
-const MATCHES_KEPT: usize = 101;
+const RARE_TEXT_BYTES: usize = 8;
+/// So many events hold a text of this length that its search takes several pages.
+const COMMON_TEXT_BYTES: usize = 2;
+/// Enough for five pages.
+const MATCHES_KEPT: usize = 450;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -24,13 +26,25 @@ pub(crate) enum Lookup {
         /// The instructions of the two calls, if the oracle says that there is a flow.
         calls: Option<[u64; 2]>,
     },
-    Search {
-        /// As the API spells it.
-        side: String,
-        hex: String,
-        /// The numbers of the first events that contain it.
-        matches: Vec<u64>,
-    },
+    Search(Search),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Search {
+    /// As the API spells it. Without one, both sides are searched.
+    pub side: Option<String>,
+    pub hex: String,
+    /// The first events that contain the text, in the order of the run.
+    pub matches: Vec<Match>,
+    /// The instruction of the first match that was not kept.
+    pub known_until: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Match {
+    pub side: String,
+    pub number: u64,
+    pub instruction: u64,
 }
 
 /// Blocking.
@@ -44,7 +58,10 @@ pub(crate) fn draw(
         lookups.extend(flows(random, recording, question)?);
     }
     for side in [Side::Inputs, Side::Outputs].repeat(SEARCHES_PER_SIDE) {
-        lookups.push(search(random, recording, side)?);
+        lookups.push(search(random, recording, &[side], RARE_TEXT_BYTES)?);
+    }
+    for text_bytes in [RARE_TEXT_BYTES, COMMON_TEXT_BYTES] {
+        lookups.push(search(random, recording, &[Side::Inputs, Side::Outputs], text_bytes)?);
     }
     Ok(lookups)
 }
@@ -75,24 +92,54 @@ fn flows(random: &mut StdRng, recording: &Recording, question: &Question) -> Res
 }
 
 /// Takes a text from some event, and looks for it in every event, one offset after another.
-fn search(random: &mut StdRng, recording: &Recording, side: Side) -> Result<Lookup> {
-    let (name, events) = match side {
-        Side::Inputs => ("input", recording.facts().inputs),
-        Side::Outputs => ("output", recording.facts().outputs),
+fn search(
+    random: &mut StdRng,
+    recording: &Recording,
+    sides: &[Side],
+    text_bytes_max: usize,
+) -> Result<Lookup> {
+    let text = draw_text(random, recording, sides[0], text_bytes_max)?;
+    let mut matches = Vec::new();
+    for &side in sides {
+        let (mut reader, enough) = (recording.event_bytes(side), matches.len() + MATCHES_KEPT + 1);
+        for event in recording.events(side, &Selector::everything()) {
+            let event = event?;
+            if reader.of(&event)?.windows(text.len()).any(|window| window == text) {
+                let (number, instruction) = (event.number.0, event.instruction.0);
+                matches.push(Match { side: side_name(side), number, instruction });
+            }
+            if matches.len() == enough {
+                break;
+            }
+        }
+    }
+    matches.sort_by_key(|each| each.instruction);
+    let known_until = matches.get(MATCHES_KEPT).map(|each| each.instruction);
+    matches.truncate(MATCHES_KEPT);
+    let side = (sides.len() == 1).then(|| side_name(sides[0]));
+    Ok(Lookup::Search(Search { side, hex: hex::encode(text), matches, known_until }))
+}
+
+fn draw_text(
+    random: &mut StdRng,
+    recording: &Recording,
+    side: Side,
+    bytes_max: usize,
+) -> Result<Vec<u8>> {
+    let events = match side {
+        Side::Inputs => recording.facts().inputs,
+        Side::Outputs => recording.facts().outputs,
     };
     let mut reader = recording.event_bytes(side);
     let event = recording.event(side, EventNumber(random.random_range(0..events)))?;
     let bytes = reader.of(&event.context("the run has no such event")?)?;
     let start = random.random_range(0..bytes.len());
-    let text = bytes[start..bytes.len().min(start + SEARCHED_TEXT_BYTES_MAX)].to_vec();
-    let mut matches = Vec::new();
-    for event in recording.events(side, &Selector::everything()) {
-        let event = event?;
-        if matches.len() < MATCHES_KEPT
-            && reader.of(&event)?.windows(text.len()).any(|window| window == text)
-        {
-            matches.push(event.number.0);
-        }
+    Ok(bytes[start..bytes.len().min(start + bytes_max)].to_vec())
+}
+
+fn side_name(side: Side) -> String {
+    match side {
+        Side::Inputs => "input".into(),
+        Side::Outputs => "output".into(),
     }
-    Ok(Lookup::Search { side: name.into(), hex: hex::encode(text), matches })
 }

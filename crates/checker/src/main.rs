@@ -50,11 +50,12 @@ enum Command {
     },
     /// Read back once more all that a trial's history shows as acknowledged.
     Audit(Subject),
-    /// Offer a running cluster the load that it can take, and three times that.
+    /// Offer a running cluster the load that it can take, three times that, and two bursts.
     Overload {
         #[command(flatten)]
         subject: Subject,
-        /// How many queries each of five phases gets accepted. Each needs a recording of its own.
+        /// How many queries each of five phases gets accepted, and each burst offers. Each needs a
+        /// recording of its own.
         #[arg(long, default_value_t = 40)]
         queries: usize,
     },

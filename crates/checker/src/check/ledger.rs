@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::corpus::Corpus;
 use crate::fault_log::Fault;
-use crate::history::{Exchange, Mark, Reply, Request, Seconds, State, Status, Submission};
+use crate::history::{Exchange, Inquiry, Mark, Reply, Request, Seconds, State, Status, Submission};
 
 #[derive(Debug)]
 pub(super) struct Ledger<'a> {
@@ -122,8 +122,8 @@ fn recording_of(request: &Request) -> Option<&str> {
         Request::Save { recording, .. }
         | Request::Fetch { recording, .. }
         | Request::Delete { recording }
-        | Request::Explain { recording, .. }
-        | Request::Search { recording, .. }
+        | Request::Explain(Inquiry { recording, .. })
+        | Request::Search(Inquiry { recording, .. })
         | Request::Submit(Submission { recording, .. }) => Some(recording),
         _ => None,
     }

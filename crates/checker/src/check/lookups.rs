@@ -1,33 +1,51 @@
 //! The promises about explanations and searches.
 
+use std::collections::BTreeMap;
+
 use super::ledger::Ledger;
-use super::queries::blame;
+use super::queries::{blame, require};
 use super::{Promise, Verdict};
-use crate::history::{EventPage, Explanation, Reply, Request};
-use crate::lookups::Lookup;
+use crate::history::{EventPage, Exchange, Explanation, FoundEvent, Inquiry, Reply};
+use crate::lookups::{Lookup, Match, Search};
 
 const STEPS_MAX: usize = 200;
+const EVENTS_PER_PAGE_MAX: usize = 100;
 
 pub(super) fn check(ledger: &Ledger<'_>, verdict: &mut Verdict) {
+    let mut attempts: BTreeMap<&Inquiry, Vec<&Exchange>> = BTreeMap::new();
     for exchange in ledger.history {
-        let (Request::Explain { run, lookup, .. } | Request::Search { run, lookup, .. }) =
-            exchange.request
-        else {
-            continue;
-        };
-        let lookup = &ledger.corpus.runs[run].lookups[lookup];
-        let (promise, outcome) = match (lookup, &exchange.reply) {
+        let Some(inquiry) = exchange.request.inquiry() else { continue };
+        attempts.entry(inquiry).or_default().push(exchange);
+        let lookup = &ledger.corpus.runs[inquiry.run].lookups[inquiry.lookup];
+        let (promise, subject, outcome) = match (lookup, &exchange.reply) {
             (Lookup::Explain { calls, .. }, Reply::Explanation(explanation)) => {
-                (Promise::TrueExplanation, explains(explanation, *calls))
+                (Promise::TrueExplanation, format!("{lookup:?}"), explains(explanation, *calls))
             }
-            (Lookup::Search { matches, .. }, Reply::Events(page)) => {
-                (Promise::ExactSearch, finds(page, matches))
+            (Lookup::Search(search), Reply::Events(page)) => {
+                let outcome = finds(page, search, inquiry.start.unwrap_or(0));
+                (Promise::ExactSearch, format!("the search for {}", search.hex), outcome)
             }
             _ => continue,
         };
-        let outcome = outcome.map_err(|problem| blame(problem, exchange));
-        verdict.judge(promise, &format!("{lookup:?}"), outcome);
+        verdict.judge(promise, &subject, outcome.map_err(|problem| blame(problem, exchange)));
     }
+    for (inquiry, attempts) in attempts {
+        verdict.judge(Promise::LookupEnds, &format!("{inquiry:?}"), ends(&attempts));
+    }
+}
+
+/// Its client asks until it has an answer, and gives up only long after the last fault. Whether
+/// the recording had a right to be unknown is judged with the recordings.
+fn ends(attempts: &[&Exchange]) -> Result<(), String> {
+    for attempt in attempts {
+        let is_vague = matches!(&attempt.reply, Reply::Refused(refusal)
+            if refusal.code == "busy" && refusal.retry_after_seconds.is_none());
+        require(!is_vague, "it has no Retry-After", attempt)?;
+    }
+    let last = attempts.last().expect("an inquiry is known by some attempt");
+    let is_settled =
+        last.reply.answers_an_inquiry() || last.reply.code() == Some("unknown_recording");
+    require(is_settled, "it was never answered; the last reply was", last)
 }
 
 /// Any path will do, so this checks only its two ends and that it is unbroken.
@@ -56,12 +74,30 @@ fn explains(explanation: &Explanation, calls: Option<[u64; 2]>) -> Result<(), &'
     }
 }
 
-fn finds(page: &EventPage, matches: &[u64]) -> Result<(), &'static str> {
-    let found: Option<Vec<u64>> =
-        page.events.iter().map(|event| event.number.parse().ok()).collect();
-    match found {
-        Some(found) if found == matches => Ok(()),
-        Some(found) if matches.starts_with(&found) && page.next.is_some() => Ok(()),
-        _ => Err("these are not the first events that contain the text"),
+/// A page must hold just the matches from its `start` up to its `next`. That leaves no room for a
+/// gap or a repeat between pages, whichever nodes made them.
+fn finds(page: &EventPage, search: &Search, start: u64) -> Result<(), &'static str> {
+    let parse = |event: &FoundEvent| {
+        let (number, instruction) = (event.number.parse().ok()?, event.instruction.parse().ok()?);
+        Some(Match { side: event.side.clone(), number, instruction })
+    };
+    let found: Option<Vec<_>> = page.events.iter().map(parse).collect();
+    let found = found.ok_or("an event's numbers cannot be read")?;
+    let next = page.next.as_ref().map_or(Ok(u64::MAX), |next| next.parse());
+    let next = next.ok().filter(|&next| next > start).ok_or("its `next` leads no further")?;
+    let known_until = search.known_until.unwrap_or(u64::MAX);
+    let due = search.matches.iter().filter(|each| (start..next).contains(&each.instruction));
+    let (known, unknown) =
+        found.split_at(found.iter().take_while(|each| each.instruction < known_until).count());
+    if !due.eq(known) {
+        Err("these are not the events that contain the text")
+    } else if unknown.first().map(|each| each.instruction)
+        != (next > known_until).then_some(known_until)
+    {
+        Err("it misses a later event, or runs past its `next`")
+    } else if found.len() > EVENTS_PER_PAGE_MAX {
+        Err("it has too many events")
+    } else {
+        Ok(())
     }
 }

@@ -17,7 +17,7 @@ use anyhow::Result;
 
 use crate::corpus::{ANSWER_BYTES_MAX, Corpus};
 use crate::fault_log;
-use crate::history::{self, Exchange, Reply, Request, Seconds, State};
+use crate::history::{self, Exchange, Inquiry, Reply, Request, Seconds, State};
 use crate::load::KNOCKER;
 use costs::Costs;
 use ledger::Ledger;
@@ -40,8 +40,10 @@ pub enum Promise {
     DeletedStaysDeleted,
     TrueExplanation,
     ExactSearch,
+    LookupEnds,
     HonestErrors,
     OverloadIsRefused,
+    BurstIsRefused,
     ServiceResumes,
 }
 
@@ -100,6 +102,9 @@ impl Report {
                 (Request::Results { after: Some(_), .. }, Reply::Rows(_)) => {
                     count("streams resumed by cursor", 1)
                 }
+                (Request::Search(Inquiry { start: Some(_), .. }), Reply::Events(_)) => {
+                    count("searches continued by cursor", 1)
+                }
                 (Request::Save { .. }, Reply::Saved { .. }) => count("recordings acknowledged", 1),
                 (_, reply) if reply.code() == Some("busy") => count("refusals as busy", 1),
                 _ => {}
@@ -139,7 +144,7 @@ fn is_honest(exchange: &Exchange) -> bool {
         Request::Status { .. } | Request::Cancel { .. } => &["unknown_query"],
         Request::Submit(_) => &["busy", "unknown_recording", "bad_input"],
         Request::Fetch { .. } => &["unknown_recording", "unknown_chunk", "bad_recording"],
-        Request::Explain { .. } | Request::Search { .. } => &["busy", "unknown_recording"],
+        Request::Explain(_) | Request::Search(_) => &["busy", "unknown_recording"],
         Request::Delete { .. } => &["unknown_recording", "recording_in_use"],
         _ => &[],
     };

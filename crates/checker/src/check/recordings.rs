@@ -33,7 +33,9 @@ pub(super) fn check(ledger: &Ledger<'_>, verdict: &mut Verdict) {
         if let Some(deleted) = deleted {
             let mut later = exchanges.iter().filter(|exchange| exchange.began > deleted.ended);
             let outcome = later.try_for_each(|exchange| {
-                require(!matches!(exchange.reply, Reply::Object { .. }), "it came back", exchange)
+                let reply = &exchange.reply;
+                let was_read = matches!(reply, Reply::Object { .. }) || reply.answers_an_inquiry();
+                require(!was_read, "it came back", exchange)
             });
             judge(Promise::DeletedStaysDeleted, outcome);
         }

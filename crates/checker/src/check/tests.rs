@@ -6,9 +6,12 @@ use super::Promise::*;
 use super::*;
 use crate::corpus::{Question, Run};
 use crate::fault_log::{Fault, NO_QUORUM, SEVERAL, TOO_FEW_STORAGE};
-use crate::history::{AUDITOR, Digest, Ending, Mark, Progress, Refusal, Rows, Status, Submission};
-use crate::load::overload::{FULL_LOAD, TRIPLE_LOAD};
-use crate::lookups::Lookup;
+use crate::history::{
+    AUDITOR, Digest, Ending, EventPage, FoundEvent, Mark, Progress, Refusal, Rows, Status,
+    Submission,
+};
+use crate::load::overload::{BURST, FULL_LOAD, TRIPLE_LOAD};
+use crate::lookups::{Lookup, Match, Search};
 
 const ANSWER: &str = "3\t1-2\n5\t7\n9\t1,4\n";
 /// Places in the sound history, which are also the times at which the exchanges begin.
@@ -21,6 +24,10 @@ const BUSY: usize = 5;
 const AUDIT_STATUS: usize = 6;
 const AUDIT_ROWS: usize = 7;
 const AUDIT_CHUNK: usize = 9;
+/// Places among the lookups. Both searches match events 2 and 4, and the long one also 6 and more.
+const WHOLE_SEARCH: usize = 2;
+const LONG_SEARCH: usize = 3;
+const INSTRUCTIONS_PER_EVENT: u64 = 10;
 
 #[derive(Debug)]
 struct Trial {
@@ -85,8 +92,11 @@ impl Trial {
         let questions = vec![Question { query: Default::default(), answer: ANSWER.into() }];
         let flow =
             |calls| Lookup::Explain { input: 1, output: 3, policy: Default::default(), calls };
-        let search = Lookup::Search { side: "input".into(), hex: "00".into(), matches: vec![2, 4] };
-        let lookups = vec![flow(Some([10, 30])), flow(None), search];
+        let search = |known_until| {
+            let matches = vec![input_event(2), input_event(4)];
+            Lookup::Search(Search { side: None, hex: "00".into(), matches, known_until })
+        };
+        let lookups = vec![flow(Some([10, 30])), flow(None), search(None), search(Some(60))];
         let corpus = Corpus { runs: vec![Run { questions, lookups, ..Run::default() }] };
         let mut report = Report::default();
         report.add(&Ledger::new(&corpus, &self.history, &self.faults));
@@ -114,6 +124,24 @@ fn results(query: &str, after: Option<u64>) -> Request {
 
 fn fetch(hash: &str) -> Request {
     Request::Fetch { recording: "r".into(), hash: hash.into() }
+}
+
+fn inquiry(lookup: usize, start: Option<u64>) -> Inquiry {
+    Inquiry { recording: "r".into(), run: 0, lookup, start }
+}
+
+fn input_event(number: u64) -> Match {
+    Match { side: "input".into(), number, instruction: number * INSTRUCTIONS_PER_EVENT }
+}
+
+fn page(numbers: &[u64], next: Option<u64>) -> Reply {
+    let found = |Match { side, number, instruction }| FoundEvent {
+        side,
+        number: number.to_string(),
+        instruction: instruction.to_string(),
+    };
+    let events = numbers.iter().copied().map(input_event).map(found).collect();
+    Reply::Events(EventPage { events, next: next.map(|next| next.to_string()) })
 }
 
 fn status(id: &str, state: State) -> Status {
@@ -224,7 +252,7 @@ fn an_explanation_that_denies_invents_or_breaks_a_path_is_found() {
         });
         let body = json!({"flows": flows, "steps": Vec::from_iter(steps)});
         let reply = Reply::Explanation(serde_json::from_value(body).unwrap());
-        Trial::sound().then(Request::Explain { recording: "r".into(), run: 0, lookup }, reply)
+        Trial::sound().then(Request::Explain(inquiry(lookup, None)), reply)
     };
     let path @ [input, load, output] =
         [("input", 10, 0, 1), ("load", 20, 1, 2), ("output", 30, 2, 0)];
@@ -242,31 +270,66 @@ fn an_explanation_that_denies_invents_or_breaks_a_path_is_found() {
 }
 
 #[test]
-fn a_search_that_misses_or_invents_an_event_is_found() {
-    let searched = |numbers: &[&str], next: Option<&str>| {
-        let events = Vec::from_iter(numbers.iter().map(|number| json!({"number": number})));
-        let page = serde_json::from_value(json!({"events": events, "next": next})).unwrap();
-        let request = Request::Search { recording: "r".into(), run: 0, lookup: 2 };
-        Trial::sound().then(request, Reply::Events(page))
+fn a_page_of_a_search_that_misses_repeats_or_invents_an_event_is_found() {
+    let searched = |lookup, start, numbers: &[u64], next: Option<u64>| {
+        Trial::sound().then(Request::Search(inquiry(lookup, start)), page(numbers, next))
     };
-    searched(&["2", "4"], None).breaks(&[]);
-    searched(&["2"], Some("9")).breaks(&[]);
-    for trial in
-        [searched(&["2"], None), searched(&["4"], Some("9")), searched(&["2", "3", "4"], None)]
-    {
+    for trial in [
+        searched(WHOLE_SEARCH, None, &[2, 4], None),
+        searched(WHOLE_SEARCH, None, &[2], Some(40)),
+        searched(WHOLE_SEARCH, Some(21), &[], Some(40)),
+        searched(WHOLE_SEARCH, Some(40), &[4], None),
+        searched(LONG_SEARCH, Some(40), &[4], Some(60)),
+        searched(LONG_SEARCH, Some(40), &[4, 6, 7], Some(80)),
+    ] {
+        trial.breaks(&[]);
+    }
+    for trial in [
+        searched(WHOLE_SEARCH, None, &[2], None),
+        searched(WHOLE_SEARCH, None, &[4], Some(90)),
+        searched(WHOLE_SEARCH, None, &[2, 3, 4], None),
+        searched(WHOLE_SEARCH, None, &[2], Some(41)),
+        searched(WHOLE_SEARCH, None, &[2, 4], Some(40)),
+        searched(WHOLE_SEARCH, Some(40), &[2, 4], None),
+        searched(WHOLE_SEARCH, Some(30), &[], Some(30)),
+        searched(LONG_SEARCH, Some(40), &[4], None),
+        searched(LONG_SEARCH, Some(40), &[4, 6], Some(60)),
+        searched(LONG_SEARCH, Some(60), &Vec::from_iter(6..107), None),
+    ] {
         trial.breaks(&[ExactSearch]);
     }
 }
 
 #[test]
+fn a_lookup_that_is_never_answered_or_wrongly_refused_is_found() {
+    let search = || Request::Search(inquiry(WHOLE_SEARCH, None));
+    let answer = || page(&[2, 4], None);
+    for reply in [Reply::Lost("silence".into()), refused("unavailable"), refused("busy")] {
+        Trial::sound().then(search(), reply.clone()).then(search(), answer()).breaks(&[]);
+        Trial::sound().then(search(), answer()).then(search(), reply.clone()).breaks(&[LookupEnds]);
+        Trial::sound().then(Request::Explain(inquiry(0, None)), reply).breaks(&[LookupEnds]);
+    }
+    let vague = Reply::Refused(Refusal { retry_after_seconds: None, ..refusal("busy") });
+    Trial::sound().then(search(), vague).then(search(), answer()).breaks(&[LookupEnds]);
+    Trial::sound().then(search(), refused("over_budget")).breaks(&[LookupEnds, HonestErrors]);
+    Trial::sound().then(search(), refused("unknown_recording")).breaks(&[RecordingSaved]);
+    let deleted = || Trial::sound().then(Request::Delete { recording: "r".into() }, Reply::Done);
+    deleted().then(search(), refused("unknown_recording")).breaks(&[]);
+    deleted().then(search(), answer()).breaks(&[DeletedStaysDeleted]);
+}
+
+#[test]
 fn overload_must_be_refused_and_must_not_slow_the_accepted() {
-    for (wait, is_refused, broken) in [
-        (11.0, true, &[][..]),
-        (13.0, true, &[OverloadIsRefused]),
-        (10.0, false, &[OverloadIsRefused]),
+    for (lasting_wait, burst_wait, is_refused, broken) in [
+        (11.0, 11.0, true, &[][..]),
+        (13.0, 11.0, true, &[OverloadIsRefused]),
+        (10.0, 11.0, false, &[OverloadIsRefused]),
+        (11.0, 13.0, true, &[BurstIsRefused]),
     ] {
         let mut trial = Trial::sound();
-        for (client, mark, wait) in [(FULL_LOAD, 3, 10.0), (TRIPLE_LOAD, 4, wait)] {
+        for (client, mark, wait) in
+            [(FULL_LOAD, 3, 10.0), (TRIPLE_LOAD, 4, lasting_wait), (BURST, 5, burst_wait)]
+        {
             trial.push(client, submit(mark), Reply::Query(status(client, State::Running)));
             let submitted = trial.history.last().unwrap().began;
             trial.push(client, results(client, None), rows(ANSWER, end()));

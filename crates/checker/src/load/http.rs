@@ -224,8 +224,8 @@ fn interpret(request: &Request, body: &[u8]) -> Reply {
                 .collect::<Option<_>>()
                 .map(Reply::Queries)
         }),
-        Request::Explain { .. } => serde_json::from_slice(body).ok().map(Reply::Explanation),
-        Request::Search { .. } => serde_json::from_slice(body).ok().map(Reply::Events),
+        Request::Explain(_) => serde_json::from_slice(body).ok().map(Reply::Explanation),
+        Request::Search(_) => serde_json::from_slice(body).ok().map(Reply::Events),
         _ => Some(Reply::Done),
     };
     reply.unwrap_or_else(|| Reply::Garbled(String::from_utf8_lossy(body).into()))

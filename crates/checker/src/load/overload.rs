@@ -1,12 +1,12 @@
 //! Offers the same cold query at the rate that the cluster can take, and then at three times that.
+//! Last come bursts, in which many reach an idle cluster at the same moment.
 
-use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tokio::time::{sleep, timeout};
 
 use super::http::Client;
@@ -18,6 +18,7 @@ use crate::history::{Mark, Reply, Submission};
 const SATURATION: &str = "saturation";
 pub(crate) const FULL_LOAD: &str = "full-load";
 pub(crate) const TRIPLE_LOAD: &str = "triple-load";
+pub(crate) const BURST: &str = "burst";
 /// Enough that no user's share is what limits the load.
 const USERS: usize = 16;
 /// To find the cluster's capacity, a query is offered this often.
@@ -30,16 +31,16 @@ struct Bench<'a> {
     scene: &'a Scene,
     users: Vec<Client>,
     /// Recordings that no accepted query has touched.
-    cold: Mutex<VecDeque<Saved>>,
+    cold: Mutex<Vec<Saved>>,
 }
 
-/// Each of five phases lasts until `queries` have been accepted.
+/// Each of five phases lasts until `queries` have been accepted, and each burst offers as many.
 pub async fn overload(folder: &Path, client_file: &Path, queries: usize) -> Result<()> {
     let scene = &Scene::new(Corpus::read(folder)?);
     let administrator = &Client::administrator("administrator", client_file, folder)?;
     let users = (0..USERS).map(|index| administrator.new_user(format!("overloader-{index}")));
     let users = timeout(SETTLE_LIMIT, futures::future::try_join_all(users)).await??;
-    let uploads = stream::iter(0..queries * (1 + 2 * ROUNDS)).map(async |_| {
+    let uploads = stream::iter(0..queries * (1 + 3 * ROUNDS)).map(async |_| {
         let saved = timeout(SETTLE_LIMIT, uploader::upload(administrator, scene, 0)).await??;
         saved.context("an upload was refused")
     });
@@ -51,6 +52,10 @@ pub async fn overload(folder: &Path, client_file: &Path, queries: usize) -> Resu
     for _ in 0..ROUNDS {
         bench.phase(FULL_LOAD, queries, gap).await?;
         bench.phase(TRIPLE_LOAD, queries, gap / 3).await?;
+    }
+    for _ in 0..ROUNDS {
+        let offers = (0..queries).map(|_| bench.offer(BURST, &bench.cold));
+        timeout(SETTLE_LIMIT, join_all(offers)).await.context("a burst is not answered")?;
     }
     super::audit(folder, client_file).await
 }
