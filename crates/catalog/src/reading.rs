@@ -1,25 +1,43 @@
 //! Reading saved recordings: for a client from the store itself, and for a worker through caches.
 
 use std::fmt;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use contrail_recording::{ChunkHash, Recording, RecordingId};
+use contrail_recording::{ChunkHash, InBulk, Recording, RecordingId};
 use contrail_store::{CacheError, ChunkCache, WholeObjects};
+use object_store::Extensions;
 use object_store::path::Path;
+use tokio::sync::Semaphore;
 
 use crate::{Catalog, Error, UploadId};
 
 /// An open recording holds its manifest, which is about a megabyte at 100 GB.
 const OPEN_RECORDINGS_MAX: u64 = 64;
+/// How many fetches a node has under way for each core: for restores, and for all else. Sixteen at
+/// once filled the link of a machine of eight cores. More would only wait in the store, where a
+/// queue looks like a fault and nothing urgent can pass it.
+const BULK_FETCHES_PER_CORE: usize = 3;
+const OTHER_FETCHES_PER_CORE: usize = 2;
+/// A small node has as long a round trip to fill.
+const LEAST_CORES_COUNTED: usize = 4;
 
 /// A worker's recordings. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Shelf {
     catalog: Catalog,
     chunks: ChunkCache,
+    turns: Arc<Turns>,
     open: moka::future::Cache<RecordingId, Recording>,
+}
+
+/// Fetches wait here in two lines, so that the one chunk which a running replay or a warm query
+/// needs is not behind the hundreds of a cold start.
+#[derive(Debug)]
+struct Turns {
+    bulk: Semaphore,
+    others: Semaphore,
 }
 
 /// One recording's objects, wherever they are now.
@@ -28,6 +46,7 @@ struct Cached {
     id: RecordingId,
     catalog: Catalog,
     chunks: ChunkCache,
+    turns: Arc<Turns>,
     /// Where they were last found. It changes if the recording is deleted and uploaded again.
     folder: Mutex<Option<UploadId>>,
 }
@@ -73,8 +92,16 @@ impl Catalog {
 }
 
 impl Shelf {
-    pub fn new(catalog: Catalog, chunks: ChunkCache) -> Shelf {
-        Shelf { catalog, chunks, open: moka::future::Cache::new(OPEN_RECORDINGS_MAX) }
+    pub fn new(catalog: Catalog, chunks: ChunkCache, cores: u32) -> Shelf {
+        let line = |per_core| Semaphore::new(per_core * LEAST_CORES_COUNTED.max(cores as usize));
+        let turns =
+            Turns { bulk: line(BULK_FETCHES_PER_CORE), others: line(OTHER_FETCHES_PER_CORE) };
+        Shelf {
+            catalog,
+            chunks,
+            turns: turns.into(),
+            open: moka::future::Cache::new(OPEN_RECORDINGS_MAX),
+        }
     }
 
     /// A recording that is cached may open even after its deletion: it is [`exists`](crate::exists)
@@ -83,8 +110,8 @@ impl Shelf {
         if let Some(recording) = self.open.get(&id).await {
             return Ok(recording);
         }
-        let (catalog, chunks) = (self.catalog.clone(), self.chunks.clone());
-        let objects = Cached { id, catalog, chunks, folder: Mutex::new(None) };
+        let Shelf { catalog, chunks, turns, .. } = self.clone();
+        let objects = Cached { id, catalog, chunks, turns, folder: Mutex::new(None) };
         let recording = Recording::open(objects.into_store()).await?;
         if recording.id() != id {
             let (place, problem) = ("the manifest".into(), "is that of another recording".into());
@@ -106,10 +133,12 @@ impl Shelf {
 
 #[async_trait]
 impl WholeObjects for Cached {
-    async fn read(&self, path: &Path) -> object_store::Result<Bytes> {
+    async fn read(&self, path: &Path, hints: &Extensions) -> object_store::Result<Bytes> {
         let hash = path.filename().and_then(|name| name.parse::<ChunkHash>().ok());
         let hash = hash.unwrap_or(ChunkHash(self.id.0));
+        let line = hints.get().map_or(&self.turns.others, |InBulk| &self.turns.bulk);
         let fetch = async {
+            let _turn = line.acquire().await.expect("the lines are never closed");
             let guess = self.folder.lock().ok().and_then(|folder| *folder);
             let (found_in, bytes) = self.catalog.find(self.id, guess, hash).await?;
             if let Ok(mut folder) = self.folder.lock() {

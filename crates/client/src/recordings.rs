@@ -132,7 +132,7 @@ impl Remote {
 /// The routes name a recording's objects by the same paths as its folder does.
 #[async_trait]
 impl WholeObjects for Remote {
-    async fn read(&self, path: &Path) -> object_store::Result<Bytes> {
+    async fn read(&self, path: &Path, _: &object_store::Extensions) -> object_store::Result<Bytes> {
         let not_found = |source| object_store::Error::NotFound { path: path.to_string(), source };
         let id = self.recording.get().ok_or_else(|| not_found("it is not saved yet".into()))?;
         let route = format!("/v1/recordings/{id}/{path}");

@@ -36,6 +36,7 @@ impl Storage {
         );
         let abandoned_after = Duration::from_secs(settings.limits.abandoned_upload_seconds);
         tokio::spawn(leave.run_until_cancelled_owned(catalog.clone().keep_clean(abandoned_after)));
-        Ok(Storage { gateways, shelf: Shelf::new(catalog.clone(), chunks), catalog })
+        let shelf = Shelf::new(catalog.clone(), chunks, settings.cores);
+        Ok(Storage { gateways, shelf, catalog })
     }
 }

@@ -40,5 +40,5 @@ pub use recorder::{Cadence, Options, Progress, record, record_in_memory};
 pub use recording::Recording;
 pub use replay::Replay;
 pub use search::Search;
-pub use storage::{create_folder, existing_folder};
+pub use storage::{InBulk, create_folder, existing_folder};
 pub use traffic::{Message, Messages, Traffic, TrafficError, TrafficReader, TrafficWriter};

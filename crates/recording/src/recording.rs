@@ -51,8 +51,8 @@ impl Recording {
     fn load(storage: Storage, stored_manifest: &[u8]) -> Result<Recording, Error> {
         let manifest = Manifest::parse(stored_manifest)?;
         let stream = &manifest.contents.program;
-        let (meeting, all) = (Meeting::default(), 0..stream.len());
-        let mut reader = StreamReader::eager(&storage, &meeting, stream, "the program", all);
+        let mut reader = StreamReader::new(&storage, stream, "the program");
+        reader.seek(0..stream.len());
         let elf = reader.read(stream.len() as usize)?.to_vec();
         let program = Program::load(&elf)
             .map_err(|error| Error::damaged("the program", format!("cannot be loaded: {error}")))?;

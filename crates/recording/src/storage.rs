@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, local::LocalFileSystem};
 use tokio::{
     runtime::{Builder, Handle, Runtime, RuntimeFlavor},
     task::JoinHandle,
@@ -26,6 +26,11 @@ static SPARE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.worker_threads(2).thread_name("recording-store").enable_all();
     builder.build().expect("the host can start two threads")
 });
+
+/// Among a request's extensions if it is one of the many that a restore makes at once. A store that
+/// has to queue requests should let the others pass these.
+#[derive(Clone, Copy, Debug)]
+pub struct InBulk;
 
 /// A store rooted at one recording, and the runtime that drives its requests.
 #[derive(Clone, Debug)]
@@ -106,14 +111,26 @@ impl Storage {
 
     pub(crate) fn fetch_manifest(&self) -> Task<Option<Bytes>> {
         let store = self.store.clone();
-        self.spawn(async move { get(&*store, MANIFEST_NAME, MAX_MANIFEST_BYTES).await })
+        self.spawn(async move {
+            get(&*store, MANIFEST_NAME, MAX_MANIFEST_BYTES, GetOptions::default()).await
+        })
     }
 
     /// The hash is left for [`Chunk::unpack`] to check, on the thread that wants the bytes.
     pub(crate) fn fetch(&self, chunk: Chunk) -> Task<Bytes> {
+        self.fetch_with(chunk, GetOptions::default())
+    }
+
+    pub(crate) fn fetch_in_bulk(&self, chunk: Chunk) -> Task<Bytes> {
+        let mut options = GetOptions::default();
+        options.extensions.insert(InBulk);
+        self.fetch_with(chunk, options)
+    }
+
+    fn fetch_with(&self, chunk: Chunk, options: GetOptions) -> Task<Bytes> {
         let store = self.store.clone();
         self.spawn(async move {
-            let Some(stored) = get(&*store, &chunk.name(), chunk.size).await? else {
+            let Some(stored) = get(&*store, &chunk.name(), chunk.size, options).await? else {
                 return Err(Error::damaged(chunk.name(), "is missing"));
             };
             if stored.len() as u64 != chunk.size {
@@ -126,9 +143,14 @@ impl Storage {
 }
 
 /// `None` if there is no such object.
-async fn get(store: &dyn ObjectStore, name: &str, limit: u64) -> Result<Option<Bytes>, Error> {
+async fn get(
+    store: &dyn ObjectStore,
+    name: &str,
+    limit: u64,
+    options: GetOptions,
+) -> Result<Option<Bytes>, Error> {
     let failed = |error| Error::store(format!("read {name}"), error);
-    let object = match store.get(&name.into()).await {
+    let object = match store.get_opts(&name.into(), options).await {
         Err(object_store::Error::NotFound { .. }) => return Ok(None),
         other => other.map_err(failed)?,
     };

@@ -58,7 +58,7 @@ impl Unpacker {
 
         let mut later = pieces.into_iter();
         let first = later.by_ref().take(storage.requests_at_once);
-        let fetching = first.map(|piece| (piece, storage.fetch(piece.chunk))).collect();
+        let fetching = first.map(|piece| (piece, storage.fetch_in_bulk(piece.chunk))).collect();
         let storage = storage.clone();
         let mut unpacker =
             Unpacker { storage, common, unpacking: VecDeque::new(), fetching, later };
@@ -71,7 +71,7 @@ impl Unpacker {
         self.unpack_next();
         let (unpacking, _request) = self.unpacking.pop_front()?;
         let unpacked = block_on(unpacking);
-        let request = |piece: Piece| (piece, self.storage.fetch(piece.chunk));
+        let request = |piece: Piece| (piece, self.storage.fetch_in_bulk(piece.chunk));
         self.fetching.extend(self.later.next().map(request));
         Some(unpacked)
     }

@@ -5,6 +5,10 @@
 //! an attempt: when all have been silent for a while we start one more elsewhere, and the first
 //! answer counts. A gateway that fails or is overtaken goes to the back of the line, so that only
 //! the requests under way at the time pay for its silence.
+//!
+//! All gateways read an object from the same storage daemon, so when the store is saturated a second
+//! attempt only lengthens the queue that the first is in. Hence only one request at a time goes ahead
+//! as a *scout*. The others follow if it overtakes their gateway, and otherwise stay.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -13,6 +17,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use object_store::{Error, ObjectStore, Result};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 /// A request fails after this long without an answer. Ceph took up to 14 s to get over a frozen
@@ -37,9 +42,20 @@ pub(crate) struct Failover {
     pub(crate) reads: Patience,
     pub(crate) writes: Patience,
     failovers: AtomicU64,
-    /// When the first request began that no gateway has answered, or any since.
-    unanswered_since: Mutex<Option<Instant>>,
+    new_suspect: Notify,
+    silence: Arc<Mutex<Silence>>,
 }
+
+#[derive(Debug, Default)]
+struct Silence {
+    requests: usize,
+    /// The last sign of life from any gateway, or the start of the first request after it. Only an
+    /// answer ends a silence: giving a request up does not.
+    since: Option<Instant>,
+}
+
+/// Counts a request for as long as it waits.
+struct Waiting<'a>(&'a Mutex<Silence>);
 
 #[derive(Debug)]
 struct Gateway {
@@ -47,6 +63,7 @@ struct Gateway {
     store: Arc<dyn ObjectStore>,
     suspect_until: Mutex<Option<Instant>>,
     last_answer: Mutex<Option<Instant>>,
+    last_scout: Mutex<Option<Instant>>,
 }
 
 /// How long one kind of request may be silent before another gateway is asked too.
@@ -58,8 +75,11 @@ pub(crate) struct Patience {
 }
 
 /// An attempt reports here whenever part of its answer arrives.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Pulse(Arc<Mutex<Option<Beats>>>);
+#[derive(Clone, Debug)]
+pub(crate) struct Pulse {
+    beats: Arc<Mutex<Option<Beats>>>,
+    silence: Arc<Mutex<Silence>>,
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Beats {
@@ -80,6 +100,7 @@ impl Failover {
             store,
             suspect_until: Mutex::new(None),
             last_answer: Mutex::new(None),
+            last_scout: Mutex::new(None),
         };
         Failover {
             gateways: gateways.into_iter().map(gateway).collect(),
@@ -87,7 +108,8 @@ impl Failover {
             // A write shows no progress, and waits for several disks.
             writes: Patience::at_least(Duration::from_millis(750)),
             failovers: AtomicU64::new(0),
-            unanswered_since: Mutex::new(None),
+            new_suspect: Notify::new(),
+            silence: Arc::default(),
         }
     }
 
@@ -95,9 +117,13 @@ impl Failover {
         self.failovers.load(Ordering::Relaxed)
     }
 
-    /// For how long requests have been made, and none answered.
+    pub(crate) fn trusts_any(&self) -> bool {
+        self.gateways.iter().any(|gateway| lock(&gateway.suspect_until).is_none())
+    }
+
+    /// For how long requests have been made, and no part of an answer has come.
     pub(crate) fn silence(&self) -> Duration {
-        lock(&self.unanswered_since).map_or(Duration::ZERO, |since| since.elapsed())
+        lock(&self.silence).since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// `request` may run several times at once, and must be harmless to repeat.
@@ -107,12 +133,13 @@ impl Failover {
         request: impl Fn(Arc<dyn ObjectStore>, Pulse) -> F,
     ) -> Result<T> {
         let start = Instant::now();
-        lock(&self.unanswered_since).get_or_insert(start);
+        let waiting = Waiting::begin(&self.silence, start);
         let line = self.line(start);
         let mut attempts: Vec<Attempt> = line.iter().map(|_| Attempt::DueAt(start)).collect();
         let mut running = FuturesUnordered::new();
-        let mut problem = None;
+        let (mut problem, mut is_scout) = (None, false);
         loop {
+            let new_suspect = self.new_suspect.notified();
             let now = Instant::now();
             let deadline = attempts.iter().filter_map(Attempt::heard).max().unwrap_or(start);
             let deadline = deadline + STORE_DEADLINE;
@@ -129,9 +156,19 @@ impl Failover {
                 Attempt::DueAt(due) => Some((*due, place)),
                 Attempt::Running { .. } => None,
             });
-            let next = next.min().map(|(due, place)| (due.max(wanted), place));
+            let mut next = next.min().map(|(due, place)| (due.max(wanted), place));
+            if let Some((due, _)) = next.as_mut().filter(|(due, _)| *due <= now && !is_scout) {
+                let is_trusted = |(attempt, gateway): &(&Attempt, &&Gateway)| {
+                    matches!(attempt, Attempt::Running { .. })
+                        && lock(&gateway.suspect_until).is_none()
+                };
+                if let Some((_, gateway)) = attempts.iter().zip(&line).find(is_trusted) {
+                    *due = gateway.claim_scouting(now, patience.current());
+                    is_scout = *due == now;
+                }
+            }
             if let Some((_, place)) = next.filter(|(due, _)| *due <= now) {
-                let pulse = Pulse::default();
+                let pulse = Pulse { beats: Arc::default(), silence: Arc::clone(&self.silence) };
                 let answer = request(Arc::clone(&line[place].store), pulse.clone());
                 running.push(async move { (place, answer.await) });
                 attempts[place] = Attempt::Running { since: now, pulse };
@@ -140,6 +177,7 @@ impl Failover {
             let (place, answer) = tokio::select! {
                 biased;
                 Some(finished) = running.next() => finished,
+                () = new_suspect => continue,
                 () = sleep_until(next.map_or(deadline, |(due, _)| due.min(deadline))) => continue,
             };
             match answer {
@@ -149,7 +187,7 @@ impl Failover {
                     attempts[place] = Attempt::DueAt(Instant::now() + RETRY_PAUSE);
                 }
                 answer => {
-                    *lock(&self.unanswered_since) = None;
+                    waiting.end_with_answer();
                     self.learn(patience, &line, &attempts, place);
                     return answer;
                 }
@@ -195,7 +233,39 @@ impl Failover {
         self.failovers.fetch_add(1, Ordering::Relaxed);
         if lock(&gateway.suspect_until).replace(Instant::now() + SUSPICION).is_none() {
             tracing::warn!(gateway = gateway.name, reason, "passing over a gateway");
+            self.new_suspect.notify_waiters();
         }
+    }
+}
+
+impl Gateway {
+    /// When a request that waits here may go ahead as a scout. If that is `now`, it has the turn.
+    fn claim_scouting(&self, now: Instant, interval: Duration) -> Instant {
+        let mut last_scout = lock(&self.last_scout);
+        match last_scout.map(|last| last + interval) {
+            Some(next) if next > now => next,
+            _ => *last_scout.insert(now),
+        }
+    }
+}
+
+impl<'a> Waiting<'a> {
+    fn begin(silence: &'a Mutex<Silence>, now: Instant) -> Waiting<'a> {
+        let mut state = lock(silence);
+        state.requests += 1;
+        state.since.get_or_insert(now);
+        Waiting(silence)
+    }
+
+    fn end_with_answer(self) {
+        let mut silence = lock(self.0);
+        silence.since = (silence.requests > 1).then(Instant::now);
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        lock(self.0).requests -= 1;
     }
 }
 
@@ -234,11 +304,12 @@ impl Patience {
 impl Pulse {
     pub(crate) fn beat(&self) {
         let now = Instant::now();
-        lock(&self.0).get_or_insert(Beats { first: now, latest: now }).latest = now;
+        lock(&self.beats).get_or_insert(Beats { first: now, latest: now }).latest = now;
+        lock(&self.silence).since = Some(now);
     }
 
     fn beats(&self) -> Option<Beats> {
-        *lock(&self.0)
+        *lock(&self.beats)
     }
 }
 
@@ -365,6 +436,42 @@ mod tests {
         let stuck = read(&failover, &[Paused, AnswersIn(10)]);
         let outcome = tokio::select! { outcome = stuck => outcome, never = others => never };
         assert_eq!(outcome, (Some(1), QUEUEING_MAX.as_millis() + 310, vec![0, 1]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_saturated_store_gets_few_second_attempts() {
+        let failover = gateways(4);
+        let reads = (0..100).map(|place| {
+            let failover = &failover;
+            async move { read(failover, &[AnswersIn(4000 + 50 * place); 4]).await.2 }
+        });
+        let scouts = join_all(reads).await.iter().filter(|asked| asked.len() > 1).count();
+        assert!(scouts <= 15, "{scouts} of 100 requests were repeated");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn all_requests_follow_a_scout_past_a_paused_gateway() {
+        let failover = gateways(2);
+        let outcomes = join_all((0..50).map(|_| read(&failover, &[Paused, AnswersIn(10)]))).await;
+        assert_eq!(outcomes.iter().map(|outcome| outcome.1).max(), Some(320));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silence_lasts_from_the_last_bytes_for_as_long_as_any_request_waits() {
+        let failover = gateways(1);
+        let silence_at = async |seconds| {
+            sleep(Duration::from_secs(seconds)).await;
+            failover.silence().as_millis()
+        };
+        let (_, _, while_trickling, afterwards) = tokio::join!(
+            read(&failover, &[Paused]),
+            read(&failover, &[Trickles(20)]),
+            silence_at(1),
+            silence_at(5)
+        );
+        assert!(while_trickling <= 100 && afterwards == 3000, "{while_trickling}, {afterwards}");
+        read(&failover, &[AnswersIn(10)]).await;
+        assert_eq!(silence_at(5).await, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::BytesMut;
 use contrail_settings::StoreSettings;
-use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
@@ -16,16 +16,14 @@ use object_store::{
     ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, RetryConfig,
 };
-use tokio::time::{Instant, sleep_until, timeout_at};
+use reqwest::Url;
 
 use crate::failover::{Failover, Pulse};
+use crate::reach::{self, Watched};
 
-/// How often [`Gateways::watch_reach`] looks, and how long a silence must be for it to probe.
-const REACH_PERIOD: Duration = Duration::from_millis(200);
-/// Probes fall on different storage daemons, so one that is frozen does not silence them all.
-const PROBES_AT_ONCE: usize = 4;
-/// How many periods the probes get, which is enough to pass over one silent gateway.
-const PROBE_PATIENCE_PERIODS: u32 = 3;
+/// Ceph's gateway gives up a connection that has been idle for 65 s. A request that is then sent on
+/// it fails, and makes a sound gateway a suspect.
+const CONNECTION_IDLE_MAX: Duration = Duration::from_secs(50);
 const DELETES_AT_ONCE: usize = 16;
 /// A damaged header must not make us reserve more than this ahead of the bytes.
 const RESERVATION_BYTES_MAX: u64 = 64 << 20;
@@ -37,13 +35,20 @@ const RESERVATION_BYTES_MAX: u64 = 64 << 20;
 /// content, and expect a deleted object to return now and then. For the same reason conditional
 /// and multipart writes are refused. A read or a listing is held whole in memory.
 #[derive(Clone, Debug)]
-pub struct Gateways(Arc<Failover>);
+pub struct Gateways {
+    failover: Arc<Failover>,
+    /// Each is a host and a port.
+    addresses: Arc<[String]>,
+}
 
 impl Gateways {
     /// Sends nothing yet, so it fails only on bad settings.
     pub fn connect(settings: &StoreSettings) -> Result<Gateways> {
         // Deadlines and retries belong to the failover, which sees all the gateways.
-        let mut options = ClientOptions::new().with_timeout_disabled().with_allow_http(true);
+        let mut options = ClientOptions::new()
+            .with_timeout_disabled()
+            .with_pool_idle_timeout(CONNECTION_IDLE_MAX)
+            .with_allow_http(true);
         if let Some(path) = &settings.ca {
             let pem = std::fs::read(path).map_err(|error| Error::Generic {
                 store: "store",
@@ -70,40 +75,34 @@ impl Gateways {
             Ok((endpoint.clone(), Arc::new(store) as Arc<dyn ObjectStore>))
         };
         let gateways = settings.endpoints.iter().map(connect).collect::<Result<_>>()?;
-        Ok(Gateways(Arc::new(Failover::new(gateways))))
+        let addresses = settings.endpoints.iter().filter_map(|url| address_of(url)).collect();
+        Ok(Gateways { failover: Arc::new(Failover::new(gateways)), addresses })
     }
 
     /// How often a gateway has failed a request, or been overtaken by another.
     pub fn failovers(&self) -> u64 {
-        self.0.failovers()
+        self.failover.failovers()
     }
 
     /// Never returns. Reports each time that the whole store goes out of this node's reach or
     /// comes back, far sooner than a request gives up. It sends nothing while requests succeed.
-    ///
-    /// A probe is never given up for a new one. Each would open a connection, and a thousand nodes
-    /// that did so would keep a busy store from ever answering.
     pub async fn watch_reach(&self, report: impl Fn(bool)) {
-        let (mut was_in_reach, mut names, mut silent_periods) = (true, 0u64.., 0);
-        let probe = |name| async move { self.head(&format!("probe/{name}").into()).await };
-        let mut probes = FuturesUnordered::new();
-        loop {
-            let end = Instant::now() + REACH_PERIOD;
-            // The answer to a probe is that there is no such object, and it ends the silence.
-            _ = timeout_at(end, probes.by_ref().count()).await;
-            sleep_until(end).await;
-            if self.0.silence() < REACH_PERIOD {
-                silent_periods = 0;
-            } else {
-                silent_periods += 1;
-                probes.extend(names.by_ref().take(PROBES_AT_ONCE - probes.len()).map(probe));
-            }
-            let in_reach = silent_periods <= PROBE_PATIENCE_PERIODS;
-            if std::mem::replace(&mut was_in_reach, in_reach) != in_reach {
-                tracing::warn!(in_reach, "the store's reach from this node has changed");
-                report(in_reach);
-            }
-        }
+        reach::watch(self, report).await;
+    }
+}
+
+impl Watched for Gateways {
+    fn silence(&self) -> Duration {
+        self.failover.silence()
+    }
+
+    async fn knock(&self) -> bool {
+        self.failover.trusts_any() && reach::most_accept(&self.addresses).await
+    }
+
+    async fn probe(&self, number: u64) {
+        // The answer is that there is no such object.
+        _ = self.head(&format!("probe/{number}").into()).await;
     }
 }
 
@@ -122,7 +121,7 @@ impl ObjectStore for Gateways {
             let (payload, options) = (payload.clone(), options.clone());
             async move { store.put_opts(location, payload, options).await }
         };
-        self.0.run(&self.0.writes, put).await
+        self.failover.run(&self.failover.writes, put).await
     }
 
     async fn put_multipart_opts(
@@ -135,14 +134,14 @@ impl ObjectStore for Gateways {
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         let get = |store, pulse| get_whole(store, location, options.clone(), pulse);
-        self.0.run(&self.0.reads, get).await
+        self.failover.run(&self.failover.reads, get).await
     }
 
     fn delete_stream(
         &self,
         locations: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        let failover = Arc::clone(&self.0);
+        let failover = Arc::clone(&self.failover);
         let delete = move |location: Path| {
             let failover = Arc::clone(&failover);
             async move {
@@ -159,7 +158,7 @@ impl ObjectStore for Gateways {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (failover, prefix) = (Arc::clone(&self.0), prefix.cloned());
+        let (failover, prefix) = (Arc::clone(&self.failover), prefix.cloned());
         let objects = async move {
             let list = |store: Arc<dyn ObjectStore>, pulse: Pulse| {
                 store
@@ -175,7 +174,7 @@ impl ObjectStore for Gateways {
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let list =
             |store: Arc<dyn ObjectStore>, _| async move { store.list_with_delimiter(prefix).await };
-        self.0.run(&self.0.reads, list).await
+        self.failover.run(&self.failover.reads, list).await
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
@@ -211,6 +210,11 @@ async fn get_whole(
     Ok(result)
 }
 
+fn address_of(endpoint: &str) -> Option<String> {
+    let url = Url::parse(endpoint).ok()?;
+    Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?))
+}
+
 fn unrepeatable(operation: &str) -> Error {
     Error::NotSupported { source: format!("{operation} cannot be repeated safely").into() }
 }
@@ -221,6 +225,7 @@ mod tests {
 
     use contrail_settings::{Durability, Secret};
     use tokio::net::TcpListener;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -240,14 +245,16 @@ mod tests {
         let (reports, mut connections, object) = (RefCell::new(Vec::new()), Vec::new(), "a".into());
         let accept = async {
             loop {
-                connections.push(listener.accept().await.unwrap());
+                let (connection, _) = listener.accept().await.unwrap();
+                let is_knock = connection.peek(&mut [0]).await.unwrap() == 0;
+                connections.extend((!is_knock).then_some(connection));
             }
         };
         let after_the_report = async {
             while reports.borrow().is_empty() {
-                tokio::time::sleep(REACH_PERIOD).await;
+                sleep(Duration::from_millis(200)).await;
             }
-            tokio::time::sleep(10 * REACH_PERIOD).await;
+            sleep(Duration::from_secs(2)).await;
         };
         tokio::select! {
             outcome = gateways.head(&object) => panic!("the request ended first: {outcome:?}"),
@@ -255,6 +262,9 @@ mod tests {
             () = accept => {}
             () = after_the_report => {}
         }
-        assert_eq!((reports.into_inner(), connections.len()), (vec![false], 1 + PROBES_AT_ONCE));
+        assert_eq!(
+            (reports.into_inner(), connections.len()),
+            (vec![false], 1 + reach::PROBES_AT_ONCE)
+        );
     }
 }

@@ -6,6 +6,7 @@
 mod cache;
 mod failover;
 mod gateways;
+mod reach;
 mod whole;
 
 pub use crate::cache::{CacheError, CacheStatistics, ChunkCache};

@@ -9,14 +9,15 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
-    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, Extensions, GetOptions, GetResult, GetResultPayload, ListResult,
+    MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload,
+    PutResult, Result,
 };
 
 /// Reads, and perhaps writes, objects in one piece.
 #[async_trait]
 pub trait WholeObjects: fmt::Debug + fmt::Display + Send + Sync + Sized + 'static {
-    async fn read(&self, path: &Path) -> Result<Bytes>;
+    async fn read(&self, path: &Path, hints: &Extensions) -> Result<Bytes>;
 
     async fn write(&self, _: &Path, _: Bytes) -> Result<()> {
         Err(unsupported("writing"))
@@ -49,7 +50,7 @@ impl<T: WholeObjects> ObjectStore for Adapter<T> {
         if options.range.is_some() {
             return Err(unsupported("reading a part"));
         }
-        let bytes = self.0.read(path).await?;
+        let bytes = self.0.read(path, &options.extensions).await?;
         let size = bytes.len() as u64;
         Ok(GetResult {
             payload: GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed()),

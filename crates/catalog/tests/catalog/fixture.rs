@@ -25,7 +25,7 @@ const CATALOG_KEYS: &str = "/contrail/catalog/";
 pub(crate) struct Fixture {
     pub(crate) catalog: Catalog,
     pub(crate) etcd: Etcd,
-    pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) store: Arc<Hesitant>,
     _cluster: TestCluster,
 }
 
@@ -88,7 +88,7 @@ impl Fixture {
     }
 }
 
-fn empty_catalog(etcd: &Etcd) -> (Catalog, Arc<dyn ObjectStore>) {
+fn empty_catalog(etcd: &Etcd) -> (Catalog, Arc<Hesitant>) {
     let store = Arc::new(Hesitant::default());
     (Catalog::new(etcd.clone(), store.clone(), Durability::Vouched), store)
 }
@@ -99,17 +99,15 @@ async fn read(store: &dyn ObjectStore, path: &Path) -> Bytes {
 
 impl Sample {
     pub(crate) fn new(seed: u64) -> Sample {
+        Sample::with_options(seed, &Options::default())
+    }
+
+    pub(crate) fn with_options(seed: u64, options: &Options) -> Sample {
         let (guest, store) = (Guest::random(seed, 5000), Arc::new(InMemory::new()));
         let traffic = &mut TrafficReader::new(&guest.traffic[..]).unwrap();
         let go_on = &mut |_| ControlFlow::Continue(());
-        let recording = contrail_recording::record(
-            store.clone(),
-            &guest.elf,
-            traffic,
-            &Options::default(),
-            go_on,
-        )
-        .unwrap();
+        let recording =
+            contrail_recording::record(store.clone(), &guest.elf, traffic, options, go_on).unwrap();
         let read = |name: &str| futures::executor::block_on(read(&*store, &name.into()));
         let chunks = recording.manifest().chunks().into_iter();
         let chunks = chunks.map(|chunk| (chunk.hash, read(&chunk.name()))).collect();

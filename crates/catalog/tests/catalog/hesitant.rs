@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fmt;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use futures::StreamExt;
@@ -12,6 +13,7 @@ use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use tokio::sync::RwLock;
 
 tokio::task_local! {
     /// How often the operation that is being watched has hesitated.
@@ -19,7 +21,12 @@ tokio::task_local! {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Hesitant(InMemory);
+pub(crate) struct Hesitant {
+    objects: InMemory,
+    /// Reads wait while this is locked for writing.
+    pub(crate) barrier: RwLock<()>,
+    pub(crate) reads_begun: AtomicUsize,
+}
 
 async fn hesitate<T>(request: impl Future<Output = T>) -> T {
     let wait = || {
@@ -35,7 +42,7 @@ async fn hesitate<T>(request: impl Future<Output = T>) -> T {
 #[async_trait]
 impl ObjectStore for Hesitant {
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
-        hesitate(self.0.put_opts(path, body, how)).await
+        hesitate(self.objects.put_opts(path, body, how)).await
     }
 
     async fn put_multipart_opts(
@@ -43,35 +50,37 @@ impl ObjectStore for Hesitant {
         path: &Path,
         how: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        hesitate(self.0.put_multipart_opts(path, how)).await
+        hesitate(self.objects.put_multipart_opts(path, how)).await
     }
 
     async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
-        hesitate(self.0.get_opts(path, how)).await
+        self.reads_begun.fetch_add(1, Ordering::Relaxed);
+        drop(self.barrier.read().await);
+        hesitate(self.objects.get_opts(path, how)).await
     }
 
     fn delete_stream(
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.0.delete_stream(paths.then(|path| hesitate(async { path })).boxed())
+        self.objects.delete_stream(paths.then(|path| hesitate(async { path })).boxed())
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.0.list(prefix).then(|object| hesitate(async { object })).boxed()
+        self.objects.list(prefix).then(|object| hesitate(async { object })).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        hesitate(self.0.list_with_delimiter(prefix)).await
+        hesitate(self.objects.list_with_delimiter(prefix)).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
-        hesitate(self.0.copy_opts(from, to, how)).await
+        hesitate(self.objects.copy_opts(from, to, how)).await
     }
 }
 
 impl fmt::Display for Hesitant {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
+        self.objects.fmt(formatter)
     }
 }

@@ -5,11 +5,13 @@ mod fixture;
 mod hesitant;
 mod races;
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use contrail_catalog::{Catalog, Error, Shelf, exists, pin, unpin};
 use contrail_etcd::{Txn, TxnOp};
-use contrail_recording::ChunkHash;
+use contrail_machine::Memory;
+use contrail_recording::{ChunkHash, Options};
 use contrail_settings::{ATTESTED_COPIES_KEY, Durability};
 use contrail_store::ChunkCache;
 use futures::future::join;
@@ -194,11 +196,43 @@ async fn uploading_again_keeps_one_copy_and_replaces_a_lost_chunk() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_has_few_fetches_under_way_in_each_of_its_two_lines() {
+    const BULK_AND_OTHERS: usize = 12 + 8;
+    let Fixture { catalog, store, .. } = &Fixture::start().await;
+    let folder = tempfile::tempdir().unwrap();
+    let shelf = Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1);
+    let mut recordings = Vec::new();
+    for seed in 0..30 {
+        let sample = Sample::with_options(seed, &Options::checkpoint_every(100));
+        sample.upload(catalog).await.unwrap();
+        recordings.push(shelf.open(sample.id).await.unwrap());
+    }
+
+    let barrier = store.barrier.write().await;
+    store.reads_begun.store(0, Ordering::Relaxed);
+    let restore = |recording: contrail_recording::Recording| {
+        let last = *recording.checkpoints().last().unwrap();
+        let restore = move || recording.replay_from(last, Memory::new().unwrap()).map(drop);
+        tokio::task::spawn_blocking(restore)
+    };
+    let restores: Vec<_> = recordings.into_iter().map(restore).collect();
+    while store.reads_begun.load(Ordering::Relaxed) < BULK_AND_OTHERS {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert_eq!(store.reads_begun.load(Ordering::Relaxed), BULK_AND_OTHERS);
+    drop(barrier);
+    for restore in restores {
+        restore.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_worker_follows_a_recording_to_its_new_folder_and_names_damage() {
     let fixture = Fixture::start().await;
     let (catalog, sample) = (&fixture.catalog, Sample::new(1));
     let folder = tempfile::tempdir().unwrap();
-    let shelf = Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0));
+    let shelf = Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1);
     let replay = async || {
         let recording = shelf.open(sample.id).await?;
         tokio::task::spawn_blocking(move || Sample::replay(&recording)).await.unwrap()
