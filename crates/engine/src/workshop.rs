@@ -167,6 +167,8 @@ fn restore(
     let start = build.span.start;
     let checkpoint = recording.checkpoints().into_iter().rfind(|&checkpoint| checkpoint <= start);
     let mut replay = recording.replay_from(checkpoint.unwrap_or(start), memory).map_err(failed)?;
+    let control = build.control.clone();
+    replay.report_waits(move |is_waiting| control.await_store(is_waiting));
     while replay.machine().cpu.instructions < start {
         replay.run_plainly(next_stop(&replay, build, loan)?.min(start), &mut ()).map_err(failed)?;
     }

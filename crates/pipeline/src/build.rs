@@ -36,6 +36,7 @@ pub(crate) struct Course {
     /// What its graph will add to the time that any sealing takes.
     pub(crate) debt: Duration,
     pub(crate) is_sealing: bool,
+    pub(crate) awaits_store: bool,
 }
 
 impl BuildControl {
@@ -48,6 +49,7 @@ impl BuildControl {
             is_suspended: false,
             debt: Duration::ZERO,
             is_sealing: false,
+            awaits_store: false,
         }))
     }
 
@@ -100,6 +102,11 @@ impl BuildControl {
     pub fn owe(&self, debt: Duration, is_sealing: bool) {
         let mut course = self.lock();
         (course.debt, course.is_sealing) = (debt, is_sealing);
+    }
+
+    /// Says whether it stands still for want of events that the store has yet to send.
+    pub fn await_store(&self, is_waiting: bool) {
+        self.lock().awaits_store = is_waiting;
     }
 
     pub(crate) fn course(&self) -> Course {

@@ -150,6 +150,11 @@ impl Prospect {
         Some(self.usual.log.pace()? * self.usual.advantage_over(own))
     }
 
+    /// `None` until some worker has begun to log.
+    pub(crate) fn usual_restoring(self) -> Option<f64> {
+        self.usual.restore.each()
+    }
+
     /// Nothing is gained by hastening a replay that has no more than this to go.
     pub(crate) fn in_good_time(self) -> f64 {
         f64::from(self.horizon) + LEAST_GAIN

@@ -8,7 +8,7 @@ use contrail_query::{Grain, Range, Selector, Term};
 use crate::{
     Error, Recording, Side,
     index::{Block, BlockDecoder, Summary},
-    storage::Prefetcher,
+    storage::{Onlooker, Prefetcher},
     stream::StreamReader,
 };
 
@@ -189,6 +189,10 @@ impl Cursor {
         let mut cursor = Cursor { index, places, prefetcher, decoder: None };
         cursor.prefetch();
         cursor
+    }
+
+    pub(crate) fn report_waits_to(&mut self, onlooker: Onlooker) {
+        self.prefetcher.onlooker = Some(onlooker);
     }
 
     /// Passes over events up to and including the first that is `wanted`.

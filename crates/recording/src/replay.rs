@@ -1,5 +1,7 @@
 //! Running a stretch of a recording again, and checking it as it goes.
 
+use std::sync::Arc;
+
 use contrail_jit::Native;
 use contrail_machine::{
     CLOCK_CHANNEL, Channel, Cpu, End, Event, Fault, InputCall, InstructionCount, Machine, Memory,
@@ -11,6 +13,7 @@ use crate::{
     checkpoint::CheckpointReader,
     events::Cursor,
     state_hash::{StateHash, StateHasher},
+    storage::Onlooker,
     stream::StreamReader,
 };
 
@@ -118,6 +121,15 @@ impl Replay {
     ) -> Result<(), Error> {
         let native = self.native.clone();
         self.run(until, &mut native.plain(observer))
+    }
+
+    /// From now on `tell` hears `true` whenever the replay stops for events that the store has yet
+    /// to send, and `false` when it goes on.
+    pub fn report_waits(&mut self, tell: impl Fn(bool) + Send + Sync + 'static) {
+        let onlooker = Onlooker(Arc::new(tell));
+        self.world.inputs.rest.report_waits_to(onlooker.clone());
+        self.world.outputs.rest.report_waits_to(onlooker.clone());
+        self.world.input_bytes.report_waits_to(onlooker);
     }
 
     pub fn machine(&self) -> &Machine {

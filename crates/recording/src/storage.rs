@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    fmt,
     path::Path,
     sync::{Arc, LazyLock},
 };
@@ -50,7 +51,12 @@ pub(crate) struct Task<T>(JoinHandle<Result<T, Error>>);
 pub(crate) struct Prefetcher {
     storage: Storage,
     under_way: VecDeque<(Chunk, Task<Bytes>)>,
+    pub(crate) onlooker: Option<Onlooker>,
 }
+
+/// Is told when a reader begins to wait for a chunk, and when it goes on.
+#[derive(Clone)]
+pub(crate) struct Onlooker(pub(crate) Arc<dyn Fn(bool) + Send + Sync>);
 
 /// A store for [`record`](crate::record) in a folder, which is made if need be. Each object is on
 /// the disk before the next step begins, so a power cut cannot leave a manifest without its chunks.
@@ -193,7 +199,7 @@ pub(crate) fn block_on<T>(future: impl Future<Output = T>) -> T {
 
 impl Prefetcher {
     pub(crate) fn new(storage: &Storage) -> Prefetcher {
-        Prefetcher { storage: storage.clone(), under_way: VecDeque::new() }
+        Prefetcher { storage: storage.clone(), under_way: VecDeque::new(), onlooker: None }
     }
 
     /// Makes `wanted` the chunks under way, in that order, keeping requests that still apply.
@@ -210,6 +216,17 @@ impl Prefetcher {
     pub(crate) fn take(&mut self, len: u32, content: &mut Vec<u8>) -> Result<(), Error> {
         let (chunk, request) =
             self.under_way.pop_front().expect("a chunk is wanted before it is taken");
-        chunk.unpack(&request.wait()?, len, content)
+        let onlooker = self.onlooker.as_ref().filter(|_| !request.is_finished());
+        let tell = |is_waiting| onlooker.iter().for_each(|Onlooker(tell)| tell(is_waiting));
+        tell(true);
+        let stored = request.wait();
+        tell(false);
+        chunk.unpack(&stored?, len, content)
+    }
+}
+
+impl fmt::Debug for Onlooker {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Onlooker")
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     Chunk, Error, MAX_CHUNK_BYTES,
     buffers::Buffers,
     chunk::MAX_CONTENT_BYTES,
-    storage::{Prefetcher, Storage},
+    storage::{Onlooker, Prefetcher, Storage},
     unpacking::{Meeting, Unpacker},
     uploader::{Ticket, Uploaded, Uploader},
 };
@@ -196,6 +196,12 @@ impl StreamReader {
         self.range = range.start..range.end.min(self.stream.len());
         if self.buffered().is_empty() {
             self.prefetch();
+        }
+    }
+
+    pub(crate) fn report_waits_to(&mut self, onlooker: Onlooker) {
+        if let Supply::Own { prefetcher, .. } = &mut self.supply {
+            prefetcher.onlooker = Some(onlooker);
         }
     }
 

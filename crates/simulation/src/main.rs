@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::{Parser, ValueEnum};
 use contrail_simulation::{
     Broken, Burst, Crowd, Hindrance, Rival, Shape, Victim, beside, burst, follow_up, hindered,
-    recovery, run_seeds, storm, under_load,
+    recovery, run_seeds, saturated, storm, under_load,
 };
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
@@ -29,6 +29,9 @@ struct Arguments {
     /// How many nodes a crowd or a burst has, in place of 5,000 or of as many as one query can use.
     #[arg(long)]
     nodes: Option<usize>,
+    /// What a saturated store sends in a second.
+    #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..))]
+    megabytes: u32,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -49,6 +52,10 @@ enum Scenario {
     SlowMachine,
     /// The cost of one restore that the store keeps waiting.
     StuckRestore,
+    /// The cost of one machine to which the store is slow to send events.
+    SlowLink,
+    /// The wait and the reading of a cold query that saturates the store.
+    SaturatedStore,
     /// The cost of killing a worker near the end.
     LateKill,
     /// The cost of a false alarm near the end.
@@ -76,7 +83,7 @@ enum Scenario {
 }
 
 fn main() -> ExitCode {
-    let Arguments { scenario, seed, seeds, large, tenths, nodes } = Arguments::parse();
+    let Arguments { scenario, seed, seeds, large, tenths, nodes, megabytes } = Arguments::parse();
     let shape = if large { Shape::LARGE } else { Shape::SMALL };
     let shape = Shape { replay: shape.replay * tenths / 10, ..shape };
     let design_case = Burst { nodes: nodes.unwrap_or(shape.nodes), ..Burst::design_case(shape) };
@@ -95,6 +102,8 @@ fn main() -> ExitCode {
         Scenario::DenseEpoch => hindered(seed, shape, Hindrance::DenseEpoch),
         Scenario::SlowMachine => hindered(seed, shape, Hindrance::SlowMachine),
         Scenario::StuckRestore => hindered(seed, shape, Hindrance::StuckRestore),
+        Scenario::SlowLink => hindered(seed, shape, Hindrance::SlowLink),
+        Scenario::SaturatedStore => saturated(seed, shape, megabytes),
         Scenario::LateKill => hindered(seed, shape, Hindrance::Kill),
         Scenario::LatePause => hindered(seed, shape, Hindrance::Pause),
         Scenario::BesideIndex => beside(seed, shape, Rival::Index),

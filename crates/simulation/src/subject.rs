@@ -95,6 +95,11 @@ impl Subject {
         self.history.instructions.0
     }
 
+    /// How many checkpoints into the run `at` lies, if they are evenly spaced.
+    pub(crate) fn place_of(&self, at: InstructionCount) -> f64 {
+        at.0 as f64 * self.layout.checkpoints.len() as f64 / self.instructions() as f64
+    }
+
     /// Where a replay of `span` starts from. Fixed epochs are each taken to have their own.
     pub(crate) fn checkpoint_for(&self, span: Span) -> InstructionCount {
         let Layout { checkpoints, fixed_stride, .. } = &self.layout;

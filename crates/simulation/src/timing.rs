@@ -8,7 +8,7 @@ use contrail_pipeline::{Limits, NodeId, TICK};
 use contrail_query::Policy;
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Cluster, Ending, Fault, Pace, Question, Strategy, Subject, Tally};
+use crate::{Cluster, Ending, Fault, Pace, Question, Strategy, Subject, Tally, store::Store};
 
 /// A cluster, and the recording that it is asked about.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +30,8 @@ pub enum Hindrance {
     SlowMachine,
     /// One restore waits for the store for as long as the whole query should take, twice over.
     StuckRestore,
+    /// One machine waits for each chunk of events for as long as the whole query should take.
+    SlowLink,
     /// A worker's process is killed just before the answer would have come.
     Kill,
     /// A worker stands still for long enough to be given up on, when its replays are nearly over.
@@ -129,6 +131,10 @@ pub fn hindered(seed: u64, shape: Shape, hindrance: Hindrance) -> Tally {
             cluster.next_restore_waits = Some((victim, 2 * usual));
             0.0
         }
+        Hindrance::SlowLink => {
+            cluster.store.insert(Store::new(u32::MAX)).slow_link = Some((victim, usual));
+            0.0
+        }
         Hindrance::Kill | Hindrance::Pause => 0.0,
     };
     let query = cluster.submit(nodes[0], &question);
@@ -194,6 +200,19 @@ pub fn follow_up(seed: u64, shape: Shape, after_kill: bool) -> Tally {
     cluster.run_for(PAUSE);
     let wait = wait_for(&mut cluster, 1.0);
     cluster.tally.time("wait for each second of the ideal", wait.div_f64(cold.as_secs_f64()));
+    cluster.finish(DEADLINE)
+}
+
+/// Asks a cold query while the store can send only so much in a second.
+pub fn saturated(seed: u64, shape: Shape, megabytes_per_second: u32) -> Tally {
+    let (mut cluster, nodes) = shape.start(seed);
+    cluster.store = Some(Store::new(megabytes_per_second));
+    let question = shape.question(&mut cluster, Policy::Copy);
+    let query = cluster.submit(nodes[0], &question);
+    cluster.await_endings(DEADLINE);
+    assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: on a saturated store");
+    let store = cluster.store.as_ref().expect("it was set above");
+    cluster.tally.add("megabytes read", store.megabytes_sent);
     cluster.finish(DEADLINE)
 }
 

@@ -4,7 +4,7 @@ use std::{panic::RefUnwindSafe, time::Duration};
 
 use contrail_simulation::{
     Burst, Hindrance, Rival, Shape, Tally, beside, burst, follow_up, hindered, run_seeds,
-    under_load,
+    saturated, under_load,
 };
 
 fn tally(seeds: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
@@ -47,6 +47,18 @@ fn they_do_so_even_if_it_has_not_begun_to_log_when_they_finish() {
 #[test]
 fn a_restore_that_the_store_keeps_waiting_gets_a_second_copy() {
     assert_adds_at_most(30, |seed| hindered(seed, Shape::SMALL, Hindrance::StuckRestore));
+}
+
+#[test]
+fn so_does_a_replay_whose_events_are_slow_to_reach_its_machine() {
+    assert_adds_at_most(150, |seed| hindered(seed, Shape::SMALL, Hindrance::SlowLink));
+}
+
+#[test]
+fn a_store_that_is_slow_for_all_is_not_read_more_for_that() {
+    let [slow, fast] = [2000, 200_000]
+        .map(|rate| tally(1, |seed| saturated(seed, Shape::LARGE, rate)).count("megabytes read"));
+    assert!(slow <= fast + fast / 20, "{fast} MB became {slow} MB");
 }
 
 #[test]

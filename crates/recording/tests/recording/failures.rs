@@ -4,11 +4,13 @@ use std::{
     fmt, fs, io,
     ops::ControlFlow,
     sync::{
-        Arc,
-        atomic::{AtomicI64, Ordering},
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicI64, Ordering},
     },
+    time::{Duration, Instant},
 };
 
+use contrail_machine::InstructionCount;
 use contrail_recording::{Error, Messages, Options, Recording, create_folder, record};
 use contrail_testkit::echo_elf;
 use futures::{executor::block_on, stream::BoxStream};
@@ -18,7 +20,7 @@ use object_store::{
     memory::InMemory, path::Path,
 };
 
-use crate::{message, noise, record_sample_to, record_to, verify};
+use crate::{message, noise, record_sample_to, record_to, replay_from, verify};
 
 /// Serves a number of reads and a number of writes, and then acts like a full or lost disk.
 #[derive(Debug)]
@@ -26,6 +28,8 @@ struct FailingStore {
     inner: Arc<InMemory>,
     reads_left: AtomicI64,
     writes_left: AtomicI64,
+    /// Reads wait while this is set, but not for ever.
+    is_held: AtomicBool,
 }
 
 impl FailingStore {
@@ -34,6 +38,7 @@ impl FailingStore {
             inner: inner.clone(),
             reads_left: reads.into(),
             writes_left: writes.into(),
+            is_held: false.into(),
         })
     }
 }
@@ -65,6 +70,10 @@ impl ObjectStore for FailingStore {
 
     async fn get_opts(&self, name: &Path, options: GetOptions) -> StoreResult<GetResult> {
         spend(&self.reads_left, io::ErrorKind::TimedOut)?;
+        let limit = Instant::now() + Duration::from_secs(30);
+        while self.is_held.load(Ordering::Relaxed) && Instant::now() < limit {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         self.inner.get_opts(name, options).await
     }
 
@@ -184,6 +193,25 @@ fn a_failed_read_is_transient_wherever_it_comes() {
     let attempt = |reads| verify(&block_on(Recording::open(FailingStore::over(&disk, reads, 0)))?);
     let failures: Vec<_> = (0..).map_while(|reads| attempt(reads).err()).collect();
     assert!(failures.len() >= 7 && failures.iter().all(Error::is_transient), "{failures:?}");
+}
+
+#[test]
+fn a_replay_says_when_it_waits_for_the_store() {
+    let inner = Arc::new(InMemory::new());
+    let mut traffic = Messages::new((0..20_000).map(|time| message(time, 0, [0; 1000])));
+    record_to(inner.clone(), &echo_elf(1000), &mut traffic, &Options::default()).unwrap();
+    let store = FailingStore::over(&inner, i64::MAX, 0);
+    let mut replay = replay_from(&block_on(Recording::open(store.clone())).unwrap(), 0);
+    let reports = Arc::new(Mutex::new(Vec::new()));
+    let heard = reports.clone();
+    store.is_held.store(true, Ordering::Relaxed);
+    replay.report_waits(move |is_waiting| {
+        heard.lock().unwrap().push(is_waiting);
+        store.is_held.store(false, Ordering::Relaxed);
+    });
+    replay.run_plainly(InstructionCount(u64::MAX), &mut ()).unwrap();
+    let reports = reports.lock().unwrap();
+    assert!(!reports.is_empty() && reports.chunks(2).all(|pair| pair == [true, false]));
 }
 
 #[test]

@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use self::{clients::Client, members::Acquaintance, tasks::Replay};
 pub use self::{clients::Ending, faults::Fault};
-use crate::{Subject, Tally, network::Network, workshop::Stored};
+use crate::{Subject, Tally, network::Network, store::Store, workshop::Stored};
 
 #[derive(Debug)]
 pub struct Cluster {
@@ -48,6 +48,8 @@ pub struct Cluster {
     /// Nodes whose replays hang, waiting for the store.
     storeless: Vec<NodeId>,
     pub(crate) next_restore_waits: Option<(NodeId, Duration)>,
+    /// Without one, every read is answered at once.
+    pub(crate) store: Option<Store>,
     /// Stretches that take this many times as long to log as others.
     pub(crate) dear: Vec<(Series, Span, f64)>,
     /// How many more effects are carried out before the node that asks for the next one dies.
@@ -164,6 +166,7 @@ impl Cluster {
             poison: None,
             storeless: Vec::new(),
             next_restore_waits: None,
+            store: None,
             dear: Vec::new(),
             fuse: None,
             course: DefaultHasher::new(),

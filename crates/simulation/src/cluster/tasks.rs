@@ -8,7 +8,11 @@ use contrail_query::Policy;
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Cluster, Event, Fault};
-use crate::{Subject, workshop::Stored};
+use crate::{
+    Subject,
+    store::{Reader, Store},
+    workshop::Stored,
+};
 
 #[derive(Debug)]
 pub(super) struct Replay {
@@ -23,6 +27,8 @@ pub(super) struct Replay {
 /// What a replay is doing until its next event.
 #[derive(Clone, Copy, Debug)]
 enum Stage {
+    /// Waiting for the chunks of this checkpoint.
+    Fetching(InstructionCount),
     Reaching(InstructionCount),
     Sealing,
 }
@@ -63,6 +69,9 @@ impl Cluster {
         self.tally.add("core-milliseconds of replay", restore.as_millis() as usize);
         let replay =
             Replay { build, pace, stage: Stage::Reaching(checkpoint), debt: Duration::ZERO };
+        if self.store.is_some() {
+            return self.fetch_checkpoint(id, replay, checkpoint);
+        }
         let wait = self.next_restore_waits.take_if(|(node, _)| *node == id).map(|(_, wait)| wait);
         self.schedule(restore + wait.unwrap_or_default(), id, Event::Replay(replay));
     }
@@ -70,6 +79,7 @@ impl Cluster {
     pub(super) fn continue_replay(&mut self, id: NodeId, replay: Replay) {
         let Replay { ref build, stage, .. } = replay;
         let finished = match stage {
+            Stage::Fetching(checkpoint) => return self.fetch_checkpoint(id, replay, checkpoint),
             _ if build.control.is_suspended() && !build.control.is_abandoned() => {
                 return self.wait_for_core(id, replay);
             }
@@ -90,6 +100,12 @@ impl Cluster {
                 return self.schedule(time, id, Event::Replay(Replay { debt, ..replay }));
             }
             Stage::Reaching(now) => {
+                let has_events = self.read_store(id, build, now, Store::read_events);
+                build.control.ends_at(now);
+                build.control.await_store(!has_events);
+                if !has_events {
+                    return self.schedule(SLICE, id, Event::Replay(replay));
+                }
                 let (time, stage) = self.next_stage(&replay, now, self.nodes[&id].slowness);
                 self.tally.add("core-milliseconds of replay", time.as_millis() as usize);
                 build.control.owe(replay.debt, matches!(stage, Stage::Sealing));
@@ -99,6 +115,29 @@ impl Cluster {
         };
         self.nodes.get_mut(&id).expect("it is running").replays.remove(&build.id);
         self.with_peer(id, |peer| peer.finish(finished));
+    }
+
+    /// As in the engine, a restore can be neither suspended nor abandoned.
+    fn fetch_checkpoint(&mut self, id: NodeId, replay: Replay, checkpoint: InstructionCount) {
+        self.read_store(id, &replay.build, checkpoint, Store::read_events);
+        let (wait, stage) =
+            match self.read_store(id, &replay.build, checkpoint, Store::read_checkpoint) {
+                true => (self.pace.restore * self.nodes[&id].slowness, Stage::Reaching(checkpoint)),
+                false => (SLICE, Stage::Fetching(checkpoint)),
+            };
+        self.schedule(wait, id, Event::Replay(Replay { stage, ..replay }));
+    }
+
+    fn read_store(
+        &mut self,
+        node: NodeId,
+        build: &Build,
+        at: InstructionCount,
+        read: fn(&mut Store, Reader, f64) -> bool,
+    ) -> bool {
+        let place = self.subject(build.series).place_of(at);
+        let reader = Reader { node, recording: build.series.recording, now: self.now };
+        self.store.as_mut().is_none_or(|store| read(store, reader, place))
     }
 
     fn wait_for_core(&mut self, id: NodeId, replay: Replay) {

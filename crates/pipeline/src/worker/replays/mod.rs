@@ -167,7 +167,7 @@ impl Replays {
         self.ledgers.values_mut().flat_map(|ledger| &mut ledger.prospect).for_each(Prospect::tick);
         for replay in self.running.values_mut() {
             if let Some(ledger) = self.ledgers.get_mut(&replay.series) {
-                replay.watch(&mut ledger.costs);
+                replay.watch(ledger);
             }
         }
         self.count_giving_way();

@@ -7,7 +7,7 @@ use contrail_machine::{InstructionCount, Span};
 use super::{Ledger, Tier};
 use crate::{
     BuildControl, Series, TICK,
-    forecast::{Costs, Mean, Stretch},
+    forecast::{Costs, Mean, Prospect, Stretch},
 };
 
 #[derive(Debug)]
@@ -24,6 +24,7 @@ pub(super) struct Replay {
     seen: Option<InstructionCount>,
     ticks_restoring: f64,
     ticks_sealing: f64,
+    ticks_awaiting_store: f64,
     /// In ticks, as last seen.
     debt: f64,
 }
@@ -51,6 +52,7 @@ impl Replay {
             seen: None,
             ticks_restoring: 0.0,
             ticks_sealing: 0.0,
+            ticks_awaiting_store: 0.0,
             debt: 0.0,
         }
     }
@@ -69,11 +71,13 @@ impl Replay {
         self.has_core() && self.span().is_some()
     }
 
-    /// Whether it is still restoring long after `others` would have, as when the store is slow to
-    /// send this node a chunk.
+    /// Whether it is still restoring, or waiting for events, long after `others` would have restored,
+    /// as when the store is slow to send this node a chunk.
     pub(super) fn is_stuck(&self, others: &Costs) -> bool {
         let patience = STUCK_AFTER_RESTORES * others.restoring().max(1.0);
-        self.control.course().reached.is_none() && self.ticks_restoring > patience
+        let course = self.control.course();
+        course.reached.is_none() && self.ticks_restoring > patience
+            || course.awaits_store && self.ticks_awaiting_store > patience
     }
 
     /// The instructions that it may be busy with before its worker next reports.
@@ -89,12 +93,20 @@ impl Replay {
     }
 
     /// Charges the tick to the stage that it was in when the tick began.
-    pub(super) fn watch(&mut self, costs: &mut Costs) {
+    ///
+    /// A wait for the store is charged to none, unless it is far longer than the query's other
+    /// workers have had to wait. If the store is slow for all, a helper would only add to its load.
+    pub(super) fn watch(&mut self, ledger: &mut Ledger) {
         let course = self.control.course();
         let before = std::mem::replace(&mut self.seen, course.reached);
         if course.is_suspended {
             return;
         }
+        self.ticks_awaiting_store += f64::from(course.awaits_store);
+        if course.awaits_store && !self.has_waited_too_long(ledger) {
+            return;
+        }
+        let costs = &mut ledger.costs;
         let (Some(before), Some(now)) = (before, course.reached) else {
             costs.restore.add(1.0, u64::from(self.ticks_restoring == 0.0));
             self.ticks_restoring += 1.0;
@@ -116,6 +128,11 @@ impl Replay {
         }
     }
 
+    fn has_waited_too_long(&self, ledger: &Ledger) -> bool {
+        let usual = ledger.prospect.and_then(Prospect::usual_restoring);
+        self.ticks_awaiting_store > STUCK_AFTER_RESTORES * usual.unwrap_or(ledger.costs.restoring())
+    }
+
     /// Only a whole sealing says what one costs.
     pub(super) fn count_sealing(&self, costs: &mut Costs) {
         costs.seal.add((self.ticks_sealing - self.debt).max(0.0), 1);
@@ -126,9 +143,13 @@ impl Replay {
         let Ledger { costs, checkpoints, .. } = ledger;
         let course = self.control.course();
         let start = course.span.start;
-        // A restore or a sealing that is overdue is taken to need as long again.
+        // A restore, a chunk or a sealing that is overdue is taken to need as long again.
         let lead_in = match course.reached {
-            Some(now) => costs.replaying_plainly(start.0.saturating_sub(now.0)),
+            Some(now) => {
+                let is_overdue = course.awaits_store && self.has_waited_too_long(ledger);
+                let wait = if is_overdue { self.ticks_awaiting_store } else { 0.0 };
+                wait + costs.replaying_plainly(start.0.saturating_sub(now.0))
+            }
             None => {
                 let plain = costs.lead_in(start, checkpoints) - costs.restoring();
                 plain + (costs.restoring() - self.ticks_restoring).abs()
