@@ -11,6 +11,7 @@ use bytemuck::{Pod, Zeroable};
 use crate::{
     Port, Vertex,
     bits::{BitWriter, SLACK, mask, read_bits, width_of},
+    prefetch::{STEPS_AHEAD, prefetch},
 };
 
 #[derive(Debug, PartialEq, Eq)]
@@ -106,6 +107,20 @@ impl<'a> PortList<'a> {
             let (chunk, first) = (chunks[number], number * CHUNK);
             let indexes = start.saturating_sub(first)..(end - first).min(CHUNK);
             indexes.map(move |index| chunk.port(bytes, index))
+        })
+    }
+
+    /// The ports at scattered indexes. Each takes two reads of memory, which are begun early.
+    #[inline]
+    pub fn gather(self, indexes: &[u32]) -> impl Iterator<Item = Port> {
+        let PackedPorts { chunks, bytes } = self.packed;
+        let ahead = move |step: usize| indexes.get(step).map(|&index| self.start + index as usize);
+        (0..indexes.len()).map(move |step| {
+            ahead(step + 2 * STEPS_AHEAD).inspect(|index| prefetch(chunks, index / CHUNK));
+            if let Some(index) = ahead(step + STEPS_AHEAD) {
+                prefetch(bytes, chunks[index / CHUNK].record_at(index % CHUNK) / 8);
+            }
+            self.get(indexes[step] as usize)
         })
     }
 
@@ -218,7 +233,7 @@ mod tests {
             for part in [0..ports.len(), start..random.random_range(start..=ports.len())] {
                 let (list, slice) = (packed.list().part(part.clone()), &ports[part]);
                 assert_eq!(list.iter().collect::<Vec<_>>(), slice);
-                assert_eq!(Vec::from_iter((0..list.len()).map(|index| list.get(index))), slice);
+                assert!(list.gather(&Vec::from_iter(0..list.len() as u32)).eq(slice.to_vec()));
                 let edges = ports.iter().map(Port::places).flat_map(|at| [at.start, at.end]);
                 for place in edges.flat_map(|edge| [edge.saturating_sub(1), edge]) {
                     let expected = slice.partition_point(|port| port.places().end <= place);

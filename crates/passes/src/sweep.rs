@@ -251,9 +251,9 @@ impl<'a> Sweep<'a> {
         self.marks
             .reached_blocks(stage.clone())
             .for_each(|block| indexes.extend(ports.in_block(block)));
-        indexes.retain(|&index| is_reached(&all.get(index as usize)));
-        indexes.sort_unstable();
-        indexes.into_iter().map(|index| all.get(index as usize)).collect()
+        let mut reached: Vec<_> = all.gather(&indexes).filter(is_reached).collect();
+        reached.sort_unstable_by_key(|port| port.places().start);
+        reached
     }
 
     /// The block of a port, and the bits of its reached vertices.

@@ -46,6 +46,8 @@ pub(crate) struct Sealer {
     roots: [Buckets; 2],
     leaves: Leaves,
     sorter: Sorter,
+    /// The entries and the inputs.
+    sources: [Vec<Port>; 2],
 }
 
 /// A summary's vertices, as they are numbered.
@@ -53,8 +55,6 @@ pub(crate) struct Sealer {
 struct Vertices {
     buckets: Vec<Numbered>,
     reach: Reaches,
-    entries: Vec<Port>,
-    inputs: Vec<Port>,
     /// How often the exits, and the outputs, run from one block into the next.
     cuts: [usize; 2],
 }
@@ -76,6 +76,7 @@ impl Sealer {
             roots: [Buckets::new(), Buckets::new()],
             leaves: Leaves::new(),
             sorter: Sorter::default(),
+            sources: Default::default(),
         }
     }
 
@@ -89,13 +90,13 @@ impl Sealer {
         self.number_leaves(log, &mut vertices);
         self.number_unions(log, &mut vertices);
         self.resolve(log, &mut roots, &mut vertices);
-        let Vertices { buckets, mut reach, entries, inputs, .. } = vertices;
+        let Vertices { buckets, mut reach, .. } = vertices;
         reach.0.shrink_to_fit();
 
         let filed = Filed { uses: log, edges: &self.edges, buckets: &buckets };
         let [parents, children] = link(filed, &mut self.folder, &mut reach, &mut self.sorter);
-        let [exits, outputs] = roots;
-        let [entries, inputs, exits, outputs] = [&entries, &inputs, exits, outputs]
+        let ([entries, inputs], [exits, outputs]) = (&self.sources, roots);
+        let [entries, inputs, exits, outputs] = [entries, inputs, exits, outputs]
             .map(|ports| Ports::index(ports, reach.vertex_count(), &mut self.sorter));
         let [mut input_events, mut output_events] = events;
         input_events.entries.shrink_to_fit();
@@ -135,8 +136,10 @@ impl Sealer {
 
     /// Replaces the tag of each use of a leaf by its vertex.
     fn number_leaves(&mut self, uses: &mut [Use], vertices: &mut Vertices) {
-        let Sealer { edges, leaves, roots, .. } = self;
-        let Vertices { buckets, reach, entries, inputs, cuts } = vertices;
+        let Sealer { edges, leaves, roots, sources: [entries, inputs], .. } = self;
+        let Vertices { buckets, reach, cuts } = vertices;
+        entries.clear();
+        inputs.clear();
         let in_use = roots.iter().chain([&*edges]).flat_map(Buckets::in_use);
         for &bucket in BTreeSet::from_iter(in_use).range(..Tag::FIRST_WORD.0 / BUCKET_TAGS) {
             leaves.clear();
