@@ -329,17 +329,31 @@ impl Sorter {
 fn continuing_keys(filled: u64, bounds: &[u32; GROUP + 1], items: &[u32]) -> u64 {
     let len = |key: usize| bounds[key + 1].wrapping_sub(bounds[key]);
     let are_as_long = bits(std::array::from_fn(|key| key > 0 && len(key) == len(key - 1)));
-    let (mut continuing, mut rest) = (0_u64, filled & are_as_long);
+    let candidates = filled & are_as_long;
+    if candidates.count_ones() < LEAST_LISTS_SAVED {
+        return 0;
+    }
+    // The first items are compared without branches, which settles most keys.
+    let heads: [u32; GROUP] =
+        std::array::from_fn(|key| items[(bounds[key] as usize).min(items.len() - 1)]);
+    let [stays, grows] = [0, 1].map(|growth| {
+        candidates
+            & bits(std::array::from_fn(|key| {
+                heads[key].wrapping_sub(heads[key.max(1) - 1]) == growth
+            }))
+    });
+    let mut continuing = stays & !(grows << 1) | grows & !(stays << 1);
+    let mut rest = continuing & bits(std::array::from_fn(|key| len(key) > 1));
     while rest != 0 {
         let key = rest.trailing_zeros() as usize % GROUP;
         let (start, len) = (bounds[key] as usize, len(key) as usize);
         // The second key of a run sets the growth that the others must keep to.
         let model = start - len * (continuing >> (key - 1) & 1) as usize;
         let growth = |at: usize| items[at].wrapping_sub(items[at - len]);
-        let follows = (0..len).all(|index| {
+        let follows = (1..len).all(|index| {
             (growth(start + index) <= 1) & (growth(start + index) == growth(model + index))
         });
-        continuing |= u64::from(follows) << key;
+        continuing ^= u64::from(!follows) << key;
         rest &= rest - 1;
     }
     if continuing.count_ones() < LEAST_LISTS_SAVED { 0 } else { continuing }
