@@ -53,11 +53,11 @@ impl Frontier {
         self.shards.iter().map(|shard| shard.runs.len()).sum()
     }
 
-    /// It may say no although all have the same members.
-    pub(crate) fn has_one_set(&self) -> bool {
-        let mut identities =
-            self.shards.iter().flat_map(|shard| shard.sets.iter()).map(IdSet::identity);
-        identities.next().is_some_and(|first| identities.all(|identity| identity == first))
+    /// Takes out the shards that do not lie above all of `other`.
+    pub(crate) fn take_up_to(&mut self, other: &Frontier) -> Frontier {
+        let highest = other.shards.last().map(|shard| shard.number);
+        let count = self.shards.partition_point(|shard| Some(shard.number) <= highest);
+        Frontier { shards: self.shards.drain(..count).collect() }
     }
 
     pub(crate) fn shard(&self, number: u32) -> Option<&Shard> {
@@ -70,7 +70,7 @@ impl Frontier {
     }
 
     /// Only shards that are in more than one part cost anything. The largest part should be first.
-    pub(crate) fn union(parts: Vec<Frontier>, helpers: &dyn Helpers) -> Frontier {
+    pub fn union(parts: Vec<Frontier>, helpers: &dyn Helpers) -> Frontier {
         let mut shards: Vec<Shard> = parts.into_iter().flat_map(|part| part.shards).collect();
         shards.sort_by_key(|shard| shard.number);
         let shared =

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cursor, Frontier, Harvest, Helpers, Interrupted, Leg,
+    cover::{Cover, Covered},
     helpers::map,
     id_set::IdSet,
     labels::Label,
@@ -44,18 +45,25 @@ pub struct Hop<'a> {
     pub helpers: &'a dyn Helpers,
 }
 
-/// What a summary's own seeds add to a pass. The default is right for one that has none.
-#[derive(Clone, Debug, Default)]
-pub struct Launched {
-    frontier: Frontier,
-    /// In the pruning pass, the vertices that they use.
+/// What a pass has done at a summary before the last of its frontier comes. The default is right
+/// for a summary that has no seeds.
+#[derive(Debug, Default)]
+pub struct Headway {
+    /// What it has yet to add to the frontier that leaves.
+    made: Frontier,
+    /// In the pruning pass, the vertices that the summary's own seeds use.
     vertices: Vertices,
+    /// What has arrived of the parts that came ahead.
+    unswept: Vec<Frontier>,
+    swept: Vec<Frontier>,
+    cover: Option<Cover>,
 }
 
 /// The part of a neighbour's frontier that matters to one summary.
 #[derive(Debug, Default)]
 pub struct Arrivals {
-    frontier: Frontier,
+    /// One for each sweep, and none empty.
+    frontiers: Vec<Frontier>,
     /// Going forward, the summary's rows all come before this sink.
     sinks_end: u64,
     /// In the pruning pass, the entries that are used here and not later.
@@ -76,6 +84,13 @@ pub struct Pruning {
     last_uses: Vec<Stretch>,
 }
 
+/// What may follow a sweep at the same summary.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sequel {
+    MoreSweeps,
+    None,
+}
+
 /// Sweeping from one run costs about as much as merging this many.
 const SWEEP_COST_IN_RUNS: usize = 16;
 const RUNS_PASSED_PER_RUN_MERGED: usize = 2;
@@ -88,32 +103,44 @@ impl Pass {
 
 impl<'a> Hop<'a> {
     /// What the summary's own seeds add to the frontier that leaves it.
-    pub fn launch(&self) -> Result<Launched, Interrupted> {
+    pub fn launch(&self) -> Result<Headway, Interrupted> {
         let is_pruning = self.pass == Pass::Prune;
         let toward = if is_pruning { Reach::FROM_ANYWHERE } else { self.far_side().1 };
         let mut sweep = self.sweep(toward, self.should_stop);
         self.seed(&mut sweep);
-        let frontier = self.leave(&mut sweep, |_, _| {})?;
+        let made = self.leave(&mut sweep, |_, _| {})?;
         let vertices = if is_pruning { sweep.marks.to_vertices() } else { Vertices::default() };
-        Ok(Launched { frontier, vertices })
+        Ok(Headway { made, vertices, ..Headway::default() })
     }
 
-    /// The frontier that leaves the summary, given the one that comes to it and its own launch.
+    /// Takes a part of the neighbour's frontier across without sweeping. What arrives is set aside,
+    /// and what has been made so far goes along, as far up as the part's own locations.
+    pub fn relay(&self, part: &Frontier, headway: &mut Headway) -> Frontier {
+        let untouched = self.pass_through(part, headway);
+        Frontier::union(vec![untouched, headway.made.take_up_to(part)], self.helpers)
+    }
+
+    /// The same for the part that ends a batch, which takes along all that has been made.
+    pub fn relay_all(&self, part: &Frontier, headway: &mut Headway) -> Frontier {
+        let untouched = self.pass_through(part, headway);
+        Frontier::union(vec![untouched, std::mem::take(&mut headway.made)], self.helpers)
+    }
+
+    /// Sweeps what has arrived so far, so that [`Hop::carry`] has less to do.
+    pub fn sweep_ahead(&self, headway: &mut Headway) -> Result<(), Interrupted> {
+        headway.made = Frontier::union(self.catch_up(headway, Sequel::MoreSweeps)?, self.helpers);
+        Ok(())
+    }
+
+    /// The frontier that leaves the summary, less what has been relayed, given the last
+    /// part of the one that comes to it. The pruning pass must be given all of it at once.
     pub fn carry(
         &self,
         incoming: &Frontier,
-        launched: Launched,
+        mut headway: Headway,
     ) -> Result<(Frontier, Arrivals), Interrupted> {
-        let threads = self.helpers.parts_for(incoming.run_count() / RUNS_PASSED_PER_RUN_MERGED);
-        let (mut frontier, mut untouched) = (Frontier::default(), Frontier::default());
-        for [arriving, passing] in
-            map(self.helpers, threads, &incoming.shards, |one| self.split(one))
-        {
-            frontier.shards.extend(arriving);
-            untouched.shards.extend(passing);
-        }
-        let mut made = self.transfer(&frontier)?;
-        made.push(launched.frontier);
+        let untouched = self.pass_through(incoming, &mut headway);
+        let mut made = self.catch_up(&mut headway, Sequel::None)?;
 
         let mut last_uses = Frontier::default();
         if self.pass == Pass::Prune {
@@ -123,20 +150,19 @@ impl<'a> Hop<'a> {
         made.insert(0, untouched);
         let outgoing = Frontier::union(made, self.helpers);
         let sinks_end = if self.pass.is_forward() { self.sinks().end_of_ids() } else { u64::MAX };
-        Ok((
-            outgoing,
-            Arrivals { frontier, sinks_end, last_uses, to_sinks: launched.vertices, leg: None },
-        ))
+        let Headway { swept: frontiers, vertices: to_sinks, .. } = headway;
+        Ok((outgoing, Arrivals { frontiers, sinks_end, last_uses, to_sinks, leg: None }))
     }
 
     /// The pruning pass's last step, where the others harvest.
     pub fn prune(&self, arrivals: &Arrivals) -> Result<Pruning, Interrupted> {
         assert_eq!(self.pass, Pass::Prune);
         let mut sweep = self.sweep(Reach::FROM_ANYWHERE, self.should_stop);
-        sweep.add_shards(&arrivals.frontier.shards, self.near_side());
+        let arrived = Frontier::union(arrivals.frontiers.clone(), self.helpers);
+        sweep.add_shards(&arrived.shards, self.near_side());
         sweep.run()?;
         let to_exits = sweep.marks.to_vertices();
-        let (exits, last_uses) = (arrivals.frontier.locations(), arrivals.last_uses.locations());
+        let (exits, last_uses) = (arrived.locations(), arrivals.last_uses.locations());
         Ok(Pruning { to_sinks: arrivals.to_sinks.clone(), to_exits, exits, last_uses })
     }
 
@@ -153,7 +179,9 @@ impl<'a> Hop<'a> {
         };
         let mut sweep = self.sweep(toward, self.should_stop);
         self.seed(&mut sweep);
-        sweep.add_shards(&arrivals.frontier.shards, self.near_side());
+        for arrived in &arrivals.frontiers {
+            sweep.add_shards(&arrived.shards, self.near_side());
+        }
         let reached = sweep.run_to(side.ports, |ports| side.sift(ports), |_, _| {})?;
         let found = side.selected(&reached, &mut sweep.labels);
         match self.pass.is_forward() {
@@ -162,32 +190,77 @@ impl<'a> Hop<'a> {
         }
     }
 
-    /// Takes arrivals through the transfer graph. The result is the union of the frontiers.
-    fn transfer(&self, arrivals: &Frontier) -> Result<Vec<Frontier>, Interrupted> {
-        let parts = self.helpers.parts_for(arrivals.run_count() * SWEEP_COST_IN_RUNS);
-        let claims = (parts > 1 && arrivals.has_one_set())
-            .then(|| Claims::new(self.summary.reach.vertex_count()));
+    /// Sweeps what has arrived. The result is the union of the frontiers, and includes what was
+    /// made before and has not left.
+    fn catch_up(
+        &self,
+        headway: &mut Headway,
+        sequel: Sequel,
+    ) -> Result<Vec<Frontier>, Interrupted> {
+        let arrived = Frontier::union(std::mem::take(&mut headway.unswept), self.helpers);
+        let mut made = vec![std::mem::take(&mut headway.made)];
+        if arrived.is_empty() {
+            return Ok(made);
+        }
+        let is_only_sweep =
+            sequel == Sequel::None && headway.cover.is_none() && self.parts_to_sweep(&arrived) == 1;
+        let vertices = self.summary.reach.vertex_count();
+        let covered =
+            if is_only_sweep { None } else { Cover::fit(&mut headway.cover, &arrived, vertices) };
+        match covered.zip(headway.cover.as_ref()) {
+            Some((Covered { full, lesser }, Cover { claims, .. })) => {
+                made.extend(self.transfer_claiming(&full, claims)?);
+                made.extend(self.transfer(&lesser, Some(claims))?);
+            }
+            None => made.extend(self.transfer(&arrived, None)?),
+        }
+        headway.swept.push(arrived);
+        Ok(made)
+    }
+
+    /// Takes arrivals through the transfer graph, around what is `claimed`.
+    fn transfer(
+        &self,
+        arrivals: &Frontier,
+        claimed: Option<&Claims>,
+    ) -> Result<Vec<Frontier>, Interrupted> {
         let sweep_parts = |parts: &[&[Shard]], repetition: &Repetition| {
             let should_stop = || repetition.is_excessive() || (self.should_stop)();
             let swept = map(self.helpers, parts.len(), parts, |shards| {
                 let mut sweep = self.sweep(self.far_side().1, &should_stop);
-                sweep.claims = claims.as_ref();
+                sweep.claimed = claimed;
                 sweep.add_shards(shards, self.near_side());
-                self.leave(&mut sweep, |block, reached| {
-                    if claims.is_none() {
-                        repetition.note(block, reached);
-                    }
-                })
+                self.leave(&mut sweep, |block, reached| repetition.note(block, reached))
             });
             swept.into_iter().collect()
         };
         let repetition = Repetition::default();
-        match sweep_parts(&arrivals.divide(parts), &repetition) {
+        match sweep_parts(&arrivals.divide(self.parts_to_sweep(arrivals)), &repetition) {
             Err(Interrupted) if repetition.is_excessive() => {
                 sweep_parts(&arrivals.divide(1), &Repetition::default())
             }
             swept => swept,
         }
+    }
+
+    /// The same for arrivals that all have the set of `claims`. Its parts cannot repeat each other.
+    fn transfer_claiming(
+        &self,
+        arrivals: &Frontier,
+        claims: &Claims,
+    ) -> Result<Vec<Frontier>, Interrupted> {
+        let parts = arrivals.divide(self.parts_to_sweep(arrivals));
+        let swept = map(self.helpers, parts.len(), &parts, |shards| {
+            let mut sweep = self.sweep(self.far_side().1, self.should_stop);
+            (sweep.claimed, sweep.claims) = (Some(claims), Some(claims));
+            sweep.add_shards(shards, self.near_side());
+            self.leave(&mut sweep, |_, _| {})
+        });
+        swept.into_iter().collect()
+    }
+
+    fn parts_to_sweep(&self, arrivals: &Frontier) -> usize {
+        self.helpers.parts_for(arrivals.run_count() * SWEEP_COST_IN_RUNS)
     }
 
     /// Sweeps to the far side.
@@ -205,6 +278,18 @@ impl<'a> Hop<'a> {
             Some(pruning) => made.within(&pruning.exits),
             None => made,
         })
+    }
+
+    /// What the summary leaves as it is. The rest is set aside to be swept.
+    fn pass_through(&self, part: &Frontier, headway: &mut Headway) -> Frontier {
+        let threads = self.helpers.parts_for(part.run_count() / RUNS_PASSED_PER_RUN_MERGED);
+        let (mut arrived, mut untouched) = (Frontier::default(), Frontier::default());
+        for [arriving, passing] in map(self.helpers, threads, &part.shards, |one| self.split(one)) {
+            arrived.shards.extend(arriving);
+            untouched.shards.extend(passing);
+        }
+        headway.unswept.extend((!arrived.is_empty()).then_some(arrived));
+        untouched
     }
 
     /// What arrives of one shard, and what passes through. Going backward, the first may include
@@ -294,7 +379,7 @@ impl Arrivals {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.frontier.is_empty() && self.leg.is_none()
+        self.frontiers.is_empty() && self.leg.is_none()
     }
 }
 

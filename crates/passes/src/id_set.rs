@@ -215,6 +215,10 @@ impl Uniter {
         self.unite(a, b).into_set(a, b)
     }
 
+    pub(crate) fn includes(&mut self, set: &IdSet, other: &IdSet) -> bool {
+        self.union(set, other).identity() == set.identity()
+    }
+
     /// Far cheaper than one union after another, each of which would copy paths. A set that is
     /// large beside the number of sets is kept whole, so that the result can share it.
     pub(crate) fn union_of_all(&mut self, sets: &[&IdSet]) -> IdSet {

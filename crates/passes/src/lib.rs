@@ -9,7 +9,9 @@
 //! 3. [`Hop::harvest`] takes both to the summary's own sinks (or sources).
 //!
 //! For the same reason the middle part can be divided by address, and shared among [`Helpers`].
+//! And a [`Relay`] can send parts of a frontier ahead, so that the hops of one pass overlap.
 
+mod cover;
 mod differences;
 mod findings;
 mod frontier;
@@ -21,6 +23,7 @@ mod labels;
 mod marks;
 mod overlap;
 mod packing;
+mod relay;
 mod repetition;
 mod shard;
 mod side;
@@ -32,7 +35,8 @@ pub use findings::{Allowance, Cursor, Findings, Page, Passage};
 pub use frontier::Frontier;
 pub use harvest::Harvest;
 pub use helpers::{Helpers, InTurn};
-pub use hop::{Arrivals, Hop, Launched, Pass, Pruning};
+pub use hop::{Arrivals, Headway, Hop, Pass, Pruning};
 pub use packing::MalformedFrontier;
+pub use relay::{Relay, Role};
 pub use sweep::Interrupted;
 pub use trail::Leg;

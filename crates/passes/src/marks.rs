@@ -26,8 +26,9 @@ pub(crate) struct Marks {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Vertices(Vec<u64>);
 
-/// The vertices that some part of a divided sweep has taken on. If all parts carry the same label,
-/// the others can leave those alone. Two may take on the same vertex at once, which does no harm.
+/// The vertices that some part of a sweep with one label has taken on, so that others can leave them
+/// alone. Two may take on the same vertex at once, which does no harm.
+#[derive(Debug)]
 pub(crate) struct Claims(Vec<OnceLock<Box<[AtomicU64; GROUP as usize]>>>);
 
 #[derive(Clone)]

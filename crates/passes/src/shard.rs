@@ -94,6 +94,13 @@ impl Shard {
         self.without_its(&self.runs_within(places))
     }
 
+    /// The runs whose sets pass the test, and the others.
+    pub(crate) fn partition(&self, test: impl Fn(&IdSet) -> bool) -> [Option<Shard>; 2] {
+        let passes: Vec<bool> = self.sets.iter().map(test).collect();
+        let (passed, failed) = self.runs.iter().partition(|run| passes[run.label.index()]);
+        [passed, failed].map(|runs| self.reduced_to(runs))
+    }
+
     /// Takes runs of its own, or parts of them. What lies between those is copied in bulk.
     pub(crate) fn without_its(&self, holes: &[Run]) -> Option<Shard> {
         if holes.is_empty() {

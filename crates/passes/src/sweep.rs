@@ -30,6 +30,9 @@ pub(crate) struct Sweep<'a> {
     /// Each is in one block, and holds its label.
     seeds: Vec<(Range<u32>, Label)>,
     has_several_labels: bool,
+    /// It leaves these vertices alone.
+    pub(crate) claimed: Option<&'a Claims>,
+    /// And adds those that it sweeps to these.
     pub(crate) claims: Option<&'a Claims>,
 }
 
@@ -70,7 +73,15 @@ const BLOCK_COST_IN_PORTS: usize = 64;
 impl<'a> Sweep<'a> {
     pub(crate) fn new(route: Route<'a>) -> Sweep<'a> {
         let (marks, labels) = (Marks::new(route.reach.vertex_count()), Labels::new());
-        Sweep { route, marks, labels, seeds: Vec::new(), has_several_labels: false, claims: None }
+        Sweep {
+            route,
+            marks,
+            labels,
+            seeds: Vec::new(),
+            has_several_labels: false,
+            claimed: None,
+            claims: None,
+        }
     }
 
     pub(crate) fn add_shards(&mut self, shards: &[Shard], ports: &Ports) {
@@ -212,7 +223,7 @@ impl<'a> Sweep<'a> {
     fn spread_from<const TRACKED: bool>(&mut self, block: u32, track: &mut Track) -> u64 {
         let Route { edges, ascending, reach, toward, allowed, .. } = self.route;
         let mut admitted = allowed.map_or(u64::MAX, |allowed| allowed.in_block(block));
-        admitted &= !self.claims.map_or(0, |claims| claims.in_block(block));
+        admitted &= !self.claimed.map_or(0, |claims| claims.in_block(block));
         if self.marks.reached(block) & admitted == 0 {
             return 0;
         }

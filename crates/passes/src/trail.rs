@@ -8,7 +8,7 @@ use contrail_query::{Range, Row};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Arrivals, Frontier, Harvest, Hop, Interrupted, Launched, id_set::IdSet, labels::Label,
+    Arrivals, Frontier, Harvest, Headway, Hop, Interrupted, id_set::IdSet, labels::Label,
     shard::Run,
 };
 
@@ -38,9 +38,9 @@ impl Hop<'_> {
     pub fn follow(
         &self,
         incoming: &Frontier,
-        launched: Launched,
+        headway: Headway,
     ) -> Result<(Frontier, Arrivals), Interrupted> {
-        let (outgoing, mut arrivals) = self.carry(incoming, launched)?;
+        let (outgoing, mut arrivals) = self.carry(incoming, headway)?;
         let from = incoming.locations().first().map(|stretch| stretch.start);
         let choices = outgoing.locations();
         let stay =

@@ -5,6 +5,8 @@ use contrail_passes::Pass;
 use contrail_query::{Grain, Policy, Query};
 use serde::{Deserialize, Serialize};
 
+use crate::Sealed;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
     pub series: Series,
@@ -102,6 +104,13 @@ impl Job {
     /// Whether `pass` follows a single location.
     pub(crate) fn follows(&self, pass: Pass) -> bool {
         self.strategy == Strategy::Trail && pass.is_forward()
+    }
+
+    /// Whether a frontier may cross an epoch a part at a time. Pruning needs the whole of one, and
+    /// the large sets of a wide query would be packed again in every part. Summaries on the disk
+    /// would be read again for every part.
+    pub(crate) fn may_overlap_at(&self, epoch: &dyn Sealed) -> bool {
+        self.passes().len() == 1 && epoch.is_in_memory()
     }
 
     /// The only part of the run that can matter.

@@ -16,6 +16,7 @@
 
 mod build;
 mod coordinator;
+mod crossing;
 mod district;
 mod forecast;
 mod job;

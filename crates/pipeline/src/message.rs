@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use contrail_machine::{InstructionCount, Span};
-use contrail_passes::{Cursor, Page, Pass};
+use contrail_passes::{Cursor, Page, Pass, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -217,19 +217,50 @@ pub(crate) struct FrontierName {
     pub(crate) cut: InstructionCount,
 }
 
-/// Two attempts may pack one frontier differently, so pieces fit together only within a digest.
+/// Names one attempt to make a frontier. Two attempts may divide and pack it differently, so parts
+/// fit together only under one stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub(crate) node: NodeId,
+    pub(crate) number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartName {
+    pub(crate) stamp: Stamp,
+    pub(crate) index: u32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Resume {
-    pub(crate) digest: [u8; 32],
+    pub(crate) part: PartName,
     pub(crate) offset: u64,
 }
 
-/// A frontier is complete only when all `len` bytes have come and they match the digest.
+/// A part counts only when all `len` bytes have come and they match the digest. A frontier is
+/// complete only with its last part, and all before that under the same stamp.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub(crate) at: Resume,
+    pub(crate) role: Role,
     pub(crate) len: u64,
+    pub(crate) digest: [u8; 32],
     pub(crate) bytes: Bytes,
+}
+
+impl Stamp {
+    /// No peer gives out the number 0.
+    pub(crate) const NOBODY: Stamp = Stamp { node: NodeId(0), number: 0 };
+
+    pub(crate) fn first_part(self) -> PartName {
+        PartName { stamp: self, index: 0 }
+    }
+}
+
+impl PartName {
+    pub(crate) fn after(self, parts: usize) -> PartName {
+        PartName { index: self.index + parts as u32, ..self }
+    }
 }
 
 impl Message {

@@ -46,6 +46,8 @@ pub struct Limits {
     /// The most runs in a page of findings, and bytes in a piece of a frontier.
     pub page_runs: u32,
     pub piece_bytes: u32,
+    /// The least runs in a part of a frontier that is to go ahead of the rest.
+    pub part_runs: u32,
 }
 
 #[derive(Debug)]
@@ -94,6 +96,7 @@ impl Limits {
             instructions_per_tick: 5e7,
             page_runs: 1 << 15,
             piece_bytes: 3 << 19,
+            part_runs: 12_000,
         }
     }
 }

@@ -12,11 +12,14 @@ use std::{
 use bytes::Bytes;
 use contrail_epoch::Summary;
 use contrail_passes::{
-    Allowance, Arrivals, Cursor, Findings, Frontier, Harvest, Helpers, Hop, Interrupted, Launched,
+    Allowance, Arrivals, Cursor, Findings, Frontier, Harvest, Headway, Helpers, Hop, Interrupted,
     Pass, Pruning,
 };
 
-use crate::{Failure, Job};
+use crate::{
+    Failure, Job,
+    crossing::{Crossing, Intake, Output, Parcel},
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TaskId(pub(crate) u64);
@@ -31,6 +34,10 @@ pub trait Sealed: fmt::Debug + Send + Sync {
     fn summary(&self, index: usize) -> Option<Arc<Summary>>;
     /// A hint that the summary will soon be asked for. It does not wait.
     fn read_ahead(&self, _index: usize) {}
+    /// Whether all its summaries can be had without the disk, for now.
+    fn is_in_memory(&self) -> bool {
+        true
+    }
     /// What it was joined from, if it was.
     fn pieces(&self) -> &[Arc<dyn Sealed>] {
         &[]
@@ -72,7 +79,8 @@ pub enum Mishap {
 #[derive(Debug)]
 pub(crate) enum Work {
     Launch(Site),
-    Carry { site: Site, incoming: Parcel, launched: Vec<Launched> },
+    Carry { site: Site, intake: Intake, crossing: Box<Crossing> },
+    SweepAhead { site: Site, crossing: Box<Crossing> },
     Prune { site: Site, arrivals: Arc<[Arrivals]> },
     Harvest { site: Site, arrivals: Arc<[Arrivals]>, from: Cursor, allowance: Allowance },
     Pack(Arc<Frontier>),
@@ -82,11 +90,17 @@ pub(crate) enum Work {
 #[derive(Debug)]
 pub(crate) enum Product {
     Sealed(Arc<dyn Sealed>),
-    Launched(Pass, Vec<Launched>),
+    Launched(Pass, Vec<Headway>),
+    /// The last part of the frontier has yet to come.
+    Relayed {
+        pass: Pass,
+        output: Option<Output>,
+        crossing: Box<Crossing>,
+    },
     /// Freeing `spent` would keep the chain waiting, so it is handed back.
     Carried {
         pass: Pass,
-        outgoing: Frontier,
+        output: Output,
         arrivals: Arc<[Arrivals]>,
         spent: Option<Arc<Frontier>>,
     },
@@ -102,13 +116,6 @@ pub(crate) struct Site {
     pub(crate) pass: Pass,
     pub(crate) sealed: Arc<dyn Sealed>,
     pub(crate) pruning: Option<Arc<[Pruning]>>,
-}
-
-/// A complete frontier. Between epochs of one node it is never packed.
-#[derive(Clone, Debug)]
-pub(crate) enum Parcel {
-    Open(Arc<Frontier>),
-    Packed { bytes: Bytes, digest: [u8; 32] },
 }
 
 impl Control {
@@ -136,7 +143,9 @@ impl Step {
     pub fn name(&self) -> &'static str {
         match &self.work {
             Work::Launch(_) => "launch",
+            Work::Carry { intake, .. } if !intake.is_last() => "relay",
             Work::Carry { .. } => "carry",
+            Work::SweepAhead { .. } => "sweep",
             Work::Prune { .. } => "prune",
             Work::Harvest { .. } => "harvest",
             Work::Pack(_) => "pack",
@@ -180,25 +189,10 @@ impl Work {
             Work::Launch(site) => {
                 Product::Launched(site.pass, site.each(stop, helpers, |hop, _| hop.launch())?)
             }
-            Work::Carry { site, incoming, mut launched } => {
-                let incoming = incoming.open(helpers)?;
-                let mut outgoing = None;
-                let arrivals = site.each(stop, helpers, |hop, index| {
-                    let launched = std::mem::take(&mut launched[index]);
-                    let cross = if site.job.follows(site.pass) { Hop::follow } else { Hop::carry };
-                    let (next, arrivals) =
-                        cross(&hop, outgoing.as_ref().unwrap_or(&*incoming), launched)?;
-                    outgoing = Some(next);
-                    Ok(arrivals)
-                })?;
-                let outgoing = outgoing.expect("an epoch has at least one summary");
-                Product::Carried {
-                    pass: site.pass,
-                    outgoing,
-                    arrivals: arrivals.into(),
-                    spent: (!incoming.is_empty()).then_some(incoming),
-                }
+            Work::Carry { site, intake, crossing } => {
+                crossing.take(intake, &site, stop, helpers)?
             }
+            Work::SweepAhead { site, crossing } => crossing.sweep_ahead(&site, stop, helpers)?,
             Work::Prune { site, arrivals } => Product::Pruned(
                 site.each(stop, helpers, |hop, index| hop.prune(&arrivals[index]))?.into(),
             ),
@@ -225,7 +219,7 @@ const SUMMARIES_READ_AHEAD: usize = 4;
 impl Site {
     /// Visits the summaries in the order of the pass, and returns the results in the order of the
     /// run.
-    fn each<T>(
+    pub(crate) fn each<T>(
         &self,
         should_stop: &(dyn Fn() -> bool + Sync),
         helpers: &dyn Helpers,
@@ -273,17 +267,5 @@ impl Site {
             }
         }
         Ok(())
-    }
-}
-
-impl Parcel {
-    fn open(self, helpers: &dyn Helpers) -> Result<Arc<Frontier>, Mishap> {
-        let crashed = |reason: String| Mishap::Failed(Failure::Crashed(reason));
-        match self {
-            Parcel::Open(frontier) => Ok(frontier),
-            Parcel::Packed { bytes, .. } => Frontier::unpack(&bytes, helpers)
-                .map(Arc::new)
-                .map_err(|error| crashed(error.to_string())),
-        }
     }
 }

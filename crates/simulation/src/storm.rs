@@ -135,7 +135,15 @@ fn nodes(random: &mut StdRng, questions: &[Question]) -> Vec<Limits> {
             let piece_bytes = pick(random, &[7, 100, usual.piece_bytes]);
             let [findings_bytes, kept_frontier_bytes] =
                 [(); 2].map(|()| pick(random, &[0, u64::MAX]));
-            Limits { page_runs, piece_bytes, findings_bytes, kept_frontier_bytes, ..usual }
+            let part_runs = pick(random, &[1, 1, 4, usual.part_runs]);
+            Limits {
+                page_runs,
+                piece_bytes,
+                part_runs,
+                findings_bytes,
+                kept_frontier_bytes,
+                ..usual
+            }
         })
         .collect()
 }

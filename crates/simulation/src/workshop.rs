@@ -22,10 +22,13 @@ pub(crate) struct Stored {
     pub(crate) bytes: u64,
     /// Each with whether it has gone bad.
     summaries: Vec<(Arc<Summary>, AtomicBool)>,
+    is_in_memory: bool,
 }
 
 /// The most pieces that a tight budget breaks an epoch into, apart from those that calls end.
 const MOST_SLICES: u64 = 6;
+/// An epoch that had so little is taken to be on the disk.
+const LEAST_BUDGET: usize = 1 << 10;
 
 thread_local! {
     // Fresh ones cost more than an epoch does.
@@ -36,7 +39,8 @@ thread_local! {
 impl Stored {
     /// The budget differs each time, so two sealings of one epoch are seldom cut alike.
     pub(crate) fn seal(guest: &Guest, series: Series, span: Span, random: &mut StdRng) -> Stored {
-        let budget = if random.random() { 1 << 30 } else { 1 << random.random_range(10..17) };
+        let budget =
+            if random.random() { 1 << 30 } else { LEAST_BUDGET << random.random_range(0..7) };
         let slice = span.len().div_ceil(random.random_range(1..=MOST_SLICES));
         let (mut machine, mut world) =
             MEMORY.take().map_or_else(|| guest.start(), |memory| guest.start_in(memory));
@@ -58,7 +62,7 @@ impl Stored {
             }
         });
         MEMORY.set(Some(machine.memory));
-        Stored { series, span, bytes: span.len(), summaries }
+        Stored { series, span, bytes: span.len(), summaries, is_in_memory: budget != LEAST_BUDGET }
     }
 
     pub(crate) fn spoil(&self, random: &mut StdRng) {
@@ -73,6 +77,10 @@ impl Sealed for Stored {
 
     fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    fn is_in_memory(&self) -> bool {
+        self.is_in_memory
     }
 
     fn summary(&self, index: usize) -> Option<Arc<Summary>> {

@@ -16,8 +16,10 @@ fn every_promise_holds_in_a_storm() {
         "fault: crash",
         "fault: summary lost",
         "messages repeated",
+        "parts that crossed an epoch ahead",
         "queries cancelled",
         "replays cut short",
+        "sweeps ahead of the chain",
     ] {
         assert!(tally.count(reached) > 10, "too few of: {reached}\n{tally}");
     }

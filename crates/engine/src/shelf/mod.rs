@@ -297,6 +297,10 @@ impl Sealed for Epoch {
         self.slots[index].fetch()
     }
 
+    fn is_in_memory(&self) -> bool {
+        self.slots.iter().all(|slot| slot.in_memory().is_some())
+    }
+
     fn read_ahead(&self, index: usize) {
         let slot = self.slots[index].clone();
         let fits = slot.bytes <= self.shelf.memory_bytes / LEAST_SUMMARIES_TO_READ_AHEAD;

@@ -3,13 +3,18 @@
 use std::sync::Arc;
 
 use contrail_machine::InstructionCount;
-use contrail_passes::{Allowance, Arrivals, Cursor, Findings, Frontier, Launched, Pass, Pruning};
+use contrail_passes::{Allowance, Arrivals, Cursor, Findings, Headway, Pass, Pruning};
 
-use super::exchange::{REPEAT_AFTER, UNREACHABLE_AFTER};
+use super::{
+    exchange::{REPEAT_AFTER, UNREACHABLE_AFTER},
+    stream::Stream,
+};
 use crate::{
     Failure, Job, NodeId, Sealed,
-    message::{Duty, Order},
-    task::{Parcel, Product, Site, Work},
+    crossing::{Crossing, Intake, Output},
+    message::{Duty, Order, PartName, Stamp},
+    peer::Context,
+    task::{Product, Site, Work},
     units::Tick,
 };
 
@@ -38,7 +43,9 @@ pub(super) struct Epoch {
 #[derive(Debug)]
 pub(super) struct Trail {
     pub(super) sealed: Arc<dyn Sealed>,
-    launched: Option<(Pass, Vec<Launched>)>,
+    launched: Option<(Pass, Vec<Headway>)>,
+    /// Between its steps. Only a job with one pass has a crossing of several steps.
+    crossing: Option<Box<Crossing>>,
     arrivals: Option<(Pass, Arc<[Arrivals]>)>,
     pruning: Option<Arc<[Pruning]>>,
 }
@@ -88,7 +95,8 @@ impl Epoch {
     }
 
     pub(super) fn pin(&mut self, sealed: Arc<dyn Sealed>) {
-        self.trail = Some(Trail { sealed, launched: None, arrivals: None, pruning: None });
+        self.trail =
+            Some(Trail { sealed, launched: None, crossing: None, arrivals: None, pruning: None });
     }
 
     /// Where a pass comes in, and who has the epoch that it comes from.
@@ -129,14 +137,29 @@ impl Epoch {
         Need { carry: frontier_wanted || (conclude && !has_arrivals), conclude }
     }
 
+    /// The part of the neighbour's frontier that it wants next, if it has taken some.
+    pub(super) fn part_due(&self) -> Option<PartName> {
+        Some(self.trail.as_ref()?.crossing.as_ref()?.due)
+    }
+
+    /// What its next step would take of the neighbour's frontier.
+    pub(super) fn intake(&self, job: &Job, stream: &Stream) -> Option<Intake> {
+        let trail = self.trail.as_ref()?;
+        let intake = stream.intake(self.part_due(), || job.may_overlap_at(&*trail.sealed))?;
+        // A batch waits for the sweep of the one before, so as to take along what that makes.
+        let must_sweep = trail.crossing.as_ref().is_some_and(|crossing| crossing.may_sweep);
+        (intake.is_last() || !must_sweep).then_some(intake)
+    }
+
     /// The step that would help with `need`, if one can run now.
     pub(super) fn next_work(
         &mut self,
         job: &Arc<Job>,
         pass: Pass,
         need: Need,
-        incoming: Option<Parcel>,
+        intake: Option<Intake>,
         allowance: Allowance,
+        context: &mut Context,
     ) -> Option<Work> {
         let trail = self.trail.as_mut()?;
         let pruning = if pass == Pass::Prune { None } else { trail.pruning.clone() };
@@ -147,16 +170,18 @@ impl Epoch {
         let has_seeds = job.seeds(pass).overlaps(self.order.span);
 
         if need.carry {
-            let is_launched = trail.launched.as_ref().is_some_and(|(own, _)| *own == pass);
+            let is_outdated = |crossing: &mut Box<Crossing>| {
+                intake.as_ref().is_some_and(|intake| intake.first != crossing.due)
+            };
+            if let Some(outdated) = trail.crossing.take_if(is_outdated) {
+                context.discard(outdated);
+            }
+            let is_launched = trail.crossing.is_some()
+                || trail.launched.as_ref().is_some_and(|(own, _)| *own == pass);
             if has_seeds && !is_launched {
                 return Some(Work::Launch(site));
             }
-            let incoming = incoming?;
-            let launched = match trail.launched.take_if(|_| is_launched) {
-                Some((_, launched)) => launched,
-                None => vec![Launched::default(); site.sealed.summary_count()],
-            };
-            return Some(Work::Carry { site, incoming, launched });
+            return trail.cross(site, intake, context);
         }
         let arrivals = trail.arrivals(pass).filter(|_| need.conclude)?.clone();
         if pass == Pass::Prune {
@@ -168,21 +193,25 @@ impl Epoch {
         self.findings.is_none().then_some(Work::Harvest { site, arrivals, from, allowance })
     }
 
-    /// Returns the frontier that leaves the epoch, if the step made one.
-    pub(super) fn keep(&mut self, product: Product, job: &Job) -> Option<(Pass, Frontier)> {
+    /// Returns what the step made of the frontier that leaves the epoch.
+    pub(super) fn keep(&mut self, product: Product, job: &Job) -> Option<(Pass, Output)> {
         let trail = self.trail.as_mut().expect("a busy epoch keeps its trail");
         match product {
             Product::Launched(pass, launched) => trail.launched = Some((pass, launched)),
-            Product::Carried { pass, outgoing, arrivals, .. } => {
+            Product::Relayed { pass, output, crossing } => {
+                trail.crossing = Some(crossing);
+                return output.map(|output| (pass, output));
+            }
+            Product::Carried { pass, output, arrivals, .. } => {
                 trail.arrivals = Some((pass, arrivals));
                 if !self.crossed.contains(&pass) {
                     self.crossed.push(pass);
                 }
                 if pass == job.last_pass() {
                     self.ends_pass =
-                        outgoing.is_empty() && !job.has_seeds_beyond(pass, self.order.span);
+                        output.is_empty_frontier() && !job.has_seeds_beyond(pass, self.order.span);
                 }
-                return Some((pass, outgoing));
+                return Some((pass, output));
             }
             Product::Pruned(pruning) => (trail.pruning, trail.arrivals) = (Some(pruning), None),
             Product::Harvested(findings) => self.findings = Some(findings),
@@ -218,6 +247,24 @@ impl Epoch {
 }
 
 impl Trail {
+    /// The next step across the epoch, once it has been launched.
+    fn cross(&mut self, site: Site, intake: Option<Intake>, context: &mut Context) -> Option<Work> {
+        let Some(intake) = intake else {
+            let crossing = self.crossing.take_if(|crossing| crossing.may_sweep)?;
+            return Some(Work::SweepAhead { site, crossing });
+        };
+        if let Some(crossing) = self.crossing.take() {
+            return Some(Work::Carry { site, intake, crossing });
+        }
+        let headways = match self.launched.take_if(|(pass, _)| *pass == site.pass) {
+            Some((_, launched)) => launched,
+            None => (0..self.sealed.summary_count()).map(|_| Headway::default()).collect(),
+        };
+        let own = Stamp { node: context.id, number: context.next_number() };
+        let crossing = Crossing::new(intake.first.stamp, own, headways, context.limits.part_runs);
+        Some(Work::Carry { site, intake, crossing: crossing.into() })
+    }
+
     fn arrivals(&self, pass: Pass) -> Option<&Arc<[Arrivals]>> {
         self.arrivals.as_ref().filter(|(own, _)| *own == pass).map(|(_, arrivals)| arrivals)
     }

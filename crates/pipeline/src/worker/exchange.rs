@@ -6,31 +6,43 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use contrail_passes::Role;
+
+use super::stream::Stream;
 use crate::{
     NodeId,
-    message::{Body, FrontierName, Piece, Resume},
+    crossing::{Output, Parcel, Part},
+    message::{Body, FrontierName, PartName, Piece, Resume},
     peer::Context,
-    task::Parcel,
     units::Tick,
 };
 
 /// One query's frontiers on this node.
 #[derive(Debug, Default)]
 pub(super) struct Exchange {
-    pub(super) parcels: BTreeMap<FrontierName, Parcel>,
+    pub(super) streams: BTreeMap<FrontierName, Stream>,
     downloads: BTreeMap<FrontierName, Download>,
     /// When a piece of each was last sent.
     served: BTreeMap<FrontierName, Tick>,
 }
 
-/// What other nodes have lately asked for, and not been sent.
+/// What other nodes have lately asked for, and not been sent to its end.
 #[derive(Debug, Default)]
-pub(super) struct Requests(BTreeMap<(FrontierName, NodeId), (Option<Resume>, Tick)>);
+pub(super) struct Requests(BTreeMap<(FrontierName, NodeId), Request>);
+
+#[derive(Debug)]
+struct Request {
+    resume: Option<Resume>,
+    asked_at: Tick,
+    /// It still stands, so that the next part is made and packed before it is asked for.
+    is_answered: bool,
+}
 
 #[derive(Debug)]
 struct Download {
     from: NodeId,
-    digest: Option<[u8; 32]>,
+    /// The part that `bytes` begin.
+    part: Option<PartName>,
     bytes: Vec<u8>,
     hasher: blake3::Hasher,
     asked_at: Tick,
@@ -45,6 +57,45 @@ const REQUEST_LIFETIME: u64 = 30;
 pub(super) const UNREACHABLE_AFTER: u64 = 25;
 
 impl Exchange {
+    pub(super) fn is_complete(&self, name: FrontierName) -> bool {
+        self.streams.get(&name).is_some_and(Stream::is_complete)
+    }
+
+    /// A new attempt replaces one that is not complete. Parts that fit nowhere are dropped, and the
+    /// frontier is then made again if it is wanted.
+    pub(super) fn add(&mut self, name: FrontierName, output: Output, context: &mut Context) {
+        match self.streams.get_mut(&name) {
+            _ if output.parts.is_empty() => {}
+            Some(stream) if stream.is_complete() => context.discard(output),
+            Some(stream) if stream.end() == output.first => stream.extend(output.parts),
+            _ if output.first.index > 0 => context.discard(output),
+            _ => {
+                if let Some(replaced) = self.streams.insert(name, Stream::new(output)) {
+                    context.discard(replaced);
+                }
+            }
+        }
+    }
+
+    pub(super) fn forget(&mut self, name: FrontierName, context: &mut Context) {
+        self.downloads.remove(&name);
+        context.discard(self.streams.remove(&name));
+    }
+
+    /// Forgets a stream that has let go of a part which a reader lacks. Returns whether it did.
+    pub(super) fn forget_if_past(
+        &mut self,
+        name: FrontierName,
+        due: Option<PartName>,
+        context: &mut Context,
+    ) -> bool {
+        let is_past = self.streams.get(&name).is_some_and(|stream| stream.next_for(due).is_none());
+        if is_past {
+            self.forget(name, context);
+        }
+        is_past
+    }
+
     /// Makes the downloads exactly those in `wanted`, and asks again where an answer is overdue.
     pub(super) fn fetch(&mut self, wanted: &BTreeMap<FrontierName, NodeId>, context: &mut Context) {
         self.downloads.retain(|name, download| wanted.get(name) == Some(&download.from));
@@ -52,19 +103,19 @@ impl Exchange {
             let is_new = !self.downloads.contains_key(&name);
             let download = self.downloads.entry(name).or_insert_with(|| Download {
                 from,
-                digest: None,
+                part: None,
                 bytes: Vec::new(),
                 hasher: blake3::Hasher::new(),
                 asked_at: context.now,
                 heard_at: context.now,
             });
             if is_new || context.now.since(download.asked_at) >= REPEAT_AFTER {
-                download.ask(name, context);
+                download.ask(name, self.streams.get(&name), context);
             }
         }
     }
 
-    /// Returns whether that completed a frontier.
+    /// Returns whether that completed a part.
     pub(super) fn hear(
         &mut self,
         from: NodeId,
@@ -76,9 +127,14 @@ impl Exchange {
             return false;
         };
         download.heard_at = context.now;
-        let Some(Piece { at, len, bytes }) = piece else { return false };
-        if at.offset == 0 && download.digest != Some(at.digest) {
-            download.restart(Some(at.digest));
+        let Some(Piece { at, role, len, digest, bytes }) = piece else { return false };
+        let end = self.streams.get(&name).map(Stream::end);
+        let begins_attempt = at.part.index == 0 && end.is_none_or(|end| end.stamp != at.part.stamp);
+        if end != Some(at.part) && !begins_attempt {
+            return false;
+        }
+        if at.offset == 0 && download.part != Some(at.part) {
+            download.restart(Some(at.part));
         }
         if download.resume() != Some(at) {
             return false;
@@ -86,45 +142,50 @@ impl Exchange {
         download.bytes.extend_from_slice(&bytes);
         download.hasher.update(&bytes);
         if (download.bytes.len() as u64) < len {
-            download.ask(name, context);
+            download.ask(name, None, context);
             return false;
         }
-        if download.hasher.finalize() != at.digest {
-            download.restart(None);
+        let is_sound = download.hasher.finalize() == digest;
+        let parcel = Parcel::Packed { bytes: std::mem::take(&mut download.bytes).into(), digest };
+        download.restart(None);
+        if !is_sound {
             return false;
         }
-        let bytes = self.downloads.remove(&name).expect("just found").bytes.into();
-        self.parcels.insert(name, Parcel::Packed { bytes, digest: at.digest });
+        self.add(name, Output { first: at.part, parts: vec![Part { role, parcel }] }, context);
+        if let Some(download) = self.downloads.get_mut(&name).filter(|_| role != Role::Last) {
+            download.ask(name, self.streams.get(&name), context);
+        }
         true
     }
 
-    /// Answers the requests for a frontier, if it is here and packed.
+    /// Answers the requests for a frontier, where the part that is due is here and packed.
     pub(super) fn serve(
         &mut self,
         name: FrontierName,
         requests: &mut Requests,
         context: &mut Context,
     ) {
-        let Some(&Parcel::Packed { ref bytes, digest }) = self.parcels.get(&name) else { return };
-        for ((_, to), (resume, _)) in requests.0.extract_if(Requests::of(name), |_, _| true) {
-            let len = bytes.len() as u64;
-            let resume = resume.filter(|resume| resume.digest == digest && resume.offset < len);
-            let at = resume.unwrap_or(Resume { digest, offset: 0 });
-            let end = len.min(at.offset + u64::from(context.limits.piece_bytes));
-            let piece = Piece { at, len, bytes: bytes.slice(at.offset as usize..end as usize) };
+        let Some(stream) = self.streams.get(&name) else { return };
+        let is_fulfilled = |&(_, to): &(FrontierName, NodeId), request: &mut Request| {
+            let Some(piece) = request.piece_due(stream, context.limits.piece_bytes) else {
+                return false;
+            };
+            let is_final =
+                piece.role == Role::Last && piece.at.offset + piece.bytes.len() as u64 == piece.len;
             context.send(to, Body::Piece { name, piece });
             self.served.insert(name, context.now);
-        }
+            request.is_answered = true;
+            is_final
+        };
+        requests.0.extract_if(Requests::of(name), is_fulfilled).for_each(drop);
     }
 
     /// The frontiers that nobody is downloading any more, and that do not fit in `bytes`.
     pub(super) fn surplus(&self, mut bytes: u64, now: Tick) -> impl Iterator<Item = FrontierName> {
         let idle = self.served.iter().filter(move |(_, at)| now.since(**at) >= REQUEST_LIFETIME);
         idle.map(|(&name, _)| name).filter(move |name| {
-            let Some(Parcel::Packed { bytes: own, .. }) = self.parcels.get(name) else {
-                return false;
-            };
-            bytes.checked_sub(own.len() as u64).map(|left| bytes = left).is_none()
+            let own = self.streams.get(name).map_or(0, Stream::packed_bytes);
+            bytes.checked_sub(own).map(|left| bytes = left).is_none()
         })
     }
 
@@ -136,18 +197,36 @@ impl Exchange {
 
 impl Download {
     fn resume(&self) -> Option<Resume> {
-        self.digest.map(|digest| Resume { digest, offset: self.bytes.len() as u64 })
+        self.part.map(|part| Resume { part, offset: self.bytes.len() as u64 })
     }
 
-    fn restart(&mut self, digest: Option<[u8; 32]>) {
-        self.digest = digest;
+    fn restart(&mut self, part: Option<PartName>) {
+        self.part = part;
         self.bytes.clear();
         self.hasher.reset();
     }
 
-    fn ask(&mut self, name: FrontierName, context: &mut Context) {
+    /// Between two parts, it asks for the one that `stream` lacks.
+    fn ask(&mut self, name: FrontierName, stream: Option<&Stream>, context: &mut Context) {
         self.asked_at = context.now;
-        context.send(self.from, Body::Want { name, resume: self.resume() });
+        let next = stream.map(|stream| Resume { part: stream.end(), offset: 0 });
+        context.send(self.from, Body::Want { name, resume: self.resume().or(next) });
+    }
+}
+
+impl Request {
+    fn piece_due(&self, stream: &Stream, most_bytes: u32) -> Option<Piece> {
+        let part = stream.next_for(self.resume.map(|resume| resume.part))?;
+        let &Part { role, parcel: Parcel::Packed { ref bytes, digest } } =
+            stream.get(part).filter(|_| !self.is_answered)?
+        else {
+            return None;
+        };
+        let len = bytes.len() as u64;
+        let resume = self.resume.filter(|resume| resume.part == part && resume.offset < len);
+        let at = resume.unwrap_or(Resume { part, offset: 0 });
+        let end = len.min(at.offset + u64::from(most_bytes));
+        Some(Piece { at, role, len, digest, bytes: bytes.slice(at.offset as usize..end as usize) })
     }
 }
 
@@ -159,11 +238,11 @@ impl Requests {
         resume: Option<Resume>,
         now: Tick,
     ) {
-        self.0.insert((name, from), (resume, now));
+        self.0.insert((name, from), Request { resume, asked_at: now, is_answered: false });
     }
 
     pub(super) fn is_waiting(&self, name: FrontierName, from: NodeId) -> bool {
-        self.0.contains_key(&(name, from))
+        self.0.get(&(name, from)).is_some_and(|request| !request.is_answered)
     }
 
     pub(super) fn names(&self, query: crate::QueryId) -> BTreeSet<FrontierName> {
@@ -171,7 +250,7 @@ impl Requests {
     }
 
     pub(super) fn expire(&mut self, now: Tick) {
-        self.0.retain(|_, (_, asked_at)| now.since(*asked_at) < REQUEST_LIFETIME);
+        self.0.retain(|_, request| now.since(request.asked_at) < REQUEST_LIFETIME);
     }
 
     fn of(name: FrontierName) -> std::ops::RangeInclusive<(FrontierName, NodeId)> {

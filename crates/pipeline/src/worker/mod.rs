@@ -6,6 +6,7 @@ mod epoch;
 mod exchange;
 mod replays;
 mod stock;
+mod stream;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -216,6 +216,10 @@ impl Sealed for Joined {
         }
     }
 
+    fn is_in_memory(&self) -> bool {
+        self.0.iter().all(|piece| piece.is_in_memory())
+    }
+
     fn pieces(&self) -> &[Arc<dyn Sealed>] {
         &self.0
     }

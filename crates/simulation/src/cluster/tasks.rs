@@ -199,6 +199,8 @@ impl Cluster {
 
     pub(super) fn start_step(&mut self, id: NodeId, step: Step) {
         self.trace(format_args!("{id} starts to {}", step.name()));
+        self.tally.add("parts that crossed an epoch ahead", usize::from(step.name() == "relay"));
+        self.tally.add("sweeps ahead of the chain", usize::from(step.name() == "sweep"));
         self.tally.add("tasks", 1);
         self.schedule_within(self.pace.step * self.nodes[&id].slowness, id, Event::Step(step));
     }

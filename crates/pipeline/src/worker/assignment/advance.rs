@@ -17,9 +17,10 @@ use contrail_passes::{Allowance, Pass};
 use super::{Assignment, Purpose};
 use crate::{
     Effect, Limits, NodeId, Step,
+    crossing::Intake,
     message::{Body, Duty, Findings, FrontierName},
     peer::Context,
-    task::{Control, Parcel, Work},
+    task::{Control, Work},
     worker::{epoch::Epoch, exchange::Requests, stock::Stock},
 };
 
@@ -63,6 +64,9 @@ impl Assignment {
         for name in before.symmetric_difference(&requested) {
             self.touch(Span { start: name.cut, end: name.cut });
         }
+        for &name in &requested {
+            self.exchange.forget_if_past(name, None, context);
+        }
         let mut touched = std::mem::take(&mut self.agenda.touched);
         self.find_needs(&mut touched, context);
         let lacks_others = self.pin_summaries(&touched, stock, context);
@@ -72,14 +76,15 @@ impl Assignment {
         self.send_pages(&touched, context);
         for name in requested {
             self.exchange.serve(name, requests, context);
-            let is_packing = self.steps.values().any(|step| step.0 == Purpose::Packing(name));
-            if let (Some(Parcel::Open(frontier)), false) =
-                (self.exchange.parcels.get(&name), is_packing)
+            let packs = |purpose| matches!(purpose, Purpose::Packing(own, _) if own == name);
+            if !self.steps.values().any(|step| packs(step.0))
+                && let Some(stream) = self.exchange.streams.get(&name)
+                && let Some((part, frontier)) = stream.first_open()
             {
-                self.start(Purpose::Packing(name), Work::Pack(frontier.clone()), context);
+                self.start(Purpose::Packing(name, part), Work::Pack(frontier), context);
             }
         }
-        self.drop_spent_frontiers(context);
+        self.drop_spent_frontiers(&touched, context);
         lacks_others
     }
 
@@ -93,15 +98,19 @@ impl Assignment {
                 let index = self.position(pass, position);
                 touched.insert(index);
                 let made = self.name(pass, self.epochs[index].far_side(pass).0);
-                let is_wanted = self.is_wanted(made) && !self.exchange.parcels.contains_key(&made);
+                let is_wanted = self.is_wanted(made) && !self.exchange.is_complete(made);
                 let epoch = &mut self.epochs[index];
                 let need = epoch.need(pass, is_wanted, epoch.needs.get(number + 1).copied());
                 if std::mem::replace(&mut epoch.needs[number], need).carry != need.carry {
                     positions.extend(position.checked_sub(1));
                 }
-                let (cut, neighbour) = epoch.near_side(pass);
+                let ((cut, neighbour), due) = (epoch.near_side(pass), epoch.part_due());
                 let name = self.name(pass, cut);
-                let is_missing = need.carry && !self.exchange.parcels.contains_key(&name);
+                let is_reading = need.carry && !self.epochs[index].busy;
+                if is_reading && self.exchange.forget_if_past(name, due, context) {
+                    positions.extend(position.checked_sub(1));
+                }
+                let is_missing = need.carry && !self.exchange.is_complete(name);
                 match neighbour.filter(|&neighbour| is_missing && neighbour != context.id) {
                     Some(neighbour) => self.agenda.downloads.insert(name, neighbour),
                     None => self.agenda.downloads.remove(&name),
@@ -154,7 +163,7 @@ impl Assignment {
         for (number, &pass) in passes.iter().enumerate() {
             for &index in touched.iter() {
                 let need = self.epochs[index].needs[number];
-                if need.carry && self.incoming(pass, index).is_some() {
+                if need.carry && self.intake(pass, index).is_some() {
                     self.start_step(number, index, context);
                 } else if need.carry || need.conclude {
                     self.agenda.waiting.insert((number, self.position(pass, index)));
@@ -173,15 +182,22 @@ impl Assignment {
     /// An epoch that can do nothing now will be touched when it can.
     fn start_step(&mut self, number: usize, index: usize, context: &mut Context) {
         let pass = self.job.passes()[number];
-        let (incoming, allowance) = (self.incoming(pass, index), self.allowance(&context.limits));
+        let (intake, allowance) = (self.intake(pass, index), self.allowance(&context.limits));
         let epoch = &mut self.epochs[index];
         let need = epoch.needs[number];
         if !epoch.busy
             && epoch.failure.is_none()
-            && let Some(work) = epoch.next_work(&self.job, pass, need, incoming, allowance)
+            && let Some(work) = epoch.next_work(&self.job, pass, need, intake, allowance, context)
         {
             epoch.busy = true;
-            let purpose = Purpose::Epoch(epoch.order.span);
+            let (purpose, (cut, _)) = (Purpose::Epoch(epoch.order.span), epoch.near_side(pass));
+            let name = self.name(pass, cut);
+            if let Work::Carry { intake, .. } = &work
+                && !self.agenda.requested.contains(&name)
+                && let Some(stream) = self.exchange.streams.get_mut(&name)
+            {
+                stream.let_go(intake.first);
+            }
             self.start(purpose, work, context);
         }
     }
@@ -194,12 +210,11 @@ impl Assignment {
         Allowance { bytes, runs_per_chunk: limits.page_runs.div_ceil(CHUNKS_PER_PAGE) as usize }
     }
 
-    fn incoming(&self, pass: Pass, index: usize) -> Option<Parcel> {
+    fn intake(&self, pass: Pass, index: usize) -> Option<Intake> {
         let epoch = &self.epochs[index];
-        match epoch.near_side(pass) {
-            (_, None) => Some(Parcel::Open(Arc::default())),
-            (cut, Some(_)) => self.exchange.parcels.get(&self.name(pass, cut)).cloned(),
-        }
+        let (cut, Some(_)) = epoch.near_side(pass) else { return Some(Intake::nothing()) };
+        let stream = self.exchange.streams.get(&self.name(pass, cut));
+        stream.and_then(|stream| epoch.intake(&self.job, stream))
     }
 
     fn start(&mut self, purpose: Purpose, work: Work, context: &mut Context) {
@@ -222,7 +237,7 @@ impl Assignment {
 
     /// A wide frontier can be as large as a summary, so one that was made and used here is not
     /// kept. If it is wanted again, it is made again.
-    fn drop_spent_frontiers(&mut self, context: &mut Context) {
+    fn drop_spent_frontiers(&mut self, touched: &BTreeSet<usize>, context: &mut Context) {
         let is_spent = |name: &FrontierName| {
             let FrontierName { pass, cut, .. } = *name;
             let keeps = |epoch: &Epoch| match epoch.far_side(pass) {
@@ -235,13 +250,24 @@ impl Assignment {
             };
             !self.is_wanted(*name) && !self.epochs_at(cut).any(keeps)
         };
-        let spent: Vec<FrontierName> =
-            self.exchange.parcels.keys().copied().filter(is_spent).collect();
+        let spent: Vec<_> = self.streams_beside(touched).into_iter().filter(is_spent).collect();
         let surplus = self.exchange.surplus(context.limits.kept_frontier_bytes, context.now);
         let unwanted: Vec<_> = surplus.filter(|&name| !self.is_wanted(name)).collect();
         for name in spent.into_iter().chain(unwanted) {
-            context.discard(self.exchange.parcels.remove(&name));
+            self.exchange.forget(name, context);
         }
+    }
+
+    /// When all epochs were touched, it includes the streams that new orders have left with none.
+    fn streams_beside(&self, touched: &BTreeSet<usize>) -> BTreeSet<FrontierName> {
+        if touched.len() == self.epochs.len() {
+            return self.exchange.streams.keys().copied().collect();
+        }
+        let spans = touched.iter().map(|&index| self.epochs[index].order.span);
+        let cuts = spans.flat_map(|span| [span.start, span.end]);
+        let names =
+            cuts.flat_map(|cut| self.job.passes().iter().map(move |&pass| self.name(pass, cut)));
+        names.filter(|name| self.exchange.streams.contains_key(name)).collect()
     }
 
     /// Whether another node has asked for it, or an epoch here has to carry it on.

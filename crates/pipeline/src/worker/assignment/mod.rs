@@ -11,9 +11,11 @@ use self::advance::Agenda;
 use super::{epoch::Epoch, exchange::Exchange, replays::Replays, stock::Stock};
 use crate::{
     Failure, Finished, Job, Mishap, NodeId, Owner, TaskId,
-    message::{Body, Duties, EpochStatus, FrontierName, Order, Orders, Report, Standing, Status},
+    message::{
+        Body, Duties, EpochStatus, FrontierName, Order, Orders, PartName, Report, Standing, Status,
+    },
     peer::Context,
-    task::{Control, Parcel, Product},
+    task::{Control, Product},
     units::Tick,
 };
 
@@ -42,7 +44,7 @@ pub(super) struct Assignment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Purpose {
     Epoch(Span),
-    Packing(FrontierName),
+    Packing(FrontierName, PartName),
 }
 
 /// A worker that has had no orders for this many ticks reports unasked, in case it was released
@@ -156,10 +158,11 @@ impl Assignment {
         self.cpu += finished.cpu;
         let span = match (purpose, &finished.outcome) {
             (Purpose::Epoch(span), _) => span,
-            (Purpose::Packing(name), Ok(Product::Packed(parcel))) => {
-                return context.discard(self.exchange.parcels.insert(name, parcel.clone()));
+            (Purpose::Packing(name, part), Ok(Product::Packed(parcel))) => {
+                let stream = self.exchange.streams.get_mut(&name);
+                return context.discard(stream.and_then(|one| one.repack(part, parcel.clone())));
             }
-            (Purpose::Packing(_), _) => return,
+            (Purpose::Packing(..), _) => return,
         };
         let job = self.job.clone();
         let epoch = self.epoch_mut(span).expect("steps end when their epoch is taken away");
@@ -169,10 +172,9 @@ impl Assignment {
                 if let Product::Carried { spent: spent @ Some(_), .. } = &mut product {
                     context.discard(spent.take());
                 }
-                if let Some((pass, frontier)) = epoch.keep(product, &job) {
+                if let Some((pass, output)) = epoch.keep(product, &job) {
                     let (cut, _) = epoch.far_side(pass);
-                    let name = self.name(pass, cut);
-                    self.exchange.parcels.entry(name).or_insert(Parcel::Open(Arc::new(frontier)));
+                    self.exchange.add(self.name(pass, cut), output, context);
                 }
             }
             Err(Mishap::Abandoned) => {}
