@@ -112,7 +112,8 @@ impl Gather {
             return Ok(());
         }
         let malformed = || Failure::Crashed("a worker sent malformed findings".into());
-        let passages = page.passages().ok_or_else(malformed)?;
+        let is_sound = |passages: &Vec<_>| leads_up_to(passages, from, page.next);
+        let passages = page.passages().filter(is_sound).ok_or_else(malformed)?;
         self.unfinished_runs -= stream.unfinished_runs();
         stream.next = page.next;
         passages.into_iter().for_each(|passage| stream.push(passage));
@@ -241,6 +242,14 @@ impl Stream {
             false => whole.append(&sources),
         }
     }
+}
+
+/// Whether a page leaves off after all that it holds. Only a single row may go on in the next one.
+fn leads_up_to(passages: &[Passage], from: Cursor, next: Option<Cursor>) -> bool {
+    let Some(next) = next else { return true };
+    let is_before =
+        |one: &Passage| one.sinks.last < next.sink || one.sinks == query::Range::only(next.sink);
+    from <= next && passages.iter().all(is_before)
 }
 
 /// Joins the parts that some streams, in the order of the run, have of the rows before `end`. It
