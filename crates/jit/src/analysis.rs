@@ -36,6 +36,17 @@ pub(crate) struct State {
     /// Those of the live ones whose lanes must be kept apart.
     by_lane: u32,
     pub(crate) shapes: Shapes,
+    sorted: Sorted,
+}
+
+/// The live registers by their shapes, with a bit for each. A server leaves native code for a call
+/// every few microseconds, so going in and out visits only those that need work.
+#[derive(Clone, Copy, Debug, Default)]
+struct Sorted {
+    clean: u32,
+    uniform: u32,
+    partial: u32,
+    loose: u32,
 }
 
 /// Real programs settle in a dozen passes. One built not to is given the state that is always true.
@@ -44,7 +55,7 @@ const MOST_PASSES: usize = 100;
 impl Analysis {
     /// Unless `shaped`, every block begins with no shape assumed.
     pub(crate) fn new(listing: &Listing, policy: Policy, shaped: bool) -> Analysis {
-        let nothing = State { live: 0, by_lane: 0, shapes: [Shape::CLEAN; 32] };
+        let nothing = State { live: 0, by_lane: 0, shapes: [Shape::CLEAN; 32], ..State::ANY };
         let exact: Vec<Flow> =
             listing.instructions.iter().map(|one| Flow::of(one, policy)).collect();
         let mut analysis = Analysis { flows: exact.clone(), states: vec![nothing; listing.len()] };
@@ -62,6 +73,7 @@ impl Analysis {
             assume_nothing(&mut analysis, &|_| true);
             analysis.spread_shapes(listing);
         }
+        analysis.states.iter_mut().for_each(State::sort);
         analysis
     }
 
@@ -137,12 +149,16 @@ impl State {
     pub(crate) const ANY: State = {
         let mut shapes = [Shape::Loose; 32];
         shapes[0] = Shape::CLEAN;
-        State { live: !1, by_lane: !1, shapes }
+        State {
+            live: !1,
+            by_lane: !1,
+            shapes,
+            sorted: Sorted { clean: 0, uniform: 0, partial: 0, loose: !1 },
+        }
     };
 
     pub(crate) fn live_registers(&self) -> impl Iterator<Item = usize> + use<> {
-        let live = self.live;
-        (1..32).filter(move |register| live >> register & 1 == 1)
+        members(self.live & !1)
     }
 
     /// Which lanes are clean does not matter to a register that is only ever taken whole.
@@ -158,14 +174,9 @@ impl State {
     /// What native code keeps for the tracker's registers, unless they do not fit the shapes.
     pub(crate) fn abbreviate(&self, tracker: &mut RawTracker<'_>) -> Option<[Kept; 32]> {
         let mut kept = tracker.registers().map(|term| Kept { term, moves: 0 });
-        // So it is after every call, which is the usual way in.
-        if self.shapes == State::ANY.shapes {
-            return Some(kept);
-        }
-        for register in self.live_registers() {
+        for register in members(self.sorted.clean | self.sorted.uniform | self.sorted.partial) {
             let term = &mut kept[register].term;
             *term = match self.shapes[register] {
-                Shape::General | Shape::Loose => continue,
                 Shape::Spread(1..) if self.by_lane >> register & 1 == 0 => term.whole(),
                 shape => tracker.unspread(*term, shape.lanes())?,
             };
@@ -175,19 +186,40 @@ impl State {
 
     /// The inverse of [`State::abbreviate`].
     pub(crate) fn spell_out(&self, kept: &[Kept; 32], tracker: &mut RawTracker<'_>) {
-        for (register, &Kept { term, moves }) in kept.iter().enumerate() {
-            let shape = self.shapes[register];
-            let is_kept = (self.live >> register & 1 == 1) & (shape != Shape::CLEAN);
-            let term = select_unpredictable(is_kept, term, Term::CLEAN);
-            let is_loose = (shape == Shape::Loose) & (moves != 0);
-            let is_partial = is_loose | (shape.lanes() != Moves::ALL_LANES);
-            tracker.registers()[register] = match is_partial & (term != Term::CLEAN) {
-                false => term,
-                true if is_loose => tracker.pick(term, Moves(moves as u16)),
-                true => tracker.pick(term, Moves::keeping(shape.lanes())),
+        let held = self.live & !1 & !self.sorted.clean;
+        *tracker.registers() = std::array::from_fn(|register| {
+            select_unpredictable(held & 1 << register != 0, kept[register].term, Term::CLEAN)
+        });
+        let moved = (0..32).fold(0, |all, one| all | u32::from(kept[one].moves != 0) << one);
+        for register in members(self.sorted.partial | (self.sorted.loose & moved)) {
+            let moves = match self.shapes[register] {
+                Shape::Loose => Moves(kept[register].moves as u16),
+                shape => Moves::keeping(shape.lanes()),
             };
+            tracker.registers()[register] = tracker.pick(kept[register].term, moves);
         }
     }
+
+    fn sort(&mut self) {
+        self.sorted = Sorted::default();
+        for register in self.live_registers() {
+            *match self.shapes[register] {
+                Shape::General => continue,
+                Shape::CLEAN => &mut self.sorted.clean,
+                Shape::UNIFORM => &mut self.sorted.uniform,
+                Shape::Spread(_) | Shape::Half => &mut self.sorted.partial,
+                Shape::Loose => &mut self.sorted.loose,
+            } |= 1 << register;
+        }
+    }
+}
+
+fn members(mut registers: u32) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lowest = (registers != 0).then(|| registers.trailing_zeros() as usize)?;
+        registers &= registers - 1;
+        Some(lowest)
+    })
 }
 
 pub(crate) fn shapes_after(shapes: &Shapes, rd: usize, flow: &Flow) -> Shapes {

@@ -14,7 +14,7 @@ mod listing;
 mod run;
 mod x64;
 
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use contrail_epoch::Logger;
 use contrail_machine::{
@@ -22,7 +22,11 @@ use contrail_machine::{
 };
 use contrail_query::Policy;
 
-use crate::{analysis::Analysis, listing::Listing, x64::Code};
+use crate::{
+    analysis::Analysis,
+    listing::Listing,
+    x64::{Code, Misaligned},
+};
 
 /// A program's native code. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -33,18 +37,26 @@ pub struct Native(Arc<Compilations>);
 pub struct Plain<'a, O>(&'a Native, &'a mut O);
 
 /// An observer that runs the machine natively, and logs what a [`Logger`] would, except for values
-/// that can never reach memory.
+/// that can never reach memory. Once it has met a misaligned word, it uses code that expects more.
 #[derive(Debug)]
-pub struct Logging<'a>(&'a Native, &'a mut Logger);
+pub struct Logging<'a>(&'a Native, &'a mut Logger, Misaligned);
 
 /// Each is made when first needed, and is `None` if it cannot be.
 #[derive(Debug)]
 struct Compilations {
-    program: Weak<Program>,
+    program: Arc<Program>,
+    likely_bytes: usize,
     listing: OnceLock<Option<Listing>>,
     plain: OnceLock<Option<Code>>,
-    /// By policy: the code that assumes shapes for registers, then the code that assumes none.
-    logging: [[OnceLock<Option<Code>>; 2]; 3],
+    /// By policy: what assumes shapes for registers, then what assumes none.
+    logging: [[LoggingCompilations; 2]; 3],
+}
+
+#[derive(Debug, Default)]
+struct LoggingCompilations {
+    analysis: OnceLock<Arc<Analysis>>,
+    /// By [`Misaligned`].
+    codes: [OnceLock<Option<Code>>; 2],
 }
 
 /// How long the interpreter runs where there is no native code, before looking for some again.
@@ -53,18 +65,34 @@ const TURN_OUTSIDE_THE_LISTING: u64 = 64;
 /// Observers are asked between turns whether they want a pause.
 const TURN_WITHOUT_NATIVE_CODE: u64 = 1024;
 
+/// For programs that no replay is running. The very latest is kept whatever its size.
+const MOST_IDLE_BYTES: usize = 64 << 20;
+/// For the analyses and the code of two policies.
+const LIKELY_BYTES_PER_INSTRUCTION: usize = 600;
+
 impl Native {
-    /// All who hold the same `program` share its code, for as long as it lives.
+    /// Equal programs share their code. It is kept while it is in use, and after that only if it is
+    /// among the latest, since a node may have many recordings open.
     pub fn of(program: &Arc<Program>) -> Native {
-        static KNOWN: Mutex<Vec<Native>> = Mutex::new(Vec::new());
-        let mut known = KNOWN.lock().unwrap_or_else(PoisonError::into_inner);
-        known.retain(|native| native.0.program.strong_count() > 0);
-        let program = Arc::downgrade(program);
-        if let Some(native) = known.iter().find(|native| native.0.program.ptr_eq(&program)) {
-            return native.clone();
-        }
-        let (listing, plain, logging) = Default::default();
-        known.push_mut(Native(Arc::new(Compilations { program, listing, plain, logging }))).clone()
+        static LATEST_FIRST: Mutex<Vec<Native>> = Mutex::new(Vec::new());
+        let mut known = LATEST_FIRST.lock().unwrap_or_else(PoisonError::into_inner);
+        Native::find_or_add(&mut known, program, MOST_IDLE_BYTES)
+    }
+
+    fn find_or_add(known: &mut Vec<Native>, program: &Arc<Program>, idle_bytes: usize) -> Native {
+        let native = match known.iter().position(|native| native.0.program == *program) {
+            Some(index) => known.remove(index),
+            None => Native(Arc::new(Compilations::of(program))),
+        };
+        known.insert(0, native.clone());
+        let mut bytes = 0;
+        known.retain(|Native(compilations)| {
+            Arc::strong_count(compilations) > 1 || {
+                bytes += compilations.likely_bytes;
+                bytes <= idle_bytes
+            }
+        });
+        native
     }
 
     /// For a machine that runs this program.
@@ -74,7 +102,7 @@ impl Native {
 
     /// For a machine that runs this program.
     pub fn logging<'a>(&'a self, logger: &'a mut Logger) -> Logging<'a> {
-        Logging(self, logger)
+        Logging(self, logger, Misaligned::Stops)
     }
 
     /// Whether this host can run the program natively.
@@ -86,8 +114,7 @@ impl Native {
         let make = || {
             let is_allowed =
                 std::env::var_os("CONTRAIL_INTERPRET").is_none_or(|set| set.is_empty());
-            let program = self.0.program.upgrade().filter(|_| is_allowed && x64::runs_here())?;
-            Listing::new(&program)
+            (is_allowed && x64::runs_here()).then(|| Listing::new(&self.0.program))?
         };
         self.0.listing.get_or_init(make).as_ref()
     }
@@ -101,15 +128,34 @@ impl Native {
         let Some(listing) = self.listing() else { return TURN_WITHOUT_NATIVE_CODE };
         loop {
             let Some(index) = listing.index_of(cpu.pc.0) else { return TURN_OUTSIDE_THE_LISTING };
-            if !listing.starts_block(index) || enter(listing, index, cpu) == run::Exit::Stopped {
+            if !listing.is_way_in(index) || enter(listing, index, cpu) != run::Exit::Jumped {
                 return listing.index_of(cpu.pc.0).map_or(1, |index| listing.left_in_block(index));
             }
         }
     }
 
-    fn logging_code(&self, listing: &Listing, policy: Policy, shaped: bool) -> Option<&Code> {
-        let compile = || Code::compile(listing, Some(Analysis::new(listing, policy, shaped)));
-        self.0.logging[policy as usize][usize::from(!shaped)].get_or_init(compile).as_ref()
+    fn logging_code(
+        &self,
+        listing: &Listing,
+        policy: Policy,
+        shaped: bool,
+        misaligned: Misaligned,
+    ) -> Option<&Code> {
+        let LoggingCompilations { analysis, codes } =
+            &self.0.logging[policy as usize][usize::from(!shaped)];
+        let analysis = analysis.get_or_init(|| Arc::new(Analysis::new(listing, policy, shaped)));
+        let compile = || Code::compile(listing, Some((analysis.clone(), misaligned)));
+        codes[misaligned as usize].get_or_init(compile).as_ref()
+    }
+}
+
+impl Compilations {
+    fn of(program: &Arc<Program>) -> Compilations {
+        let instructions: usize = program.code().map(|(_, code)| code.len()).sum();
+        let likely_bytes =
+            instructions * LIKELY_BYTES_PER_INSTRUCTION + 4 * program.words().count();
+        let (listing, plain, logging) = Default::default();
+        Compilations { program: program.clone(), likely_bytes, listing, plain, logging }
     }
 }
 
@@ -158,17 +204,40 @@ impl Observer for Logging<'_> {
     /// An epoch that begins inside a loop has registers of no known shape, and may keep them for
     /// as long as the loop lasts. That is what the second compilation is for.
     fn run_ahead(&mut self, cpu: &mut Cpu, memory: &mut Memory, until: InstructionCount) -> u64 {
-        let (native, mut tracker) = (self.0, self.1.raw());
+        let (native, mut tracker, misaligned) = (self.0, self.1.raw(), &mut self.2);
         native.run_ahead(cpu, |listing, index, cpu| {
             for shaped in [true, false] {
-                if let Some(code) = native.logging_code(listing, tracker.policy(), shaped)
+                if let Some(code) =
+                    native.logging_code(listing, tracker.policy(), shaped, *misaligned)
                     && let Some(exit) =
                         run::logging(code, listing, index, cpu, memory, until, &mut tracker)
                 {
+                    if exit == run::Exit::Misaligned {
+                        *misaligned = Misaligned::IsHandled;
+                    }
                     return exit;
                 }
             }
             run::Exit::Stopped
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use contrail_testkit::Guest;
+
+    use super::*;
+
+    #[test]
+    fn equal_programs_share_code_and_idle_code_is_dropped() {
+        let load = |seed| Arc::new(Program::load(&Guest::soup(seed).elf).unwrap());
+        let mut known = Vec::new();
+        let in_use = Native::find_or_add(&mut known, &load(0), 0);
+        let room = in_use.0.likely_bytes * 5 / 2;
+        (1..10).for_each(|seed| drop(Native::find_or_add(&mut known, &load(seed), room)));
+        let kept: Vec<_> = known.iter().map(|native| native.0.program.clone()).collect();
+        assert_eq!(kept, [9, 8, 7, 0].map(load));
+        assert!(Arc::ptr_eq(&in_use.0, &Native::find_or_add(&mut known, &load(0), room).0));
     }
 }

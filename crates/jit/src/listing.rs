@@ -20,7 +20,9 @@ pub(crate) struct Listing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Mark {
     Inside,
-    /// A block starts here.
+    /// A block starts here that only the branch before it is known to lead to.
+    Untaken,
+    /// A block starts here, and is a way into the code.
     Start,
     /// And an indirect jump probably comes here, so nothing may be assumed on the way in.
     Open,
@@ -82,6 +84,11 @@ impl Listing {
     /// data in a code segment is.
     pub(crate) fn starts_block(&self, index: usize) -> bool {
         self.marks[index] != Mark::Inside && self.instructions[index].op != Op::Illegal
+    }
+
+    /// Other blocks may rely on what the one before them has checked.
+    pub(crate) fn is_way_in(&self, index: usize) -> bool {
+        self.starts_block(index) && self.marks[index] != Mark::Untaken
     }
 
     pub(crate) fn is_open(&self, index: usize) -> bool {
@@ -166,7 +173,7 @@ impl Listing {
             }
             match self.next(index) {
                 Next::Branch(target) => {
-                    starts.extend([(onward, Mark::Start), (target, Mark::Start)])
+                    starts.extend([(onward, Mark::Untaken), (target, Mark::Start)])
                 }
                 Next::Jump(target) => starts.push((target, Mark::Start)),
                 Next::Anywhere => {

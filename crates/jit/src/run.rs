@@ -16,10 +16,9 @@ pub(crate) struct Frame<'a, 'b> {
     /// Only for logging, but here so that short offsets reach them.
     pub(crate) kept: [Kept; 32],
     pub(crate) pc: u32,
-    /// 1 if it left by a jump that it has no code for, and 0 if it stopped before `pc`.
-    pub(crate) jumped: u32,
+    pub(crate) exit: Exit,
     /// How many more instructions it may run.
-    pub(crate) allowance: u64,
+    pub(crate) allowance: u32,
     pub(crate) memory: RawMemory,
     pub(crate) jump_table: *const usize,
 
@@ -42,16 +41,20 @@ pub(crate) struct Kept {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
 pub(crate) enum Exit {
     /// The next instruction is for the interpreter.
     Stopped,
+    /// The same, because of a word that the code expected to be aligned.
+    Misaligned,
+    /// It has no code for where it jumped to.
     Jumped,
 }
 
 /// The log is given room for a whole turn beforehand, so that adding to it needs no check. The
 /// worst instruction assembles three nodes, adds an address and picks. Besides that, each register
 /// may need a node for its shape, once on the way in and once for each time that it is written.
-const LOGGING_TURN: u64 = 1 << 15;
+const LOGGING_TURN: u32 = 1 << 15;
 const MOST_NODES_PER_INSTRUCTION: usize = 6;
 const WARM_NODES: u32 = 4096;
 
@@ -79,6 +82,7 @@ pub(crate) fn logging(
     tracker: &mut RawTracker<'_>,
 ) -> Option<Exit> {
     let kept = code.analysis().before(block).abbreviate(tracker)?;
+    tracker.watch(memory);
     let mut frame = Frame::new(code, cpu, memory, until);
     frame.allowance = frame.allowance.min(LOGGING_TURN);
     (frame.shadow, frame.log) = tracker.open(room_for(frame.allowance));
@@ -95,7 +99,7 @@ pub(crate) fn logging(
     // SAFETY: native code wrote each entry that it counted, within the room left above.
     unsafe { tracker.close(&shadow, &log) };
     let state = match (exit, listing.index_of(cpu.pc.0)) {
-        (Exit::Stopped, Some(index)) => code.analysis().before(index),
+        (Exit::Stopped | Exit::Misaligned, Some(index)) => code.analysis().before(index),
         _ => &State::ANY,
     };
     state.spell_out(&kept, tracker);
@@ -117,7 +121,7 @@ pub(crate) extern "C" fn store_slowly(
     frame.with_tracker(|tracker| tracker.store(Address(address), width, term));
 }
 
-fn room_for(instructions: u64) -> usize {
+fn room_for(instructions: u32) -> usize {
     instructions as usize * MOST_NODES_PER_INSTRUCTION + 32
 }
 
@@ -128,8 +132,8 @@ impl Frame<'_, '_> {
         Frame {
             registers,
             pc: cpu.pc.0,
-            jumped: 0,
-            allowance: until.0.saturating_sub(cpu.instructions.0),
+            exit: Exit::Stopped,
+            allowance: until.0.saturating_sub(cpu.instructions.0).try_into().unwrap_or(u32::MAX),
             memory: memory.raw(),
             jump_table: code.jump_table().as_ptr(),
             kept: [Kept { term: Term::CLEAN, moves: 0 }; 32],
@@ -173,7 +177,7 @@ impl Frame<'_, '_> {
         unsafe { enter(self, code.block(block)) };
         cpu.registers = self.registers;
         cpu.pc = Address(self.pc);
-        cpu.instructions.0 += allowance - self.allowance;
-        if self.jumped == 1 { Exit::Jumped } else { Exit::Stopped }
+        cpu.instructions.0 += u64::from(allowance - self.allowance);
+        self.exit
     }
 }

@@ -11,9 +11,12 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const INSTRUCTIONS: u64 = 6000;
 
+fn seeds() -> u64 {
+    std::env::var("CONTRAIL_SEEDS").map_or(300, |seeds| seeds.parse().unwrap())
+}
+
 fn guests() -> impl Iterator<Item = (u64, Guest)> {
-    let seeds = std::env::var("CONTRAIL_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
-    (0..seeds).flat_map(|seed| [(seed, Guest::soup(seed)), (seed, Guest::random(seed, 4000))])
+    (0..seeds()).flat_map(|seed| [(seed, Guest::soup(seed)), (seed, Guest::random(seed, 4000))])
 }
 
 /// Ascending, to the end, at a spacing that depends on the seed.
@@ -33,7 +36,7 @@ fn contents(machine: &mut Machine) -> Vec<(u32, Vec<u8>)> {
 #[test]
 fn a_guest_that_strays_faults_where_the_interpreter_does() {
     let (mut logger, forever) = (Logger::new(), InstructionCount(u64::MAX));
-    for seed in 0..1000 {
+    for seed in 0..10 * seeds() {
         let guest = Guest::trespasser(seed);
         let outcomes = [0, 1, 2].map(|way| {
             let (mut machine, mut world) = guest.start();
@@ -52,13 +55,27 @@ fn a_guest_that_strays_faults_where_the_interpreter_does() {
 
 #[test]
 fn plain_replay_stops_anywhere_in_the_same_state() {
+    check_states(None);
+}
+
+/// The changed pages are taken at each cut, as at a checkpoint in the middle of an epoch.
+#[test]
+fn logging_stops_anywhere_in_the_same_state() {
+    check_states(Some(Logger::new()));
+}
+
+fn check_states(mut logger: Option<Logger>) {
     for (seed, guest) in guests() {
         let [(mut expected, mut expected_world), (mut machine, mut world)] =
             [guest.start(), guest.start()];
         let native = Native::of(machine.program());
+        logger.iter_mut().for_each(|logger| logger.begin(&machine, Policy::Data, 1 << 30));
         for cut in cuts(seed) {
             let Ok(expected_end) = expected.run(cut, &mut expected_world, &mut ());
-            let Ok(end) = machine.run(cut, &mut world, &mut native.plain(&mut ()));
+            let Ok(end) = match &mut logger {
+                Some(logger) => machine.run(cut, &mut world, &mut native.logging(logger)),
+                None => machine.run(cut, &mut world, &mut native.plain(&mut ())),
+            };
             assert_eq!((end, &machine.cpu), (expected_end, &expected.cpu), "seed {seed}");
             assert!(contents(&mut machine) == contents(&mut expected), "seed {seed}, at {cut}");
             if end.is_some() {

@@ -14,6 +14,6 @@ mod units;
 pub use calls::{CLOCK_CHANNEL, InputCall, RANDOM_CHANNEL, Received, World};
 pub use decode::{Instruction, Op, Register, decode};
 pub use interpreter::{Cpu, End, Fault, Machine, Observer};
-pub use memory::{MEMORY_END, MEMORY_START, Memory, PAGE_SIZE, Page, RawMemory};
+pub use memory::{Era, MEMORY_END, MEMORY_START, Memory, PAGE_SIZE, Page, RawMemory};
 pub use program::{LoadError, Program};
 pub use units::{Address, Channel, Event, EventNumber, InstructionCount, Position, Span, Time};

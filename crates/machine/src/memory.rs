@@ -1,6 +1,10 @@
 //! Guest memory: one flat mapping that the host backs only where it is touched.
 
-use std::{fmt, io, ops::Range};
+use std::{
+    fmt, io,
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering},
+};
 
 use memmap2::{MmapMut, MmapOptions};
 
@@ -25,7 +29,13 @@ pub struct Memory {
     /// does not depend on its size, which may be a gigabyte however few bytes arrive.
     protected: Vec<Range<usize>>,
     density: Density,
+    era: Era,
 }
+
+/// While a memory's era lasts, a page that has been written stays freely writable. No two memories
+/// share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Era(u64);
 
 /// The number of a 4 KiB page that lies within memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,6 +50,13 @@ enum PageState {
     Unchanged,
     Changed,
     ReadOnly,
+}
+
+impl Era {
+    fn new() -> Era {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Era(NEXT.fetch_add(1, Ordering::Relaxed))
+    }
 }
 
 impl Page {
@@ -87,6 +104,7 @@ impl Memory {
             changed: Vec::new(),
             protected: Vec::new(),
             density: Density::new(),
+            era: Era::new(),
         })
     }
 
@@ -119,6 +137,10 @@ impl Memory {
         RawMemory { bytes: self.bytes.as_mut_ptr(), states: self.states.as_ptr().cast() }
     }
 
+    pub fn era(&self) -> Era {
+        self.era
+    }
+
     pub fn page(&self, page: Page) -> &[u8] {
         &self.bytes[page.bytes()]
     }
@@ -132,6 +154,7 @@ impl Memory {
     pub fn take_changed_pages(&mut self) -> Vec<Page> {
         let mut changed = std::mem::take(&mut self.changed);
         changed.sort_unstable();
+        self.era = Era::new();
         for page in &changed {
             self.states[page.0 as usize] = PageState::Unchanged;
         }
@@ -173,6 +196,7 @@ impl Memory {
         self.changed.clear();
         self.protected.clear();
         self.density.clear();
+        self.era = Era::new();
     }
 
     /// Segments must be protected in ascending order of address.

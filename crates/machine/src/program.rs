@@ -11,7 +11,7 @@ use crate::{Address, Instruction, MEMORY_END, MEMORY_START, Memory, Op, PAGE_SIZ
 const MAX_LOADED_BYTES: u64 = 256 << 20;
 
 /// A checked and decoded program. Code pages are read-only, so decoding once is enough.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Program {
     entry: Address,
     /// In ascending order of address.
@@ -34,7 +34,7 @@ pub enum LoadError {
     Segment { address: u32, problem: &'static str },
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq)]
 struct Segment {
     address: u32,
     size: u32,

@@ -32,6 +32,9 @@ pub(crate) fn generate(random: &mut StdRng) -> Vec<u8> {
     let work: Vec<Register> =
         free.collect::<Vec<_>>().choose_multiple(random, count).copied().collect();
 
+    // Code that expects aligned words gives way at the first that is not.
+    let is_aligned = random.random();
+
     let body = CODE_START + 0x100;
     let start = [
         (BODY, body),
@@ -47,7 +50,7 @@ pub(crate) fn generate(random: &mut StdRng) -> Vec<u8> {
     words.resize(0x100 / 4, immediate(ADD, 0, 0, 0));
     // The slack after the body is for branches that overshoot it.
     while words.len() < 0x100 / 4 + BODY_WORDS {
-        words.extend(phrase(random, &work));
+        words.extend(phrase(random, &work, is_aligned));
     }
     words.extend([immediate(ADD, 0, 0, 0); 8]);
     words.extend(wild_jump(0));
@@ -58,13 +61,20 @@ pub(crate) fn generate(random: &mut StdRng) -> Vec<u8> {
 /// code, or across into a page that has not been written.
 pub(crate) fn trespasser(random: &mut StdRng) -> Vec<u8> {
     const EDGES: [u32; 5] = [0, CODE_START, CODE_START + 0x1000, 0x2_0000, 0x8000_0000];
-    let mut words = Vec::new();
+    let (mut words, mask) = (Vec::new(), if random.random() { !3 } else { !0 });
     for _ in 0..12 {
         let edge = *EDGES.choose(random).expect("not empty");
         let base = if random.random_ratio(2, 3) { DATA_START } else { edge };
-        words.extend(constant(DATA, base.wrapping_add_signed(random.random_range(-8..8))));
-        for _ in 0..random.random_range(1..4) {
+        words.extend(constant(DATA, base.wrapping_add_signed(random.random_range(-8..8) & mask)));
+        for _ in 0..random.random_range(1..6) {
             let (width, offset) = (random.random_range(0..3), random.random_range(-6..6));
+            let offset = if width == 2 { offset & mask } else { offset };
+            match random.random_range(0..8) {
+                0 => words.push(immediate(ADD, DATA, DATA, random.random_range(-8..8) & mask)),
+                // What has been checked is also relied on after a branch that is not taken.
+                1 => words.push(branch(1, 0, 0, -4 * words.len() as i32)),
+                _ => {}
+            }
             words.push(match random.random() {
                 true => load(width, POINTER, DATA, offset),
                 false => store(width, DATA, DATA, offset),
@@ -74,11 +84,14 @@ pub(crate) fn trespasser(random: &mut StdRng) -> Vec<u8> {
         if random.random_ratio(1, 3) {
             words.push(jal(0, 4));
         }
+        // Otherwise what was loaded would have no term.
+        words.extend(constant(DATA, DATA_START));
+        words.push(store(2, POINTER, DATA, 0));
     }
     elf(CODE_START, &[Segment { address: CODE_START, words: &words, executable: true }])
 }
 
-fn phrase(random: &mut StdRng, work: &[Register]) -> Vec<u32> {
+fn phrase(random: &mut StdRng, work: &[Register], is_aligned: bool) -> Vec<u32> {
     let [rd, a, b] = [(); 3].map(|()| *work.choose(random).expect("not empty"));
     let mut pick = |choices: &[u32]| *choices.choose(random).expect("not empty");
     let (function, base) = (
@@ -92,6 +105,8 @@ fn phrase(random: &mut StdRng, work: &[Register]) -> Vec<u32> {
     let (distance, call) = (pick(&[0, 1, 7, 8, 9, 16, 24, 25, 31]) as i32, pick(&[2, 2, 4]) as i32);
     let offset =
         random.random_range(0..DATA_BYTES) & *[!3, !3, !0].choose(random).expect("not empty");
+    let offset_for = |function: u32| if is_aligned && function == 2 { offset & !3 } else { offset };
+    let (step, steps) = if is_aligned { (offset & 12, 12) } else { (offset & 15, 15) };
     let onward = 4 * random.random_range(1..8);
     match random.random_range(0..100) {
         0..18 => vec![registers(function, rd, a, b)],
@@ -99,10 +114,11 @@ fn phrase(random: &mut StdRng, work: &[Register]) -> Vec<u32> {
         22..34 => vec![immediate(with_value, rd, a, value)],
         34..44 => vec![immediate(shift, rd, a, distance)],
         44..47 => vec![lui(rd, 0x8000_0000)],
-        47..65 => vec![load(loaded, rd, base, offset)],
-        65..79 => vec![store(stored, a, base, offset)],
-        79..82 => {
-            vec![immediate(AND, DATA_OFFSET, a, 15), registers(ADD, POINTER, DATA, DATA_OFFSET)]
+        47..65 => vec![load(loaded, rd, base, offset_for(loaded))],
+        65..79 => vec![store(stored, a, base, offset_for(stored))],
+        79..80 => vec![immediate(ADD, POINTER, base, 8 - step)],
+        80..82 => {
+            vec![immediate(AND, DATA_OFFSET, a, steps), registers(ADD, POINTER, DATA, DATA_OFFSET)]
         }
         82..90 => vec![branch(compared, a, b, onward)],
         90..91 => vec![jal(rd, onward)],

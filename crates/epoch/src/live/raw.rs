@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use contrail_machine::Address;
+use contrail_machine::{Address, Memory};
 use contrail_query::Policy;
 
 use super::{Moves, RecentNode, Term, Tracker, log::Node};
@@ -33,11 +33,12 @@ pub struct RawLog {
 }
 
 impl RawShadow {
-    /// This far before the slots, there is a byte for each page of memory. The odd amount keeps a
-    /// word and its slot from sharing the low bits of their addresses, which stalls some processors.
-    pub const STATES_BEFORE: usize = HUGE_PAGE_BYTES + 2112;
-    /// The state of a page whose slots may be written with no more ado.
-    pub const WRITTEN: u8 = 2;
+    /// This far before the slots, there is a byte for each page of memory, and then 5 MiB of zeros
+    /// for numbers that are of no page. The odd amount keeps a word and its slot from sharing the
+    /// low bits of their addresses, which stalls some processors.
+    pub const STATES_BEFORE: usize = 3 * HUGE_PAGE_BYTES + 2112;
+    /// The state of a page that may be written with no more ado, in the memory that is watched too.
+    pub const OPEN: u8 = 3;
 }
 
 impl RawTracker<'_> {
@@ -47,6 +48,12 @@ impl RawTracker<'_> {
 
     pub fn registers(&mut self) -> &mut [Term; 32] {
         &mut self.0.registers
+    }
+
+    /// A page is opened once the interpreter has written it. This closes them all if `memory` may
+    /// have forgotten that.
+    pub fn watch(&mut self, memory: &Memory) {
+        self.0.shadow.watch(memory.era());
     }
 
     /// With room for `more` nodes, and as many mixed words.

@@ -7,7 +7,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use contrail_machine::{MEMORY_END, Machine, PAGE_SIZE, Page, Program};
+use contrail_machine::{Era, MEMORY_END, Machine, PAGE_SIZE, Page, Program};
 use memmap2::{MmapMut, MmapOptions};
 
 use super::{RawShadow, Term};
@@ -22,6 +22,8 @@ pub(crate) struct Shadow {
     /// The lanes of mixed words. Some are garbage, but none serves two words.
     pub(super) mixed: Vec<[Term; 4]>,
     written: Vec<u32>,
+    /// That of the guest's memory, while the open pages have been so.
+    era: Option<Era>,
     /// For each huge page's worth of memory, how many of its pages the host has backed.
     backed: Vec<u16>,
     backed_host_pages: usize,
@@ -34,9 +36,10 @@ pub(crate) struct Shadow {
     sampler: u64,
 }
 
-/// The states of a page, besides [`RawShadow::WRITTEN`].
+/// The states of a page, besides [`RawShadow::OPEN`].
 const NOT_BACKED: u8 = 0;
 const BACKED: u8 = 1;
+const WRITTEN: u8 = 2;
 
 const PAGES: usize = MEMORY_END as usize / PAGE_SIZE;
 const PAGE_SLOTS: usize = PAGE_SIZE / 4;
@@ -56,6 +59,7 @@ impl Shadow {
             map: map.expect("as many addresses as the guest was given"),
             mixed: Vec::new(),
             written: Vec::new(),
+            era: None,
             backed: vec![0; PAGES / REGION_PAGES],
             backed_host_pages: 0,
             generous_bytes: 0,
@@ -134,19 +138,17 @@ impl Shadow {
 
     #[inline(always)]
     pub(super) fn set_word(&mut self, address: u32, term: Term) {
-        let page = address as usize / PAGE_SIZE;
-        if self.map[page] != RawShadow::WRITTEN {
-            self.add_page(page);
-        }
+        self.open(address);
         self.set(address, term);
     }
 
     /// The term must be uniform.
     #[inline(always)]
     pub(super) fn set_byte(&mut self, address: u32, term: Term) {
+        self.open(address);
         let word = self.get(address);
         let index = mixed_index(word).unwrap_or_else(|| {
-            self.set_word(address, mixed_term(self.mixed.len()));
+            self.set(address, mixed_term(self.mixed.len()));
             self.mixed.push(word.lanes());
             self.mixed.len() - 1
         });
@@ -187,6 +189,12 @@ impl Shadow {
         }
     }
 
+    pub(super) fn watch(&mut self, era: Era) {
+        if self.era.replace(era) != Some(era) {
+            self.written.iter().for_each(|&page| self.map[page as usize] = WRITTEN);
+        }
+    }
+
     /// Leaves room for `more` mixed words.
     pub(super) fn raw(&mut self, more: usize) -> RawShadow {
         self.mixed.reserve(more);
@@ -215,6 +223,16 @@ impl Shadow {
         }
     }
 
+    /// The guest has just written there.
+    #[inline(always)]
+    fn open(&mut self, address: u32) {
+        let page = address as usize / PAGE_SIZE;
+        if self.map[page] < WRITTEN {
+            self.add_page(page);
+        }
+        self.map[page] = RawShadow::OPEN;
+    }
+
     #[cold]
     fn add_page(&mut self, page: usize) {
         // A region is likely to fill if the one below it has, as under a growing heap.
@@ -223,7 +241,6 @@ impl Shadow {
             self.back_with_huge_page(region);
         }
         self.back(page);
-        self.map[page] = RawShadow::WRITTEN;
         self.written.push(page as u32);
     }
 

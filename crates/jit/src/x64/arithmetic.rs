@@ -3,17 +3,12 @@
 use contrail_machine::{Instruction, Op, Register};
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
 
-use super::{Compiler, RAX, RCX, home};
-
-/// `$op` on a host register and a guest register, wherever that is kept.
-macro_rules! with_guest {
-    ($this:ident, $op:ident, $host:expr, $guest:expr) => {
-        match $this.pinned[$guest.index()] {
-            Some(source) => emit!($this; $op Rd($host), Rd(source)),
-            None => emit!($this; $op Rd($host), DWORD [BYTE rbp + home($guest)]),
-        }
-    };
-}
+use super::{
+    Compiler, R13, R15, RAX, RCX,
+    guards::START,
+    home,
+    operands::{Arithmetic, Opcode, Place},
+};
 
 impl Compiler<'_> {
     /// Everything but a change of `pc` and the link that a jump leaves. Addresses must be guarded.
@@ -39,11 +34,7 @@ impl Compiler<'_> {
     }
 
     pub(super) fn branch(&mut self, instruction: &Instruction, taken: DynamicLabel) {
-        let left = self.read(instruction.rs1, RAX);
-        match instruction.rs2 {
-            Register::ZERO => emit!(self; test Rd(left), Rd(left)),
-            right => with_guest!(self, cmp, left, right),
-        }
+        self.compare(instruction.rs1, instruction.rs2);
         match instruction.op {
             Op::Beq => emit!(self; je =>taken),
             Op::Bne => emit!(self; jne =>taken),
@@ -56,66 +47,92 @@ impl Compiler<'_> {
 
     /// It leaves the scratch registers as they were.
     pub(super) fn set_constant(&mut self, register: Register, value: u32) {
-        match self.pinned[register.index()] {
-            _ if register == Register::ZERO => {}
-            Some(host) => emit!(self; mov Rd(host), value as i32),
-            None => emit!(self; mov DWORD [BYTE rbp + home(register)], value as i32),
+        if register != Register::ZERO {
+            self.put_constant(self.place(register), value as i32);
         }
     }
 
     /// Puts `base + offset`, modulo 2^32, in a host register.
     pub(super) fn address_into(&mut self, host: u8, base: Register, offset: i32) {
-        if offset == 0 {
-            return self.copy_into(host, base);
-        }
         let base = self.read(base, host);
-        match i8::try_from(offset) {
-            Ok(short) => emit!(self; lea Rd(host), [BYTE Rq(base) + short]),
-            Err(_) => emit!(self; lea Rd(host), [Rq(base) + offset]),
+        self.sum_into(host, base, offset);
+    }
+
+    pub(super) fn sum_into(&mut self, host: u8, from: u8, addend: i32) {
+        match addend {
+            0 if host == from => {}
+            0 => self.apply(Opcode::Load, host, Place::Register(from)),
+            _ if host == from => {
+                self.apply_constant(Arithmetic::Add, Place::Register(host), addend)
+            }
+            _ => self.apply(Opcode::LoadAddress, host, Place::at(from, addend)),
         }
     }
 
-    // An address that passed its guard is far from both ends of the 32-bit range, so the sum of
-    // its base and offset did not wrap, and the host may add them in 64 bits.
-    fn load(&mut self, instruction: &Instruction) {
-        let (base, offset) = (self.read(instruction.rs1, RAX), instruction.immediate as i32);
-        let result = self.pinned[instruction.rd.index()].unwrap_or(RAX);
-        match instruction.op {
-            Op::Lb => emit!(self; movsx Rd(result), BYTE [r15 + Rq(base) + offset]),
-            Op::Lbu => emit!(self; movzx Rd(result), BYTE [r15 + Rq(base) + offset]),
-            Op::Lh => emit!(self; movsx Rd(result), WORD [r15 + Rq(base) + offset]),
-            Op::Lhu => emit!(self; movzx Rd(result), WORD [r15 + Rq(base) + offset]),
-            _ => emit!(self; mov Rd(result), [r15 + Rq(base) + offset]),
+    /// An address that passed its guard is far from both ends of the 32-bit range, so the sum of
+    /// its base and offset did not wrap, and the host may add them in 64 bits.
+    fn accessed(&mut self, instruction: &Instruction) -> Place {
+        let (base, offset) = (instruction.rs1, instruction.immediate as i32);
+        match self.guards.numbered {
+            Some((from, numbered)) if from == base && self.pinned[base.index()].is_none() => {
+                Place::indexed(R15, R13, 4, START + offset - numbered)
+            }
+            _ => Place::indexed(R15, self.read(base, RAX), 1, offset),
         }
+    }
+
+    fn load(&mut self, instruction: &Instruction) {
+        let place = self.accessed(instruction);
+        let result = self.pinned[instruction.rd.index()].unwrap_or(RAX);
+        let opcode = match instruction.op {
+            Op::Lb => Opcode::LoadSignedByte,
+            Op::Lbu => Opcode::LoadByte,
+            Op::Lh => Opcode::LoadSignedHalf,
+            Op::Lhu => Opcode::LoadHalf,
+            _ => Opcode::Load,
+        };
+        self.apply(opcode, result, place);
         self.write(instruction.rd, result);
     }
 
     fn store(&mut self, instruction: &Instruction) {
-        let (base, offset) = (self.read(instruction.rs1, RAX), instruction.immediate as i32);
+        let place = self.accessed(instruction);
         let value = self.read(instruction.rs2, RCX);
-        match instruction.op {
-            Op::Sb => emit!(self; mov [r15 + Rq(base) + offset], Rb(value)),
-            Op::Sh => emit!(self; mov [r15 + Rq(base) + offset], Rw(value)),
-            _ => emit!(self; mov [r15 + Rq(base) + offset], Rd(value)),
-        }
+        let opcode = match instruction.op {
+            Op::Sb => Opcode::StoreByte,
+            Op::Sh => Opcode::StoreHalf,
+            _ => Opcode::Store,
+        };
+        self.apply(opcode, value, place);
     }
 
     fn with_immediate(&mut self, instruction: &Instruction) {
         let Instruction { op, rd, rs1, immediate, .. } = *instruction;
         let (result, value) = (self.pinned[rd.index()].unwrap_or(RAX), immediate as i32);
-        match op {
-            Op::Addi if rs1 == Register::ZERO => return self.set_constant(rd, immediate),
-            Op::Addi => self.address_into(result, rs1, value),
-            _ => self.copy_into(result, rs1),
-        }
-        match op {
-            Op::Xori => emit!(self; xor Rd(result), value),
-            Op::Ori => emit!(self; or Rd(result), value),
-            Op::Andi => emit!(self; and Rd(result), value),
-            Op::Slli => emit!(self; shl Rd(result), value as i8),
-            Op::Srli => emit!(self; shr Rd(result), value as i8),
-            Op::Srai => emit!(self; sar Rd(result), value as i8),
-            _ => {}
+        match arithmetic(op) {
+            Some(operation) if rd == rs1 => {
+                return self.apply_constant(operation, self.place(rd), value);
+            }
+            Some(Arithmetic::Add) if rs1 == Register::ZERO => {
+                return self.set_constant(rd, immediate);
+            }
+            Some(Arithmetic::Add) if value == 0 => {
+                let from = self.read(rs1, result);
+                return self.write(rd, from);
+            }
+            Some(Arithmetic::Add) => self.address_into(result, rs1, value),
+            Some(operation) => {
+                self.copy_into(result, rs1);
+                self.apply_constant(operation, Place::Register(result), value);
+            }
+            None => {
+                self.copy_into(result, rs1);
+                match op {
+                    Op::Slli => emit!(self; shl Rd(result), value as i8),
+                    Op::Srli => emit!(self; shr Rd(result), value as i8),
+                    _ => emit!(self; sar Rd(result), value as i8),
+                }
+            }
         }
         self.write(rd, result);
     }
@@ -126,36 +143,60 @@ impl Compiler<'_> {
             (rs1, rs2) = (rs2, rs1);
         }
         let result = self.pinned[rd.index()].filter(|_| rd != rs2).unwrap_or(RAX);
-        if matches!(op, Op::Sll | Op::Srl | Op::Sra) {
-            self.copy_into(RCX, rs2);
-        }
-        self.copy_into(result, rs1);
-        match op {
-            Op::Add => with_guest!(self, add, result, rs2),
-            Op::Sub => with_guest!(self, sub, result, rs2),
-            Op::Xor => with_guest!(self, xor, result, rs2),
-            Op::Or => with_guest!(self, or, result, rs2),
-            Op::And => with_guest!(self, and, result, rs2),
-            Op::Mul => with_guest!(self, imul, result, rs2),
-            Op::Sll => emit!(self; shl Rd(result), cl),
-            Op::Srl => emit!(self; shr Rd(result), cl),
-            _ => emit!(self; sar Rd(result), cl),
+        match (arithmetic(op), [rs1, rs2].map(|source| self.pinned[source.index()])) {
+            (Some(operation), [_, Some(right)]) if rd == rs1 => {
+                return self.apply(Opcode::IntoPlace(operation), right, self.place(rd));
+            }
+            (Some(Arithmetic::Add), [Some(left), Some(right)]) => {
+                self.apply(Opcode::LoadAddress, result, Place::indexed(left, right, 1, 0));
+            }
+            (Some(operation), _) => {
+                self.copy_into(result, rs1);
+                self.apply(Opcode::IntoRegister(operation), result, self.place(rs2));
+            }
+            (None, _) if op == Op::Mul => {
+                self.copy_into(result, rs1);
+                self.apply(Opcode::Multiply, result, self.place(rs2));
+            }
+            (None, _) => {
+                self.copy_into(RCX, rs2);
+                self.copy_into(result, rs1);
+                match op {
+                    Op::Sll => emit!(self; shl Rd(result), cl),
+                    Op::Srl => emit!(self; shr Rd(result), cl),
+                    _ => emit!(self; sar Rd(result), cl),
+                }
+            }
         }
         self.write(rd, result);
     }
 
     fn set_if_less(&mut self, instruction: &Instruction) {
-        let left = self.read(instruction.rs1, RCX);
+        let Instruction { op, rd, rs1, rs2, immediate, .. } = *instruction;
         emit!(self; xor eax, eax);
-        match instruction.op {
-            Op::Slti | Op::Sltiu => emit!(self; cmp Rd(left), instruction.immediate as i32),
-            _ => with_guest!(self, cmp, left, instruction.rs2),
+        match op {
+            Op::Slti | Op::Sltiu => {
+                self.apply_constant(Arithmetic::Compare, self.place(rs1), immediate as i32)
+            }
+            _ => self.compare(rs1, rs2),
         }
-        match instruction.op {
+        match op {
             Op::Slt | Op::Slti => emit!(self; setl al),
             _ => emit!(self; setb al),
         }
-        self.write(instruction.rd, RAX);
+        self.write(rd, RAX);
+    }
+
+    /// It may change `ecx`.
+    fn compare(&mut self, left: Register, right: Register) {
+        if let (None, Some(right)) = (self.pinned[left.index()], self.pinned[right.index()]) {
+            return self.apply(Opcode::IntoPlace(Arithmetic::Compare), right, self.place(left));
+        }
+        let left = self.read(left, RCX);
+        match right {
+            Register::ZERO => self.apply(Opcode::Test, left, Place::Register(left)),
+            _ => self.apply(Opcode::IntoRegister(Arithmetic::Compare), left, self.place(right)),
+        }
     }
 
     fn multiply_high(&mut self, instruction: &Instruction) {
@@ -209,15 +250,28 @@ impl Compiler<'_> {
 
     fn copy_into(&mut self, host: u8, register: Register) {
         if self.pinned[register.index()] != Some(host) {
-            with_guest!(self, mov, host, register);
+            self.apply(Opcode::Load, host, self.place(register));
         }
     }
 
     fn write(&mut self, register: Register, from: u8) {
-        match self.pinned[register.index()] {
-            Some(host) if host == from => {}
-            Some(host) => emit!(self; mov Rd(host), Rd(from)),
-            None => emit!(self; mov [BYTE rbp + home(register)], Rd(from)),
+        if self.pinned[register.index()] != Some(from) {
+            self.apply(Opcode::Store, from, self.place(register));
         }
+    }
+
+    fn place(&self, register: Register) -> Place {
+        self.pinned[register.index()].map_or(Place::in_frame(home(register)), Place::Register)
+    }
+}
+
+fn arithmetic(op: Op) -> Option<Arithmetic> {
+    match op {
+        Op::Add | Op::Addi => Some(Arithmetic::Add),
+        Op::Sub => Some(Arithmetic::Subtract),
+        Op::Xor | Op::Xori => Some(Arithmetic::Xor),
+        Op::Or | Op::Ori => Some(Arithmetic::Or),
+        Op::And | Op::Andi => Some(Arithmetic::And),
+        _ => None,
     }
 }

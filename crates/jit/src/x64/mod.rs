@@ -6,8 +6,8 @@
 //! | `rbp` | the [`Frame`], just past its guest registers, so that short offsets reach the most |
 //! | `r15` | guest memory |
 //! | `r14` | the allowance of instructions |
-//! | `r12` | when logging, the shadow's slots |
-//! | `r13` | when logging, scratch |
+//! | `r12` | when logging, the slot of the first word of memory |
+//! | `r13` | when logging, the number of a word of memory |
 //! | the rest | the guest's busiest registers |
 //!
 //! Rare paths are gathered after all the blocks, to keep the common ones together.
@@ -30,15 +30,21 @@ macro_rules! field {
 
 mod arithmetic;
 mod guards;
+mod operands;
 mod routines;
+mod shadow;
 mod taint;
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use contrail_machine::{Instruction, Op, Register};
-use dynasmrt::{AssemblyOffset, DynamicLabel, DynasmApi, DynasmLabelApi, ExecutableBuffer};
+use dynasmrt::{AssemblyOffset, DynamicLabel, DynasmApi, DynasmLabelApi};
+use memmap2::{Mmap, MmapMut};
 
-use self::guards::Guards;
+use self::{
+    guards::Guards,
+    operands::{Arithmetic, Place},
+};
 use crate::{
     analysis::{Analysis, State},
     flow::Shapes,
@@ -47,20 +53,29 @@ use crate::{
 
 #[derive(Debug)]
 pub(crate) struct Code {
-    buffer: ExecutableBuffer,
+    buffer: Mmap,
     prologue: AssemblyOffset,
-    /// For each instruction that starts a block, where its code is.
+    /// For each instruction that is a way in, where its code is.
     blocks: Vec<Option<AssemblyOffset>>,
     /// For each instruction, where an indirect jump to it goes.
     jump_table: Vec<usize>,
-    analysis: Option<Analysis>,
+    analysis: Option<Arc<Analysis>>,
+}
+
+/// What code that logs does about a misaligned word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Misaligned {
+    /// It stops, so nearby words can share one check.
+    Stops,
+    IsHandled,
 }
 
 struct Compiler<'a> {
-    assembler: dynasmrt::x64::Assembler,
+    assembler: Assembler,
     listing: &'a Listing,
     /// `None` for plain replay.
     analysis: Option<&'a Analysis>,
+    expects_aligned_words: bool,
     /// The host register of each guest register that has one.
     pinned: [Option<u8>; 32],
     block_labels: Vec<Option<DynamicLabel>>,
@@ -71,33 +86,44 @@ struct Compiler<'a> {
     rare_paths: Vec<RarePath<'a>>,
 }
 
+type Assembler = dynasmrt::VecAssembler<dynasmrt::x64::X64Relocation>;
 type RarePath<'a> = Box<dyn FnOnce(&mut Compiler<'a>) + 'a>;
 
 const FRAME_BIAS: i32 = 128;
 const RAX: u8 = 0;
 const RCX: u8 = 1;
 const RDX: u8 = 2;
+const RBP: u8 = 5;
+const R12: u8 = 12;
+const R13: u8 = 13;
+const R14: u8 = 14;
+const R15: u8 = 15;
 /// `rbx`, `rsi`, `rdi` and `r8` to `r13`. Logging takes the last two for itself.
 const PINNABLE: [u8; 9] = [3, 6, 7, 8, 9, 10, 11, 12, 13];
 
 pub(crate) fn runs_here() -> bool {
     #[cfg(all(target_arch = "x86_64", unix))]
-    return is_x86_feature_detected!("sse4.1");
+    return is_x86_feature_detected!("sse4.2");
     #[cfg(not(all(target_arch = "x86_64", unix)))]
     return false;
 }
 
 impl Code {
     /// `None` if the host will not give executable memory.
-    pub(crate) fn compile(listing: &Listing, analysis: Option<Analysis>) -> Option<Code> {
+    pub(crate) fn compile(
+        listing: &Listing,
+        logging: Option<(Arc<Analysis>, Misaligned)>,
+    ) -> Option<Code> {
         assert!(runs_here());
-        let mut assembler = dynasmrt::x64::Assembler::new().ok()?;
+        let (analysis, misaligned) = logging.unzip();
+        let mut assembler = Assembler::new(0);
         let label = |index| listing.starts_block(index).then(|| assembler.new_dynamic_label());
         let mut compiler = Compiler {
             block_labels: (0..listing.len()).map(label).collect(),
             assembler,
             listing,
-            analysis: analysis.as_ref(),
+            analysis: analysis.as_deref(),
+            expects_aligned_words: misaligned == Some(Misaligned::Stops),
             pinned: pin_registers(listing, &PINNABLE[..if analysis.is_some() { 7 } else { 9 }]),
             index: 0,
             stop: None,
@@ -107,13 +133,14 @@ impl Code {
         let (prologue, unknown_jump) = compiler.entry_and_exits();
         let mut blocks = vec![None; listing.len()];
         for block in listing.blocks() {
-            blocks[block.start] = Some(compiler.assembler.offset());
+            blocks[block.start] =
+                listing.is_way_in(block.start).then(|| compiler.assembler.offset());
             compiler.block(block);
         }
         let buffer = compiler.finish()?;
         let destination = |(index, block): (usize, &Option<AssemblyOffset>)| {
             let is_open = analysis.is_none() || listing.is_open(index);
-            buffer.ptr(block.filter(|_| is_open).unwrap_or(unknown_jump)) as usize
+            buffer.as_ptr() as usize + block.filter(|_| is_open).unwrap_or(unknown_jump).0
         };
         let jump_table = blocks.iter().enumerate().map(destination).collect();
         Some(Code { buffer, prologue, blocks, jump_table, analysis })
@@ -128,11 +155,11 @@ impl Code {
     }
 
     pub(crate) fn prologue(&self) -> *const u8 {
-        self.buffer.ptr(self.prologue)
+        &self.buffer[self.prologue.0]
     }
 
     pub(crate) fn block(&self, index: usize) -> *const u8 {
-        self.buffer.ptr(self.blocks[index].expect("the start of a block"))
+        &self.buffer[self.blocks[index].expect("a way in").0]
     }
 
     pub(crate) fn jump_table(&self) -> &[usize] {
@@ -143,12 +170,16 @@ impl Code {
 impl<'a> Compiler<'a> {
     fn block(&mut self, block: Range<usize>) {
         let label = self.block_labels[block.start].expect("the start of a block");
-        self.guards = Guards::default();
+        if self.listing.is_way_in(block.start) {
+            self.guards = Guards::default();
+        }
         for index in block.clone() {
             (self.index, self.stop) = (index, None);
             if index == block.start {
                 let stop = self.stop();
-                emit!(self; =>label; sub r14, block.len() as i32; jb =>stop);
+                emit!(self; =>label);
+                self.apply_constant(Arithmetic::Subtract, Place::Register(R14), block.len() as i32);
+                emit!(self; jb =>stop);
             }
             let instruction = self.listing.instructions[index];
             if matches!(instruction.op, Op::Ecall | Op::Ebreak | Op::Illegal) {
@@ -159,7 +190,7 @@ impl<'a> Compiler<'a> {
             self.guard(&instruction, block.end);
             let shapes = self.track(&instruction);
             self.execute(&instruction);
-            self.guards.forget(instruction.rd);
+            self.guards.follow(&instruction);
             if index + 1 == block.end {
                 self.leave_block(&instruction, &shapes);
             }
@@ -230,10 +261,19 @@ impl<'a> Compiler<'a> {
         let not_run = self.listing.left_in_block(self.index);
         let label = self.stop.unwrap_or_else(|| {
             self.rarely(
-                move |this| emit!(this; mov eax, pc as i32; add r14, not_run as i32; jmp ->stop),
+                move |this| emit!(this; mov eax, pc as i32; add r14d, not_run as i32; jmp ->stop),
             )
         });
         *self.stop.insert(label)
+    }
+
+    /// The same, for a guard that leaves a rotated address in `r13`.
+    fn stop_for_words(&mut self) -> DynamicLabel {
+        let pc = self.listing.address_of(self.index);
+        let not_run = self.listing.left_in_block(self.index);
+        self.rarely(move |this| {
+            emit!(this; mov eax, pc as i32; add r14d, not_run as i32; jmp ->stop_for_words);
+        })
     }
 
     fn rarely(&mut self, path: impl FnOnce(&mut Compiler<'a>) + 'a) -> DynamicLabel {
@@ -255,16 +295,21 @@ impl<'a> Compiler<'a> {
         [away, back]
     }
 
-    fn finish(mut self) -> Option<ExecutableBuffer> {
+    fn finish(mut self) -> Option<Mmap> {
         while !self.rare_paths.is_empty() {
             std::mem::take(&mut self.rare_paths).into_iter().for_each(|path| path(&mut self));
         }
         if self.analysis.is_some() {
             self.logging_routines();
         }
-        self.assembler.commit().ok()?;
-        self.assembler.finalize().ok()
+        executable(&self.assembler.finalize().ok()?)
     }
+}
+
+fn executable(code: &[u8]) -> Option<Mmap> {
+    let mut map = MmapMut::map_anon(code.len()).ok()?;
+    map.copy_from_slice(code);
+    map.make_exec().ok()
 }
 
 /// Gives the host registers to the guest's most used, counting a use in a short loop for more.
@@ -293,6 +338,6 @@ fn pin_registers(listing: &Listing, hosts: &[u8]) -> [Option<u8>; 32] {
 }
 
 /// Where a guest register is kept when it is not pinned, as an offset from `rbp`.
-fn home(register: Register) -> i8 {
-    (4 * register.index() as i32 - FRAME_BIAS) as i8
+fn home(register: Register) -> i32 {
+    4 * register.index() as i32 - FRAME_BIAS
 }

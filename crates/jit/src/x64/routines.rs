@@ -1,13 +1,14 @@
 //! The code that all blocks share. A routine keeps every register but the scratch ones.
 
-use contrail_epoch::{Moves, RecentNode, Term};
+use contrail_epoch::{RecentNode, Term};
 use dynasmrt::{AssemblyOffset, DynasmApi, DynasmLabelApi};
 
 use super::{
     Compiler, FRAME_BIAS,
+    guards::START,
     taint::{FIRST_OF_CELL, FIRST_SPECIAL},
 };
-use crate::run::{load_slowly, store_slowly};
+use crate::run::{Exit, load_slowly, store_slowly};
 
 impl Compiler<'_> {
     /// Returns the prologue, and the way out for a jump to the address in `eax`.
@@ -21,19 +22,27 @@ impl Compiler<'_> {
             ; lea rbp, [rdi + FRAME_BIAS]
             ; mov rax, rsi
             ; mov r15, [rbp + field!(memory.bytes)]
-            ; mov r14, [rbp + field!(allowance)]
+            ; mov r14d, [rbp + field!(allowance)]
             ; mov r12, [rbp + field!(shadow.slots)]
+            ; add r12, START
         );
         pinned.iter().for_each(|&(host, home)| emit!(self; mov Rd(host), [rbp + home]));
         emit!(self; jmp rax);
 
+        emit!(self
+            ; ->stop_for_words:
+            ; shr r13d, 30
+            ; jz ->stop
+            ; mov BYTE [rbp + field!(exit)], Exit::Misaligned as i8
+            ; jmp ->stop
+        );
         let unknown_jump = self.assembler.offset();
         emit!(self
             ; ->unknown_jump:
-            ; mov DWORD [rbp + field!(jumped)], 1
+            ; mov BYTE [rbp + field!(exit)], Exit::Jumped as i8
             ; ->stop:
             ; mov [rbp + field!(pc)], eax
-            ; mov [rbp + field!(allowance)], r14
+            ; mov [rbp + field!(allowance)], r14d
         );
         pinned.iter().for_each(|&(host, home)| emit!(self; mov [rbp + home], Rd(host)));
         emit!(self; pop r15; pop r14; pop r13; pop r12; pop rbp; pop rbx; ret);
@@ -41,8 +50,8 @@ impl Compiler<'_> {
     }
 
     pub(super) fn logging_routines(&mut self) {
-        self.unite_distinct();
-        self.load_half();
+        self.unite_routines();
+        self.pick_routine();
         self.assemble();
         self.mix_word();
         emit!(self; ->load_slowly:);
@@ -52,33 +61,44 @@ impl Compiler<'_> {
         emit!(self; .align 16; ->lane_numbers:; .u32 0, 1, 2, 3);
     }
 
-    /// `eax` gets its union with `ecx`, which is less and not clean. It logs nothing if one is
-    /// part of the other, as in a loop that keeps adding the same thing, or if the same union was
-    /// made lately.
+    /// `eax` gets its union with `ecx`. They differ, and neither is clean. It logs nothing if one
+    /// is part of the other, as in a loop that keeps adding the same thing, or if the same union
+    /// was made lately. What follows must log it otherwise.
     fn unite_distinct(&mut self) {
         emit!(self
-            ; .align 16
-            ; ->unite_distinct:
+            ; mov edx, eax
+            ; cmovb eax, ecx
+            ; cmovb ecx, edx
             ; cmp eax, [rbp + field!(first_warm_node)]
-            ; jb >look_up
+            ; jb BYTE >look_up
             ; mov edx, eax
             ; and edx, -2
-            ; mov r13, [rbp + field!(log.entries)]
-            ; mov r13, [r13 + rdx * 4]
-            ; mov edx, r13d
-            ; shr r13, 32
-            ; cmp ecx, r13d
-            ; je >known
-            ; cmp ecx, edx
-            ; jne >look_up
+            ; shl rdx, 2
+            ; add rdx, [rbp + field!(log.entries)]
+            ; cmp ecx, [rdx + 4]
+            ; je BYTE >known
+            ; cmp ecx, [rdx]
+            ; jne BYTE >look_up
             // Only in a union is the first part of the whole.
-            ; cmp r13d, FIRST_SPECIAL
+            ; cmp DWORD [rdx + 4], FIRST_SPECIAL
             ; jb >known
             ; look_up:
         );
         self.look_up();
+    }
+
+    /// Both expect the flags from comparing `eax` with `ecx`.
+    fn unite_routines(&mut self) {
+        emit!(self; .align 64; ->unite_uniform:);
+        self.unite_distinct();
+        emit!(self; clc);
+        self.append();
+
+        emit!(self; .align 64; ->unite_lanes:);
+        self.unite_distinct();
         emit!(self
             // The union is uniform, and so is named whole, unless either has its lanes apart.
+            ; shr rcx, 32
             ; sub eax, FIRST_OF_CELL
             ; sub ecx, FIRST_OF_CELL
             ; ror eax, 1
@@ -90,25 +110,33 @@ impl Compiler<'_> {
         self.append();
     }
 
+    /// Applies the moves that are written in `ecx` to `eax`.
+    fn pick_routine(&mut self) {
+        emit!(self; .align 64; ->pick:);
+        self.look_up();
+        emit!(self; stc);
+        self.append();
+    }
+
     /// Returns from the routine if the entry in `eax` and `ecx` was logged lately, with its term in
-    /// `eax`. Otherwise it leaves the entry in `r13`, and its place among the recent in `rdx`.
+    /// `eax`. Otherwise it leaves the entry in `rcx`, and at `rdx` among the recent.
     fn look_up(&mut self) {
-        const SLOT_BITS: i8 = size_of::<RecentNode>().ilog2() as i8;
+        const SLOTS: usize = (RecentNode::COUNT - 1) * size_of::<RecentNode>();
         emit!(self
-            ; mov r13d, ecx
-            ; shl r13, 32
-            ; or r13, rax
-            ; mov rdx, QWORD 0x9E37_79B9_7F4A_7C15_u64 as i64
-            ; imul rdx, r13
-            ; shr rdx, 64 - RecentNode::COUNT.ilog2() as i8
-            ; shl edx, SLOT_BITS
+            ; shl rcx, 32
+            ; or rcx, rax
+            ; xor edx, edx
+            ; crc32 rdx, rcx
+            ; and edx, SLOTS as i32
             ; add rdx, [rbp + field!(log.recent)]
-            ; cmp r13, [rdx]
-            ; jne >new
+            ; cmp rcx, [rdx]
+            ; jne BYTE >new
             ; mov eax, [rdx + 8]
             ; known:
             ; ret
             ; new:
+            ; mov [rdx], rcx
+            ; movq xmm0, rcx
         );
     }
 
@@ -117,50 +145,23 @@ impl Compiler<'_> {
         emit!(self
             ; mov eax, [rbp + field!(log.next_node)]
             ; mov rcx, [rbp + field!(log.entries)]
-            ; mov [rcx + rax * 4], r13
+            ; movq QWORD [rcx + rax * 4], xmm0
             ; lea ecx, [rax + 2]
             ; mov [rbp + field!(log.next_node)], ecx
             ; sbb eax, -1
-            ; mov [rdx], r13
             ; mov [rdx + 8], eax
             ; ret
         );
     }
 
-    /// `eax` has what a word's slot stands for, and `edx` a lane. `eax` gets that lane's byte, and
-    /// the next in its three other lanes.
-    ///
-    /// It ends in `pick`, which applies the moves that are written in `ecx` to `eax`.
-    fn load_half(&mut self) {
-        let half = |first: u8| Moves::new(|lane| 1 << (first + lane.min(1))).written().0 as i32;
-        emit!(self; .align 16; ->load_half:; cmp eax, FIRST_SPECIAL; jb >unmixed);
-        emit!(self
-            ; shl rax, 4
-            ; add rax, [rbp + field!(shadow.mixed)]
-            ; movd xmm0, DWORD [rax + rdx * 4]
-            ; pinsrd xmm0, DWORD [rax + rdx * 4 + 4], 1
-            ; pshufd xmm0, xmm0, 0b01_01_01_00
-            ; jmp ->assemble
-            ; unmixed:
-        );
-        self.test_apart();
-        emit!(self
-            ; jae >uniform
-            ; shr edx, 1
-            ; imul ecx, edx, half(2) - half(0)
-            ; add ecx, half(0)
-            ; ->pick:
-        );
-        self.look_up();
-        emit!(self; stc);
-        self.append();
-        emit!(self; uniform:; ret);
-    }
-
-    /// `eax` gets a term whose lanes are the uniform ones in `xmm0`.
+    /// `eax` gets a term whose lanes are the uniform ones in `xmm0`. For a half they are the two in
+    /// `rax`, with the higher repeated.
     fn assemble(&mut self) {
         emit!(self
             ; .align 16
+            ; ->assemble_half:
+            ; movq xmm0, rax
+            ; pshufd xmm0, xmm0, 0b01_01_01_00
             ; ->assemble:
             ; movd eax, xmm0
             ; pshufd xmm1, xmm0, 0
@@ -193,15 +194,10 @@ impl Compiler<'_> {
         );
     }
 
-    /// Makes the word with the address in `edx`, whose term is in `r13d`, a mixed one, and leaves
-    /// its special number there instead. It keeps `eax` and `edx`.
+    /// Makes a mixed word with the lanes of the term in `ecx`, and leaves there its special number
+    /// less twice `r13`. It keeps `eax` and `edx`.
     fn mix_word(&mut self) {
-        emit!(self
-            ; .align 16
-            ; ->mix_word:
-            ; push rax
-            ; mov eax, r13d
-        );
+        emit!(self; .align 16; ->mix_word:; push rax; mov eax, ecx);
         self.test_apart();
         emit!(self
             ; lea ecx, [rcx * 4]
@@ -213,31 +209,26 @@ impl Compiler<'_> {
             ; pshufd xmm1, xmm1, 0
             ; pand xmm1, [->lane_numbers]
             ; paddd xmm0, xmm1
-            ; mov r13d, [rbp + field!(shadow.next_mixed)]
+            ; mov ecx, [rbp + field!(shadow.next_mixed)]
             ; inc DWORD [rbp + field!(shadow.next_mixed)]
-            ; mov rax, r13
+            ; mov eax, ecx
             ; shl rax, 4
             ; add rax, [rbp + field!(shadow.mixed)]
             ; movdqu [rax], xmm0
-            ; mov ecx, edx
-            ; and ecx, -4
-            ; mov eax, ecx
-            ; shr eax, 1
-            ; neg eax
-            ; lea eax, [r13 + rax + FIRST_OF_CELL.wrapping_neg()]
-            ; mov [r12 + rcx], eax
+            ; sub ecx, r13d
+            ; sub ecx, r13d
             ; pop rax
             ; ret
         );
     }
 
-    /// Its arguments are the frame, `eax`, `edx` and `ecx`.
+    /// Its arguments are the frame, the address that `r13d` stands for, `edx` and `ecx`.
     fn call_host(&mut self, function: *const ()) {
         // The prologue's six pushes, two return addresses and six more keep the stack aligned.
         emit!(self
             ; push rsi; push rdi; push r8; push r9; push r10; push r11
             ; lea rdi, [rbp - FRAME_BIAS]
-            ; mov esi, eax
+            ; lea esi, [r13 + START]
             ; mov rax, QWORD function as i64
             ; call rax
             ; mov eax, eax

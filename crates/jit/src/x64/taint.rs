@@ -5,9 +5,12 @@
 
 use contrail_epoch::{Moves, Term};
 use contrail_machine::{Instruction, Register};
-use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
+use dynasmrt::{DynasmApi, DynasmLabelApi};
 
-use super::{Compiler, RAX, RCX, RDX};
+use super::{
+    Compiler, RAX, RCX,
+    operands::{Arithmetic, Opcode, Place},
+};
 use crate::{
     analysis::{State, shapes_after},
     flow::{Flow, Shape, Shapes},
@@ -24,7 +27,7 @@ impl Compiler<'_> {
         let (rd, shapes) = (instruction.rd.index(), &analysis.before(self.index).shapes);
         let flow = analysis.flow(self.index);
         let after = shapes_after(shapes, rd, &flow);
-        let is_live = analysis.live_after(self.listing, self.index)[0] >> rd & 1 == 1;
+        let is_live = self.is_result_live(self.index);
         let operand = |register: Register| Operand::of(register.index(), shapes);
         let result = match flow {
             Flow::Store { width, value, address } => {
@@ -38,7 +41,7 @@ impl Compiler<'_> {
             Flow::Mix(registers, _) => self.track_mix(registers.map(operand)),
             Flow::Load { width, address, .. } => {
                 self.load_term(instruction, width);
-                self.add_whole(operand(address));
+                self.add_whole(operand(address), width == 1);
                 Outcome::InRax
             }
             Flow::LoadWhole { width, address } => {
@@ -46,23 +49,26 @@ impl Compiler<'_> {
                 if width > 1 {
                     self.take_whole(RAX);
                 }
-                self.add_whole(operand(address));
+                self.add_whole(operand(address), true);
                 Outcome::InRax
             }
         };
         match result {
             Outcome::Nothing => return after,
             Outcome::SameAs(register) if register == rd => return after,
-            Outcome::SameAs(register) => {
-                self.fetch(RAX, register);
-                if after[rd] == Shape::Loose {
-                    emit!(self; mov ecx, [rbp + moves_home(register)]; shl rcx, 32; or rax, rcx);
-                }
+            Outcome::SameAs(register) if after[rd] == Shape::Loose => {
+                self.apply(Opcode::LoadWide, RAX, term_home(register));
             }
+            Outcome::SameAs(register) => self.fetch(RAX, register),
             Outcome::InRax => {}
         }
         self.keep(rd);
         after
+    }
+
+    pub(super) fn is_result_live(&self, index: usize) -> bool {
+        let rd = self.listing.instructions[index].rd.index();
+        self.analysis.is_some_and(|all| all.live_after(self.listing, index)[0] >> rd & 1 == 1)
     }
 
     /// Gives each register the term that `state` expects, where its shape kept another or none.
@@ -71,7 +77,7 @@ impl Compiler<'_> {
             let shape = shapes[register];
             if shape.lanes() & 1 == 1 {
                 let moves = Moves::keeping(shape.lanes()).written().0 as i32;
-                emit!(self; mov DWORD [rbp + moves_home(register)], moves);
+                self.put_constant(moves_home(register), moves);
             } else {
                 self.term_into_rax(Operand { register, shape });
                 self.keep(register);
@@ -125,7 +131,7 @@ impl Compiler<'_> {
             true => emit!(self; mov ecx, [rbp + field!(scratch)]),
             false => self.fetch(RCX, b.register),
         }
-        self.unite();
+        self.unite(matches!(shape, Shape::Spread(_)));
         Outcome::InRax
     }
 
@@ -137,42 +143,9 @@ impl Compiler<'_> {
         }
         self.whole_into(RAX, a);
         if !is_alone {
-            self.add_whole(b);
+            self.add_whole(b, true);
         }
         Outcome::InRax
-    }
-
-    /// Leaves in `eax` a term whose lanes are the bytes, and above the width the highest of them.
-    fn load_term(&mut self, instruction: &Instruction, width: u8) {
-        self.address_into(RAX, instruction.rs1, instruction.immediate as i32);
-        let loaded = self.assembler.new_dynamic_label();
-        if width > 1 {
-            let misaligned = self.rarely(move |this| {
-                emit!(this; mov edx, width.into(); call ->load_slowly; jmp =>loaded);
-            });
-            emit!(self; test al, width as i8 - 1; jnz =>misaligned);
-        }
-        if width < 4 {
-            emit!(self; mov edx, eax; and eax, -4; and edx, 3);
-        }
-        emit!(self; mov ecx, [r12 + rax]; shr eax, 1; lea eax, [rax + rcx + FIRST_OF_CELL]);
-        if width == 2 {
-            return emit!(self; call ->load_half; =>loaded);
-        }
-        let mixed = self.rarely(move |this| {
-            emit!(this; shl rax, 4; add rax, [rbp + field!(shadow.mixed)]);
-            match width {
-                1 => emit!(this; mov eax, [rax + rdx * 4]),
-                _ => emit!(this; movdqu xmm0, [rax]; call ->assemble),
-            }
-            emit!(this; jmp =>loaded);
-        });
-        emit!(self; cmp eax, FIRST_SPECIAL; jae =>mixed);
-        if width == 1 {
-            self.test_apart();
-            emit!(self; lea ecx, [rdx + rcx * 4]; cmovb eax, ecx);
-        }
-        emit!(self; =>loaded);
     }
 
     fn track_store(
@@ -186,52 +159,8 @@ impl Compiler<'_> {
         if width == 1 && !matches!(value.shape, Shape::Spread(_)) {
             self.take_lane(0);
         }
-        self.add_whole(address);
-
-        self.address_into(RDX, instruction.rs1, instruction.immediate as i32);
-        let stored = self.assembler.new_dynamic_label();
-        if width > 1 {
-            let misaligned = self.rarely(move |this| {
-                emit!(this; mov ecx, eax; mov eax, edx; mov edx, width.into());
-                emit!(this; call ->store_slowly; jmp =>stored);
-            });
-            emit!(self; test dl, width as i8 - 1; jnz =>misaligned);
-        }
-        if width == 4 {
-            emit!(self; mov ecx, edx; shr ecx, 1; sub eax, FIRST_OF_CELL; sub eax, ecx);
-            emit!(self; mov [r12 + rdx], eax);
-        } else {
-            self.store_in_mixed_word(width, stored);
-        }
-        emit!(self; =>stored);
-    }
-
-    /// The term is in `eax`, and the address in `edx`.
-    fn store_in_mixed_word(&mut self, width: u8, stored: DynamicLabel) {
-        let [unmixed, mixed] = self.detour(move |this| {
-            // Storing clean bytes among clean bytes, say, changes nothing.
-            emit!(this; cmp eax, r13d; jne >mix; test al, 1; jnz =>stored);
-            emit!(this; cmp eax, FIRST_OF_CELL; jb =>stored; mix:; call ->mix_word);
-        });
-        emit!(self
-            ; mov ecx, edx
-            ; and ecx, -4
-            ; mov r13d, [r12 + rcx]
-            ; shr ecx, 1
-            ; lea r13d, [r13 + rcx + FIRST_OF_CELL]
-            ; cmp r13d, FIRST_SPECIAL
-            ; jb =>unmixed
-            ; =>mixed
-            ; and edx, 3
-            ; shl r13, 4
-            ; add r13, [rbp + field!(shadow.mixed)]
-        );
-        if width == 2 {
-            self.test_apart();
-            emit!(self; lea ecx, [rcx * 4 + 1]; cmovae ecx, eax; mov [r13 + rdx * 4 + 4], ecx);
-            self.take_lane(0);
-        }
-        emit!(self; mov [r13 + rdx * 4], eax);
+        self.add_whole(address, width == 1 || value.shape == Shape::UNIFORM);
+        self.store_term(instruction, width);
     }
 
     /// The term that has a register's lanes, whatever its shape.
@@ -246,17 +175,19 @@ impl Compiler<'_> {
         }
         self.fetch(RAX, register);
         if shape == Shape::Loose && lanes != 1 {
-            let [needed, done] = self.detour(|this| {
+            let [needed, done] = self.detour(move |this| {
+                this.apply(Opcode::Load, RCX, moves_home(register));
                 emit!(this; test eax, eax; jz >clean; call ->pick; clean:);
             });
-            emit!(self; mov ecx, [rbp + moves_home(register)]; test ecx, ecx; jnz =>needed; =>done);
+            self.apply_constant(Arithmetic::Compare, moves_home(register), 0);
+            emit!(self; jnz =>needed; =>done);
         } else if lanes & !shape.lanes() != 0 {
             self.pick(Moves::keeping(shape.lanes()));
         }
     }
 
     /// Moves the lanes of `eax` about.
-    fn pick(&mut self, moves: Moves) {
+    pub(super) fn pick(&mut self, moves: Moves) {
         let written = moves.written().0 as i32;
         let [needed, done] = self.detour(move |this| emit!(this; mov ecx, written; call ->pick));
         if moves.reached_from(Moves::ALL_LANES) == Moves::ALL_LANES {
@@ -268,10 +199,10 @@ impl Compiler<'_> {
     }
 
     /// Each lane of `eax` gets its union with all of a register's.
-    fn add_whole(&mut self, operand: Operand) {
+    fn add_whole(&mut self, operand: Operand, is_uniform: bool) {
         if operand.shape != Shape::CLEAN {
             self.whole_into(RCX, operand);
-            self.unite();
+            self.unite(is_uniform);
         }
     }
 
@@ -282,12 +213,15 @@ impl Compiler<'_> {
         }
     }
 
-    /// It changes `edx`.
+    /// Of `eax` or `ecx`. It changes `edx`.
     fn take_whole(&mut self, host: u8) {
-        emit!(self; mov edx, Rd(host); or edx, 1; cmp Rd(host), FIRST_OF_CELL; cmovae Rd(host), edx);
+        match host {
+            RAX => emit!(self; cmp eax, FIRST_OF_CELL; setae dl; or al, dl),
+            _ => emit!(self; cmp ecx, FIRST_OF_CELL; setae dl; or cl, dl),
+        }
     }
 
-    fn take_lane(&mut self, lane: u8) {
+    pub(super) fn take_lane(&mut self, lane: u8) {
         self.test_apart();
         emit!(self; lea ecx, [rcx * 4 + lane.into()]; cmovb eax, ecx);
     }
@@ -297,34 +231,24 @@ impl Compiler<'_> {
         emit!(self; lea ecx, [rax + FIRST_OF_CELL.wrapping_neg()]; ror ecx, 1; cmp ecx, Term::CELLS as i32);
     }
 
-    /// Each lane of `eax` gets its union with that of `ecx`.
-    fn unite(&mut self) {
-        let [distinct, done] = self.detour(|this| emit!(this; call ->unite_distinct));
-        emit!(self
-            ; mov edx, eax
-            ; cmp eax, ecx
-            ; je =>done
-            ; cmovb eax, ecx
-            ; cmovb ecx, edx
-            ; test ecx, ecx
-            ; jnz =>distinct
-            ; =>done
-        );
+    /// Each lane of `eax` gets its union with that of `ecx`. It is quicker if both are uniform.
+    fn unite(&mut self, are_uniform: bool) {
+        emit!(self; test eax, eax; cmovz eax, ecx; test ecx, ecx; cmovz ecx, eax; cmp eax, ecx);
+        // Under `index` most are distinct, so the call is not put among the rare paths.
+        emit!(self; je BYTE >done);
+        match are_uniform {
+            true => emit!(self; call ->unite_uniform; done:),
+            false => emit!(self; call ->unite_lanes; done:),
+        }
     }
 
     fn fetch(&mut self, host: u8, register: usize) {
-        match i8::try_from(term_home(register)) {
-            Ok(short) => emit!(self; mov Rd(host), [BYTE rbp + short]),
-            Err(_) => emit!(self; mov Rd(host), [rbp + term_home(register)]),
-        }
+        self.apply(Opcode::Load, host, term_home(register));
     }
 
     /// Work on `eax` clears the upper half of `rax`, so this also says that it needs no moves.
     fn keep(&mut self, register: usize) {
-        match i8::try_from(term_home(register)) {
-            Ok(short) => emit!(self; mov [BYTE rbp + short], rax),
-            Err(_) => emit!(self; mov [rbp + term_home(register)], rax),
-        }
+        self.apply(Opcode::StoreWide, RAX, term_home(register));
     }
 }
 
@@ -347,11 +271,11 @@ impl Operand {
     }
 }
 
-/// Where a register's term is kept, as an offset from `rbp`.
-fn term_home(register: usize) -> i32 {
-    field!(kept) + (size_of::<Kept>() * register) as i32
+fn term_home(register: usize) -> Place {
+    Place::in_frame(field!(kept) + (size_of::<Kept>() * register) as i32)
 }
 
-fn moves_home(register: usize) -> i32 {
-    term_home(register) + std::mem::offset_of!(Kept, moves) as i32
+fn moves_home(register: usize) -> Place {
+    let offset = size_of::<Kept>() * register + std::mem::offset_of!(Kept, moves);
+    Place::in_frame(field!(kept) + offset as i32)
 }
