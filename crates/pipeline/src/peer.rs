@@ -270,7 +270,7 @@ impl Peer {
             },
             Body::Findings(findings) => {
                 if let Some(coordinator) = coordinators.get_mut(&findings.owner) {
-                    coordinator.take_findings(findings, context);
+                    coordinator.take_findings(from, findings, context);
                 }
             }
         }

@@ -31,4 +31,6 @@ pub use seeds::{Broken, run_seeds};
 pub use storm::storm;
 pub use subject::{Question, Strategy, Subject};
 pub use tally::Tally;
-pub use timing::{Hindrance, Rival, Shape, beside, follow_up, hindered, saturated, under_load};
+pub use timing::{
+    Hindrance, Rival, Shape, Upset, beside, follow_up, hindered, saturated, under_load,
+};

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use contrail_simulation::{
-    Broken, Burst, Crowd, Hindrance, Rival, Shape, Victim, beside, burst, follow_up, hindered,
-    recovery, run_seeds, saturated, storm, under_load,
+    Broken, Burst, Crowd, Hindrance, Rival, Shape, Upset, Victim, beside, burst, follow_up,
+    hindered, recovery, run_seeds, saturated, storm, under_load,
 };
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
@@ -32,6 +32,9 @@ struct Arguments {
     /// What a saturated store sends in a second.
     #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..))]
     megabytes: u32,
+    /// What befalls a query on a saturated store.
+    #[arg(long, value_enum, default_value = "none")]
+    upset: Upset,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -83,7 +86,8 @@ enum Scenario {
 }
 
 fn main() -> ExitCode {
-    let Arguments { scenario, seed, seeds, large, tenths, nodes, megabytes } = Arguments::parse();
+    let Arguments { scenario, seed, seeds, large, tenths, nodes, megabytes, upset } =
+        Arguments::parse();
     let shape = if large { Shape::LARGE } else { Shape::SMALL };
     let shape = Shape { replay: shape.replay * tenths / 10, ..shape };
     let design_case = Burst { nodes: nodes.unwrap_or(shape.nodes), ..Burst::design_case(shape) };
@@ -103,7 +107,7 @@ fn main() -> ExitCode {
         Scenario::SlowMachine => hindered(seed, shape, Hindrance::SlowMachine),
         Scenario::StuckRestore => hindered(seed, shape, Hindrance::StuckRestore),
         Scenario::SlowLink => hindered(seed, shape, Hindrance::SlowLink),
-        Scenario::SaturatedStore => saturated(seed, shape, megabytes),
+        Scenario::SaturatedStore => saturated(seed, shape, megabytes, upset),
         Scenario::LateKill => hindered(seed, shape, Hindrance::Kill),
         Scenario::LatePause => hindered(seed, shape, Hindrance::Pause),
         Scenario::BesideIndex => beside(seed, shape, Rival::Index),

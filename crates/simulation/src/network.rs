@@ -10,6 +10,9 @@ pub(crate) struct Network {
     pub(crate) weather: Weather,
     /// Each with the moment at which it heals.
     cuts: BTreeMap<(NodeId, NodeId), Vec<(Cut, Duration)>>,
+    /// How long a link takes over each message of its bulk lane, and when it is free again.
+    pub(crate) bulk_pace: Duration,
+    bulk_free_at: BTreeMap<(NodeId, NodeId), Duration>,
 }
 
 /// The chances of small misfortunes. The default has none.
@@ -44,7 +47,7 @@ impl Network {
 
     /// How long each copy of a message takes to arrive.
     pub(crate) fn delays(
-        &self,
+        &mut self,
         link: (NodeId, NodeId),
         lane: Lane,
         now: Duration,
@@ -58,6 +61,11 @@ impl Network {
             || random.random_bool(loss)
         {
             return Vec::new();
+        }
+        if lane == Lane::Bulk && !self.bulk_pace.is_zero() {
+            let free_at = self.bulk_free_at.entry(link).or_default();
+            *free_at = now.max(*free_at) + self.bulk_pace;
+            return vec![*free_at - now];
         }
         let copies = 1 + usize::from(random.random_bool(repetition));
         let delay = |_| match random.random_bool(lateness) {

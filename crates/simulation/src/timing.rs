@@ -38,6 +38,17 @@ pub enum Hindrance {
     Pause,
 }
 
+/// What befalls a query while it saturates the store, and with it the network.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Upset {
+    None,
+    /// Some workers are silent for long enough to be given up on, while they restore.
+    FalseAlarms,
+    /// A worker is paused, the coordinator killed, and another worker too. Some are late to answer
+    /// the successor.
+    Failures,
+}
+
 /// A cold query whose answer is less urgent than a narrow one's.
 #[derive(Clone, Copy, Debug)]
 pub enum Rival {
@@ -46,6 +57,8 @@ pub enum Rival {
 }
 
 const DEADLINE: Duration = Duration::from_secs(20_000);
+const HICCUP_ONE_IN: usize = 10;
+const LONG_PAUSE: Duration = Duration::from_secs(60);
 const HANDICAP: u32 = 10;
 const INSTRUCTIONS_PER_CORE: u64 = 200;
 const PAUSE: Duration = Duration::from_millis(1500);
@@ -204,15 +217,36 @@ pub fn follow_up(seed: u64, shape: Shape, after_kill: bool) -> Tally {
 }
 
 /// Asks a cold query while the store can send only so much in a second.
-pub fn saturated(seed: u64, shape: Shape, megabytes_per_second: u32) -> Tally {
+pub fn saturated(seed: u64, shape: Shape, megabytes_per_second: u32, upset: Upset) -> Tally {
     let (mut cluster, nodes) = shape.start(seed);
     cluster.store = Some(Store::new(megabytes_per_second));
     let question = shape.question(&mut cluster, Policy::Copy);
     let query = cluster.submit(nodes[0], &question);
+    let hiccups = |cluster: &mut Cluster, lasting: Duration| {
+        let pause = |&node| cluster.strike(Fault::Pause(node, lasting));
+        nodes.iter().skip(3).step_by(HICCUP_ONE_IN).for_each(pause);
+    };
+    match upset {
+        Upset::None => {}
+        Upset::FalseAlarms => {
+            cluster.run_for(2 * PAUSE);
+            hiccups(&mut cluster, PAUSE);
+        }
+        Upset::Failures => {
+            cluster.run_for(Duration::from_secs(8));
+            cluster.strike(Fault::Pause(nodes[1], LONG_PAUSE));
+            cluster.run_for(PAUSE);
+            cluster.strike(Fault::Crash(nodes[0]));
+            hiccups(&mut cluster, PAUSE / 3);
+            cluster.run_for(PAUSE);
+            cluster.strike(Fault::Crash(nodes[2]));
+        }
+    }
     cluster.await_endings(DEADLINE);
     assert_eq!(cluster.ending(query), Some(Ending::Answered), "failure: on a saturated store");
     let store = cluster.store.as_ref().expect("it was set above");
     cluster.tally.add("megabytes read", store.megabytes_sent);
+    cluster.run_for(LONG_PAUSE);
     cluster.finish(DEADLINE)
 }
 

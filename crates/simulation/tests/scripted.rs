@@ -386,3 +386,37 @@ fn wide_queries_take_turns_and_none_is_refused_or_left_waiting() {
         finish_with_answers(cluster, &queries)
     });
 }
+
+#[test]
+fn pages_that_queue_on_a_slow_link_move_no_work() {
+    const EPOCHS: u64 = 40;
+    let tally = check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 10);
+        cluster.pace.best_luck = 1.0;
+        cluster.throttle_bulk(Duration::from_millis(300));
+        let question = question(&subject(&mut cluster, EPOCHS), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        finish_with_answers(cluster, &[query])
+    });
+    assert!(tally.count("epochs sealed") <= 12 * EPOCHS, "{tally}");
+}
+
+#[test]
+fn an_epoch_is_not_blamed_for_workers_that_are_only_cut_off() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 12, 1);
+        let question = question(&subject(&mut cluster, 4), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        for _ in 0..6 {
+            cluster.run_for(Duration::from_secs(1));
+            let epochs = cluster.epochs(nodes[0], query);
+            let remote = epochs.iter().find(|epoch| epoch.worker != nodes[0] && !epoch.sealed);
+            let from = Vec::from_iter(remote.map(|epoch| epoch.worker));
+            let (to, cut) = (nodes.clone(), Cut::BothLanes);
+            cluster.strike(Fault::Cut { from, to, cut, lasting: FOR_GOOD });
+        }
+        cluster.await_endings(DEADLINE);
+        cluster.calm();
+        finish_with_answers(cluster, &[query])
+    });
+}

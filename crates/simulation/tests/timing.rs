@@ -3,7 +3,7 @@
 use std::{panic::RefUnwindSafe, time::Duration};
 
 use contrail_simulation::{
-    Burst, Hindrance, Rival, Shape, Tally, beside, burst, follow_up, hindered, run_seeds,
+    Burst, Hindrance, Rival, Shape, Tally, Upset, beside, burst, follow_up, hindered, run_seeds,
     saturated, under_load,
 };
 
@@ -56,9 +56,18 @@ fn so_does_a_replay_whose_events_are_slow_to_reach_its_machine() {
 
 #[test]
 fn a_store_that_is_slow_for_all_is_not_read_more_for_that() {
-    let [slow, fast] = [2000, 200_000]
-        .map(|rate| tally(1, |seed| saturated(seed, Shape::LARGE, rate)).count("megabytes read"));
+    let [slow, fast] = [2000, 200_000].map(|rate| {
+        tally(1, |seed| saturated(seed, Shape::LARGE, rate, Upset::None)).count("megabytes read")
+    });
     assert!(slow <= fast + fast / 20, "{fast} MB became {slow} MB");
+}
+
+#[test]
+fn a_successor_waits_a_little_for_workers_whose_replays_are_dear() {
+    let [calm, upset] = [Upset::None, Upset::Failures].map(|upset| {
+        tally(1, |seed| saturated(seed, Shape::LARGE, 2000, upset)).count("megabytes read")
+    });
+    assert!(upset <= calm + calm / 5, "{calm} MB became {upset} MB");
 }
 
 #[test]

@@ -91,6 +91,7 @@ struct Survey {
 /// are late the fault is probably here, and a plan for the few would be a slow one.
 const SURVEY_PATIENCE: u64 = 3;
 const SURVEY_LIMIT: u64 = 10;
+const REPLAY_TICKS_PER_TICK_OF_PATIENCE: u64 = 8;
 /// Queries that arrive together can each take part of the last room, and all be refused. So a
 /// refused one lets go, waits up to this many ticks, and asks again.
 const LONGEST_WAIT: u64 = 3;
@@ -179,8 +180,14 @@ impl Coordinator {
         }
     }
 
-    pub(crate) fn take_findings(&mut self, findings: Findings, context: &mut Context) {
+    pub(crate) fn take_findings(
+        &mut self,
+        from: NodeId,
+        findings: Findings,
+        context: &mut Context,
+    ) {
         self.while_running(context, |crew, gather, context| {
+            crew.note_page(from, context);
             if let Some(epoch) = crew.index_of(findings.epoch) {
                 gather.add(epoch, findings.from, findings.page, findings.ends_pass)?;
                 crew.set_duties(gather, context);
@@ -236,7 +243,7 @@ impl Coordinator {
 
     fn plan_if_ready(&mut self, context: &mut Context) {
         let Phase::Surveying(survey) = &mut self.phase else { return };
-        if let Some(candidates) = survey.conclude(context) {
+        if let Some(candidates) = survey.conclude(self.job.span(), context) {
             self.phase = self.plan(candidates, context).unwrap_or_else(Phase::Failed);
             context.effects.push(Effect::Wake(self.owner));
         }
@@ -330,8 +337,23 @@ impl Survey {
         }
     }
 
+    /// If those who have answered hold only a part of `span`, the others probably hold the rest. It
+    /// would have to be replayed again without them, so a dear replay makes them worth a longer wait.
+    fn patience(&self, span: Span, context: &Context) -> u64 {
+        let held = self.answers.values().flat_map(|holdings| &holdings.epochs);
+        let mut held: Vec<Span> = held.copied().filter(|epoch| epoch.overlaps(span)).collect();
+        held.sort_unstable();
+        let extend = |end, epoch: &Span| if epoch.start <= end { epoch.end.max(end) } else { end };
+        if held.iter().fold(span.start, extend) >= span.end {
+            return 0;
+        }
+        let longest = held.iter().map(|epoch| epoch.len()).max().unwrap_or(0);
+        let replay = (longest as f64 / context.limits.instructions_per_tick) as u64;
+        replay / REPLAY_TICKS_PER_TICK_OF_PATIENCE
+    }
+
     /// The members that answered, once there is no point in waiting for more.
-    fn conclude(&mut self, context: &mut Context) -> Option<Vec<Candidate>> {
+    fn conclude(&mut self, span: Span, context: &mut Context) -> Option<Vec<Candidate>> {
         let missing: Vec<NodeId> = (self.asked.iter().map(|member| member.id))
             .filter(|node| !self.answers.contains_key(node))
             .collect();
@@ -340,7 +362,9 @@ impl Survey {
         let rest_are_doubted =
             missing.iter().all(|&node| context.doubted.contains(&node) || !context.is_member(node));
         let is_over = waited >= SURVEY_LIMIT
-            || most_answered && (rest_are_doubted || waited >= SURVEY_PATIENCE);
+            || most_answered
+                && (rest_are_doubted
+                    || waited >= SURVEY_PATIENCE && waited >= self.patience(span, context));
         if !is_over || self.answers.is_empty() {
             return None;
         }

@@ -226,7 +226,9 @@ impl Epoch {
             return None;
         };
         let earlier = self.offer.filter(|offer| offer.from == from);
-        if earlier.is_some_and(|offer| now.since(offer.last_at) < REPEAT_AFTER) {
+        // The waits double, since the page may only be queued on a link that repeats would choke.
+        let patience = |offer: Offer| REPEAT_AFTER.max(offer.last_at.since(offer.first_at));
+        if earlier.is_some_and(|offer| now.since(offer.last_at) < patience(offer)) {
             return None;
         }
         let page = findings.page(from, runs as usize)?;

@@ -77,6 +77,11 @@ impl Cluster {
         self.with_peer(id, |peer| peer.set_fit_to_replay(false));
     }
 
+    /// Until the calm, each link carries its bulk messages one by one, and takes this long over each.
+    pub fn throttle_bulk(&mut self, pace: Duration) {
+        self.network.bulk_pace = pace;
+    }
+
     /// Ends every fault. Messages that are late stay late, and lost summaries stay lost.
     pub fn calm(&mut self) {
         self.trace(format_args!("calm"));

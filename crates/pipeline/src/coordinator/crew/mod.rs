@@ -78,6 +78,8 @@ struct Link {
     heard_at: Tick,
     /// When it last said anything, even in answer to old orders.
     spoke_at: Tick,
+    /// When a page of findings last came from it, by the bulk lane.
+    paged_at: Option<Tick>,
     has_job: bool,
     outlook: Outlook,
     /// An outlook counts only in answer to orders after this, which know of all that it was given.
@@ -95,6 +97,8 @@ const PATIENCE_WITH_LEAVERS: u64 = HEARTBEAT + 1;
 /// A heartbeat, a lost packet that TCP sends again after two ticks, and a little to spare.
 const FIRST_PATIENCE: u64 = 6;
 const MOST_PATIENCE: u64 = 80;
+/// A bulk lane that has brought a page within this time is slow at worst.
+const LANE_VOUCHED_FOR: u64 = 25;
 const FIRST_SHUNNING: u64 = 100;
 const LONGEST_SHUNNING: u64 = 100_000;
 
@@ -237,11 +241,8 @@ impl Crew {
         for epoch in self.epochs.iter_mut().filter(|epoch| silent.contains(&epoch.worker)) {
             let Some(span) = epoch.status.at_hand else { continue };
             epoch.victims.insert(epoch.worker, span);
-            if epoch.victims.values().filter(|other| other.overlaps(span)).count() >= MOST_VICTIMS {
-                let reason = format!("{MOST_VICTIMS} were lost on instructions {span}");
-                return Err(Failure::Crashed(reason));
-            }
         }
+        self.epochs.iter().try_for_each(|epoch| epoch.check_victims(context))?;
         context.doubted.extend(silent);
         for node in silent {
             let was_mute = self.workers[node].spoke_at == self.workers[node].heard_at;
@@ -302,6 +303,10 @@ impl Crew {
         }
         self.send_orders(context);
         Ok(())
+    }
+
+    pub(super) fn note_page(&mut self, from: NodeId, context: &Context) {
+        self.workers.entry(from).and_modify(|link| link.paged_at = Some(context.now));
     }
 
     pub(super) fn progress(&self) -> Progress {
@@ -369,7 +374,10 @@ impl Crew {
             .filter(|other| self.workers.contains_key(other) || *other == context.id)
         {
             let leaver = if other == context.id { from } else { other };
-            if leaver != context.id {
+            let paged_at = self.workers.get(&leaver).and_then(|link| link.paged_at);
+            let is_only_slow = [from, other].contains(&context.id)
+                && paged_at.is_some_and(|at| context.now.since(at) < LANE_VOUCHED_FOR);
+            if leaver != context.id && !is_only_slow {
                 self.replace(&[leaver], gather, context);
             }
         }
@@ -431,6 +439,20 @@ impl Epoch {
         self.status.replayed.min(self.span.len())
     }
 
+    /// A worker that is silent but still a member may only be cut off. One such is allowed for, since
+    /// the news of a death takes a while.
+    fn check_victims(&self, context: &Context) -> Result<(), Failure> {
+        for span in self.victims.values() {
+            let here = || self.victims.iter().filter(|(_, other)| other.overlaps(*span));
+            let dead = here().filter(|(node, _)| !context.is_member(**node)).count();
+            if here().count().min(dead + 1) >= MOST_VICTIMS {
+                let reason = format!("{MOST_VICTIMS} were lost on instructions {span}");
+                return Err(Failure::Crashed(reason));
+            }
+        }
+        Ok(())
+    }
+
     /// Gives the failure back if the query must end with it.
     fn count(&mut self, failure: Failure) -> Result<(), Failure> {
         let (count, most) = match failure {
@@ -451,6 +473,7 @@ impl Link {
             sequence,
             heard_at: context.now,
             spoke_at: context.now,
+            paged_at: None,
             has_job: false,
             outlook: Outlook::default(),
             outlook_from: 0,
