@@ -60,7 +60,8 @@ impl Disk {
         outcome
     }
 
-    fn bytes_above_reserve(&self) -> u64 {
+    /// Like [`Disk::spare_bytes`], but of writes under way it counts only what has been written.
+    pub fn bytes_above_reserve(&self) -> u64 {
         // The last ancestor of a relative path is empty, and means the working directory.
         let mut places = self.folder.ancestors().chain([Path::new(".")]);
         places.find_map(|place| rustix::fs::statvfs(place).ok()).map_or(0, |system| {

@@ -218,10 +218,13 @@ impl Driver {
             return false;
         }
         self.workshop.shed();
-        self.shelf.shed();
-        allocator::return_what_is_kept();
-        self.meter.sample_memory();
-        is_past(FULL_AT)
+        let is_still_full = |shed: fn(&Shelf)| {
+            shed(&self.shelf);
+            allocator::return_what_is_kept();
+            self.meter.sample_memory();
+            is_past(FULL_AT)
+        };
+        is_still_full(Shelf::shed) && is_still_full(Shelf::jettison)
     }
 }
 
@@ -261,12 +264,13 @@ fn tick(driver: &Weak<Driver>, mut habit: Habit) {
             driver.runtime.spawn_blocking(move || workshop.shed());
         }
         let watchers = lock(&driver.watchers).clone();
-        let shortage = driver.shelf.shortage();
+        let (room_bytes, shortage) = (driver.shelf.room_bytes(), driver.shelf.shortage());
         driver.with_peer(|peer| {
+            peer.set_room(room_bytes);
+            peer.tick();
             if let Some((bytes, largest)) = shortage {
                 peer.make_room(bytes, largest);
             }
-            peer.tick();
             watchers.iter().for_each(|(&owner, watcher)| watcher.refresh(peer, owner));
         });
     }

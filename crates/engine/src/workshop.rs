@@ -136,6 +136,7 @@ impl Workshop {
             let summary = self.meter.time("seal", || logger.seal(end));
             tracing::debug!(span = %summary.span, elapsed = ?started.elapsed(), "sealed");
             self.meter.count_sealed(summary.span.len(), summary.memory_bytes() as u64);
+            build.control.count_sealed(summary.span, summary.memory_bytes() as u64);
             epoch.push(summary);
         }
         Ok(self.shelf.finish(epoch, replay.machine().cpu.instructions))

@@ -7,7 +7,7 @@ use std::{
 
 use contrail_machine::{InstructionCount, Span};
 
-use crate::{Series, TaskId};
+use crate::{Series, TaskId, room::Weight};
 
 /// Replay an epoch, or a part of one, and seal it.
 #[derive(Debug)]
@@ -37,6 +37,8 @@ pub(crate) struct Course {
     pub(crate) debt: Duration,
     pub(crate) is_sealing: bool,
     pub(crate) awaits_store: bool,
+    /// The summaries that it has made so far.
+    pub(crate) sealed: Weight,
 }
 
 impl BuildControl {
@@ -50,6 +52,7 @@ impl BuildControl {
             debt: Duration::ZERO,
             is_sealing: false,
             awaits_store: false,
+            sealed: Weight::default(),
         }))
     }
 
@@ -107,6 +110,12 @@ impl BuildControl {
     /// Says whether it stands still for want of events that the store has yet to send.
     pub fn await_store(&self, is_waiting: bool) {
         self.lock().awaits_store = is_waiting;
+    }
+
+    /// Tells of a summary that has been made, so that the size of the rest can be foreseen.
+    pub fn count_sealed(&self, span: Span, bytes: u64) {
+        let mut course = self.lock();
+        course.sealed = course.sealed + Weight { instructions: span.len(), bytes };
     }
 
     pub(crate) fn course(&self) -> Course {

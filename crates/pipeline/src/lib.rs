@@ -22,6 +22,7 @@ mod forecast;
 mod job;
 mod message;
 mod peer;
+mod room;
 mod task;
 mod units;
 mod worker;

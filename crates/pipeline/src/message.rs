@@ -11,6 +11,7 @@ use crate::{
     Failure, Job, NodeId, Owner, QueryId, Series,
     forecast::{Costs, Prospect},
     job::Queue,
+    room::Room,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,6 +165,7 @@ pub(crate) struct Status {
     pub(crate) is_fit_to_replay: bool,
     pub(crate) cpu: Duration,
     pub(crate) outlook: Outlook,
+    pub(crate) room: Room,
     pub(crate) handovers: Vec<Handover>,
 }
 

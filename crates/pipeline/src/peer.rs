@@ -79,6 +79,8 @@ pub(crate) struct Context {
     /// still ask them, but do not wait for them.
     pub(crate) doubted: BTreeSet<NodeId>,
     pub(crate) is_fit_to_replay: bool,
+    /// What memory and disk can take of summaries, those that they have included.
+    pub(crate) room_bytes: u64,
     pub(crate) effects: Vec<Effect>,
     to_self: VecDeque<Body>,
     counter: u64,
@@ -110,6 +112,7 @@ impl Peer {
             members: vec![Member { id, cores: limits.cores }],
             doubted: BTreeSet::new(),
             is_fit_to_replay: true,
+            room_bytes: u64::MAX,
             effects: Vec::new(),
             to_self: VecDeque::new(),
             counter: 0,
@@ -147,6 +150,12 @@ impl Peer {
     /// and move what it is stuck on.
     pub fn set_fit_to_replay(&mut self, is_fit: bool) {
         self.context.is_fit_to_replay = is_fit;
+    }
+
+    /// How much of summaries memory and disk can take, those that they have included. From the next
+    /// tick on, epochs that would not fit wait until a pass has made room.
+    pub fn set_room(&mut self, bytes: u64) {
+        self.context.room_bytes = bytes;
     }
 
     /// For when `bytes` of summaries fit neither in memory nor on the disk. Those that no query

@@ -11,6 +11,7 @@
 
 mod burst;
 mod cluster;
+mod cramped;
 mod crowd;
 mod network;
 mod recovery;
@@ -24,11 +25,12 @@ mod workshop;
 
 pub use burst::{Burst, burst};
 pub use cluster::{Cluster, Ending, Fault, Pace};
+pub use cramped::cramped;
 pub use crowd::{Crowd, crowd};
 pub use network::{Cut, Weather};
 pub use recovery::{Victim, recovery};
 pub use seeds::{Broken, run_seeds};
-pub use storm::storm;
+pub use storm::{cramped_storm, storm};
 pub use subject::{Question, Strategy, Subject};
 pub use tally::Tally;
 pub use timing::{

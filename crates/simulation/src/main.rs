@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use contrail_simulation::{
-    Broken, Burst, Crowd, Hindrance, Rival, Shape, Upset, Victim, beside, burst, follow_up,
-    hindered, recovery, run_seeds, saturated, storm, under_load,
+    Broken, Burst, Crowd, Hindrance, Rival, Shape, Strategy, Upset, Victim, beside, burst, cramped,
+    cramped_storm, follow_up, hindered, recovery, run_seeds, saturated, storm, under_load,
 };
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
@@ -35,12 +35,23 @@ struct Arguments {
     /// What befalls a query on a saturated store.
     #[arg(long, value_enum, default_value = "none")]
     upset: Upset,
+    /// The size of a cramped query's summaries, in percent of the room for them.
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u64).range(1..))]
+    percent: u64,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Scenario {
     /// Many queries under every kind of fault.
     Storm,
+    /// The same, with too little room for their summaries.
+    CrampedStorm,
+    /// What it costs a backward query that its summaries do not fit.
+    CrampedBackward,
+    /// The same for a forward one.
+    CrampedForward,
+    /// The same for one of two passes.
+    CrampedWide,
     /// The cost of losing one worker.
     WorkerCrash,
     /// The cost of losing a coordinator.
@@ -86,7 +97,7 @@ enum Scenario {
 }
 
 fn main() -> ExitCode {
-    let Arguments { scenario, seed, seeds, large, tenths, nodes, megabytes, upset } =
+    let Arguments { scenario, seed, seeds, large, tenths, nodes, megabytes, upset, percent } =
         Arguments::parse();
     let shape = if large { Shape::LARGE } else { Shape::SMALL };
     let shape = Shape { replay: shape.replay * tenths / 10, ..shape };
@@ -97,6 +108,10 @@ fn main() -> ExitCode {
     }
     let (tally, broken) = run_seeds(seed..seed.saturating_add(seeds), |seed| match scenario {
         Scenario::Storm => storm(seed),
+        Scenario::CrampedStorm => cramped_storm(seed),
+        Scenario::CrampedBackward => cramped(seed, shape, Strategy::Backward, percent),
+        Scenario::CrampedForward => cramped(seed, shape, Strategy::Forward, percent),
+        Scenario::CrampedWide => cramped(seed, shape, Strategy::PruneThenForward, percent),
         Scenario::WorkerCrash => recovery(seed, Victim::Worker),
         Scenario::CoordinatorCrash => recovery(seed, Victim::Coordinator),
         Scenario::Crowd => {

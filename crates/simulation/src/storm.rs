@@ -51,7 +51,17 @@ const DEADLINE: Duration = Duration::from_secs(900);
 
 /// Panics if a promise is broken.
 pub fn storm(seed: u64) -> Tally {
+    rage(Cluster::new(seed))
+}
+
+/// The same, on nodes that have room for only a part of a run's summaries.
+pub fn cramped_storm(seed: u64) -> Tally {
     let mut cluster = Cluster::new(seed);
+    cluster.room_bytes = Some(pick(&mut cluster.random, &[40, 150, 600]));
+    rage(cluster)
+}
+
+fn rage(mut cluster: Cluster) -> Tally {
     let mut questions = questions(&mut cluster.random);
     cluster.pace = pace(&mut cluster.random);
     let nodes = nodes(&mut cluster.random, &questions);

@@ -83,7 +83,7 @@ impl Shape {
         INSTRUCTIONS_PER_CORE * u64::from(self.cores()).max(self.checkpoints / 4)
     }
 
-    fn start(self, seed: u64) -> (Cluster, Vec<NodeId>) {
+    pub(crate) fn start(self, seed: u64) -> (Cluster, Vec<NodeId>) {
         let mut cluster = Cluster::new(seed);
         let millis = Duration::from_millis;
         cluster.pace = Pace {
@@ -104,7 +104,7 @@ impl Shape {
         (cluster, nodes)
     }
 
-    fn question(self, cluster: &mut Cluster, policy: Policy) -> Question {
+    pub(crate) fn question(self, cluster: &mut Cluster, policy: Policy) -> Question {
         let subject: Rc<Subject> =
             Subject::with_checkpoints(&mut cluster.random, self.instructions(), self.checkpoints);
         subject.whole_question(policy, Strategy::Backward)

@@ -10,7 +10,7 @@ use std::{
     hash::{BuildHasher, RandomState},
     io::{self, BufReader, BufWriter, Read, Write},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use contrail_disk::{Disk, Extent, Reserve, Scratch};
@@ -21,18 +21,37 @@ use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use tempfile::TempDir;
 
-use crate::EDITION;
+use crate::{EDITION, driver::lock};
 
 #[derive(Debug)]
 pub(super) struct Folder {
     keeps_summaries: bool,
     disk: Disk,
     scratch: Scratch,
+    usage: Arc<Mutex<Usage>>,
 }
 
 /// Where a summary is on the disk.
 #[derive(Debug)]
-pub(super) enum Place {
+pub(super) struct Place {
+    /// `None` only while it is being freed.
+    home: Option<Home>,
+    bytes: u64,
+    usage: Arc<Mutex<Usage>>,
+}
+
+/// What summaries take of the disk.
+#[derive(Debug, Default)]
+struct Usage {
+    settled_bytes: u64,
+    /// Being written or freed, so the file system may show any part of them.
+    moving_bytes: u64,
+    /// As last reckoned.
+    room_bytes: u64,
+}
+
+#[derive(Debug)]
+enum Home {
     Spilled(Extent),
     Saved(PathBuf),
 }
@@ -75,6 +94,7 @@ impl Folder {
             keeps_summaries: cache.is_some(),
             scratch: Scratch::new(root.clone()),
             disk: Disk::new(root, reserve),
+            usage: Arc::default(),
         })
     }
 
@@ -84,6 +104,24 @@ impl Folder {
 
     pub(super) fn spare_bytes(&self) -> u64 {
         self.disk.spare_bytes()
+    }
+
+    /// What summaries take, and could still take. Their own coming and going does not change it.
+    pub(super) fn room_bytes(&self) -> u64 {
+        let mut usage = lock(&self.usage);
+        let least = usage.settled_bytes + self.disk.bytes_above_reserve();
+        usage.room_bytes = usage.room_bytes.clamp(least, least + usage.moving_bytes);
+        usage.room_bytes
+    }
+
+    /// For a file that has been saved.
+    pub(super) fn adopt(&self, path: PathBuf, bytes: u64) -> Place {
+        self.place(Home::Saved(path), bytes)
+    }
+
+    fn place(&self, home: Home, bytes: u64) -> Place {
+        lock(&self.usage).settled_bytes += bytes;
+        Place { home: Some(home), bytes, usage: self.usage.clone() }
     }
 
     /// Oldest first.
@@ -111,7 +149,12 @@ impl Folder {
 
     pub(super) fn spill(&self, name: &str, summary: &Summary) -> io::Result<Place> {
         let append = || self.scratch.append(|file| write(file, name, summary));
-        self.disk.with_room(summary.memory_bytes() as u64, append).map(Place::Spilled)
+        let bytes = summary.memory_bytes() as u64;
+        lock(&self.usage).moving_bytes += bytes;
+        let extent = self.disk.with_room(bytes, append);
+        let place = extent.map(|extent| self.place(Home::Spilled(extent), bytes));
+        lock(&self.usage).moving_bytes -= bytes;
+        place
     }
 
     /// Writes an epoch into the cache. `summary` gives its parts, one at a time.
@@ -142,10 +185,21 @@ impl Folder {
 
 impl Place {
     pub(super) fn read(&self, name: &str) -> io::Result<Summary> {
-        match self {
-            Place::Spilled(extent) => read(extent.reader(), extent.bytes(), name),
-            Place::Saved(path) => read(File::open(path)?, path.metadata()?.len(), name),
+        match self.home.as_ref().ok_or(io::ErrorKind::NotFound)? {
+            Home::Spilled(extent) => read(extent.reader(), extent.bytes(), name),
+            Home::Saved(path) => read(File::open(path)?, path.metadata()?.len(), name),
         }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut usage = lock(&self.usage);
+        usage.settled_bytes -= self.bytes;
+        usage.moving_bytes += self.bytes;
+        drop(usage);
+        self.home = None;
+        lock(&self.usage).moving_bytes -= self.bytes;
     }
 }
 

@@ -109,7 +109,7 @@ impl Shelf {
         let adopt = |found: folder::Found| {
             let slot = |(index, (file, bytes))| {
                 let slot = shelf.slot(&found.label, index, bytes);
-                *lock(&slot.file) = Some(Place::Saved(file));
+                *lock(&slot.file) = Some(shelf.folder.adopt(file, bytes));
                 slot
             };
             let slots = found.files.into_iter().enumerate().map(slot).collect();
@@ -158,16 +158,26 @@ impl Shelf {
 
     /// How much fits neither in memory nor on the disk, and the series that takes the most room.
     pub(crate) fn shortage(&self) -> Option<(u64, Series)> {
-        let some = |bytes: &u64| *bytes > 0;
-        let excess = self.resident_bytes().checked_sub(self.memory_bytes).filter(some)?;
-        let shortage = excess.checked_sub(self.folder.spare_bytes()).filter(some)?;
-        let (&largest, _) = lock(&self.bytes_by_series).iter().max_by_key(|(_, bytes)| **bytes)?;
-        Some((shortage, largest))
+        let room_bytes = self.room_bytes();
+        let bytes_by_series = lock(&self.bytes_by_series);
+        let shortage = bytes_by_series.values().sum::<u64>().saturating_sub(room_bytes);
+        let (&largest, _) = bytes_by_series.iter().max_by_key(|(_, bytes)| **bytes)?;
+        (shortage > 0).then_some((shortage, largest))
     }
 
-    /// Moves every summary to the disk.
+    /// What memory and disk can take, those that they have included.
+    pub(crate) fn room_bytes(&self) -> u64 {
+        self.memory_bytes + self.folder.room_bytes()
+    }
+
+    /// Moves as many summaries to the disk as it has room for.
     pub(crate) fn shed(&self) {
-        self.shrink_to(0);
+        self.shrink(0, self.most_bytes(self.memory_bytes));
+    }
+
+    /// Empties memory, even if that loses summaries.
+    pub(crate) fn jettison(&self) {
+        self.shrink(0, 0);
     }
 
     fn slot(self: &Arc<Self>, label: &Label, index: usize, bytes: u64) -> Arc<Slot> {
@@ -216,11 +226,20 @@ impl Shelf {
         self.shrink_to(self.memory_bytes);
     }
 
+    fn most_bytes(&self, share_bytes: u64) -> u64 {
+        share_bytes + self.memory_bytes / 100 * OVERDRAFT
+    }
+
     fn shrink_to(&self, bytes: u64) {
+        self.shrink(bytes, self.most_bytes(bytes));
+    }
+
+    /// Only past `most_bytes` does it drop what the disk has no room for.
+    fn shrink(&self, bytes: u64, most_bytes: u64) {
         while self.resident_bytes() > bytes {
             let spare_bytes = self.folder.spare_bytes();
             let mut resident = lock(&self.resident);
-            let must_shrink = resident.bytes > bytes + bytes / 100 * OVERDRAFT;
+            let must_shrink = resident.bytes > most_bytes;
             let is_crowded = resident.bulky_bytes > self.memory_bytes / 100 * BULKY_SHARE;
             let bulky = resident.bulky_slots.values().take_while(|_| is_crowded);
             // A slot's last handle takes this lock as it goes, so none is dropped until it is free.
@@ -276,8 +295,8 @@ impl Epoch {
             Err(error) if matches!(error.kind(), NotFound | StorageFull) => return Ok(()),
             saved => saved?,
         };
-        for (slot, (file, _)) in self.slots.iter().zip(saved.files) {
-            *lock(&slot.file) = Some(Place::Saved(file));
+        for (slot, (file, bytes)) in self.slots.iter().zip(saved.files) {
+            *lock(&slot.file) = Some(self.shelf.folder.adopt(file, bytes));
         }
         *lock(&self.saved) = Some(saved.path);
         Ok(())

@@ -76,6 +76,17 @@ fn spilling_leaves_no_file_for_a_crash_to_strand() {
 }
 
 #[test]
+fn shedding_loses_nothing_when_the_disk_is_full_and_jettisoning_does() {
+    let bytes = summary().memory_bytes() as u64;
+    let (shelf, _) = Shelf::open(None, SLOTS as u64 * bytes, Reserve::EVERYTHING).unwrap();
+    let epoch = epoch(&shelf, Policy::Data, SLOTS);
+    shelf.shed();
+    assert_eq!((resident(&epoch), shelf.room_bytes()), (SLOTS, SLOTS as u64 * bytes));
+    shelf.jettison();
+    assert_eq!((resident(&epoch), epoch.summary(0)), (0, None));
+}
+
+#[test]
 fn with_no_room_on_the_disk_the_largest_series_is_named_and_memory_stays_bounded() {
     let bytes = summary().memory_bytes() as u64;
     let (shelf, _) = Shelf::open(None, SLOTS as u64 * bytes, Reserve::EVERYTHING).unwrap();

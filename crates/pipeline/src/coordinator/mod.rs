@@ -301,11 +301,10 @@ impl Coordinator {
             .or_else(|| plan::spread(&epochs, self.job.span(), &self.layout, &idle))
             .unwrap_or_else(|| plan::deal(epochs, &team));
         let mut gather = Gather::new(&self.job, epochs.len(), cores, context.limits.page_runs);
-        let checkpoints = self.layout.checkpoints_for_workers();
         let mut crew = Crew::new(
             self.owner,
             self.job.clone(),
-            checkpoints,
+            &self.layout,
             self.admission,
             epochs,
             spares,

@@ -136,9 +136,15 @@ pub(super) fn spread(
     if count < 2 || unheld == epochs.len() || layout.fixed_stride.is_some() {
         return None;
     }
+    // A part that is evicted must not be cut again, since finer summaries take more room still.
+    let grid = Grid::new(layout, span, cores(idle));
+    let parts_of = |epoch: Span| {
+        let cell = grid.cell_at(epoch.start).len();
+        count.min((epoch.len().saturating_mul(MOST_PARTS) + cell / 2) / cell).max(1)
+    };
     let divide = |&(epoch, holder): &(Span, Option<NodeId>)| match holder {
         Some(_) => vec![(epoch, holder)],
-        None => (Cutter::new(epoch, &layout.checkpoints).divide(count).windows(2))
+        None => (Cutter::new(epoch, &layout.checkpoints).divide(parts_of(epoch)).windows(2))
             .map(|ends| (Span { start: ends[0], end: ends[1] }, None))
             .collect(),
     };

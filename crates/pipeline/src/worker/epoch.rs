@@ -25,6 +25,8 @@ pub(super) struct Epoch {
     pub(super) needs: Vec<Need>,
     /// Its summaries are needed, and have to be made.
     pub(super) is_unsealed: bool,
+    /// The node has no room for its summaries yet, so they are neither made nor held.
+    pub(super) is_deferred: bool,
     /// Steps at one epoch run one at a time.
     pub(super) busy: bool,
     pub(super) failure: Option<Failure>,
@@ -73,6 +75,7 @@ impl Epoch {
             order,
             needs: vec![Need::default(); job.passes().len()],
             is_unsealed: false,
+            is_deferred: false,
             busy: false,
             failure: None,
             losses: 0,
@@ -121,6 +124,11 @@ impl Epoch {
     pub(super) fn will_harvest(&self) -> bool {
         let has_more = self.findings.as_ref().is_some_and(Findings::is_partial);
         self.owes_findings() || (has_more && self.order.duty != Duty::Rest)
+    }
+
+    /// Whether its summaries are needed, now or later.
+    pub(super) fn is_needed(&self) -> bool {
+        self.will_harvest() || self.needs.iter().any(|need| need.carry)
     }
 
     /// `later_need` is that of the pass after this one, if there is one.

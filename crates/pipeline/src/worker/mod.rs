@@ -4,6 +4,7 @@ mod admission;
 mod assignment;
 mod epoch;
 mod exchange;
+mod ration;
 mod replays;
 mod stock;
 mod stream;
@@ -108,7 +109,8 @@ impl Worker {
         if self.assignments.get(&owner.query).is_some_and(is_from_owner) {
             let assignment = self.assignments.remove(&owner.query).expect("just found");
             if warm {
-                self.replays.seal_when_idle(assignment.job.series, assignment.unsealed());
+                let due: Vec<Span> = assignment.due().collect();
+                self.replays.seal_when_idle(assignment.job.series, &due);
             }
             assignment.end(context);
             self.schedule_builds(context);
@@ -157,6 +159,7 @@ impl Worker {
             assignment.end(context);
         }
         self.replays.tick(&self.assignments.values().map(|one| one.job.series).collect());
+        self.ration(context);
         self.evict(context);
         self.ease_pressure();
         self.give_wide_queries_turns();
@@ -284,14 +287,15 @@ impl Worker {
         self.replays.schedule(&self.wanted(), &self.stock, context);
     }
 
-    /// The epochs that queries lack, each once. Urgent queries come first, and then senior ones.
+    /// The epochs that queries lack and have room for, each once.
+    /// Urgent queries come first, and then senior ones.
     fn wanted(&self) -> Vec<Want> {
         let mut waiting: Vec<&Assignment> =
             self.assignments.values().filter(|one| !one.unsealed().is_empty()).collect();
         waiting.sort_by_key(|assignment| (!assignment.job.is_urgent(), assignment.seniority));
         let wants = waiting.iter().flat_map(|one| {
             let (series, is_urgent) = (one.job.series, one.job.is_urgent());
-            one.unsealed().iter().map(move |&span| Want {
+            one.due().map(move |span| Want {
                 key: (series, span),
                 is_urgent,
                 pace: one.expected_pace(span),

@@ -3,13 +3,16 @@
 //! An epoch may have been sealed in several pieces, because idle cores shared it or because its
 //! replay gave way to another. Whoever asks for it gets them joined, and cannot tell.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use contrail_epoch::Summary;
 use contrail_machine::Span;
 use contrail_query::Policy;
 
-use crate::{Load, Sealed, Series, peer::Context};
+use crate::{Load, Sealed, Series, peer::Context, room::Weight};
 
 pub(super) type Key = (Series, Span);
 
@@ -61,6 +64,20 @@ impl Stock {
         let within = self.pieces.range(from..).map(|(&key, _)| key);
         let within = within.take_while(|key| key.0 == series && key.1.start < span.end);
         Cover::new(span, within.map(|key| key.1))
+    }
+
+    /// Of the pieces that it has of an epoch.
+    pub(super) fn weight(&self, key @ (series, _): Key) -> Weight {
+        let weigh = |span: Span| Weight {
+            instructions: span.len(),
+            bytes: self.pieces[&(series, span)].sealed.bytes(),
+        };
+        self.cover(key).pieces.into_iter().map(weigh).sum()
+    }
+
+    pub(super) fn bytes_of(&self, picks: impl Fn(Series) -> bool) -> u64 {
+        let picked = self.pieces.iter().filter(|(key, _)| picks(key.0));
+        picked.map(|(_, piece)| piece.sealed.bytes()).sum()
     }
 
     /// The epoch cannot be evicted while the handle lives.
@@ -115,6 +132,24 @@ impl Stock {
             && index.iter().any(|(key, piece)| piece.is_pinned() || is_awaited(**key));
         let is_kept = |key| is_awaited(key) || spares_others && !is_index(&key);
         self.evict_unused(self.bytes - budget, budget / 100 * RESERVE, is_kept, context);
+    }
+
+    /// Leaves no more than `bytes` besides the epochs that are `held`. Says whether it evicted any.
+    pub(super) fn evict_beyond(
+        &mut self,
+        bytes: u64,
+        held: &BTreeSet<Key>,
+        context: &mut Context,
+    ) -> bool {
+        if self.bytes <= bytes {
+            return false;
+        }
+        let pieces = |&key: &Key| self.cover(key).pieces.into_iter().map(move |span| (key.0, span));
+        let kept: BTreeSet<Key> = held.iter().flat_map(pieces).collect();
+        // A piece that is about to be let go must not push out others.
+        let unused = self.pieces.iter().filter(|one| !kept.contains(one.0) && !one.1.is_pinned());
+        let unused_bytes: u64 = unused.map(|(_, piece)| piece.sealed.bytes()).sum();
+        self.evict_bytes(unused_bytes.saturating_sub(bytes), |key| kept.contains(&key), context)
     }
 
     /// Whatever the budget. Says whether there was anything to evict.

@@ -52,6 +52,10 @@ pub struct Cluster {
     pub(crate) store: Option<Store>,
     /// Stretches that take this many times as long to log as others.
     pub(crate) dear: Vec<(Series, Span, f64)>,
+    /// For each node's summaries.
+    pub(crate) room_bytes: Option<u64>,
+    /// Whether a node is also told of a shortage when it passes that room.
+    pub(crate) is_room_enforced: bool,
     /// How many more effects are carried out before the node that asks for the next one dies.
     fuse: Option<u64>,
     /// Of every message and its moment. Two runs that agree on this took the same course.
@@ -168,6 +172,8 @@ impl Cluster {
             next_restore_waits: None,
             store: None,
             dear: Vec::new(),
+            room_bytes: None,
+            is_room_enforced: false,
             fuse: None,
             course: DefaultHasher::new(),
             is_traced: std::env::var_os("CONTRAIL_TRACE").is_some(),
@@ -279,6 +285,7 @@ impl Cluster {
             Event::Tick => {
                 self.schedule(TICK, id, Event::Tick);
                 self.with_peer(id, Peer::tick);
+                self.tell_of_room(id);
             }
             Event::Message(from, bytes) => {
                 let message = Message::decode(&bytes).expect("limit: a message does not decode");

@@ -109,6 +109,14 @@ impl Cluster {
                 let (time, stage) = self.next_stage(&replay, now, self.nodes[&id].slowness);
                 self.tally.add("core-milliseconds of replay", time.as_millis() as usize);
                 build.control.owe(replay.debt, matches!(stage, Stage::Sealing));
+                if let Stage::Reaching(end) = stage
+                    && self.room_bytes.is_some()
+                    && now >= build.span.start
+                {
+                    let logged = Span { start: now, end };
+                    let bytes = logged.len() * self.factor(build.series) as u64;
+                    build.control.count_sealed(logged, bytes);
+                }
                 let debt = replay.debt + time.mul_f64(self.seal_share(build, now));
                 return self.schedule(time, id, Event::Replay(Replay { stage, debt, ..replay }));
             }
@@ -195,6 +203,17 @@ impl Cluster {
 
     fn factor(&self, series: Series) -> f64 {
         if series.policy == Policy::Index { self.pace.index_factor.into() } else { 1.0 }
+    }
+
+    pub(super) fn tell_of_room(&mut self, id: NodeId) {
+        let (Some(room_bytes), Some(node)) = (self.room_bytes, self.nodes.get(&id)) else { return };
+        let stored = || node.stored.iter().filter_map(|stored| stored.upgrade());
+        let shortage = stored().map(|stored| stored.bytes).sum::<u64>().saturating_sub(room_bytes);
+        let series = stored().next().map(|stored| stored.series);
+        self.with_peer(id, |peer| peer.set_room(room_bytes));
+        if let Some(series) = series.filter(|_| shortage > 0 && self.is_room_enforced) {
+            self.strike(Fault::Shortage(id, shortage, series));
+        }
     }
 
     pub(super) fn start_step(&mut self, id: NodeId, step: Step) {

@@ -4,6 +4,7 @@
 mod placement;
 mod sharing;
 mod view;
+mod waves;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +15,7 @@ use std::{
 use contrail_machine::{InstructionCount, Span};
 
 pub use self::view::EpochView;
-use super::gather::Gather;
+use super::{Layout, gather::Gather};
 use crate::{
     Admission, Failure, Job, Member, NodeId, Owner, Progress,
     forecast::Prospect,
@@ -23,6 +24,7 @@ use crate::{
         Volunteer,
     },
     peer::Context,
+    room::Room,
     units::Tick,
 };
 
@@ -31,6 +33,8 @@ pub(super) struct Crew {
     owner: Owner,
     job: Arc<Job>,
     checkpoints: Arc<[InstructionCount]>,
+    /// In the whole run.
+    instructions: InstructionCount,
     admitted: bool,
     epochs: Vec<Epoch>,
     workers: BTreeMap<NodeId, Link>,
@@ -50,6 +54,8 @@ pub(super) struct Crew {
     prospect: Option<Prospect>,
     cpu: BTreeMap<NodeId, Duration>,
     moves: usize,
+    /// How often the run has been dealt again for want of room.
+    deals: u32,
 }
 
 #[derive(Debug)]
@@ -85,6 +91,7 @@ struct Link {
     /// An outlook counts only in answer to orders after this, which know of all that it was given.
     outlook_from: u64,
     volunteers: Vec<Volunteer>,
+    room: Room,
     /// Its orders have changed since they were last sent.
     stale: bool,
     /// The sequence of the latest orders sent, and how many more duties may be sent to amend them.
@@ -116,7 +123,7 @@ impl Crew {
     pub(super) fn new(
         owner: Owner,
         job: Arc<Job>,
-        checkpoints: Arc<[InstructionCount]>,
+        layout: &Layout,
         admission: Admission,
         epochs: Vec<(Span, NodeId)>,
         spares: Vec<Member>,
@@ -138,7 +145,8 @@ impl Crew {
         Crew {
             owner,
             job,
-            checkpoints,
+            checkpoints: layout.checkpoints_for_workers(),
+            instructions: layout.instructions,
             admitted: admission == Admission::Granted,
             workers: epochs.iter().map(|&(_, worker)| (worker, Link::new(context))).collect(),
             epochs: epochs.iter().map(epoch).collect(),
@@ -150,6 +158,7 @@ impl Crew {
             prospect: None,
             cpu: BTreeMap::new(),
             moves: 0,
+            deals: 0,
         }
     }
 
@@ -213,6 +222,7 @@ impl Crew {
         if context.now.0.is_multiple_of(HEARTBEAT) {
             self.workers.values_mut().for_each(|link| link.stale = true);
         }
+        self.fit_to_room(gather, context);
         self.prospect = self.foresee(context);
         self.match_volunteers(context);
         self.send_orders(context);
@@ -289,7 +299,7 @@ impl Crew {
             Standing::Refused if !self.admitted => return Err(Failure::Busy),
             Standing::Refused | Standing::NeedsJob => (link.has_job, link.stale) = (false, true),
             Standing::Working(mut status) => {
-                link.has_job = true;
+                (link.has_job, link.room) = (true, status.room);
                 if report.sequence > link.outlook_from {
                     link.outlook = std::mem::take(&mut status.outlook);
                 }
@@ -478,6 +488,7 @@ impl Link {
             outlook: Outlook::default(),
             outlook_from: 0,
             volunteers: Vec::new(),
+            room: Room::BOUNDLESS,
             stale: true,
             amendable: (0, 0),
         }

@@ -192,7 +192,7 @@ impl Crew {
     /// Puts an unbroken run of epochs in place of those that it overlaps. What sticks out at either
     /// end stays where it is. The caller sends the orders once all has moved, since a worker would
     /// abandon whatever half of the moves left out.
-    fn reassign(
+    pub(super) fn reassign(
         &mut self,
         epochs: &[(Span, NodeId)],
         pace: Option<f64>,

@@ -76,16 +76,23 @@ impl Assignment {
         self.send_pages(&touched, context);
         for name in requested {
             self.exchange.serve(name, requests, context);
-            let packs = |purpose| matches!(purpose, Purpose::Packing(own, _) if own == name);
-            if !self.steps.values().any(|step| packs(step.0))
-                && let Some(stream) = self.exchange.streams.get(&name)
-                && let Some((part, frontier)) = stream.first_open()
-            {
-                self.start(Purpose::Packing(name, part), Work::Pack(frontier), context);
-            }
+            self.pack(name, context);
+        }
+        for name in self.frontiers_put_by(&touched) {
+            self.pack(name, context);
         }
         self.drop_spent_frontiers(&touched, context);
         lacks_others
+    }
+
+    fn pack(&mut self, name: FrontierName, context: &mut Context) {
+        let packs = |purpose| matches!(purpose, Purpose::Packing(own, _) if own == name);
+        if !self.steps.values().any(|step| packs(step.0))
+            && let Some(stream) = self.exchange.streams.get(&name)
+            && let Some((part, frontier)) = stream.first_open()
+        {
+            self.start(Purpose::Packing(name, part), Work::Pack(frontier), context);
+        }
     }
 
     /// Finds what each pass needs of the touched epochs, touches those that they depend on where
@@ -132,26 +139,29 @@ impl Assignment {
         let mut has_changed = touched.len() == self.epochs.len();
         for &index in touched {
             let epoch = &mut self.epochs[index];
-            let is_needed = epoch.will_harvest() || epoch.needs.iter().any(|need| need.carry);
-            if let Some(trail) = epoch.trail.take_if(|_| !is_needed && !epoch.busy) {
+            let is_needed = epoch.is_needed();
+            let is_held = is_needed && !epoch.is_deferred;
+            if let Some(trail) = epoch.trail.take_if(|_| !is_held && !epoch.busy) {
                 context.discard(trail);
             }
             if let Some(findings) = epoch.findings.take_if(|_| epoch.order.duty == Duty::Rest) {
                 context.discard(findings);
             }
             let mut is_unsealed = is_needed && epoch.trail.is_none() && epoch.failure.is_none();
-            if is_unsealed && let Some(sealed) = stock.pin((self.job.series, epoch.order.span)) {
+            if is_unsealed
+                && is_held
+                && let Some(sealed) = stock.pin((self.job.series, epoch.order.span))
+            {
                 epoch.pin(sealed);
                 is_unsealed = false;
             }
             has_changed |= std::mem::replace(&mut epoch.is_unsealed, is_unsealed) != is_unsealed;
         }
         if has_changed {
-            let unsealed = self.epochs.iter().filter(|epoch| epoch.is_unsealed);
-            self.unsealed = unsealed.map(|epoch| epoch.order.span).collect();
-            if !self.job.passes()[0].is_forward() {
-                self.unsealed.reverse();
-            }
+            let mut unsealed: Vec<usize> =
+                (0..self.epochs.len()).filter(|&index| self.epochs[index].is_unsealed).collect();
+            unsealed.sort_by_cached_key(|&index| self.turn_of(index));
+            self.unsealed = unsealed.iter().map(|&index| self.epochs[index].order.span).collect();
         }
         has_changed
     }
@@ -194,6 +204,7 @@ impl Assignment {
             let name = self.name(pass, cut);
             if let Work::Carry { intake, .. } = &work
                 && !self.agenda.requested.contains(&name)
+                && !self.is_cramped
                 && let Some(stream) = self.exchange.streams.get_mut(&name)
             {
                 stream.let_go(intake.first);
@@ -243,8 +254,9 @@ impl Assignment {
             let keeps = |epoch: &Epoch| match epoch.far_side(pass) {
                 (far, neighbour) if far == cut => neighbour.is_some_and(|node| node != context.id),
                 _ => {
-                    let will_cross =
-                        epoch.order.duty != Duty::Rest && !epoch.crossed.contains(&pass);
+                    let will_cross = epoch.order.duty != Duty::Rest
+                        && !epoch.crossed.contains(&pass)
+                        || self.is_cramped && epoch.will_harvest();
                     epoch.near_side(pass).0 == cut && will_cross
                 }
             };
@@ -271,7 +283,7 @@ impl Assignment {
     }
 
     /// Whether another node has asked for it, or an epoch here has to carry it on.
-    fn is_wanted(&self, name: FrontierName) -> bool {
+    pub(super) fn is_wanted(&self, name: FrontierName) -> bool {
         let number = self.job.passes().iter().position(|&pass| pass == name.pass);
         let carries_it = |epoch: &Epoch| {
             matches!(epoch.near_side(name.pass), (cut, Some(_)) if cut == name.cut)
@@ -291,7 +303,7 @@ impl Assignment {
     }
 
     /// Turns an index into a position in the order of the pass, or back.
-    fn position(&self, pass: Pass, index: usize) -> usize {
+    pub(super) fn position(&self, pass: Pass, index: usize) -> usize {
         if pass.is_forward() { index } else { self.epochs.len() - 1 - index }
     }
 }

@@ -1,6 +1,7 @@
 //! One query's epochs on this node.
 
 mod advance;
+mod room;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,6 +16,7 @@ use crate::{
         Body, Duties, EpochStatus, FrontierName, Order, Orders, PartName, Report, Standing, Status,
     },
     peer::Context,
+    room::Room,
     task::{Control, Product},
     units::Tick,
 };
@@ -38,6 +40,9 @@ pub(super) struct Assignment {
     /// In ascending order.
     epochs: Vec<Epoch>,
     unsealed: Vec<Span>,
+    room: Room,
+    /// Some epoch has been deferred, so any may have to be crossed again.
+    is_cramped: bool,
     steps: BTreeMap<TaskId, (Purpose, Arc<Control>)>,
 }
 
@@ -75,6 +80,8 @@ impl Assignment {
             agenda: Agenda::default(),
             epochs: Vec::new(),
             unsealed: Vec::new(),
+            room: Room::BOUNDLESS,
+            is_cramped: false,
             steps: BTreeMap::new(),
         }
     }
@@ -242,6 +249,7 @@ impl Assignment {
             is_fit_to_replay: context.is_fit_to_replay,
             cpu: self.cpu,
             outlook: replays.outlook(self.job.series, context),
+            room: self.room,
             handovers: replays.handovers(self.job.series),
         }));
         let report = Report { owner: self.owner, sequence: self.sequence, standing };

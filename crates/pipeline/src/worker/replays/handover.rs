@@ -38,7 +38,7 @@ impl Replays {
         // work that came straight back would meet the notice that had sent it away.
         let tier = ledger.map_or(Tier::Narrow, |ledger| ledger.tier);
         let is_settled = self.holding_cores(tier).all(|replay| self.forecast(replay).is_some());
-        let is_free = is_settled && self.notices.is_empty();
+        let is_free = is_settled && self.notices.is_empty() && !self.is_crowded;
         let idle_cores = if is_free { self.spare_cores(tier, context) } else { 0 };
         Outlook {
             idle_cores: idle_cores as u32,

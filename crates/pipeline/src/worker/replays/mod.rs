@@ -22,6 +22,7 @@ use crate::{
     forecast::{Costs, Prospect, Stretch, Thief},
     message::Handover,
     peer::Context,
+    room::Weight,
     units::Tick,
 };
 
@@ -32,6 +33,8 @@ pub(super) struct Replays {
     /// Left over by queries that ended early. Follow-ups usually come, and will want them.
     idle_work: VecDeque<Key>,
     notices: Vec<Notice>,
+    /// The node has no room for more summaries than its own queries need.
+    is_crowded: bool,
 }
 
 /// An epoch that a query lacks.
@@ -112,6 +115,18 @@ impl Replays {
             end: one.end.max(other.end),
         };
         (sealed.chain(logged).sum(), own.filter_map(Replay::at_hand).reduce(hull))
+    }
+
+    /// Of the summaries that the replays of an epoch have made so far.
+    pub(super) fn weight(&self, (series, span): Key) -> Weight {
+        let own = self.running.values().filter(|replay| replay.series == series);
+        let courses = own.map(|replay| replay.control.course());
+        let within = courses.filter(|course| !course.is_abandoned && span.includes(course.span));
+        within.map(|course| course.sealed).sum()
+    }
+
+    pub(super) fn set_crowded(&mut self, is_crowded: bool) {
+        self.is_crowded = is_crowded;
     }
 
     /// What is being replayed, or will be when there is time.
