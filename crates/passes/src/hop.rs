@@ -51,8 +51,7 @@ pub struct Hop<'a> {
 pub struct Headway {
     /// What it has yet to add to the frontier that leaves.
     made: Frontier,
-    /// In the pruning pass, the vertices that the summary's own seeds use.
-    vertices: Vertices,
+    uses: Uses,
     /// What has arrived of the parts that came ahead.
     unswept: Vec<Frontier>,
     swept: Vec<Frontier>,
@@ -66,12 +65,19 @@ pub struct Arrivals {
     frontiers: Vec<Frontier>,
     /// Going forward, the summary's rows all come before this sink.
     sinks_end: u64,
-    /// In the pruning pass, the entries that are used here and not later.
-    last_uses: Frontier,
-    /// In the pruning pass, what the launch used.
-    to_sinks: Vertices,
+    uses: Uses,
     /// On a trail, all that there is to harvest.
     pub(crate) leg: Option<Leg>,
+}
+
+/// What the pruning pass notes as it crosses a summary. It is empty in the other passes.
+#[derive(Debug, Default)]
+struct Uses {
+    /// The vertices that the summary's own sinks use.
+    to_sinks: Vertices,
+    /// The entries that are used here, and those that are used later.
+    here: Vec<Frontier>,
+    later: Vec<Frontier>,
 }
 
 /// The parts of one summary that some sink uses.
@@ -109,8 +115,11 @@ impl<'a> Hop<'a> {
         let mut sweep = self.sweep(toward, self.should_stop);
         self.seed(&mut sweep);
         let made = self.leave(&mut sweep, |_, _| {})?;
-        let vertices = if is_pruning { sweep.marks.to_vertices() } else { Vertices::default() };
-        Ok(Headway { made, vertices, ..Headway::default() })
+        let mut uses = Uses::default();
+        if is_pruning {
+            (uses.to_sinks, uses.here) = (sweep.marks.to_vertices(), vec![made.clone()]);
+        }
+        Ok(Headway { made, uses, ..Headway::default() })
     }
 
     /// Takes a part of the neighbour's frontier across without sweeping. What arrives is set aside,
@@ -133,7 +142,7 @@ impl<'a> Hop<'a> {
     }
 
     /// The frontier that leaves the summary, less what has been relayed, given the last
-    /// part of the one that comes to it. The pruning pass must be given all of it at once.
+    /// part of the one that comes to it.
     pub fn carry(
         &self,
         incoming: &Frontier,
@@ -141,17 +150,11 @@ impl<'a> Hop<'a> {
     ) -> Result<(Frontier, Arrivals), Interrupted> {
         let untouched = self.pass_through(incoming, &mut headway);
         let mut made = self.catch_up(&mut headway, Sequel::None)?;
-
-        let mut last_uses = Frontier::default();
-        if self.pass == Pass::Prune {
-            made = vec![Frontier::union(made, self.helpers)];
-            last_uses = self.not_in(&made[0], incoming);
-        }
         made.insert(0, untouched);
         let outgoing = Frontier::union(made, self.helpers);
         let sinks_end = if self.pass.is_forward() { self.sinks().end_of_ids() } else { u64::MAX };
-        let Headway { swept: frontiers, vertices: to_sinks, .. } = headway;
-        Ok((outgoing, Arrivals { frontiers, sinks_end, last_uses, to_sinks, leg: None }))
+        let Headway { swept: frontiers, uses, .. } = headway;
+        Ok((outgoing, Arrivals { frontiers, sinks_end, uses, leg: None }))
     }
 
     /// The pruning pass's last step, where the others harvest.
@@ -162,8 +165,10 @@ impl<'a> Hop<'a> {
         sweep.add_shards(&arrived.shards, self.near_side());
         sweep.run()?;
         let to_exits = sweep.marks.to_vertices();
-        let (exits, last_uses) = (arrived.locations(), arrivals.last_uses.locations());
-        Ok(Pruning { to_sinks: arrivals.to_sinks.clone(), to_exits, exits, last_uses })
+        let Uses { to_sinks, here, later } = &arrivals.uses;
+        let [here, later] = [here, later].map(|all| Frontier::union(all.clone(), self.helpers));
+        let (exits, last_uses) = (arrived.locations(), self.not_in(&here, &later).locations());
+        Ok(Pruning { to_sinks: to_sinks.clone(), to_exits, exits, last_uses })
     }
 
     /// Adds the part of the answer that has its sinks here, going forward, or else its sources.
@@ -213,6 +218,9 @@ impl<'a> Hop<'a> {
                 made.extend(self.transfer(&lesser, Some(claims))?);
             }
             None => made.extend(self.transfer(&arrived, None)?),
+        }
+        if self.pass == Pass::Prune {
+            headway.uses.here.extend_from_slice(&made[1..]);
         }
         headway.swept.push(arrived);
         Ok(made)
@@ -287,6 +295,11 @@ impl<'a> Hop<'a> {
         for [arriving, passing] in map(self.helpers, threads, &part.shards, |one| self.split(one)) {
             arrived.shards.extend(arriving);
             untouched.shards.extend(passing);
+        }
+        if self.pass == Pass::Prune {
+            let entries = self.summary.entries.by_place();
+            let shards = map(self.helpers, threads, &part.shards, |one| one.within(entries));
+            headway.uses.later.push(Frontier { shards: shards.into_iter().flatten().collect() });
         }
         headway.unswept.extend((!arrived.is_empty()).then_some(arrived));
         untouched

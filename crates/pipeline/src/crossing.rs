@@ -110,7 +110,9 @@ impl Crossing {
         helpers: &dyn Helpers,
     ) -> Result<Product, Mishap> {
         let (mut relayed, mut outgoing) = (Frontier::default(), None);
-        if self.relay.is_worth_a_batch(&incoming) && site.job.may_overlap_at(&*site.sealed) {
+        if self.relay.is_worth_a_batch(&incoming)
+            && site.job.may_overlap_at(site.pass, &*site.sealed)
+        {
             relayed = self.relay(&incoming, Role::Last, site, stop, helpers)?;
             outgoing = Some(Frontier::default());
         }

@@ -106,11 +106,10 @@ impl Job {
         self.strategy == Strategy::Trail && pass.is_forward()
     }
 
-    /// Whether a frontier may cross an epoch a part at a time. Pruning needs the whole of one, and
-    /// the large sets of a wide query would be packed again in every part. Summaries on the disk
-    /// would be read again for every part.
-    pub(crate) fn may_overlap_at(&self, epoch: &dyn Sealed) -> bool {
-        self.passes().len() == 1 && epoch.is_in_memory()
+    /// Whether a frontier may cross an epoch a part at a time. A trail chooses from the whole of one,
+    /// and summaries on the disk would be read again for every part.
+    pub(crate) fn may_overlap_at(&self, pass: Pass, epoch: &dyn Sealed) -> bool {
+        !self.follows(pass) && epoch.is_in_memory()
     }
 
     /// The only part of the run that can matter.

@@ -1,6 +1,6 @@
 //! One query's progress at one epoch, and the rule that picks its next step.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use contrail_machine::InstructionCount;
 use contrail_passes::{Allowance, Arrivals, Cursor, Findings, Headway, Pass, Pruning};
@@ -46,8 +46,8 @@ pub(super) struct Epoch {
 pub(super) struct Trail {
     pub(super) sealed: Arc<dyn Sealed>,
     launched: Option<(Pass, Vec<Headway>)>,
-    /// Between its steps. Only a job with one pass has a crossing of several steps.
-    crossing: Option<Box<Crossing>>,
+    /// Those that are under way, between their steps.
+    crossings: BTreeMap<Pass, Box<Crossing>>,
     arrivals: Option<(Pass, Arc<[Arrivals]>)>,
     pruning: Option<Arc<[Pruning]>>,
 }
@@ -98,8 +98,13 @@ impl Epoch {
     }
 
     pub(super) fn pin(&mut self, sealed: Arc<dyn Sealed>) {
-        self.trail =
-            Some(Trail { sealed, launched: None, crossing: None, arrivals: None, pruning: None });
+        self.trail = Some(Trail {
+            sealed,
+            launched: None,
+            crossings: BTreeMap::new(),
+            arrivals: None,
+            pruning: None,
+        });
     }
 
     /// Where a pass comes in, and who has the epoch that it comes from.
@@ -146,16 +151,17 @@ impl Epoch {
     }
 
     /// The part of the neighbour's frontier that it wants next, if it has taken some.
-    pub(super) fn part_due(&self) -> Option<PartName> {
-        Some(self.trail.as_ref()?.crossing.as_ref()?.due)
+    pub(super) fn part_due(&self, pass: Pass) -> Option<PartName> {
+        Some(self.trail.as_ref()?.crossings.get(&pass)?.due)
     }
 
     /// What its next step would take of the neighbour's frontier.
-    pub(super) fn intake(&self, job: &Job, stream: &Stream) -> Option<Intake> {
+    pub(super) fn intake(&self, job: &Job, pass: Pass, stream: &Stream) -> Option<Intake> {
         let trail = self.trail.as_ref()?;
-        let intake = stream.intake(self.part_due(), || job.may_overlap_at(&*trail.sealed))?;
+        let intake =
+            stream.intake(self.part_due(pass), || job.may_overlap_at(pass, &*trail.sealed))?;
         // A batch waits for the sweep of the one before, so as to take along what that makes.
-        let must_sweep = trail.crossing.as_ref().is_some_and(|crossing| crossing.may_sweep);
+        let must_sweep = trail.crossings.get(&pass).is_some_and(|crossing| crossing.may_sweep);
         (intake.is_last() || !must_sweep).then_some(intake)
     }
 
@@ -178,13 +184,12 @@ impl Epoch {
         let has_seeds = job.seeds(pass).overlaps(self.order.span);
 
         if need.carry {
-            let is_outdated = |crossing: &mut Box<Crossing>| {
-                intake.as_ref().is_some_and(|intake| intake.first != crossing.due)
-            };
-            if let Some(outdated) = trail.crossing.take_if(is_outdated) {
-                context.discard(outdated);
+            if let (Some(intake), Some(crossing)) = (&intake, trail.crossings.get(&pass))
+                && intake.first != crossing.due
+            {
+                context.discard(trail.crossings.remove(&pass));
             }
-            let is_launched = trail.crossing.is_some()
+            let is_launched = trail.crossings.contains_key(&pass)
                 || trail.launched.as_ref().is_some_and(|(own, _)| *own == pass);
             if has_seeds && !is_launched {
                 return Some(Work::Launch(site));
@@ -207,7 +212,7 @@ impl Epoch {
         match product {
             Product::Launched(pass, launched) => trail.launched = Some((pass, launched)),
             Product::Relayed { pass, output, crossing } => {
-                trail.crossing = Some(crossing);
+                trail.crossings.insert(pass, crossing);
                 return output.map(|output| (pass, output));
             }
             Product::Carried { pass, output, arrivals, .. } => {
@@ -260,10 +265,11 @@ impl Trail {
     /// The next step across the epoch, once it has been launched.
     fn cross(&mut self, site: Site, intake: Option<Intake>, context: &mut Context) -> Option<Work> {
         let Some(intake) = intake else {
-            let crossing = self.crossing.take_if(|crossing| crossing.may_sweep)?;
+            self.crossings.get(&site.pass).filter(|crossing| crossing.may_sweep)?;
+            let crossing = self.crossings.remove(&site.pass)?;
             return Some(Work::SweepAhead { site, crossing });
         };
-        if let Some(crossing) = self.crossing.take() {
+        if let Some(crossing) = self.crossings.remove(&site.pass) {
             return Some(Work::Carry { site, intake, crossing });
         }
         let headways = match self.launched.take_if(|(pass, _)| *pass == site.pass) {

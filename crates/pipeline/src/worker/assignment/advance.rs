@@ -111,7 +111,7 @@ impl Assignment {
                 if std::mem::replace(&mut epoch.needs[number], need).carry != need.carry {
                     positions.extend(position.checked_sub(1));
                 }
-                let ((cut, neighbour), due) = (epoch.near_side(pass), epoch.part_due());
+                let ((cut, neighbour), due) = (epoch.near_side(pass), epoch.part_due(pass));
                 let name = self.name(pass, cut);
                 let is_reading = need.carry && !self.epochs[index].busy;
                 if is_reading && self.exchange.forget_if_past(name, due, context) {
@@ -225,7 +225,7 @@ impl Assignment {
         let epoch = &self.epochs[index];
         let (cut, Some(_)) = epoch.near_side(pass) else { return Some(Intake::nothing()) };
         let stream = self.exchange.streams.get(&self.name(pass, cut));
-        stream.and_then(|stream| epoch.intake(&self.job, stream))
+        stream.and_then(|stream| epoch.intake(&self.job, pass, stream))
     }
 
     fn start(&mut self, purpose: Purpose, work: Work, context: &mut Context) {
