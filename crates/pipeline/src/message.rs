@@ -248,6 +248,8 @@ pub(crate) struct Piece {
     pub(crate) len: u64,
     pub(crate) digest: [u8; 32],
     pub(crate) bytes: Bytes,
+    /// No more will be sent until they are asked for.
+    pub(crate) ends_answer: bool,
 }
 
 impl Stamp {

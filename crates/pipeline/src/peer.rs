@@ -43,7 +43,7 @@ pub struct Limits {
     pub kept_frontier_bytes: u64,
     /// How fast a core is taken to log a recording, until it has been seen to.
     pub instructions_per_tick: f64,
-    /// The most runs in a page of findings, and bytes in a piece of a frontier.
+    /// The most runs in a page of findings, and bytes of a frontier in answer to one request.
     pub page_runs: u32,
     pub piece_bytes: u32,
     /// The least runs in a part of a frontier that is to go ahead of the rest.

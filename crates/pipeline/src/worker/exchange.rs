@@ -1,8 +1,9 @@
 //! Frontiers that a node holds, fetches and serves.
 //!
-//! The consumer pulls, one piece at a time, so a slow link is never flooded and a new consumer
-//! needs no introduction. A producer keeps what crosses to another node, within a budget, in case
-//! that node is lost.
+//! The consumer pulls, so a slow link is never flooded and a new consumer needs no introduction.
+//! One request is good for a number of bytes, and small parts are sent as they become ready until
+//! those are used up. A producer keeps what crosses to another node, within a budget, in case that
+//! node is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,9 +34,10 @@ pub(super) struct Requests(BTreeMap<(FrontierName, NodeId), Request>);
 #[derive(Debug)]
 struct Request {
     resume: Option<Resume>,
-    asked_at: Tick,
-    /// It still stands, so that the next part is made and packed before it is asked for.
-    is_answered: bool,
+    /// When it was made, or a piece was last sent.
+    active_at: Tick,
+    /// It still stands when these reach the limit, so that the next parts are made meanwhile.
+    bytes_sent: u32,
 }
 
 #[derive(Debug)]
@@ -45,6 +47,7 @@ struct Download {
     part: Option<PartName>,
     bytes: Vec<u8>,
     hasher: blake3::Hasher,
+    /// Or when it last got on, since more may then be on its way.
     asked_at: Tick,
     heard_at: Tick,
 }
@@ -127,7 +130,7 @@ impl Exchange {
             return false;
         };
         download.heard_at = context.now;
-        let Some(Piece { at, role, len, digest, bytes }) = piece else { return false };
+        let Some(Piece { at, role, len, digest, bytes, ends_answer }) = piece else { return false };
         let end = self.streams.get(&name).map(Stream::end);
         let begins_attempt = at.part.index == 0 && end.is_none_or(|end| end.stamp != at.part.stamp);
         if end != Some(at.part) && !begins_attempt {
@@ -141,6 +144,7 @@ impl Exchange {
         }
         download.bytes.extend_from_slice(&bytes);
         download.hasher.update(&bytes);
+        download.asked_at = context.now;
         if (download.bytes.len() as u64) < len {
             download.ask(name, None, context);
             return false;
@@ -152,7 +156,9 @@ impl Exchange {
             return false;
         }
         self.add(name, Output { first: at.part, parts: vec![Part { role, parcel }] }, context);
-        if let Some(download) = self.downloads.get_mut(&name).filter(|_| role != Role::Last) {
+        if let Some(download) =
+            self.downloads.get_mut(&name).filter(|_| ends_answer && role != Role::Last)
+        {
             download.ask(name, self.streams.get(&name), context);
         }
         true
@@ -167,15 +173,17 @@ impl Exchange {
     ) {
         let Some(stream) = self.streams.get(&name) else { return };
         let is_fulfilled = |&(_, to): &(FrontierName, NodeId), request: &mut Request| {
-            let Some(piece) = request.piece_due(stream, context.limits.piece_bytes) else {
-                return false;
-            };
-            let is_final =
-                piece.role == Role::Last && piece.at.offset + piece.bytes.len() as u64 == piece.len;
-            context.send(to, Body::Piece { name, piece });
-            self.served.insert(name, context.now);
-            request.is_answered = true;
-            is_final
+            while let Some(piece) = request.next_piece(stream, context.limits.piece_bytes) {
+                let ends_part = piece.at.offset + piece.bytes.len() as u64 == piece.len;
+                let is_final = ends_part && piece.role == Role::Last;
+                context.send(to, Body::Piece { name, piece });
+                self.served.insert(name, context.now);
+                request.active_at = context.now;
+                if is_final {
+                    return true;
+                }
+            }
+            false
         };
         requests.0.extract_if(Requests::of(name), is_fulfilled).for_each(drop);
     }
@@ -215,18 +223,21 @@ impl Download {
 }
 
 impl Request {
-    fn piece_due(&self, stream: &Stream, most_bytes: u32) -> Option<Piece> {
+    /// Counts it as sent.
+    fn next_piece(&mut self, stream: &Stream, most_bytes: u32) -> Option<Piece> {
+        let room = most_bytes.checked_sub(self.bytes_sent).filter(|&room| room > 0)?;
         let part = stream.next_for(self.resume.map(|resume| resume.part))?;
-        let &Part { role, parcel: Parcel::Packed { ref bytes, digest } } =
-            stream.get(part).filter(|_| !self.is_answered)?
-        else {
+        let &Part { role, parcel: Parcel::Packed { ref bytes, digest } } = stream.get(part)? else {
             return None;
         };
         let len = bytes.len() as u64;
         let resume = self.resume.filter(|resume| resume.part == part && resume.offset < len);
         let at = resume.unwrap_or(Resume { part, offset: 0 });
-        let end = len.min(at.offset + u64::from(most_bytes));
-        Some(Piece { at, role, len, digest, bytes: bytes.slice(at.offset as usize..end as usize) })
+        let bytes = bytes.slice(at.offset as usize..len.min(at.offset + u64::from(room)) as usize);
+        self.bytes_sent += bytes.len() as u32;
+        // A piece that does not end its part has used up the room, so the next request says where.
+        self.resume = Some(Resume { part: part.after(1), offset: 0 });
+        Some(Piece { at, role, len, digest, bytes, ends_answer: self.bytes_sent == most_bytes })
     }
 }
 
@@ -238,11 +249,11 @@ impl Requests {
         resume: Option<Resume>,
         now: Tick,
     ) {
-        self.0.insert((name, from), Request { resume, asked_at: now, is_answered: false });
+        self.0.insert((name, from), Request { resume, active_at: now, bytes_sent: 0 });
     }
 
     pub(super) fn is_waiting(&self, name: FrontierName, from: NodeId) -> bool {
-        self.0.get(&(name, from)).is_some_and(|request| !request.is_answered)
+        self.0.get(&(name, from)).is_some_and(|request| request.bytes_sent == 0)
     }
 
     pub(super) fn names(&self, query: crate::QueryId) -> BTreeSet<FrontierName> {
@@ -250,7 +261,7 @@ impl Requests {
     }
 
     pub(super) fn expire(&mut self, now: Tick) {
-        self.0.retain(|_, request| now.since(request.asked_at) < REQUEST_LIFETIME);
+        self.0.retain(|_, request| now.since(request.active_at) < REQUEST_LIFETIME);
     }
 
     fn of(name: FrontierName) -> std::ops::RangeInclusive<(FrontierName, NodeId)> {
