@@ -35,7 +35,9 @@ pub struct Relay {
 }
 
 /// Each costs a sweep of its own at every epoch, and may carry the same locations as another.
-const MOST_BATCHES: usize = 4;
+const MOST_BATCHES: usize = 3;
+/// Where sweeps make much of the frontier again at every hop, a batch would only be a second copy.
+const LEAST_RELAYED_PER_RUN_MADE: usize = 4;
 
 impl Relay {
     pub fn new(least_runs: usize) -> Relay {
@@ -78,7 +80,8 @@ impl Relay {
         rest: Frontier,
         helpers: &dyn Helpers,
     ) -> Vec<(Role, Frontier)> {
-        if !self.is_worth_a_batch(&relayed) {
+        let mostly_sleeps = relayed.run_count() >= LEAST_RELAYED_PER_RUN_MADE * rest.run_count();
+        if !mostly_sleeps || !self.is_worth_a_batch(&relayed) {
             return vec![(Role::Last, Frontier::union(vec![relayed, rest, self.held], helpers))];
         }
         let mut parts = self.divide(relayed, Role::EndsBatch);
@@ -125,12 +128,14 @@ mod tests {
     }
 
     #[test]
-    fn only_a_wide_frontier_is_divided() {
+    fn only_a_wide_frontier_that_mostly_sleeps_is_divided() {
         let finish = |runs| {
             sizes(Relay::new(LEAST_RUNS).finish(spread(0..runs), spread(5000..5003), HELPERS))
         };
         assert_eq!(finish(19), [(Role::Last, 22)]);
         assert_eq!(finish(20), [(Role::InBatch, 10), (Role::EndsBatch, 10), (Role::Last, 3)]);
+        let restless = Relay::new(LEAST_RUNS).finish(spread(0..100), spread(50..80), HELPERS);
+        assert_eq!(sizes(restless), [(Role::Last, 100)]);
     }
 
     #[test]

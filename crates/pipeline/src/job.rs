@@ -106,10 +106,11 @@ impl Job {
         self.strategy == Strategy::Trail && pass.is_forward()
     }
 
-    /// Whether a frontier may cross an epoch a part at a time. A trail chooses from the whole of one,
-    /// and summaries on the disk would be read again for every part.
+    /// Whether a frontier may cross an epoch a part at a time. A trail chooses from the whole of one.
+    /// Under `index`, flows through pointers keep the chain serial, and parts only add work. Summaries
+    /// on the disk would be read again for every part.
     pub(crate) fn may_overlap_at(&self, pass: Pass, epoch: &dyn Sealed) -> bool {
-        !self.follows(pass) && epoch.is_in_memory()
+        !self.follows(pass) && self.series.policy != Policy::Index && epoch.is_in_memory()
     }
 
     /// The only part of the run that can matter.
