@@ -24,6 +24,7 @@ use crate::{
 
 #[derive(Debug)]
 pub(crate) struct Analysis {
+    pub(crate) policy: Policy,
     flows: Vec<Flow>,
     /// Before each instruction.
     states: Vec<State>,
@@ -58,8 +59,10 @@ impl Analysis {
         let nothing = State { live: 0, by_lane: 0, shapes: [Shape::CLEAN; 32], ..State::ANY };
         let exact: Vec<Flow> =
             listing.instructions.iter().map(|one| Flow::of(one, policy)).collect();
-        let mut analysis = Analysis { flows: exact.clone(), states: vec![nothing; listing.len()] };
-        if (0..MOST_PASSES).all(|_| analysis.spread_liveness(listing, &exact)) {
+        let mut analysis =
+            Analysis { policy, flows: exact.clone(), states: vec![nothing; listing.len()] };
+        let mut seen = vec![None; listing.len()];
+        if (0..MOST_PASSES).all(|_| analysis.spread_liveness(listing, &exact, &mut seen)) {
             analysis.states.fill(State { shapes: nothing.shapes, ..State::ANY });
             analysis.flows = exact;
         }
@@ -69,9 +72,11 @@ impl Analysis {
             }
         };
         assume_nothing(&mut analysis, &|start| !shaped || listing.is_open(start));
-        if (0..MOST_PASSES).all(|_| analysis.spread_shapes(listing)) {
+        let mut is_stale = vec![true; listing.len()];
+        if (0..MOST_PASSES).all(|_| analysis.spread_shapes(listing, &mut is_stale)) {
             assume_nothing(&mut analysis, &|_| true);
-            analysis.spread_shapes(listing);
+            is_stale.fill(true);
+            analysis.spread_shapes(listing, &mut is_stale);
         }
         analysis.states.iter_mut().for_each(State::sort);
         analysis
@@ -96,11 +101,20 @@ impl Analysis {
         })
     }
 
-    /// One backward pass. Returns whether it changed anything.
-    fn spread_liveness(&mut self, listing: &Listing, exact: &[Flow]) -> bool {
+    /// One backward pass. Returns whether it changed anything. For each instruction, `seen` has what
+    /// was live after it the last time.
+    fn spread_liveness(
+        &mut self,
+        listing: &Listing,
+        exact: &[Flow],
+        seen: &mut [Option<[u32; 2]>],
+    ) -> bool {
         let mut changed = false;
         for (index, &exact) in exact.iter().enumerate().rev() {
             let [mut live, mut by_lane] = self.live_after(listing, index);
+            if seen[index].replace([live, by_lane]) == Some([live, by_lane]) {
+                continue;
+            }
             let written = 1 << listing.instructions[index].rd.index();
             let flow = if by_lane & written != 0 { exact } else { exact.blurred() };
             let is_needed = matches!(flow, Flow::Store { .. }) || live & written != 0;
@@ -115,10 +129,13 @@ impl Analysis {
         changed
     }
 
-    /// One forward pass. Returns whether it widened the start of any block.
-    fn spread_shapes(&mut self, listing: &Listing) -> bool {
+    /// One forward pass over the blocks that are stale. Returns whether it widened the start of any block.
+    fn spread_shapes(&mut self, listing: &Listing, is_stale: &mut [bool]) -> bool {
         let mut changed = false;
         for block in listing.blocks() {
+            if !std::mem::take(&mut is_stale[block.start]) {
+                continue;
+            }
             let (last, mut shapes) = (block.end - 1, self.states[block.start].shapes);
             for index in block {
                 self.states[index].shapes = shapes;
@@ -136,7 +153,9 @@ impl Analysis {
                 let state = &mut self.states[next];
                 for (register, shape) in shapes.into_iter().enumerate() {
                     let joined = state.shapes[register].join(state.as_seen(register, shape));
-                    changed |= std::mem::replace(&mut state.shapes[register], joined) != joined;
+                    if std::mem::replace(&mut state.shapes[register], joined) != joined {
+                        (changed, is_stale[next]) = (true, true);
+                    }
                 }
             }
         }

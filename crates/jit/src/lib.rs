@@ -11,6 +11,7 @@
 mod analysis;
 mod flow;
 mod listing;
+mod overlap;
 mod run;
 mod x64;
 

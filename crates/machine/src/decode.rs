@@ -38,6 +38,10 @@ impl Register {
     pub const A2: Register = Register(12);
     pub const A7: Register = Register(17);
 
+    pub fn all() -> impl Iterator<Item = Register> {
+        (0..32).map(Register)
+    }
+
     /// Below 32, in a way that lets the compiler drop bounds checks.
     #[inline(always)]
     pub fn index(self) -> usize {

@@ -109,7 +109,14 @@ fn phrase(random: &mut StdRng, work: &[Register], is_aligned: bool) -> Vec<u32> 
     let (step, steps) = if is_aligned { (offset & 12, 12) } else { (offset & 15, 15) };
     let onward = 4 * random.random_range(1..8);
     match random.random_range(0..100) {
-        0..18 => vec![registers(function, rd, a, b)],
+        0..15 => vec![registers(function, rd, a, b)],
+        // Some unions here add nothing, and others only seem not to.
+        15..18 => vec![
+            load(loaded, rd, POINTER, offset_for(loaded)),
+            registers(ADD, a, rd, b),
+            registers(function, b, a, rd),
+            store(stored, rd, POINTER, offset_for(stored)),
+        ],
         18..22 => vec![registers(MUL + random.random_range(0..8), rd, a, b)],
         22..34 => vec![immediate(with_value, rd, a, value)],
         34..44 => vec![immediate(shift, rd, a, distance)],

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     pages,
-    prefetch::{CACHE_LINE_BYTES, prefetch, with_later},
+    prefetch::{CACHE_LINE_BYTES, STEPS_AHEAD, prefetch, with_later},
 };
 
 /// Working space, kept because fresh memory costs more than the work.
@@ -18,16 +18,35 @@ pub(crate) struct Collector {
     /// The words that hold a young node or are mixed, each with what it will hold.
     holders: Vec<(u32, Term)>,
     mixed: Vec<[Term; 4]>,
-    /// For each word of the marks, how many nodes before it are dead.
-    dead_before: Vec<u32>,
+    gaps: Vec<Gaps>,
+}
+
+/// The dead among 32 nodes, and how many are dead before them. One miss fetches both.
+#[derive(Clone, Copy)]
+struct Gaps {
+    within: u32,
+    before: u32,
+}
+
+/// Gives each term the number that its node will have.
+#[derive(Clone, Copy)]
+struct Renumbering<'a> {
+    young: Young,
+    gaps: &'a [Gaps],
+}
+
+/// The nodes that are looked at.
+#[derive(Clone, Copy, Default)]
+struct Young {
+    first: usize,
+    /// Every other term is sent to this spare place, which saves a branch that cannot be foreseen.
+    spare: usize,
 }
 
 /// A bit for each node from the first young one on.
 #[derive(Default)]
 pub(super) struct Marks {
-    first: usize,
-    /// Every other term is sent to this spare place, which saves a branch that cannot be foreseen.
-    spare: usize,
+    young: Young,
     words: Vec<u64>,
 }
 
@@ -38,7 +57,7 @@ impl Collector {
     /// Looks only at the nodes from `young` on, which is 0 or where the last collection left off.
     /// No older node can lead to them.
     pub(crate) fn collect(&mut self, tracker: &mut Tracker, young: usize) {
-        let Collector { marks, holders, mixed, dead_before } = self;
+        let Collector { marks, holders, mixed, gaps } = self;
         let Tracker { registers, shadow, log, sent, .. } = tracker;
         marks.reset(young, log.len());
         holders.clear();
@@ -48,7 +67,10 @@ impl Collector {
             }
         });
         pages::empty_with_room(mixed, shadow.mixed.capacity());
-        for (_, term) in holders.iter_mut() {
+        for next in 0..holders.len() {
+            let later = holders.get(next + STEPS_AHEAD).and_then(|&(_, term)| mixed_index(term));
+            prefetch(&shadow.mixed, later.unwrap_or(0));
+            let term = &mut holders[next].1;
             if let Some(index) = mixed_index(*term) {
                 *term = mixed_term(mixed.len());
                 mixed.push(shadow.mixed[index]);
@@ -57,61 +79,54 @@ impl Collector {
         std::mem::swap(mixed, &mut shadow.mixed);
 
         holders.iter().for_each(|&(_, term)| marks.mark(term));
-        registers.iter().chain(shadow.mixed.as_flattened()).for_each(|&term| marks.mark(term));
+        marks.mark_all(registers);
+        marks.mark_all(shadow.mixed.as_flattened());
         let first_run = if young == 0 { 0 } else { sent.old };
         sent.old = sent.runs.len();
         let runs = &mut sent.runs[first_run..];
         runs.iter().for_each(|run| marks.mark(run.first));
         marks.spread(&log.entries);
 
-        dead_before.clear();
-        dead_before.extend(
-            marks
-                .words
-                .iter()
-                .scan(0, |dead, word| Some(std::mem::replace(dead, *dead + word.count_zeros()))),
-        );
-        // What is not young lands on the first bit of the spare word, and so stays as it is.
-        dead_before[marks.spare / 64] = 0;
-        let renumber = |term: Term| {
-            let index = marks.index_of(term);
-            let within = (!marks.words[index / 64] & ((1 << (index % 64)) - 1)).count_ones();
-            term.moved_back(dead_before[index / 64] + within)
-        };
+        let renumbering = Renumbering::new(marks, gaps);
         let mut next = young;
         marks.for_each(&mut log.entries, |entries, index| {
-            entries[next] = entries[index].map(renumber);
+            let [first, second] = entries[index];
+            entries[next] = [renumbering.of(first), renumbering.of(second)];
             next += 1;
         });
         log.entries.truncate(next);
         log.forget_recent();
         for (&(address, term), &(later, _)) in with_later(holders) {
             shadow.prefetch(later);
-            shadow.set(address, renumber(term));
+            shadow.set(address, renumbering.of(term));
         }
-        let others = registers.iter_mut().chain(shadow.mixed.as_flattened_mut());
-        others.for_each(|term| *term = renumber(*term));
-        runs.iter_mut().for_each(|run| run.first = renumber(run.first));
+        renumbering.apply(registers);
+        renumbering.apply(shadow.mixed.as_flattened_mut());
+        runs.iter_mut().for_each(|run| run.first = renumbering.of(run.first));
     }
 }
 
 impl Marks {
     pub(super) fn reset(&mut self, first: usize, end: usize) {
-        (self.first, self.spare) = (first, (end - first).next_multiple_of(64));
+        self.young = Young { first, spare: (end - first).next_multiple_of(64) };
         self.words.clear();
-        self.words.resize(self.spare / 64 + 1, 0);
+        self.words.resize(self.young.spare / 64 + 1, 0);
     }
 
     #[inline(always)]
     pub(super) fn mark(&mut self, term: Term) {
-        let index = self.index_of(term);
+        let index = self.young.index_of(term);
         self.words[index / 64] |= 1 << (index % 64);
+    }
+
+    pub(super) fn mark_all(&mut self, terms: &[Term]) {
+        terms.iter().for_each(|&term| self.mark(term));
     }
 
     /// Marks all that the marked nodes are made from.
     pub(super) fn spread(&mut self, entries: &[Entry]) {
-        let entries = &entries[self.first..];
-        for word_index in (0..self.spare / 64).rev() {
+        let entries = &entries[self.young.first..];
+        for word_index in (0..self.young.spare / 64).rev() {
             prefetch_word(entries, word_index.wrapping_sub(WORDS_AHEAD));
             // In rounds, so that a step does not wait for the mark that the step before has made.
             let mut done = 0;
@@ -126,7 +141,7 @@ impl Marks {
     }
 
     pub(super) fn count(&self) -> usize {
-        self.words[..self.spare / 64].iter().map(|word| word.count_ones() as usize).sum()
+        self.words[..self.young.spare / 64].iter().map(|word| word.count_ones() as usize).sum()
     }
 
     /// Visits the index of each marked node, in the order of the log.
@@ -136,20 +151,49 @@ impl Marks {
         entries: &mut [Entry],
         mut visit: impl FnMut(&mut [Entry], usize),
     ) {
-        for (word_index, &word) in self.words[..self.spare / 64].iter().enumerate() {
-            prefetch_word(&entries[self.first..], word_index + WORDS_AHEAD);
-            members(word_index, word).for_each(|index| visit(entries, self.first + index));
+        for (word_index, &word) in self.words[..self.young.spare / 64].iter().enumerate() {
+            prefetch_word(&entries[self.young.first..], word_index + WORDS_AHEAD);
+            members(word_index, word).for_each(|index| visit(entries, self.young.first + index));
         }
     }
 
     #[inline(always)]
     fn covers(&self, term: Term) -> bool {
-        self.index_of(term) != self.spare
+        self.young.index_of(term) != self.young.spare
+    }
+}
+
+impl Young {
+    #[inline(always)]
+    fn index_of(self, term: Term) -> usize {
+        term.node().wrapping_sub(self.first).min(self.spare)
+    }
+}
+
+impl<'a> Renumbering<'a> {
+    fn new(marks: &Marks, gaps: &'a mut Vec<Gaps>) -> Renumbering<'a> {
+        let (young, mut dead) = (marks.young, 0);
+        gaps.clear();
+        for word in &marks.words[..young.spare / 64] {
+            for within in [!word as u32, (!word >> 32) as u32] {
+                gaps.push(Gaps { within, before: dead });
+                dead += within.count_ones();
+            }
+        }
+        // What is not young lands here, and so stays as it is.
+        gaps.push(Gaps { within: 0, before: 0 });
+        Renumbering { young, gaps }
     }
 
     #[inline(always)]
-    fn index_of(&self, term: Term) -> usize {
-        term.node().wrapping_sub(self.first).min(self.spare)
+    fn of(self, term: Term) -> Term {
+        let index = self.young.index_of(term);
+        let Gaps { within, before } = self.gaps[index / 32];
+        term.moved_back(before + (within & ((1 << (index % 32)) - 1)).count_ones())
+    }
+
+    fn apply(self, terms: &mut [Term]) {
+        terms.iter_mut().for_each(|term| *term = self.of(*term));
     }
 }
 

@@ -68,7 +68,8 @@ impl Lowering {
         log.forget_recent();
         marks.reset(0, log.len());
         shadow.for_each_change(|_, term| marks.mark(term));
-        registers.iter().chain(shadow.mixed.as_flattened()).for_each(|&term| marks.mark(term));
+        marks.mark_all(registers);
+        marks.mark_all(shadow.mixed.as_flattened());
         sent.runs.iter().for_each(|run| marks.mark(run.first));
         marks.spread(&log.entries);
         marks.count()

@@ -13,7 +13,7 @@ use memmap2::{MmapMut, MmapOptions};
 use super::{RawShadow, Term};
 use crate::{
     pages::{self, HUGE_PAGE_BYTES},
-    prefetch::prefetch,
+    prefetch::{prefetch, with_later},
 };
 
 pub(crate) struct Shadow {
@@ -113,10 +113,14 @@ impl Shadow {
     pub(super) fn sample_changes(&mut self, mut visit: impl FnMut(Term)) -> usize {
         let groups = self.written_words() / GROUP_SLOTS;
         let step = groups.div_ceil(SAMPLES).max(1);
-        for first in (0..groups).step_by(step) {
+        let mut samples = [0; SAMPLES];
+        for (sample, first) in samples.iter_mut().zip((0..groups).step_by(step)) {
             self.sampler = self.sampler.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             let slot = (first + (self.sampler >> 33) as usize % step) % groups * GROUP_SLOTS;
-            let first = page_slots(self.written[slot / PAGE_SLOTS]).start + slot % PAGE_SLOTS;
+            *sample = page_slots(self.written[slot / PAGE_SLOTS]).start + slot % PAGE_SLOTS;
+        }
+        for (&first, &later) in with_later(&samples[..groups.div_ceil(step)]) {
+            prefetch(self.slots(), later);
             let group = self.slots()[first..].first_chunk().expect("pages have whole groups");
             visit_group(4 * first as u32, group, &mut |_, term| visit(term));
         }

@@ -49,6 +49,7 @@ use crate::{
     analysis::{Analysis, State},
     flow::Shapes,
     listing::{Listing, Next},
+    overlap::Overlap,
 };
 
 #[derive(Debug)]
@@ -83,6 +84,7 @@ struct Compiler<'a> {
     index: usize,
     stop: Option<DynamicLabel>,
     guards: Guards,
+    overlap: Overlap,
     rare_paths: Vec<RarePath<'a>>,
 }
 
@@ -128,6 +130,7 @@ impl Code {
             index: 0,
             stop: None,
             guards: Guards::default(),
+            overlap: Overlap::default(),
             rare_paths: Vec::new(),
         };
         let (prologue, unknown_jump) = compiler.entry_and_exits();
@@ -171,7 +174,7 @@ impl<'a> Compiler<'a> {
     fn block(&mut self, block: Range<usize>) {
         let label = self.block_labels[block.start].expect("the start of a block");
         if self.listing.is_way_in(block.start) {
-            self.guards = Guards::default();
+            (self.guards, self.overlap) = Default::default();
         }
         for index in block.clone() {
             (self.index, self.stop) = (index, None);

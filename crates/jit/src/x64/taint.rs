@@ -29,7 +29,9 @@ impl Compiler<'_> {
         let after = shapes_after(shapes, rd, &flow);
         let is_live = self.is_result_live(self.index);
         let operand = |register: Register| Operand::of(register.index(), shapes);
-        let result = match flow {
+        let exact = Flow::of(instruction, analysis.policy);
+        let before = analysis.before(self.index);
+        let result = match self.overlap.simplify(instruction.rd, exact, flow, before) {
             Flow::Store { width, value, address } => {
                 self.track_store(instruction, width, operand(value), operand(address));
                 Outcome::Nothing
