@@ -22,6 +22,7 @@ use crate::{
     Config, Library, Statistics, Transport,
     allocator::{self, Habit},
     failure,
+    lender::Slack,
     meter::{Meter, thread_cpu},
     pool::Pool,
     priority::Priority,
@@ -47,6 +48,8 @@ pub(crate) struct Driver {
 /// How the memory is shared out, in percent. The rest is for the passes and the process itself.
 const REPLAY_SHARE: u64 = 45;
 const SUMMARY_SHARE: u64 = 30;
+/// Copies of summaries may fill the process up to this. It leaves replays their slack.
+const COPIES_UP_TO: u64 = 68;
 /// These are for each query. Few but the wide ones come near them, and those take turns.
 const FINDINGS_SHARE: u64 = 3;
 const KEPT_FRONTIER_SHARE: u64 = 1;
@@ -110,6 +113,7 @@ impl Driver {
     pub(crate) fn with_peer<T>(self: &Arc<Self>, act: impl FnOnce(&mut Peer) -> T) -> T {
         let (result, effects) = self.consult(act);
         self.perform(effects);
+        self.shelf.read_what_is_expected();
         result
     }
 
@@ -211,6 +215,24 @@ impl Driver {
         });
     }
 
+    fn share_out_idle_memory(&self) {
+        let Config { memory_bytes, cores, .. } = self.config;
+        let (shelf, process_bytes) = (self.shelf.clone(), self.meter.resident_bytes());
+        let is_elastic = Slack::is_possible(process_bytes, memory_bytes, cores);
+        let other_bytes = process_bytes.saturating_sub(shelf.resident_bytes());
+        let idle_bytes = (memory_bytes / 100 * COPIES_UP_TO).saturating_sub(other_bytes);
+        shelf.allow(if is_elastic { idle_bytes } else { 0 });
+
+        let is_of_more_use = is_elastic && self.workshop.is_idle() && shelf.wants_memory();
+        if is_of_more_use || self.workshop.has_surplus() {
+            let workshop = self.workshop.clone();
+            self.runtime.spawn_blocking(move || workshop.shed());
+        }
+        if shelf.is_behind() {
+            self.runtime.spawn_blocking(move || shelf.catch_up());
+        }
+    }
+
     fn is_out_of_memory(&self) -> bool {
         let is_past =
             |percent| self.meter.resident_bytes() > self.config.memory_bytes / 100 * percent;
@@ -218,6 +240,12 @@ impl Driver {
             return false;
         }
         self.workshop.shed();
+        self.shelf.retreat();
+        allocator::return_what_is_kept();
+        self.meter.sample_memory();
+        if !is_past(SHED_AT) {
+            return false;
+        }
         let is_still_full = |shed: fn(&Shelf)| {
             shed(&self.shelf);
             allocator::return_what_is_kept();
@@ -259,10 +287,7 @@ fn tick(driver: &Weak<Driver>, mut habit: Habit) {
                 driver.runtime.spawn_blocking(allocator::return_what_is_kept);
             }
         }
-        if driver.workshop.has_surplus() {
-            let workshop = driver.workshop.clone();
-            driver.runtime.spawn_blocking(move || workshop.shed());
-        }
+        driver.share_out_idle_memory();
         let watchers = lock(&driver.watchers).clone();
         let (room_bytes, shortage) = (driver.shelf.room_bytes(), driver.shelf.shortage());
         driver.with_peer(|peer| {

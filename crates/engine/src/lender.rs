@@ -64,13 +64,16 @@ const LEAST_BYTES_A_CORE: u64 = 1 << 30;
 impl Slack {
     pub(crate) fn new(resident_bytes: u64, limit_bytes: u64, cores: u32) -> Slack {
         match resident_bytes / (limit_bytes / 100).max(1) {
-            _ if limit_bytes < LEAST_BYTES_A_CORE * u64::from(cores) => Slack::None,
-            // Zero means that the system does not say.
-            _ if resident_bytes == 0 => Slack::None,
+            _ if !Slack::is_possible(resident_bytes, limit_bytes, cores) => Slack::None,
             ..AMPLE_BELOW => Slack::Ample,
             AMPLE_BELOW..=NONE_ABOVE => Slack::Little,
             _ => Slack::None,
         }
+    }
+
+    /// Whether idle memory may be put to use. With no `resident_bytes`, the system does not say.
+    pub(crate) fn is_possible(resident_bytes: u64, limit_bytes: u64, cores: u32) -> bool {
+        resident_bytes > 0 && limit_bytes >= LEAST_BYTES_A_CORE * u64::from(cores)
     }
 }
 
@@ -109,6 +112,12 @@ impl<Bench> Lender<Bench> {
         let book = lock(&self.book);
         let idle_bytes: u64 = book.idle.iter().map(|idle| idle.1).sum();
         book.lent_bytes() + idle_bytes > self.budget_bytes && (self.slack)() != Slack::Ample
+    }
+
+    /// Whether it keeps benches, and no replay is under way.
+    pub(crate) fn is_idle(&self) -> bool {
+        let book = lock(&self.book);
+        book.loans.is_empty() && !book.idle.is_empty()
     }
 
     /// Gives back the memory that no replay is using.

@@ -115,6 +115,10 @@ impl Workshop {
         self.lender.has_surplus()
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.lender.is_idle()
+    }
+
     /// Gives back the memory that no replay is using.
     pub(crate) fn shed(&self) {
         self.lender.shed();

@@ -32,6 +32,9 @@ pub trait Sealed: fmt::Debug + Send + Sync {
     fn bytes(&self) -> u64;
     /// `None` if the copy on disk has gone bad.
     fn summary(&self, index: usize) -> Option<Arc<Summary>>;
+    /// A hint that a query will come to the summary, after those with a lower `turn`. It is given
+    /// again at every tick for as long as that is so, and does not wait.
+    fn expect(&self, _index: usize, _turn: u64) {}
     /// A hint that the summary will soon be asked for. It does not wait.
     fn read_ahead(&self, _index: usize) {}
     /// Whether all its summaries can be had without the disk, for now.

@@ -1,10 +1,16 @@
 //! Keeps sealed summaries in memory while they fit, and on the local disk when they do not.
 //!
+//! Summaries that the disk does not have take no more than a fixed *share* of memory. Copies of the
+//! others stay too, up to an *allowance* that follows what the rest of the process leaves idle. They
+//! can be let go at once, so a replay never waits for them to be written.
+//!
 //! It is only a cache. A summary that cannot be written, or does not read back as it was, is
 //! reported lost, and the pipeline seals its epoch again. When the disk has no room, summaries
 //! stay in memory beyond their share for a moment, while the pipeline gets rid of some.
 
 mod folder;
+mod ledger;
+mod moving;
 
 use std::{
     collections::BTreeMap,
@@ -15,9 +21,8 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, Weak,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
-    thread,
 };
 
 use contrail_disk::Reserve;
@@ -26,14 +31,21 @@ use contrail_machine::{InstructionCount, Span};
 use contrail_pipeline::{Sealed, Series};
 use contrail_query::Policy;
 
-use self::folder::{Folder, Label, Place};
+use self::{
+    folder::{Folder, Label, Place},
+    ledger::{Backing, Entry, Ledger, SlotId},
+    moving::Bounds,
+};
 use crate::driver::lock;
 
 #[derive(Debug)]
 pub(crate) struct Shelf {
     folder: Folder,
-    memory_bytes: u64,
-    resident: Mutex<Resident>,
+    share_bytes: u64,
+    /// Never less than the share.
+    allowance_bytes: AtomicU64,
+    /// A slot's last handle takes this lock as it goes, so none may be dropped under it.
+    ledger: Mutex<Ledger>,
     /// In memory or on the disk, the epochs that are still being sealed included.
     bytes_by_series: Mutex<BTreeMap<Series, u64>>,
     /// The epochs that [`Shelf::save`] would write.
@@ -41,18 +53,10 @@ pub(crate) struct Shelf {
     /// Once closed, dropping an epoch leaves its saved files for the next engine.
     closed: AtomicBool,
     /// Whether a thread of its own is moving summaries to the disk.
-    is_spilling: AtomicBool,
-}
-
-/// The summaries in memory, least recently used first.
-#[derive(Debug, Default)]
-struct Resident {
-    slots: BTreeMap<u64, Weak<Slot>>,
-    bytes: u64,
-    /// The same again, for the bulky ones alone.
-    bulky_slots: BTreeMap<u64, Weak<Slot>>,
-    bulky_bytes: u64,
-    clock: u64,
+    is_shrinking: AtomicBool,
+    readers: AtomicU32,
+    /// Whether a summary on the disk has just come to be expected.
+    has_news: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -71,22 +75,10 @@ struct Slot {
     name: String,
     bytes: u64,
     series: Series,
-    /// Locked for as long as the disk is in use, and before `summary` if both are.
+    id: SlotId,
+    /// Locked for as long as the disk is in use, and before the ledger if both are.
     file: Mutex<Option<Place>>,
-    /// Locked only for a moment, so that nobody waits for a write in order to read.
-    summary: Mutex<Option<Arc<Summary>>>,
-    /// Its key among the resident slots, or 0. It changes only under their lock.
-    used_at: AtomicU64,
 }
-
-/// When memory is full, bulky summaries leave first until they have only this percentage of it.
-const BULKY_SHARE: u64 = 25;
-/// Within this percentage over their share, only those who bring bulky summaries wait for the disk.
-const GRACE: u64 = 15;
-/// While the disk has no room, summaries may pass their share of memory by this percentage.
-const OVERDRAFT: u64 = 30;
-/// A summary is read ahead only if this many would fit, or it might leave again before its turn.
-const LEAST_SUMMARIES_TO_READ_AHEAD: u64 = 16;
 
 pub(crate) type Saved = Vec<(Series, Span, Arc<dyn Sealed>)>;
 
@@ -94,21 +86,24 @@ impl Shelf {
     /// Also returns the epochs saved there before, oldest first.
     pub(crate) fn open(
         cache: Option<&Path>,
-        memory_bytes: u64,
+        share_bytes: u64,
         reserve: Reserve,
     ) -> io::Result<(Arc<Shelf>, Saved)> {
         let shelf = Arc::new(Shelf {
             folder: Folder::open(cache, reserve)?,
-            memory_bytes,
-            resident: Mutex::default(),
+            share_bytes,
+            allowance_bytes: share_bytes.into(),
+            ledger: Mutex::default(),
             bytes_by_series: Mutex::default(),
             unsaved: Mutex::default(),
             closed: AtomicBool::new(false),
-            is_spilling: AtomicBool::new(false),
+            is_shrinking: AtomicBool::new(false),
+            readers: AtomicU32::new(0),
+            has_news: AtomicBool::new(false),
         });
         let adopt = |found: folder::Found| {
             let slot = |(index, (file, bytes))| {
-                let slot = shelf.slot(&found.label, index, bytes);
+                let slot = shelf.slot(&found.label, index, bytes, None);
                 *lock(&slot.file) = Some(shelf.folder.adopt(file, bytes));
                 slot
             };
@@ -153,7 +148,7 @@ impl Shelf {
     }
 
     pub(crate) fn resident_bytes(&self) -> u64 {
-        lock(&self.resident).bytes
+        lock(&self.ledger).totals().resident
     }
 
     /// How much fits neither in memory nor on the disk, and the series that takes the most room.
@@ -167,119 +162,87 @@ impl Shelf {
 
     /// What memory and disk can take, those that they have included.
     pub(crate) fn room_bytes(&self) -> u64 {
-        self.memory_bytes + self.folder.room_bytes()
+        self.share_bytes + self.folder.room_bytes()
+    }
+
+    /// Lets summaries take this much memory, or their share if that is more. It does not wait.
+    pub(crate) fn allow(self: &Arc<Self>, bytes: u64) {
+        self.allowance_bytes.store(bytes.max(self.share_bytes), Relaxed);
+        self.start_shrinking();
+        if self.next_to_read().is_some_and(|(_, fits)| fits) {
+            self.start_reading();
+        }
+    }
+
+    /// For when all turns have been given. Any sooner, it would displace what is about to be expected.
+    pub(crate) fn read_what_is_expected(self: &Arc<Self>) {
+        if self.has_news.swap(false, Relaxed) {
+            self.start_reading();
+        }
+    }
+
+    /// Whether a query expects a summary that there is no room to read.
+    pub(crate) fn wants_memory(&self) -> bool {
+        self.next_to_read().is_some_and(|(_, fits)| !fits)
+    }
+
+    /// Whether [`Shelf::catch_up`] is due, since the allowance falls faster than the disk writes.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.resident_bytes() > self.bounds_with_grace().resident_bytes
+    }
+
+    pub(crate) fn catch_up(&self) {
+        self.drop_copies(self.bounds_with_grace().resident_bytes);
+    }
+
+    /// Gives back at once all that it has beyond its share.
+    pub(crate) fn retreat(&self) {
+        self.allowance_bytes.store(self.share_bytes, Relaxed);
+        self.drop_copies(self.share_bytes);
     }
 
     /// Moves as many summaries to the disk as it has room for.
     pub(crate) fn shed(&self) {
-        self.shrink(0, self.most_bytes(self.memory_bytes));
+        self.shrink(Bounds { resident_bytes: 0, ..self.bounds() });
     }
 
     /// Empties memory, even if that loses summaries.
     pub(crate) fn jettison(&self) {
-        self.shrink(0, 0);
+        self.shrink(Bounds { resident_bytes: 0, unwritten_bytes: 0, most_unwritten_bytes: 0 });
     }
 
-    fn slot(self: &Arc<Self>, label: &Label, index: usize, bytes: u64) -> Arc<Slot> {
+    fn next_to_read(&self) -> Option<(SlotId, bool)> {
+        lock(&self.ledger).next_to_read(self.allowance_bytes.load(Relaxed))
+    }
+
+    fn slot(
+        self: &Arc<Self>,
+        label: &Label,
+        index: usize,
+        bytes: u64,
+        summary: Option<Arc<Summary>>,
+    ) -> Arc<Slot> {
         *lock(&self.bytes_by_series).entry(label.series).or_default() += bytes;
-        Arc::new(Slot {
+        let mut ledger = lock(&self.ledger);
+        let slot = Arc::new(Slot {
             shelf: self.clone(),
             name: label.part(index),
             bytes,
             series: label.series,
+            id: ledger.next_id(),
             file: Mutex::default(),
-            summary: Mutex::default(),
-            used_at: AtomicU64::new(0),
-        })
-    }
-
-    /// Notes that a slot is in memory and has just been used, and makes room for it.
-    fn touch(self: &Arc<Self>, slot: &Arc<Slot>) {
-        let mut resident = lock(&self.resident);
-        resident.forget(slot);
-        resident.clock += 1;
-        resident.bytes += slot.bytes;
-        let now = resident.clock;
-        slot.used_at.store(now, Relaxed);
-        resident.slots.insert(now, Arc::downgrade(slot));
-        if slot.is_bulky() {
-            resident.bulky_slots.insert(now, Arc::downgrade(slot));
-            resident.bulky_bytes += slot.bytes;
-        }
-        drop(resident);
-        if slot.is_bulky() {
-            return self.shrink_to(self.memory_bytes);
-        }
-        self.shrink_to(self.memory_bytes + self.memory_bytes / 100 * GRACE);
-        if self.resident_bytes() > self.memory_bytes && !self.is_spilling.swap(true, Relaxed) {
-            let shelf = self.clone();
-            if thread::Builder::new().name("spill".into()).spawn(move || shelf.spill()).is_err() {
-                self.spill();
-            }
-        }
-    }
-
-    fn spill(&self) {
-        self.shrink_to(self.memory_bytes);
-        self.is_spilling.store(false, Relaxed);
-        // Somebody may have added more just then, and counted on this thread.
-        self.shrink_to(self.memory_bytes);
-    }
-
-    fn most_bytes(&self, share_bytes: u64) -> u64 {
-        share_bytes + self.memory_bytes / 100 * OVERDRAFT
-    }
-
-    fn shrink_to(&self, bytes: u64) {
-        self.shrink(bytes, self.most_bytes(bytes));
-    }
-
-    /// Only past `most_bytes` does it drop what the disk has no room for.
-    fn shrink(&self, bytes: u64, most_bytes: u64) {
-        while self.resident_bytes() > bytes {
-            let spare_bytes = self.folder.spare_bytes();
-            let mut resident = lock(&self.resident);
-            let must_shrink = resident.bytes > most_bytes;
-            let is_crowded = resident.bulky_bytes > self.memory_bytes / 100 * BULKY_SHARE;
-            let bulky = resident.bulky_slots.values().take_while(|_| is_crowded);
-            // A slot's last handle takes this lock as it goes, so none is dropped until it is free.
-            let mut passed_over = Vec::new();
-            let mut slots = bulky.chain(resident.slots.values()).filter_map(Weak::upgrade);
-            let oldest = slots.find(|slot| {
-                passed_over.push(slot.clone());
-                must_shrink || slot.bytes <= spare_bytes || slot.is_on_disk()
-            });
-            oldest.iter().for_each(|oldest| resident.forget(oldest));
-            drop(resident);
-            let Some(oldest) = oldest else { return };
-
-            let mut file = lock(&oldest.file);
-            if let Err(error) = oldest.write(&mut file) {
-                tracing::warn!(%error, "dropping a summary that cannot be written to the disk");
-            }
-            let summary = lock(&oldest.summary).take();
-            drop(summary);
-        }
-    }
-}
-
-impl Resident {
-    fn forget(&mut self, slot: &Slot) {
-        let used_at = slot.used_at.swap(0, Relaxed);
-        if self.slots.remove(&used_at).is_some() {
-            self.bytes -= slot.bytes;
-        }
-        if self.bulky_slots.remove(&used_at).is_some() {
-            self.bulky_bytes -= slot.bytes;
-        }
+        });
+        ledger.add(&slot, summary);
+        slot
     }
 }
 
 impl Epoch {
     pub(crate) fn push(&mut self, summary: Summary) {
-        let slot = self.shelf.slot(&self.label, self.slots.len(), summary.memory_bytes() as u64);
-        *lock(&slot.summary) = Some(Arc::new(summary));
-        self.shelf.touch(&slot);
+        let (shelf, bytes) = (&self.shelf, summary.memory_bytes() as u64);
+        let slot = shelf.slot(&self.label, self.slots.len(), bytes, Some(Arc::new(summary)));
+        shelf.shrink(if slot.is_bulky() { shelf.bounds() } else { shelf.bounds_with_grace() });
+        shelf.start_shrinking();
         self.slots.push(slot);
     }
 
@@ -297,6 +260,7 @@ impl Epoch {
         };
         for (slot, (file, bytes)) in self.slots.iter().zip(saved.files) {
             *lock(&slot.file) = Some(self.shelf.folder.adopt(file, bytes));
+            slot.change(|entry| entry.backing = Backing::Written);
         }
         *lock(&self.saved) = Some(saved.path);
         Ok(())
@@ -320,12 +284,15 @@ impl Sealed for Epoch {
         self.slots.iter().all(|slot| slot.in_memory().is_some())
     }
 
+    fn expect(&self, index: usize, turn: u64) {
+        if self.slots[index].change(|entry| entry.expect(turn)) {
+            self.shelf.has_news.store(true, Relaxed);
+        }
+    }
+
     fn read_ahead(&self, index: usize) {
-        let slot = self.slots[index].clone();
-        let fits = slot.bytes <= self.shelf.memory_bytes / LEAST_SUMMARIES_TO_READ_AHEAD;
-        if fits && slot.in_memory().is_none() {
-            // Without the thread, the summary is read when it is needed.
-            _ = thread::Builder::new().name("read-ahead".into()).spawn(move || drop(slot.fetch()));
+        if self.slots[index].change(Entry::expect_at_once) {
+            self.shelf.start_reading();
         }
     }
 }
@@ -344,43 +311,62 @@ impl Slot {
         self.series.policy == Policy::Index
     }
 
-    fn is_on_disk(&self) -> bool {
-        self.file.try_lock().is_ok_and(|file| file.is_some())
+    fn change<T>(&self, change: impl FnOnce(&mut Entry) -> T) -> T {
+        lock(&self.shelf.ledger).change(self.id, change)
     }
 
     fn in_memory(&self) -> Option<Arc<Summary>> {
-        lock(&self.summary).clone()
+        self.change(|entry| entry.summary.clone())
     }
 
-    fn fetch(self: &Arc<Self>) -> Option<Arc<Summary>> {
-        let summary = self.in_memory().or_else(|| self.read())?;
-        self.shelf.touch(self);
-        Some(summary)
+    /// A pass is waiting, so it waits for no write.
+    fn fetch(&self) -> Option<Arc<Summary>> {
+        let resident = lock(&self.shelf.ledger).touch(self.id);
+        resident.or_else(|| {
+            let summary = self.read();
+            self.shelf.catch_up();
+            self.shelf.start_shrinking();
+            summary
+        })
     }
 
     fn read(&self) -> Option<Arc<Summary>> {
         let file = lock(&self.file);
         // Another thread may have been reading it.
-        self.in_memory().or_else(|| {
+        let summary = self.in_memory().or_else(|| {
             let read = file.as_ref()?.read(&self.name);
             let read =
                 read.inspect_err(|error| tracing::warn!(%error, "a summary on the disk is lost"));
-            let summary = Arc::new(read.ok()?);
-            Some(lock(&self.summary).insert(summary).clone())
-        })
+            read.ok().map(Arc::new)
+        });
+        self.change(|entry| {
+            (entry.summary, entry.is_being_read) = (summary.clone(), false);
+            if summary.is_none() {
+                entry.backing = Backing::Lost;
+            }
+        });
+        summary
     }
 
-    fn write(&self, file: &mut Option<Place>) -> io::Result<()> {
-        if let Some(summary) = self.in_memory().filter(|_| file.is_none()) {
-            *file = Some(self.shelf.folder.spill(&self.name, &summary)?);
+    fn write(&self, summary: &Summary) {
+        let mut file = lock(&self.file);
+        if file.is_none() {
+            let place = self.shelf.folder.spill(&self.name, summary).inspect_err(|error| {
+                tracing::warn!(%error, "dropping a summary that cannot be written to the disk");
+            });
+            *file = place.ok();
         }
-        Ok(())
+        self.change(|entry| match *file {
+            Some(_) => entry.backing = Backing::Written,
+            None => (entry.backing, entry.summary) = (Backing::Lost, None),
+        });
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        lock(&self.shelf.resident).forget(self);
+        let entry = lock(&self.shelf.ledger).remove(self.id);
+        drop(entry);
         let mut bytes_by_series = lock(&self.shelf.bytes_by_series);
         let bytes = bytes_by_series.entry(self.series).or_default();
         *bytes -= self.bytes;

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{thread, time::Duration};
 
 use contrail_epoch::Logger;
 use contrail_machine::{Machine, Memory, Program};
@@ -64,6 +64,63 @@ fn a_summary_that_is_read_ahead_comes_back_unasked() {
     epoch.read_ahead(1);
     assert!(comes_true(|| resident(&epoch) == 1));
     assert_eq!(epoch.slots[1].in_memory().as_deref(), Some(&summary()));
+}
+
+/// As the pipeline does at every tick.
+fn expect_all(epoch: &Epoch) {
+    (0..epoch.slots.len()).for_each(|index| epoch.expect(index, index as u64));
+    epoch.shelf.allow(epoch.shelf.allowance_bytes.load(Relaxed));
+}
+
+#[test]
+fn copies_stay_in_idle_memory_and_leave_without_a_write() {
+    let shelf = shelf();
+    shelf.allow(3 * shelf.share_bytes);
+    let epoch = epoch(&shelf, Policy::Index, 3 * SLOTS);
+    assert_eq!(resident(&epoch), 3 * SLOTS);
+
+    let slow_disk: Vec<_> = epoch.slots.iter().map(|slot| lock(&slot.file)).collect();
+    shelf.retreat();
+    assert_eq!(resident(&epoch), SLOTS);
+    drop(slow_disk);
+    assert!((0..3 * SLOTS).all(|index| epoch.summary(index).as_deref() == Some(&summary())));
+}
+
+#[test]
+fn what_is_expected_comes_back_in_place_of_what_is_not() {
+    let shelf = shelf();
+    let [wanted, _other] = [(); 2].map(|()| epoch(&shelf, Policy::Index, SLOTS));
+    assert_eq!(resident(&wanted), 0);
+    assert!(comes_true(|| {
+        expect_all(&wanted);
+        wanted.is_in_memory() && shelf.resident_bytes() <= shelf.share_bytes
+    }));
+}
+
+#[test]
+fn what_replays_pushed_out_comes_back_when_they_are_over() {
+    let shelf = shelf();
+    shelf.allow(3 * shelf.share_bytes);
+    let epoch = epoch(&shelf, Policy::Index, 2 * SLOTS);
+    expect_all(&epoch);
+    shelf.retreat();
+    shelf.allow(3 * shelf.share_bytes);
+    assert!(comes_true(|| {
+        expect_all(&epoch);
+        epoch.is_in_memory()
+    }));
+}
+
+#[test]
+fn a_pass_that_is_longer_than_memory_reads_ahead_and_keeps_most_of_what_was_there() {
+    let epoch = epoch(&shelf(), Policy::Index, 2 * SLOTS);
+    let resident_of = |indexes: std::ops::Range<usize>| {
+        epoch.slots[indexes].iter().filter_map(|slot| slot.in_memory()).count()
+    };
+    assert!(comes_true(|| {
+        expect_all(&epoch);
+        resident_of(0..4) == 4 && resident_of(SLOTS..2 * SLOTS) >= SLOTS / 4 * 3
+    }));
 }
 
 #[test]

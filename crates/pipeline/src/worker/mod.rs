@@ -81,8 +81,12 @@ impl Worker {
         if let Some(prospect) = orders.prospect {
             self.replays.keep_pace_with(series, prospect);
         }
+        let is_new = assignment.instructions() == 0;
         if assignment.update(from, orders, context) {
             self.advance(owner.query, context);
+            if is_new {
+                self.assignments[&owner.query].expect_summaries(0);
+            }
             if !volunteers.is_empty() {
                 self.replays.hand_over(series, &volunteers, &self.wanted(), &self.stock, context);
             }
@@ -168,6 +172,7 @@ impl Worker {
             assignment.advance(&mut self.stock, &mut self.requests, context);
             assignment.remind_coordinator(&self.stock, &self.replays, context);
         }
+        self.expect_summaries();
         self.replays.review(&self.wanted(), &self.stock, context);
         self.schedule_builds(context);
     }

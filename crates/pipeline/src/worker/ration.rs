@@ -33,6 +33,7 @@ const KEPT_FOR_OTHERS: u64 = 25;
 const RESUME_WITHIN: u64 = 90;
 /// Past this percentage, work from other nodes would push out the node's own.
 const CROWDED_AT: u64 = 70;
+const TURNS_PER_QUERY: u64 = 1 << 32;
 
 impl Worker {
     pub(super) fn ration(&mut self, context: &mut Context) {
@@ -59,6 +60,16 @@ impl Worker {
         );
         if has_deferred || surplus {
             self.room_shows_at = Tick(context.now.0 + FREEING_TIME);
+        }
+    }
+
+    /// So that those on the disk are read while the passes are still on other nodes.
+    pub(super) fn expect_summaries(&self) {
+        let mut assignments: Vec<&Assignment> = self.assignments.values().collect();
+        assignments.sort_by_key(|one| precedence(one));
+        // Where queries share a summary, the last word counts.
+        for (place, assignment) in assignments.into_iter().enumerate().rev() {
+            assignment.expect_summaries(place as u64 * TURNS_PER_QUERY);
         }
     }
 }

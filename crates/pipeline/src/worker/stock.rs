@@ -245,6 +245,12 @@ impl Sealed for Joined {
         self.locate(index).and_then(|(piece, index)| piece.summary(index))
     }
 
+    fn expect(&self, index: usize, turn: u64) {
+        if let Some((piece, index)) = self.locate(index) {
+            piece.expect(index, turn);
+        }
+    }
+
     fn read_ahead(&self, index: usize) {
         if let Some((piece, index)) = self.locate(index) {
             piece.read_ahead(index);

@@ -57,6 +57,22 @@ impl Assignment {
         has_deferred
     }
 
+    /// Tells the summaries that it holds of their turns, which count up from `first_turn`.
+    pub(in crate::worker) fn expect_summaries(&self, first_turn: u64) {
+        let held = self.epochs.iter().enumerate();
+        let held = held.filter_map(|(index, epoch)| Some((index, &epoch.trail.as_ref()?.sealed)));
+        let mut held: Vec<_> = held.map(|(index, sealed)| (self.turn_of(index), sealed)).collect();
+        held.sort_by_key(|&(turn, _)| turn);
+        let summaries = held.into_iter().flat_map(|((number, _), sealed)| {
+            let is_forward = self.job.passes().get(number).is_none_or(|pass| pass.is_forward());
+            let count = sealed.summary_count();
+            (0..count).map(move |step| (sealed, if is_forward { step } else { count - 1 - step }))
+        });
+        for ((sealed, index), turn) in summaries.zip(first_turn..) {
+            sealed.expect(index, turn);
+        }
+    }
+
     /// Those that deferred epochs will cross again. They may have long to wait, so are best packed.
     pub(super) fn frontiers_put_by(&self, touched: &BTreeSet<usize>) -> Vec<FrontierName> {
         let epochs = touched.iter().map(|&index| &self.epochs[index]);
