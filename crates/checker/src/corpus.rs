@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use contrail_machine::{InstructionCount, Position};
-use contrail_query::{Query, Range};
+use contrail_query::{Grain, Query, Range};
 use contrail_recording::{Options, Recording, Side};
 use contrail_sequential::Plan;
 use contrail_workload::{Guest, Workload};
@@ -32,6 +32,10 @@ const ORACLE_MEMORY_BYTES: u64 = 1 << 30;
 /// The first run also has two large answers, of up to these sizes. One fills a few stored parts,
 /// and the other more than a coordinator may hold without borrowing memory.
 const LARGE_ANSWER_BYTES: [usize; 2] = [10 << 20, 40 << 20];
+/// Those go forward, where each epoch has whole rows. A third asks about few enough outputs to go
+/// backward, so that its rows are joined from several pages of every epoch.
+const JOINED_OUTPUTS_MAX: u64 = 8000;
+const JOINED_ANSWER_BYTES: usize = 10 << 20;
 /// An empty answer proves little, so a run keeps only this many questions that have one.
 const EMPTY_ANSWERS_MAX: usize = 1;
 /// A recording has between half this many checkpoints and this many.
@@ -194,7 +198,21 @@ fn large_questions(recording: &Recording) -> Result<Vec<Question>> {
         let is_kept = |line: &&str| sink_of(line) < Some(first_left_out.position.0);
         Ok(Question { query, answer: text.split_inclusive('\n').take_while(is_kept).collect() })
     };
-    LARGE_ANSWER_BYTES.into_iter().map(cut).collect()
+    LARGE_ANSWER_BYTES.into_iter().map(cut).chain([joined_question(recording)]).collect()
+}
+
+/// Every input against some of the last outputs.
+fn joined_question(recording: &Recording) -> Result<Question> {
+    let mut query = Query { grain: Grain::Event, ..Query::default() };
+    let last = recording.facts().outputs - 1;
+    query.sinks.terms[0].events = Range { first: last.saturating_sub(JOINED_OUTPUTS_MAX), last };
+    let answer = begin_answer(recording, &query, JOINED_ANSWER_BYTES)?;
+    let answer = answer.context("the oracle has too little memory for the joined answer")?;
+    if answer.len() > JOINED_ANSWER_BYTES {
+        let last = answer.lines().next_back().and_then(sink_of).context("a row has no sink")?;
+        query.sinks.terms[0].events.last = last;
+    }
+    Ok(Question { query, answer })
 }
 
 /// The whole answer, or a beginning of it that is longer than `bytes_max`. Gives nothing if the

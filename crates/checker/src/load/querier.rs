@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use contrail_query::{Range, Term};
 use futures::{StreamExt, stream};
+use rand::seq::SliceRandom;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -30,7 +31,7 @@ const CANCEL_MILLISECONDS_MAX: u64 = 1500;
 const REPEAT_ONE_IN: u32 = 5;
 /// The audit reads every large answer again, so there must not be too many.
 const LARGE_QUERY_PAUSE: Duration = Duration::from_secs(1);
-const LARGE_QUERIES_PER_RECORDING: usize = 4;
+const LARGE_QUESTION_REPEATS: usize = 2;
 
 pub(super) async fn run(client: Client, scene: &Scene) {
     while let Some(submission) = scene.next_submission().await {
@@ -45,10 +46,11 @@ pub(super) async fn ask_much(client: Client, scene: &Scene) -> Result<()> {
     while !scene.stop.is_cancelled() {
         let saved = uploader::upload(&client, scene, run).await?;
         let Some(Saved { recording, .. }) = saved else { continue };
-        for _ in (0..LARGE_QUERIES_PER_RECORDING).take_while(|_| !scene.stop.is_cancelled()) {
+        let large = Vec::from_iter(first_run.usual_questions()..first_run.questions.len());
+        let mut questions = large.repeat(LARGE_QUESTION_REPEATS);
+        questions.shuffle(&mut rand::rng());
+        for question in questions.into_iter().take_while(|_| !scene.stop.is_cancelled()) {
             sleep(LARGE_QUERY_PAUSE).await;
-            let question =
-                rand::random_range(first_run.usual_questions()..first_run.questions.len());
             let recording = recording.clone();
             ask(&client, scene, &Submission { mark: Mark::fresh(), recording, run, question })
                 .await;
