@@ -135,12 +135,13 @@ impl Client {
     }
 
     pub(super) fn begin(&self, node: &str, request: Request) -> Pending<'_> {
-        let reply = Reply::Lost("the client stopped waiting".into());
+        let reply = Reply::Lost(GAVE_UP.into());
         Pending { client: self, node: node.to_owned(), began: history::now(), request, reply }
     }
 }
 
 pub(super) const SILENCE: &str = "silence";
+pub(super) const GAVE_UP: &str = "the client stopped waiting";
 
 /// Writes an exchange down when dropped, so that one that is cut short is there too.
 #[derive(Debug)]

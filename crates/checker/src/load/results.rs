@@ -6,7 +6,7 @@ use contrail_query::{Range, Row};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
-use super::http::{self, Call, Client, RETRY_PAUSE, SILENCE};
+use super::http::{self, Call, Client, GAVE_UP, Pending, RETRY_PAUSE, SILENCE};
 use crate::history::{Digest, Ending, Refusal, Reply, Request, Rows};
 
 /// A client that hangs up on purpose does so after at most this many bytes of rows.
@@ -37,7 +37,8 @@ struct JsonRow {
 
 /// One connection's settings, and the rows that it has delivered.
 #[derive(Debug)]
-struct Connection {
+struct Connection<'a> {
+    pending: Pending<'a>,
     format: Format,
     patience: Duration,
     hang_up_bytes: usize,
@@ -52,7 +53,8 @@ pub(super) async fn follow(client: &Client, query: &str, connected: impl Fn(&str
         let node = client.any_node();
         connected(node);
         let scale = HANG_UP_BYTES_MAX >> rand::random_range(0..HANG_UP_BYTES_MAX.ilog2());
-        let connection = Connection {
+        let mut connection = Connection {
+            pending: client.begin(node, Request::Results { query: query.into(), after }),
             format: if rand::random() { Format::Canonical } else { Format::Ndjson },
             patience: http::patience(silences),
             hang_up_bytes: match rand::random() {
@@ -61,9 +63,9 @@ pub(super) async fn follow(client: &Client, query: &str, connected: impl Fn(&str
             },
             text: Vec::new(),
         };
-        let mut pending = client.begin(node, Request::Results { query: query.into(), after });
-        pending.reply = connection.read(client, node, query, after).await;
-        match &pending.reply {
+        let reply = connection.read(client, node, query, after).await;
+        connection.close(reply.clone());
+        match &reply {
             reply if !reply.is_open() => {
                 return matches!(reply, Reply::Rows(rows) if rows.is_complete());
             }
@@ -71,15 +73,20 @@ pub(super) async fn follow(client: &Client, query: &str, connected: impl Fn(&str
             reply => {
                 let silent = Ending::Broken(SILENCE.into());
                 silences += u32::from(matches!(reply, Reply::Rows(rows) if rows.ending == silent));
-                drop(pending);
                 sleep(RETRY_PAUSE).await;
             }
         }
     }
 }
 
-impl Connection {
-    async fn read(mut self, client: &Client, node: &str, query: &str, after: Option<u64>) -> Reply {
+impl Connection<'_> {
+    async fn read(
+        &mut self,
+        client: &Client,
+        node: &str,
+        query: &str,
+        after: Option<u64>,
+    ) -> Reply {
         let format = format!("{:?}", self.format).to_lowercase();
         let cursor = after.map(|sink| format!("&after={sink}")).unwrap_or_default();
         let path = format!("/v1/queries/{query}/results?format={format}{cursor}");
@@ -134,8 +141,22 @@ impl Connection {
         })
     }
 
+    fn close(mut self, reply: Reply) {
+        self.text.clear();
+        self.pending.reply = reply;
+    }
+
     fn broken(&self, reason: &str) -> Reply {
         Reply::Rows(Rows::new(&self.text, Ending::Broken(reason.into())))
+    }
+}
+
+/// A stream that never ends is abandoned at last, and the rows that it gave must still be judged.
+impl Drop for Connection<'_> {
+    fn drop(&mut self) {
+        if !self.text.is_empty() {
+            self.pending.reply = self.broken(GAVE_UP);
+        }
     }
 }
 
