@@ -30,7 +30,8 @@ Something had to judge the whole cluster from outside, by its promises alone.
   `docs/api.md` allows while the end is being saved. The check now allows that for a stream that began before anyone saw
   the cancellation, and for no other.
 - **That any node will do for a retry.** With patience doubling, one client drew the same paused node time after time and
-  waited over a minute. That was charged to the cluster. A retry now goes elsewhere.
+  waited over a minute. That was charged to the cluster. Sending each retry elsewhere spared a failing node its retries, so
+  `f364825` undid that. A report's longest wait can therefore be the client's own bad luck; the table of stalls cannot.
 
 ## A worker that cannot read the store
 
@@ -55,3 +56,20 @@ clients were added, and the others' load was left as it was.
 
 The first campaign with them found the two bugs of `docs/reliability.md`. The second of those broke no promise: it showed only as a
 longest wait of 26 s, beside a table of stalls that stopped at 6 s. That table follows a query's status, and this query had ended.
+
+## What the load did not reach
+
+A rule proves nothing about a path that the load never takes. Three such gaps were found on one day.
+
+- **No summary was ever spilled.** A node with 2 GiB and 128 MiB of cache evicts before its memory for summaries is full. The first
+  campaign with 1.5 GiB and 1 GiB failed 6 of 1,512 queries with `over_budget`. An idle node held 1.15 GB with 3 MB of summaries in
+  memory. The first guess was the allocator's arenas; heaptrack showed 570 MB of native code and its analyses, a copy for each open recording.
+- **No backward answer took more than a page an epoch,** or so it seems: the planted bug that sends a row too early was missed in 223
+  queries. The coordinator has gained a shortcut that releases nothing until every epoch has sent a page. The bug was left as it was, and the
+  load got a question whose rows are joined from several pages.
+- **The rows of a stream that never ended were not written down.** With that question the planted bug sent 896 KB of wrong rows and then
+  stood still, and only QueryEnds noticed. An abandoned connection now records what it had.
+
+Lookups were judged only when they succeeded, so a cluster that refused them all would have passed. The client now asks until it has an
+answer, and **LookupEnds** demands one. A page of a search must hold just the matches from its `start` up to its `next`, which lets each be
+judged alone, as a stream is.
