@@ -48,8 +48,8 @@ pub(crate) struct Driver {
 /// How the memory is shared out, in percent. The rest is for the passes and the process itself.
 const REPLAY_SHARE: u64 = 45;
 const SUMMARY_SHARE: u64 = 30;
-/// Copies of summaries may fill the process up to this. It leaves replays their slack.
-const COPIES_UP_TO: u64 = 68;
+/// Copies of summaries may fill the process up to this. They give way to all else within a tick.
+const COPIES_UP_TO: u64 = 78;
 /// These are for each query. Few but the wide ones come near them, and those take turns.
 const FINDINGS_SHARE: u64 = 3;
 const KEPT_FRONTIER_SHARE: u64 = 1;

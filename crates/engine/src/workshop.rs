@@ -51,8 +51,9 @@ impl Workshop {
         shelf: Arc<Shelf>,
         meter: Arc<Meter>,
     ) -> Workshop {
-        let gauge = meter.clone();
-        let slack = move || Slack::new(gauge.resident_bytes(), limit_bytes, cores);
+        let (gauge, copies) = (meter.clone(), shelf.clone());
+        let taken_bytes = move || gauge.resident_bytes().saturating_sub(copies.borrowed_bytes());
+        let slack = move || Slack::new(taken_bytes(), limit_bytes, cores);
         Workshop { budget_bytes, cores, lender: Lender::new(budget_bytes, slack), shelf, meter }
     }
 

@@ -151,6 +151,11 @@ impl Shelf {
         lock(&self.ledger).totals().resident
     }
 
+    /// What it has beyond its share, and would give back if the memory were wanted.
+    pub(crate) fn borrowed_bytes(&self) -> u64 {
+        self.resident_bytes().saturating_sub(self.share_bytes)
+    }
+
     /// How much fits neither in memory nor on the disk, and the series that takes the most room.
     pub(crate) fn shortage(&self) -> Option<(u64, Series)> {
         let room_bytes = self.room_bytes();

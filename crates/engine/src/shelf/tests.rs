@@ -77,7 +77,7 @@ fn copies_stay_in_idle_memory_and_leave_without_a_write() {
     let shelf = shelf();
     shelf.allow(3 * shelf.share_bytes);
     let epoch = epoch(&shelf, Policy::Index, 3 * SLOTS);
-    assert_eq!(resident(&epoch), 3 * SLOTS);
+    assert_eq!((resident(&epoch), shelf.borrowed_bytes()), (3 * SLOTS, 2 * shelf.share_bytes));
 
     let slow_disk: Vec<_> = epoch.slots.iter().map(|slot| lock(&slot.file)).collect();
     shelf.retreat();
