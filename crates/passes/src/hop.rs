@@ -8,7 +8,7 @@ use contrail_query::{Grain, Query, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursor, Frontier, Harvest, Helpers, Interrupted, Leg,
+    Cursor, Frontier, Harvest, Helpers, InTurn, Interrupted, Leg,
     cover::{Cover, Covered},
     helpers::map,
     id_set::IdSet,
@@ -63,6 +63,7 @@ pub struct Headway {
 pub struct Arrivals {
     /// One for each sweep, and none empty.
     frontiers: Vec<Frontier>,
+    had_claims: bool,
     /// Going forward, the summary's rows all come before this sink.
     sinks_end: u64,
     uses: Uses,
@@ -135,10 +136,14 @@ impl<'a> Hop<'a> {
         Frontier::union(vec![untouched, std::mem::take(&mut headway.made)], self.helpers)
     }
 
-    /// Sweeps what has arrived so far, so that [`Hop::carry`] has less to do.
-    pub fn sweep_ahead(&self, headway: &mut Headway) -> Result<(), Interrupted> {
-        headway.made = Frontier::union(self.catch_up(headway, Sequel::MoreSweeps)?, self.helpers);
-        Ok(())
+    /// Takes `part` across, and sweeps all that has arrived so far. Later parts have that much less
+    /// to do, and one of them must take the result on.
+    pub fn sweep_ahead(
+        &self,
+        part: &Frontier,
+        headway: &mut Headway,
+    ) -> Result<Frontier, Interrupted> {
+        self.cross(part, headway, Sequel::MoreSweeps)
     }
 
     /// The frontier that leaves the summary, less what has been relayed, given the last
@@ -148,20 +153,20 @@ impl<'a> Hop<'a> {
         incoming: &Frontier,
         mut headway: Headway,
     ) -> Result<(Frontier, Arrivals), Interrupted> {
-        let untouched = self.pass_through(incoming, &mut headway);
-        let mut made = self.catch_up(&mut headway, Sequel::None)?;
-        made.insert(0, untouched);
-        let outgoing = Frontier::union(made, self.helpers);
+        let outgoing = self.cross(incoming, &mut headway, Sequel::None)?;
         let sinks_end = if self.pass.is_forward() { self.sinks().end_of_ids() } else { u64::MAX };
-        let Headway { swept: frontiers, uses, .. } = headway;
-        Ok((outgoing, Arrivals { frontiers, sinks_end, uses, leg: None }))
+        let Headway { swept: frontiers, uses, cover, .. } = headway;
+        Ok((
+            outgoing,
+            Arrivals { frontiers, had_claims: cover.is_some(), sinks_end, uses, leg: None },
+        ))
     }
 
     /// The pruning pass's last step, where the others harvest.
     pub fn prune(&self, arrivals: &Arrivals) -> Result<Pruning, Interrupted> {
         assert_eq!(self.pass, Pass::Prune);
         let mut sweep = self.sweep(Reach::FROM_ANYWHERE, self.should_stop);
-        let arrived = Frontier::union(arrivals.frontiers.clone(), self.helpers);
+        let arrived = arrivals.united(self.helpers);
         sweep.add_shards(&arrived.shards, self.near_side());
         sweep.run()?;
         let to_exits = sweep.marks.to_vertices();
@@ -184,15 +189,25 @@ impl<'a> Hop<'a> {
         };
         let mut sweep = self.sweep(toward, self.should_stop);
         self.seed(&mut sweep);
-        for arrived in &arrivals.frontiers {
-            sweep.add_shards(&arrived.shards, self.near_side());
-        }
+        sweep.add_shards(&arrivals.united(&InTurn { parts: 1 }).shards, self.near_side());
         let reached = sweep.run_to(side.ports, |ports| side.sift(ports), |_, _| {})?;
         let found = side.selected(&reached, &mut sweep.labels);
         match self.pass.is_forward() {
             true => harvest.add_sinks(&found, &mut sweep.labels, self.should_stop),
             false => harvest.add_sources(&found, &mut sweep.labels, self.should_stop),
         }
+    }
+
+    fn cross(
+        &self,
+        part: &Frontier,
+        headway: &mut Headway,
+        sequel: Sequel,
+    ) -> Result<Frontier, Interrupted> {
+        let untouched = self.pass_through(part, headway);
+        let mut made = self.catch_up(headway, sequel)?;
+        made.insert(0, untouched);
+        Ok(Frontier::union(made, self.helpers))
     }
 
     /// Sweeps what has arrived. The result is the union of the frontiers, and includes what was
@@ -217,7 +232,10 @@ impl<'a> Hop<'a> {
                 made.extend(self.transfer_claiming(&full, claims)?);
                 made.extend(self.transfer(&lesser, Some(claims))?);
             }
-            None => made.extend(self.transfer(&arrived, None)?),
+            None => {
+                headway.cover = None;
+                made.extend(self.transfer(&arrived, None)?);
+            }
         }
         if self.pass == Pass::Prune {
             headway.uses.here.extend_from_slice(&made[1..]);
@@ -385,6 +403,13 @@ impl<'a> Hop<'a> {
     }
 }
 
+impl Headway {
+    /// `made` will leave the summary with the next parts.
+    pub fn add(&mut self, made: Frontier, helpers: &dyn Helpers) {
+        self.made = Frontier::union(vec![made, std::mem::take(&mut self.made)], helpers);
+    }
+}
+
 impl Arrivals {
     /// Whether all that their summary could add to the answer comes before `cursor`.
     pub fn precede(&self, cursor: Cursor) -> bool {
@@ -393,6 +418,15 @@ impl Arrivals {
 
     pub fn is_empty(&self) -> bool {
         self.frontiers.is_empty() && self.leg.is_none()
+    }
+
+    /// Whether more sweeps of the summary would probably not have repeated each other.
+    pub fn had_claims(&self) -> bool {
+        self.had_claims
+    }
+
+    fn united(&self, helpers: &dyn Helpers) -> Frontier {
+        Frontier::union(self.frontiers.clone(), helpers)
     }
 }
 
@@ -412,7 +446,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::{Allowance, InTurn};
+    use crate::Allowance;
 
     const PAGE_BYTES: u32 = 1 << 16;
     const COPIES: u64 = 100;

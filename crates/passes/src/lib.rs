@@ -37,6 +37,6 @@ pub use harvest::Harvest;
 pub use helpers::{Helpers, InTurn};
 pub use hop::{Arrivals, Headway, Hop, Pass, Pruning};
 pub use packing::MalformedFrontier;
-pub use relay::{Relay, Role};
+pub use relay::{Relay, Role, Terms};
 pub use sweep::Interrupted;
 pub use trail::Leg;

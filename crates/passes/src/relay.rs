@@ -34,10 +34,21 @@ pub struct Relay {
     is_in_batch: bool,
 }
 
-/// Each costs a sweep of its own at every epoch, and may carry the same locations as another.
-const MOST_BATCHES: usize = 3;
-/// Where sweeps make much of the frontier again at every hop, a batch would only be a second copy.
-const LEAST_RELAYED_PER_RUN_MADE: usize = 4;
+/// When a new batch pays. Each costs a sweep of its own at every epoch, and where sweeps make much of
+/// the frontier again at every hop, it is mostly a second copy of another.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    most_batches: usize,
+    /// What it would carry, in percent of what the last part's sweep has just made.
+    least_percent: usize,
+}
+
+impl Terms {
+    pub const USUAL: Terms = Terms { most_batches: 3, least_percent: 400 };
+    /// For sweeps that leave alone what earlier ones have claimed. Then each batch takes work off the
+    /// chain and repeats none. Under `index`, the routing server's last part is quick after five.
+    pub const WITH_CLAIMS: Terms = Terms { most_batches: 6, least_percent: 125 };
+}
 
 impl Relay {
     pub fn new(least_runs: usize) -> Relay {
@@ -69,8 +80,9 @@ impl Relay {
         self.divide(all, role)
     }
 
-    pub fn is_worth_a_batch(&self, frontier: &Frontier) -> bool {
-        frontier.run_count() / 2 >= self.least_runs && self.batches_sent < MOST_BATCHES
+    /// Whether it is large enough, and there is room for one more.
+    pub fn may_be_a_batch(&self, frontier: &Frontier, terms: Terms) -> bool {
+        frontier.run_count() / 2 >= self.least_runs && self.batches_sent < terms.most_batches
     }
 
     /// The parts that are left to send, given what of the last one needed no sweep, and the rest.
@@ -78,10 +90,11 @@ impl Relay {
         self,
         relayed: Frontier,
         rest: Frontier,
+        terms: Terms,
         helpers: &dyn Helpers,
     ) -> Vec<(Role, Frontier)> {
-        let mostly_sleeps = relayed.run_count() >= LEAST_RELAYED_PER_RUN_MADE * rest.run_count();
-        if !mostly_sleeps || !self.is_worth_a_batch(&relayed) {
+        let mostly_sleeps = 100 * relayed.run_count() >= terms.least_percent * rest.run_count();
+        if !mostly_sleeps || !self.may_be_a_batch(&relayed, terms) {
             return vec![(Role::Last, Frontier::union(vec![relayed, rest, self.held], helpers))];
         }
         let mut parts = self.divide(relayed, Role::EndsBatch);
@@ -130,12 +143,19 @@ mod tests {
     #[test]
     fn only_a_wide_frontier_that_mostly_sleeps_is_divided() {
         let finish = |runs| {
-            sizes(Relay::new(LEAST_RUNS).finish(spread(0..runs), spread(5000..5003), HELPERS))
+            sizes(Relay::new(LEAST_RUNS).finish(
+                spread(0..runs),
+                spread(5000..5003),
+                Terms::USUAL,
+                HELPERS,
+            ))
         };
         assert_eq!(finish(19), [(Role::Last, 22)]);
         assert_eq!(finish(20), [(Role::InBatch, 10), (Role::EndsBatch, 10), (Role::Last, 3)]);
-        let restless = Relay::new(LEAST_RUNS).finish(spread(0..100), spread(50..80), HELPERS);
-        assert_eq!(sizes(restless), [(Role::Last, 100)]);
+        let restless =
+            |terms| Relay::new(LEAST_RUNS).finish(spread(0..100), spread(50..80), terms, HELPERS);
+        assert_eq!(sizes(restless(Terms::USUAL)), [(Role::Last, 100)]);
+        assert_eq!(sizes(restless(Terms::WITH_CLAIMS)).last(), Some(&(Role::Last, 30)));
     }
 
     #[test]
@@ -146,17 +166,20 @@ mod tests {
         assert_eq!(pass_on(Role::InBatch, 3..6), [(Role::InBatch, 6)]);
         assert_eq!(pass_on(Role::EndsBatch, 6..7), [(Role::EndsBatch, 1)]);
         assert_eq!(pass_on(Role::EndsBatch, 7..9), []);
-        assert_eq!(sizes(relay.finish(spread(9..10), spread(10..11), HELPERS)), [(Role::Last, 4)]);
+        assert_eq!(
+            sizes(relay.finish(spread(9..10), spread(10..11), Terms::USUAL, HELPERS)),
+            [(Role::Last, 4)]
+        );
     }
 
     #[test]
     fn a_part_that_has_grown_is_divided_and_batches_are_few() {
         let mut relay = Relay::new(LEAST_RUNS);
-        for _ in 0..MOST_BATCHES {
-            assert!(relay.is_worth_a_batch(&spread(0..100)));
+        for _ in 0..Terms::USUAL.most_batches {
+            assert!(relay.may_be_a_batch(&spread(0..100), Terms::USUAL));
             let parts = sizes(relay.pass_on(Role::EndsBatch, spread(0..24), HELPERS));
             assert_eq!(parts, [(Role::InBatch, 12), (Role::EndsBatch, 12)]);
         }
-        assert!(!relay.is_worth_a_batch(&spread(0..100)));
+        assert!(!relay.may_be_a_batch(&spread(0..100), Terms::USUAL));
     }
 }

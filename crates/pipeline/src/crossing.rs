@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use contrail_passes::{Arrivals, Frontier, Headway, Helpers, Hop, Relay, Role};
+use contrail_passes::{Arrivals, Frontier, Headway, Helpers, Hop, Relay, Role, Terms};
 
 use crate::{
     Failure, Mishap,
@@ -91,13 +91,20 @@ impl Crossing {
         Ok(Product::Relayed { pass: site.pass, output: Some(output), crossing: self.into() })
     }
 
+    /// What one summary makes goes straight on through the others, so a flow needs one more batch
+    /// for each epoch that it crosses, and not for each summary.
     pub(crate) fn sweep_ahead(
         mut self,
         site: &Site,
         stop: ShouldStop<'_>,
         helpers: &dyn Helpers,
     ) -> Result<Product, Mishap> {
-        site.each(stop, helpers, |hop, index| hop.sweep_ahead(&mut self.headways[index]))?;
+        let (mut made, mut farthest) = (Frontier::default(), 0);
+        site.each(stop, helpers, |hop, index| {
+            (made, farthest) = (hop.sweep_ahead(&made, &mut self.headways[index])?, index);
+            Ok(())
+        })?;
+        self.headways[farthest].add(made, helpers);
         self.may_sweep = false;
         Ok(Product::Relayed { pass: site.pass, output: None, crossing: self.into() })
     }
@@ -110,7 +117,7 @@ impl Crossing {
         helpers: &dyn Helpers,
     ) -> Result<Product, Mishap> {
         let (mut relayed, mut outgoing) = (Frontier::default(), None);
-        if self.relay.is_worth_a_batch(&incoming)
+        if self.relay.may_be_a_batch(&incoming, Terms::WITH_CLAIMS)
             && site.job.may_overlap_at(site.pass, &*site.sealed)
         {
             relayed = self.relay(&incoming, Role::Last, site, stop, helpers)?;
@@ -124,9 +131,12 @@ impl Crossing {
             Ok(arrivals)
         })?;
         let outgoing = outgoing.expect("an epoch has at least one summary");
+        let with_claims = arrivals.iter().filter(|one| one.had_claims()).count();
+        let terms =
+            if 2 * with_claims > arrivals.len() { Terms::WITH_CLAIMS } else { Terms::USUAL };
         Ok(Product::Carried {
             pass: site.pass,
-            output: Output::new(self.made, self.relay.finish(relayed, outgoing, helpers)),
+            output: Output::new(self.made, self.relay.finish(relayed, outgoing, terms, helpers)),
             arrivals: arrivals.into(),
             spent: (!incoming.is_empty()).then_some(incoming),
         })

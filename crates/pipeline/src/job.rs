@@ -107,10 +107,11 @@ impl Job {
     }
 
     /// Whether a frontier may cross an epoch a part at a time. A trail chooses from the whole of one.
-    /// Under `index`, flows through pointers keep the chain serial, and parts only add work. Summaries
-    /// on the disk would be read again for every part.
+    /// Going forward under `index`, every batch would sweep most of the graph with its own labels.
+    /// Summaries on the disk would be read again for every part.
     pub(crate) fn may_overlap_at(&self, pass: Pass, epoch: &dyn Sealed) -> bool {
-        !self.follows(pass) && self.series.policy != Policy::Index && epoch.is_in_memory()
+        let is_dense = pass.is_forward() && self.series.policy == Policy::Index;
+        !self.follows(pass) && !is_dense && epoch.is_in_memory()
     }
 
     /// The only part of the run that can matter.
