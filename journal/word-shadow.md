@@ -15,7 +15,7 @@ repeated three to five times, and the fastest time of each million instructions 
 - **"Under `data` it is the shadow's size."** A shadow a quarter as large, with no directory, took only a tenth off. The blocks
   that chase pointers still take twice their plain time: the word and its term are two misses, and there are fewer guest
   instructions in the processor's window. Only keeping terms beside their words would mend that, and the guest's memory would no
-  longer be flat. Not tried.
+  longer be flat. Not tried, and [a later trial](shorter-native-code.md) says that it would gain little.
 
 ## The design
 

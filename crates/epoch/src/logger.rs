@@ -72,6 +72,8 @@ pub struct EventTooLarge {
 const LEAST_GARBAGE: usize = 1 << 17;
 /// A collection that kept most is tried again only on this many, and then given up.
 const LEAST_DENSE_NODES: usize = 8 * LEAST_GARBAGE;
+/// One that keeps more costs more than it saves. At a half, summaries under `index` grow by 4%.
+const MOST_EIGHTHS_KEPT: usize = 5;
 /// A collection scans the written pages, and does so this much faster than it sweeps nodes.
 const SCANNED_WORDS_PER_NODE: usize = 4;
 /// With more, collecting for the little room that it gives costs more than a new summary does.
@@ -238,8 +240,8 @@ impl Logger {
         let ledger = &mut self.ledger;
         (ledger.old, ledger.old_mixed_words) = (ledger.weighed, self.tracker.shadow.mixed_words());
         let survivors = ledger.old.nodes - kept.nodes;
-        ledger.kept_most = survivors > young.max(LEAST_GARBAGE) / 4 * 3;
-        ledger.is_dense = survivors > young.max(LEAST_DENSE_NODES) / 4 * 3;
+        ledger.kept_most = survivors > young.max(LEAST_GARBAGE) / 8 * MOST_EIGHTHS_KEPT;
+        ledger.is_dense = survivors > young.max(LEAST_DENSE_NODES) / 8 * MOST_EIGHTHS_KEPT;
     }
 
     fn young_mixed_words(&self) -> usize {
