@@ -46,8 +46,9 @@ pub struct Terms {
 impl Terms {
     pub const USUAL: Terms = Terms { most_batches: 3, least_percent: 400 };
     /// For sweeps that leave alone what earlier ones have claimed. Then each batch takes work off the
-    /// chain and repeats none. Under `index`, the routing server's last part is quick after five.
-    pub const WITH_CLAIMS: Terms = Terms { most_batches: 6, least_percent: 125 };
+    /// chain and repeats none. Under `index`, the routing server's last part is quick after five,
+    /// and has grown enough for another every twenty epochs or so.
+    pub const WITH_CLAIMS: Terms = Terms { most_batches: 24, least_percent: 125 };
 }
 
 impl Relay {
