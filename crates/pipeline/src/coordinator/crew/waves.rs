@@ -24,8 +24,9 @@ const BLOCK_SHARE: f64 = 0.75;
 const MOST_DEALS: u32 = 3;
 /// Dealing and cutting make no more than about this many.
 const MOST_EPOCHS: u64 = 8192;
-/// An epoch that is too large is cut so that this many parts fit.
-const PARTS_IN_ROOM: u64 = 3;
+/// An epoch that is too large is cut so that a part for each core fits, up to this many. Every cut
+/// costs a restore and a summary, and further cores can take tails if that pays.
+const MOST_PARTS_IN_ROOM: u32 = 2;
 
 impl Crew {
     pub(super) fn fit_to_room(&mut self, gather: &mut Gather, context: &mut Context) {
@@ -58,12 +59,17 @@ impl Crew {
     }
 
     fn team(&self, context: &Context) -> Vec<Member> {
-        let is_usable = |member: &&Member| {
-            self.workers.contains_key(&member.id)
-                && self.is_trusted(member.id, context)
-                && !self.unfit.contains(&member.id)
-        };
-        self.spares.iter().filter(is_usable).copied().collect()
+        let is_usable =
+            |node: &&NodeId| self.is_trusted(**node, context) && !self.unfit.contains(node);
+        self.workers
+            .keys()
+            .filter(is_usable)
+            .filter_map(|&node| self.member(node, context))
+            .collect()
+    }
+
+    fn member(&self, node: NodeId, context: &Context) -> Option<Member> {
+        self.spares.iter().chain(&context.members).find(|member| member.id == node).copied()
     }
 
     /// Whether the pass would wait longer for replays than it takes to do again what has been done.
@@ -134,7 +140,9 @@ impl Crew {
             let room = self.workers.get(&worker).map_or(u64::MAX, |link| link.room.instructions());
             let most_parts = MOST_EPOCHS.saturating_sub(self.epochs.len() as u64);
             if span.len() > room && !status.sealed && duty != Duty::Rest && most_parts > 1 {
-                let count = span.len().div_ceil((room / PARTS_IN_ROOM).max(1)).min(most_parts);
+                let cores = self.member(worker, context).map_or(1, |member| member.cores);
+                let part = room as f64 * BLOCK_SHARE / f64::from(cores.min(MOST_PARTS_IN_ROOM));
+                let count = span.len().div_ceil((part as u64).max(1)).min(most_parts);
                 let parts = self.divide(span, count, worker);
                 if parts.len() > 1 {
                     self.reassign(&parts, None, gather, context);
