@@ -89,8 +89,8 @@ impl Assignment {
             let (pass, need) = (passes[number], epoch.needs[number]);
             let made = self.name(pass, epoch.far_side(pass).0);
             let is_owed = self.is_wanted(made) && !self.exchange.is_complete(made);
-            let reports =
-                pass == self.job.last_pass() && (epoch.owes_findings() || pass.is_forward());
+            // Going backward, findings that are not asked for wait for those of any other epoch.
+            let reports = pass == self.job.last_pass() && (need.conclude || pass.is_forward());
             reports || need.carry && (is_owed || !epoch.crossed.contains(&pass))
         };
         match (0..passes.len()).find(is_waited_for) {
