@@ -45,7 +45,7 @@ logged an instruction, and `copy`, which logs none, still costs 2.7 times plain 
 loads from the shadow. It is cache and TLB misses: the shadow is four times the size of a heap that already misses.
 
 **Since then** the shadow has come to hold [one term for a word](word-shadow.md). That page also shows that this guess was only
-half right, and that a clean `sp`, which I had meant to try next, does not help `index`.
+half right, and that a clean `sp`, which I had meant to try next, does not help `index`. Later the code was made [shorter](shorter-native-code.md).
 
 **Testing.** Besides the structured random programs, there are "soups" that jump to each of their own instructions, also
 between the halves of a far call. Native code must match the interpreter's state, and the oracle's answers, at random cuts.

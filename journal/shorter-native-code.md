@@ -46,6 +46,17 @@ with no unions: 1.96 with the load, and 2.06 without. The load seems only to be 
 | the same, later | | 3.33 | 3.07 |
 | chains, `data`: log + collect | | 0.69 + 0.22 | 0.69 + 0.12 |
 
+Whole cold queries under `data` on eight cores, in seconds of CPU for logging + sealing. Each pair ran side by side at a load of 90, with equal
+answers. The later commit also packs its summaries tighter, which is not this page's work.
+
+| | `932653e` | `ab4887b` |
+|---|---|---|
+| routing 1e10 | 35.2 + 10.6; 35.4 + 12.5 | 31.6 + 12.7; 30.9 + 12.3 |
+| Duktape 4e9 | 9.0 + 1.4; 9.7 + 1.5 | 8.2 + 1.6; 8.7 + 1.7 |
+
+So **logging takes a tenth less, and a cold query 3 to 10% less. That is far short of the targets on routing.** The ratios on a quiet machine were
+not measured again, nor was a guest with many misaligned words timed.
+
 **Giving up on collecting** now happens when it keeps five eighths, not three quarters. On the chains guest under `index`, collecting
 and sealing went from 5.4 + 5.0 to 1.7 + 5.5, and the others did not move. At a half, whole queries under `index` took 7% less CPU on
 routing and 12% less on Duktape. But routing's summaries grew by 4%, under `data` too, and its wait under `index` is mostly the pass through them.
@@ -60,6 +71,7 @@ routing and 12% less on Duktape. But routing's summaries grew by 4%, under `data
 | prefetching the slot of a load whose term is dead | routing 1.96 to 2.07 |
 | marking every node with no branch, a stretch at a time | collecting: routing 0.28 to 0.36; chains under `index` 6.4 to 8.9 |
 | skipping clean lanes by a mask when sending | 2.7% of samples to 3.4% |
+| listing a page's changed slots with no branch | collecting: routing 0.33 to 0.33; Duktape 0.08 to 0.08 |
 | a shallower search for held unions when spelling out | no faster; with none, Duktape's `index` summaries are 40% larger |
 
 These were a few dozen lines each, and were not committed.
