@@ -25,6 +25,8 @@ const USERS: usize = 16;
 const SATURATING_GAP: Duration = Duration::from_millis(20);
 /// The two loads take turns, so that a machine whose speed drifts favours neither.
 const ROUNDS: usize = 2;
+/// Long enough for the nodes to forget an overload, so that each burst is a first one.
+const QUIET_BEFORE_BURST: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 struct Bench<'a> {
@@ -54,6 +56,7 @@ pub async fn overload(folder: &Path, client_file: &Path, queries: usize) -> Resu
         bench.phase(TRIPLE_LOAD, queries, gap / 3).await?;
     }
     for _ in 0..ROUNDS {
+        sleep(QUIET_BEFORE_BURST).await;
         let offers = (0..queries).map(|_| bench.offer(BURST, &bench.cold));
         timeout(SETTLE_LIMIT, join_all(offers)).await.context("a burst is not answered")?;
     }
