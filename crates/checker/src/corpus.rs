@@ -113,7 +113,7 @@ impl Run {
         has_large_answers: bool,
     ) -> Result<Run> {
         let workload = Workload::new(guest, InstructionCount(instructions), seed)?;
-        let (recording, queries) = spawn_blocking(move || -> Result<_> {
+        let (recording, queries, under_index) = spawn_blocking(move || -> Result<_> {
             let generated = workload.record_in_memory()?;
             let mut queries: Vec<_> =
                 generated.incidents.into_iter().map(|each| each.query).collect();
@@ -121,12 +121,17 @@ impl Run {
             for _ in 0..questions {
                 queries.push(questions::draw(random, &generated.recording)?);
             }
-            Ok((generated.recording, queries))
+            let under_index = questions::draw_under_index(random, &generated.recording);
+            Ok((generated.recording, queries, under_index))
         })
         .await??;
         let large = spawn_blocking({
             let recording = recording.clone();
             move || if has_large_answers { large_questions(&recording) } else { Ok(Vec::new()) }
+        });
+        let backward = spawn_blocking({
+            let recording = recording.clone();
+            move || ask_oracle(&recording, under_index)
         });
         let jobs = std::thread::available_parallelism()?.get().div_ceil(GUESTS.len());
         let answers = stream::iter(queries).map(|query| {
@@ -136,6 +141,7 @@ impl Run {
         let answers: Vec<_> = answers.buffered(jobs).try_collect().await?;
         let (empty, mut questions): (Vec<_>, Vec<_>) =
             answers.into_iter().flatten().partition(|question| question.answer.is_empty());
+        questions.extend(backward.await??.and_then(Question::about_its_last_output));
         questions.extend(empty.into_iter().take(EMPTY_ANSWERS_MAX));
         ensure!(
             !questions.is_empty(),
@@ -169,6 +175,16 @@ impl Run {
             "the corpus was prepared with other guests than this program's: prepare it again"
         );
         Ok(recording)
+    }
+}
+
+impl Question {
+    /// For one at event grain. With fewer sinks than sources it goes backward, which the other
+    /// questions under `index` seldom do, and its answer is not empty.
+    fn about_its_last_output(mut self) -> Option<Question> {
+        let row = self.answer.split_inclusive('\n').next_back()?;
+        self.query.sinks.terms[0].events = Range::only(sink_of(row)?);
+        Some(Question { answer: row.into(), query: self.query })
     }
 }
 

@@ -6,12 +6,14 @@ use contrail_query::{Grain, Policy, Query, Range, Selector, Term};
 use contrail_recording::{Recording, Side};
 use rand::{Rng, rngs::StdRng};
 
+/// Few enough for the oracle.
+const INDEX_INPUTS: u64 = 16;
+
 /// Blocking.
 pub(crate) fn draw(random: &mut StdRng, recording: &Recording) -> Result<Query> {
     let (inputs, outputs) = (recording.facts().inputs, recording.facts().outputs);
     let early_input = random.random_range(0..=inputs / 4);
     let late_output = outputs - 1 - random.random_range(0..=outputs / 10);
-    let events = |first, last| select(Term { events: Range { first, last }, ..Term::EVERYTHING });
     let everything = Selector::everything;
     let mut policy = if random.random_ratio(1, 4) { Policy::Copy } else { Policy::Data };
     let mut grain = if random.random_ratio(1, 3) { Grain::Event } else { Grain::Byte };
@@ -35,6 +37,22 @@ pub(crate) fn draw(random: &mut StdRng, recording: &Recording) -> Result<Query> 
         }
     };
     Ok(Query { sources, sinks, policy, grain })
+}
+
+/// Several early inputs against the last outputs, under `index`.
+pub(crate) fn draw_under_index(random: &mut StdRng, recording: &Recording) -> Query {
+    let (inputs, outputs) = (recording.facts().inputs, recording.facts().outputs);
+    let early_input = random.random_range(0..=inputs / 4);
+    Query {
+        sources: events(early_input, early_input + INDEX_INPUTS - 1),
+        sinks: events(outputs - 1 - outputs / 10, outputs),
+        policy: Policy::Index,
+        grain: Grain::Event,
+    }
+}
+
+fn events(first: u64, last: u64) -> Selector {
+    select(Term { events: Range { first, last }, ..Term::EVERYTHING })
 }
 
 fn select(term: Term) -> Selector {
