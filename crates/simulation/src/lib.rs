@@ -34,5 +34,5 @@ pub use storm::{cramped_storm, storm};
 pub use subject::{Question, Strategy, Subject};
 pub use tally::Tally;
 pub use timing::{
-    Hindrance, Rival, Shape, Upset, beside, follow_up, hindered, saturated, under_load,
+    Hindrance, Rival, Shape, Upset, all_at_once, beside, follow_up, hindered, saturated, under_load,
 };

@@ -4,8 +4,9 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use contrail_simulation::{
-    Broken, Burst, Crowd, Hindrance, Rival, Shape, Strategy, Upset, Victim, beside, burst, cramped,
-    cramped_storm, follow_up, hindered, recovery, run_seeds, saturated, storm, under_load,
+    Broken, Burst, Crowd, Hindrance, Rival, Shape, Strategy, Upset, Victim, all_at_once, beside,
+    burst, cramped, cramped_storm, follow_up, hindered, recovery, run_seeds, saturated, storm,
+    under_load,
 };
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
@@ -86,6 +87,8 @@ enum Scenario {
     FullLoad,
     /// The waits when they come three times as fast.
     TripleLoad,
+    /// The waits when 40 come at the same moment.
+    AllAtOnce,
     /// The waits of 50 queries in a minute on three cold recordings, with a failure every 30 s.
     Burst,
     /// The same with three times the queries.
@@ -131,6 +134,7 @@ fn main() -> ExitCode {
         Scenario::FollowUpAfterKill => follow_up(seed, shape, true),
         Scenario::FullLoad => under_load(seed, shape, 1.0, 40),
         Scenario::TripleLoad => under_load(seed, shape, 3.0, 120),
+        Scenario::AllAtOnce => all_at_once(seed, shape, 40),
         Scenario::Burst => burst(seed, design_case),
         Scenario::TripleBurst => burst(seed, tripled),
         Scenario::OverloadBurst => burst(seed, Burst { recordings: 9, ..tripled }),

@@ -50,12 +50,12 @@ impl fmt::Display for Tally {
             writeln!(formatter, "{count:>12}  {name}")?;
         }
         for (name, times) in &self.times {
-            let [median, tail, most] =
-                [50, 99, 100].map(|percent| self.percentile(name, percent).unwrap_or_default());
+            let [median, high, tail, most] =
+                [50, 90, 99, 100].map(|percent| self.percentile(name, percent).unwrap_or_default());
             let count = times.len();
             writeln!(
                 formatter,
-                "{count:>12}  {name}: median {median:.2?}, p99 {tail:.2?}, most {most:.2?}"
+                "{count:>12}  {name}: median {median:.2?}, p90 {high:.2?}, p99 {tail:.2?}, most {most:.2?}"
             )?;
         }
         Ok(())

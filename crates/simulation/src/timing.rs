@@ -266,3 +266,17 @@ pub fn under_load(seed: u64, shape: Shape, load: f64, queries: usize) -> Tally {
     }
     cluster.finish(DEADLINE)
 }
+
+/// Offers cold queries, each on a recording of its own, to an idle cluster at the same moment.
+pub fn all_at_once(seed: u64, shape: Shape, queries: usize) -> Tally {
+    let (mut cluster, nodes) = shape.start(seed);
+    let subject = shape.question(&mut cluster, Policy::Copy).subject;
+    for _ in 0..queries {
+        let gap = cluster.draw(TICK / queries as u32);
+        cluster.run_for(gap);
+        let twin = subject.twin(&mut cluster.random);
+        let node = *nodes.choose(&mut cluster.random).expect("there are nodes");
+        cluster.submit(node, &twin.whole_question(Policy::Copy, Strategy::Backward));
+    }
+    cluster.finish(DEADLINE)
+}

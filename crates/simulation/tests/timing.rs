@@ -3,8 +3,8 @@
 use std::{panic::RefUnwindSafe, time::Duration};
 
 use contrail_simulation::{
-    Burst, Hindrance, Rival, Shape, Tally, Upset, beside, burst, follow_up, hindered, run_seeds,
-    saturated, under_load,
+    Burst, Hindrance, Rival, Shape, Tally, Upset, all_at_once, beside, burst, follow_up, hindered,
+    run_seeds, saturated, under_load,
 };
 
 fn tally(seeds: u64, run: impl Fn(u64) -> Tally + Sync + RefUnwindSafe) -> Tally {
@@ -120,5 +120,19 @@ fn three_times_the_full_load_is_refused_and_slows_nobody() {
         let [before, after] = [&full, &triple]
             .map(|tally| tally.percentile("from submission to the answer", percent).unwrap());
         assert!(after <= before.mul_f64(1.2), "{percent}%: {before:?} became {after:?}");
+    }
+}
+
+#[test]
+fn nor_does_a_burst_on_an_idle_cluster_slow_those_that_it_lets_in() {
+    let shape = Shape { cores_per_node: 2, replay: Duration::from_secs(20), ..Shape::SMALL };
+    let full = tally(8, |seed| under_load(seed, shape, 1.0, 40));
+    let burst = tally(8, |seed| all_at_once(seed, shape, 40));
+    // Once refusals have shown the overload, a node keeps only two places.
+    assert!(burst.count("queries answered") >= 8 * 2, "{burst}");
+    for percent in [50, 90] {
+        let [before, after] = [&full, &burst]
+            .map(|tally| tally.percentile("from submission to the answer", percent).unwrap());
+        assert!(after <= before, "{percent}%: {before:?} became {after:?}");
     }
 }

@@ -20,6 +20,10 @@ use crate::{
 pub(super) struct Pressure {
     index: f64,
     others: f64,
+    /// The series in demand that have been taken on since a replay last ended here.
+    rush: BTreeSet<Series>,
+    /// For this many more ticks, orders may come from surveys that missed the latest of them.
+    racing_for: u32,
 }
 
 /// Replays take turns, so this bounds how many a query waits for. A burst on three recordings needs
@@ -28,6 +32,11 @@ const MOST_REPLAYS: usize = 6;
 /// A queue is for bursts. Under lasting overload it would only stay full and make everyone wait, so
 /// it is then kept just long enough for the cores to stay busy.
 const MOST_REPLAYS_IN_OVERLOAD: usize = 2;
+/// The queue also fills no faster than this many recordings for each replay that ends. A sudden
+/// overload would otherwise take every place before a single refusal had shown it for what it is.
+const MOST_RECORDINGS_IN_A_RUSH: usize = 3;
+/// From a survey to its orders, as a rule.
+const RACE_TICKS: u32 = 3;
 /// With this fading, the pressure passes the mark when more replays are refused than are taken on.
 const PRESSURE_FADING: f64 = 0.75;
 const OVERLOAD_PRESSURE: f64 = 3.0;
@@ -65,15 +74,24 @@ impl Worker {
     pub(super) fn admit(&mut self, job: &Job, orders: &Orders) -> bool {
         let holdings = self.holdings(job.series, job.span(), job.queue());
         let is_warm = orders.epochs.iter().all(|order| self.stock.has((job.series, order.span)));
-        let has_room = holdings.room_for_query && (is_warm || holdings.room_at_a_pinch);
+        // One more is for a node that lags behind the others, and not for the winner of a race.
+        let most = MOST_RECORDINGS_IN_A_RUSH + usize::from(self.pressure.racing_for == 0);
+        let is_rushed = !holdings.is_replaying
+            && self.pressure.rush_before(job.series, &self.series_in_demand()) >= most;
+        let has_room =
+            holdings.room_for_query && (is_warm || holdings.room_at_a_pinch && !is_rushed);
         if has_room && !is_warm && !holdings.is_replaying {
             *self.pressure.of(job.series) *= PRESSURE_FADING;
+            self.pressure.rush.insert(job.series);
+            self.pressure.racing_for = RACE_TICKS;
         }
         has_room
     }
 
     pub(super) fn ease_pressure(&mut self) {
         let replays = self.series_in_demand();
+        self.pressure.racing_for = self.pressure.racing_for.saturating_sub(1);
+        self.pressure.rush.retain(|series| replays.contains(series));
         if replays.iter().all(is_index) {
             self.pressure.others *= IDLE_FADING;
         }
@@ -110,6 +128,7 @@ impl Worker {
         let rivals = if is_index(&series) { others().count() } else { alike };
         // Under lasting overload an `index` replay would hardly get a core.
         let queued = if is_overloaded { rivals } else { alike };
+        let rush = self.pressure.rush_before(series, &replays);
         let under_index = jobs().filter(|job| is_index(&job.series)).count();
         let in_queue = jobs().filter(|job| job.queue() == queue).count();
         Holdings {
@@ -119,7 +138,7 @@ impl Worker {
             room_for_query: self.assignments.len() < MOST_QUERIES
                 && (!is_index(&series) || under_index < MOST_QUERIES / 2)
                 && (queue.is_none() || in_queue < MOST_WIDE_QUERIES),
-            room_for_replay: is_replaying || queued < places,
+            room_for_replay: is_replaying || queued < places && rush < MOST_RECORDINGS_IN_A_RUSH,
             room_at_a_pinch: is_replaying || queued <= places,
             rivals: rivals as u32,
         }
@@ -148,6 +167,19 @@ impl Worker {
 }
 
 impl Pressure {
+    pub(super) fn note_sealing(&mut self) {
+        self.rush.clear();
+    }
+
+    /// How many recordings of the rush a replay of `series` would wait for. Another policy on one of
+    /// them is part of the same incident, and is not held to this limit.
+    fn rush_before(&self, series: Series, in_demand: &BTreeSet<Series>) -> usize {
+        let rush =
+            self.rush.intersection(in_demand).filter(|one| is_index(one) == is_index(&series));
+        let recordings: BTreeSet<_> = rush.map(|one| one.recording).collect();
+        if recordings.contains(&series.recording) { 0 } else { recordings.len() }
+    }
+
     fn of(&mut self, series: Series) -> &mut f64 {
         if is_index(&series) { &mut self.index } else { &mut self.others }
     }

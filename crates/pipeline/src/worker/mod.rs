@@ -210,6 +210,7 @@ impl Worker {
         let failure = match finished.outcome {
             Ok(product) => {
                 self.stock.add((series, span), product.into_sealed());
+                self.pressure.note_sealing();
                 None
             }
             Err(Mishap::Failed(failure)) => Some(failure),

@@ -72,8 +72,8 @@ struct Demand {
     replays: Vec<TaskId>,
     /// The ticks that it would take with every core.
     cost: f64,
-    /// When it would be done, had it had every core since it was first wanted.
-    due: f64,
+    /// When it was first wanted, or the first of those that came together with it.
+    since: Tick,
     tier: Tier,
 }
 
@@ -201,7 +201,7 @@ impl Replays {
             if demands.iter().all(|demand| demand.series != series) {
                 let (gaps, replays) = (VecDeque::new(), Vec::new());
                 let tier = Tier::wanted(series, is_urgent);
-                demands.push(Demand { series, gaps, replays, cost: 0.0, due: 0.0, tier });
+                demands.push(Demand { series, gaps, replays, cost: 0.0, since: context.now, tier });
             }
             let demand = demands.iter_mut().find(|one| one.series == series).expect("just added");
             for hole in stock.cover(key).gaps.into_iter().flat_map(|hole| self.kept((series, hole)))

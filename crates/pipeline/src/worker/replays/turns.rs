@@ -1,8 +1,11 @@
 //! Which replays have the cores.
 //!
 //! Cores go to the most urgent tier that can use them. A replay that loses its core is suspended,
-//! which takes no time and loses nothing. Within a tier nothing is taken away, and free cores go to
-//! the series that is due first, so a query is not slowed by later ones of its size.
+//! which takes no time and loses nothing. Within a tier, free cores go to the series that is due
+//! first, so a query is not slowed by later ones of its size.
+//!
+//! A query waits for the node that serves it last. So series that come together, and reach each node
+//! in a different order, go by their names instead. Otherwise they would all end with the last.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,6 +51,8 @@ const OUTCLASSED_AT: f64 = 4.0;
 const PATIENCE: u64 = 900;
 const INDEX_PATIENCE: u64 = 3000;
 const STARVING_SHARE: usize = 8;
+/// A series that is first wanted within this many ticks of another has come together with it.
+const TOGETHER_WITHIN: u64 = 2;
 
 impl Tier {
     pub(super) fn wanted(series: Series, is_urgent: bool) -> Tier {
@@ -79,6 +84,9 @@ impl Replays {
             let least = cheapest.entry(demand.tier).or_insert(demand.cost);
             *least = least.min(demand.cost);
         }
+        let arrivals = self.ledgers.values().filter_map(|ledger| Some(ledger.wanted_since?.1));
+        let latest = arrivals.max().filter(|&at| context.now.since(at) <= TOGETHER_WITHIN);
+        let arrival = latest.unwrap_or(context.now);
         for (series, ledger) in &mut self.ledgers {
             let Some(demand) = demands.iter_mut().find(|demand| demand.series == *series) else {
                 (ledger.wanted_since, ledger.ticks_given_way) = (None, 0);
@@ -86,14 +94,19 @@ impl Replays {
             };
             // The time for which only broad queries wanted it does not put it before narrow ones.
             ledger.wanted_since.take_if(|(tier, _)| demand.tier < *tier);
-            let (_, since) = *ledger.wanted_since.get_or_insert((demand.tier, context.now));
-            demand.due = since.0 as f64 + demand.cost;
+            (_, demand.since) = *ledger.wanted_since.get_or_insert((demand.tier, arrival));
             if demand.cost > OUTCLASSED_AT * cheapest[&demand.tier] {
                 demand.tier = demand.tier.outclassed();
             }
             ledger.tier = demand.tier;
         }
-        demands.sort_by(|one, other| one.tier.cmp(&other.tier).then(one.due.total_cmp(&other.due)));
+        // Series that came together are due when the first of them would end, had it every core.
+        let mut dues = BTreeMap::new();
+        for Demand { tier, since, cost, .. } in demands.iter() {
+            let due = dues.entry((*tier, *since)).or_insert(u64::MAX);
+            *due = since.0.saturating_add(*cost as u64).min(*due);
+        }
+        demands.sort_by_key(|one| (one.tier, dues[&(one.tier, one.since)], one.since, one.series));
     }
 
     /// Counts this tick against the patience of each series that a more urgent one holds up.
@@ -116,6 +129,7 @@ impl Replays {
         self.set_tiers(demands);
         self.feed_the_starving(demands, context);
         self.suspend_surplus(context);
+        self.undo_false_starts(demands, context);
         for tier in TIERS {
             for demand in demands.iter_mut().filter(|demand| demand.tier == tier) {
                 while self.cores_open_to(tier, context) > 0 && self.serve(demand, tier, context) {}
@@ -149,6 +163,19 @@ impl Replays {
                     replay.tier = Tier::ahead(replay.series);
                 }
                 None => replay.control.abandon(),
+            }
+        }
+    }
+
+    /// The series that came first to this node took the cores, but gives them up to one that came
+    /// together with it and goes before it. It gets back at once those which that one cannot use.
+    fn undo_false_starts(&mut self, demands: &[Demand], context: &Context) {
+        for together in
+            demands.chunk_by(|one, next| (one.tier, one.since) == (next.tier, next.since))
+        {
+            if context.now.since(together[0].since) <= TOGETHER_WITHIN {
+                let later = together[1..].iter().flat_map(|demand| &demand.replays);
+                later.for_each(|task| self.running[task].control.suspend());
             }
         }
     }
