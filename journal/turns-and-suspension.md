@@ -64,7 +64,7 @@ loads were run on 32 cores at 3e10 instructions (`--tenths 3`, 3 seeds, `2e74b2f
 | `overload-burst`: and three times the recordings | 147 of 450 | 39 | 53 | 47 | 596 |
 
 A first burst fills all six places before the queue is shortened, so it does slow accepted queries, by far more than the 20% that
-holds for lasting overload.
+holds for lasting overload. [That has since been mended.](first-burst.md)
 
 The burst also failed `index` queries as "crashing their workers" in 6 of 16 seeds on 32 cores. The parts of a lost epoch all
 inherited its victim, so any four deaths added up. Deaths now count together only if they were at the same instructions.
