@@ -163,8 +163,9 @@ impl Port {
         });
     }
 
-    /// Gives each port the vertex of its tag, in order; `vertex_of` is also shown a later tag. That cuts `cuts` times where a port leaves a
-    /// block, and joins those that have become consecutive.
+    /// Gives each port the vertex of its tag, in order; `vertex_of` is also shown a later tag.
+    /// That cuts `cuts` times where a port leaves a block, and joins those that have become
+    /// consecutive.
     #[inline]
     pub(crate) fn resolve(
         ports: &mut Vec<Port>,

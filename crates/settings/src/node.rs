@@ -27,7 +27,7 @@ pub struct NodeSettings {
     pub cores: u32,
     #[serde(serialize_with = "exact_size")]
     pub memory: ByteSize,
-    /// Disk for epoch summaries.
+    /// Disk for the summaries that no query is using.
     #[serde(serialize_with = "exact_size")]
     pub summary_cache: ByteSize,
     /// Disk for chunks of recordings.

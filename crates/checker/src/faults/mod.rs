@@ -1,7 +1,8 @@
 //! A campaign: a cluster on this machine, under load, struck by one fault after another.
 //!
-//! A lasting fault stays until the cluster has served in spite of it. Then it is lifted, and the cluster is whole and serving again, before the next one strikes.
-//! So every fault is a single failure unless it says otherwise, and its cost is its own.
+//! A lasting fault stays until the cluster has served in spite of it. Then it is lifted, and the
+//! cluster is whole and serving again, before the next one strikes. So every fault is a single
+//! failure unless it says otherwise, and its cost is its own.
 
 mod aim;
 mod disasters;

@@ -45,8 +45,9 @@ struct Connection<'a> {
     text: Vec<u8>,
 }
 
-/// Reads until the answer's end or an error that is final, and says whether it was the end. Half of the connections are dropped
-/// midway, and the cursor then resumes on any node. `connected` is told each node in turn.
+/// Reads until the answer's end or an error that is final, and says whether it was the end. Half of
+/// the connections are dropped midway, and the cursor then resumes on any node. `connected` is told
+/// each node in turn.
 pub(super) async fn follow(client: &Client, query: &str, connected: impl Fn(&str)) -> bool {
     let (mut after, mut silences) = (None, 0);
     loop {
