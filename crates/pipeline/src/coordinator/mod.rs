@@ -298,7 +298,7 @@ impl Coordinator {
             false => plan::sparing(context.id, members, &epochs),
         });
         let epochs = joined
-            .or_else(|| plan::spread(&epochs, self.job.span(), &self.layout, &idle))
+            .or_else(|| plan::spread(&epochs, self.job.span(), &self.layout, cores, &idle))
             .unwrap_or_else(|| plan::deal(epochs, &team));
         let mut gather = Gather::new(&self.job, epochs.len(), cores, context.limits.page_runs);
         let mut crew = Crew::new(

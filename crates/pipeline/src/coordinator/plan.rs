@@ -129,6 +129,7 @@ pub(super) fn spread(
     epochs: &[(Span, Option<NodeId>)],
     span: Span,
     layout: &Layout,
+    query_cores: u64,
     idle: &[Member],
 ) -> Option<Vec<(Span, NodeId)>> {
     let unheld = epochs.iter().filter(|epoch| epoch.1.is_none()).count();
@@ -137,7 +138,7 @@ pub(super) fn spread(
         return None;
     }
     // A part that is evicted must not be cut again, since finer summaries take more room still.
-    let grid = Grid::new(layout, span, cores(idle));
+    let grid = Grid::new(layout, span, query_cores);
     let parts_of = |epoch: Span| {
         let cell = grid.cell_at(epoch.start).len();
         count.min((epoch.len().saturating_mul(MOST_PARTS) + cell / 2) / cell).max(1)
@@ -187,4 +188,22 @@ pub(super) fn join(
     let agrees = (epochs.iter().zip(&fresh))
         .all(|(&(_, holder), &(_, worker))| holder.is_none_or(|holder| holder == worker));
     agrees.then_some(fresh)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_epoch_is_cut_for_idle_cores_but_a_missing_part_of_one_is_not_cut_again() {
+        let checkpoints = (0..160).map(|number| InstructionCount(number * 100)).collect();
+        let layout =
+            Layout { instructions: InstructionCount(16_000), checkpoints, fixed_stride: None };
+        let (run, idle) = (Span::new(0, 16_000), [Member { id: NodeId(1), cores: 8 }]);
+        let parts_of_first = |len: u64| {
+            let epochs = [(Span::new(0, len), None), (Span::new(len, 16_000), Some(NodeId(2)))];
+            spread(&epochs, run, &layout, 8, &idle).unwrap().len() - 1
+        };
+        assert_eq!([2000, 1000, 500].map(parts_of_first), [4, 2, 1]);
+    }
 }
