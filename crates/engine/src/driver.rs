@@ -9,6 +9,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, Mutex, MutexGuard, Weak},
     thread,
+    time::{Duration, Instant},
 };
 
 use contrail_disk::Reserve;
@@ -56,6 +57,8 @@ const KEPT_FRONTIER_SHARE: u64 = 1;
 /// Past the first, caches are emptied. Past the second, steps fail.
 const SHED_AT: u64 = 85;
 const FULL_AT: u64 = 93;
+/// How often memory that is kept for later replays, or by the allocator, may be taken back for summaries.
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 impl Driver {
     pub(crate) fn start(
@@ -215,7 +218,7 @@ impl Driver {
         });
     }
 
-    fn share_out_idle_memory(&self) {
+    fn share_out_idle_memory(&self, swept_at: &mut Instant) {
         let Config { memory_bytes, cores, .. } = self.config;
         let (shelf, process_bytes) = (self.shelf.clone(), self.meter.resident_bytes());
         let is_elastic = Slack::is_possible(process_bytes, memory_bytes, cores);
@@ -223,9 +226,15 @@ impl Driver {
         let idle_bytes = (memory_bytes / 100 * COPIES_UP_TO).saturating_sub(other_bytes);
         shelf.allow(if is_elastic { idle_bytes } else { 0 });
 
-        let is_of_more_use = is_elastic && self.workshop.is_idle() && shelf.wants_memory();
-        if is_of_more_use || self.workshop.has_surplus() {
-            let workshop = self.workshop.clone();
+        let workshop = self.workshop.clone();
+        let may_sweep = is_elastic && swept_at.elapsed() >= SWEEP_EVERY && workshop.is_idle();
+        if may_sweep && shelf.wants_memory() {
+            *swept_at = Instant::now();
+            self.runtime.spawn_blocking(move || {
+                workshop.shed();
+                allocator::return_what_is_kept();
+            });
+        } else if workshop.has_surplus() {
             self.runtime.spawn_blocking(move || workshop.shed());
         }
         if shelf.is_behind() {
@@ -274,6 +283,7 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 fn tick(driver: &Weak<Driver>, mut habit: Habit) {
+    let mut swept_at = Instant::now();
     loop {
         thread::sleep(TICK);
         let Some(driver) = driver.upgrade() else { return };
@@ -287,7 +297,7 @@ fn tick(driver: &Weak<Driver>, mut habit: Habit) {
                 driver.runtime.spawn_blocking(allocator::return_what_is_kept);
             }
         }
-        driver.share_out_idle_memory();
+        driver.share_out_idle_memory(&mut swept_at);
         let watchers = lock(&driver.watchers).clone();
         let (room_bytes, shortage) = (driver.shelf.room_bytes(), driver.shelf.shortage());
         driver.with_peer(|peer| {

@@ -114,10 +114,9 @@ impl<Bench> Lender<Bench> {
         book.lent_bytes() + idle_bytes > self.budget_bytes && (self.slack)() != Slack::Ample
     }
 
-    /// Whether it keeps benches, and no replay is under way.
+    /// Whether no replay is under way.
     pub(crate) fn is_idle(&self) -> bool {
-        let book = lock(&self.book);
-        book.loans.is_empty() && !book.idle.is_empty()
+        lock(&self.book).loans.is_empty()
     }
 
     /// Gives back the memory that no replay is using.
