@@ -52,6 +52,14 @@ were already fetched once. What is left is to read less: about 10 of the 72 GB a
 Never counting a wait was wrong for one node with a slow link: `simulate slow-link` took 5.2 times the usual wait. Counting the excess
 gave 4.2, a second copy as for a stuck restore 2.1, and expecting an overdue chunk to take as long again 1.7 (medians).
 
+**On 1,000 processes** (`bench/crowd --nodes 1000`), the builds took turns on a machine at a load of 70 to 200. All answers were exact.
+The old build did not repeat its 32 s, and the new one also has faster replays, so the gain is not this work's alone.
+
+| 50 cold queries | `932653e` | after |
+|---|---|---|
+| median wait, s | 6.5, 5.2 | 3.5, 4.2, 3.7 |
+| longest wait, s | 13.5, 7.6 | 5.4, 6.0, 5.0 |
+
 ## Other rules that took a delay for a loss
 
 | rule | change | simulated |
