@@ -5,6 +5,7 @@
 **Choice.** A reserve of 5% of the file system, and not a second budget: several nodes and daemons may share a disk, and only the file
 system knows the sum. When a summary fits nowhere, it stays in memory, up to 30% over the share, and the worker makes room at its next tick.
 Unused summaries go first. Then the longest query of the largest series loses its epochs on that node, and after three such losses it fails.
+That is now the last resort, since a query that does not fit is replayed [in waves](waves.md).
 
 Simply failing the write would have been less code. But the summary that is being spilled is the one least recently used, so it may well be a
 small query's. Cached chunks obey the same reserve. Answers never touch the local disk.

@@ -57,3 +57,4 @@ of 493. `blowup` under 64 MiB kept to the limit but had not finished after 100 s
 
 **Who waits for the disk.** Whoever brought a summary to a full shelf wrote others out, so a narrow query could wait for summaries
 under `index`. Now a thread of the shelf's own does that for `data` and `copy`, while the shelf is within 15% over its share.
+Copies of what it has written may [stay in idle memory](warm-summaries.md).
