@@ -59,6 +59,8 @@ These ways to overlap hops were weighed on paper only.
 - *A base and its holes.* Send the large frontier to each node once, and then only what has been taken out and added. A hop changes
   a few percent of it, so this is the one to try next.
 
+[overlapped-hops.md](overlapped-hops.md) built the second instead.
+
 ## Wrong guesses
 
 - *That the sweep waited for memory.* Two fifths of its samples were on one load. Prefetching moved them elsewhere, and gained a tenth at most.

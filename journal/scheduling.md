@@ -12,7 +12,7 @@ Smaller decisions, each with the alternative that was rejected without being bui
 
 - *Consumers pull frontiers.* Pushing needs the producer to learn of each new consumer, and a window to protect slow links.
 - *A frontier is one value with a digest,* not a stream of additions. It is complete by construction. The price is that
-  the hops of one pass cannot overlap.
+  the hops of one pass cannot overlap. It has since become [a stream of parts](overlapped-hops.md).
 - *Frontiers used on the node that made them are dropped.* A wide one is as large as a summary. If it is wanted again, it is remade.
 - *Time is a count of ticks.* With a clock, a coordinator that wakes from a pause takes every worker for dead.
 - *Placement by survey.* Hashing each epoch to a node needs no survey, but 800 epochs thrown at 100 machines leave some

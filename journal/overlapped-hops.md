@@ -1,0 +1,78 @@
+# Overlapped hops
+
+**Problem.** On real machines a warm REPORT at 1e11 instructions took longer on 256 cores than on 32: each of 339 epochs waited about
+26 ms for the one before. A backward pass under `index` took 0.45 s for each epoch of 2e9. This goes on from [cheaper-hops.md](cheaper-hops.md).
+
+**How it was measured.** The machine had a load of 40 to 150, so waits on it meant little. A throwaway driver ran the real peers and
+steps over real summaries on one thread, and charged each step its CPU time on a simulated clock. Nodes had 8 cores, a message took
+0.5 ms and 5 ns a byte, and helpers were nearly perfect, which flatters the serial chain: it gave 5.7 s where real machines took 8.8 s.
+**Figures are from that model, one run each, unless they say otherwise.** Every pair had the same digest.
+
+## The design
+
+A frontier is now a stream of parts, whose union it is.
+
+- What passes through an epoch at one address owes nothing to any other. So it is cut by address into a *batch* of parts, of about
+  12,000 runs each. They follow one another down the chain, and at any moment each is at another epoch or on another link.
+- When a batch has passed an epoch, what it brought is swept there, at many epochs at once. What that makes leaves with the next batch.
+- Only the *last* part waits for a sweep at every epoch. When much of it passes through, that becomes a new batch.
+
+So the serial work is the flows that cross more epochs than there are batches. A narrow frontier is just a last part, as before.
+
+**Exactness.** How a frontier is divided depends on the cuts, which is why this was left on paper before. But every part of any
+attempt is true, and only completeness is at stake. So each attempt stamps its parts, and an epoch that meets a new stamp starts again
+under a new one of its own. The simulation's storms use parts of one run, and `scripts/mutate` has three mutants for these paths.
+
+**Claims.** If one set among the arrivals includes all the others, it is swept first, and later sweeps skip what it reached. Under `index`
+that is what lets a second batch cost only what is new.
+
+## What it gains
+
+Routing server. Each cell is the seconds until the chain ends, and the CPU of all passes. Both columns have claims.
+
+| query | instructions | epochs | changes of node | serial | overlapped |
+|---|---|---|---|---|---|
+| one REPORT, bytes | 1e11 | 785 | 392 | 10.7, 34 | 3.1, 47 |
+| | | 785 | 98 | 4.4, 15 | 1.7, 22 |
+| | | 785 | none, 32 cores | 2.5, 12 | 1.8, 16 |
+| one output under `index` | the last 3.2e10 of 1e11 | 16 | 15 | 3.8, 21 | 2.1, 27 |
+| | the last 9e10 | 45 | 44 | not run | 2.9, 90 |
+| all-to-all | 1e10 | 60 | 29 | 6.5, 51 | 2.4, 53 |
+| | | 60 | none, 32 cores | 2.6, 42 | 2.1, 49 |
+| a window | 1e10 | 46 | 22 | 0.52, 2.2 | 0.31, 2.7 |
+
+Under `index` the serial part of a hop falls from 250 ms to between 8 and 50, after some ten epochs in which the batches form.
+All-to-all's whole wait fell from 7.6 s to 4.3 s on 30 nodes, and stayed at 3.7 s in one process, where harvests fill the cores.
+On the `chains`, Duktape and skew guests, all-to-all's frontier is seldom or never wide enough to be divided, and nothing changed.
+
+**The price** is up to 45% more CPU in the passes, and up to a quarter more bytes (a half under `index`), since batches may hold the same location.
+
+**Narrow frontiers** were never the trouble. A planted incident over 100 nodes costs 0.04 ms an epoch, and 0.1 ms a change of node beyond
+the message's own delay: 0.09 s for 800 epochs in blocks, 0.5 s if each is on another node, and 0.18 s and 2.1 s for 3,200.
+
+## Options that lost
+
+| | measured | so |
+|---|---|---|
+| one batch, with all that sweeps make left to the last part | REPORT at 1e10, 25 nodes: 0.51 s, against 0.42 s. The last part grew to 1.4 ms a hop | what is made rides with the next batch |
+| parts of 8,192, 16,384 or 32,768 runs | REPORT at 1e11, 340 epochs: 1.6, 2.2 and 2.7 s, for 25, 22 and 21 s of CPU | 12,000 |
+| a batch whenever the last part is large (`c5b6029`) | forward under `index`: 8.9 s became 11.1 s, and 29 s of CPU 88 | never there, and elsewhere only if it is four times what a sweep makes |
+| no overlap under `index` at all (`10fa8df`) | 250 ms for each epoch of 2e9 | easier terms where there are claims |
+| at most 2, 3 or 5 batches under `index` | a last part of about 100, 50 and 14 ms; with 6 it grew back to 50 ms in 45 epochs | up to 24: 13 ms after 52 epochs of 8e8 |
+
+A base that is sent to each node once, and then only its holes, was weighed on paper. It would save the packing, which is two fifths of the CPU
+when nodes change often. But it needs a broadcast, and leaves every sweep on the chain.
+
+## What is left
+
+- An epoch with any summary on the disk takes its frontier whole, since it would otherwise read that again for each part. The
+  batches then have to form anew.
+- A forward pass under `index` is still serial. So is a frontier of few runs and large sets, as on the `chains` guest.
+- REPORT's launch takes 0.25 s on one core, and nothing can start before it.
+
+## Wrong guesses
+
+- *That passing through was all that had to overlap.* The little that sweeps make soon added up to a wide frontier of its own.
+- *That `index` could not gain.* It did not with epochs of 8e7 instructions, and gained little while a flow needed one more batch
+  for each *summary* that it crossed. A sweep now goes straight through all of an epoch's summaries.
+- *That a wide query's large sets would suffer from being packed a part at a time.* All-to-all sent slightly less.
