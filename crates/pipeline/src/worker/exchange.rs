@@ -64,19 +64,16 @@ impl Exchange {
         self.streams.get(&name).is_some_and(Stream::is_complete)
     }
 
-    /// A new attempt replaces one that is not complete. Parts that fit nowhere are dropped, and the
-    /// frontier is then made again if it is wanted.
+    /// Parts that fit nowhere are dropped, and the frontier is then made again if it is wanted.
     pub(super) fn add(&mut self, name: FrontierName, output: Output, context: &mut Context) {
-        match self.streams.get_mut(&name) {
-            _ if output.parts.is_empty() => {}
-            Some(stream) if stream.is_complete() => context.discard(output),
-            Some(stream) if stream.end() == output.first => stream.extend(output.parts),
-            _ if output.first.index > 0 => context.discard(output),
-            _ => {
-                if let Some(replaced) = self.streams.insert(name, Stream::new(output)) {
-                    context.discard(replaced);
-                }
-            }
+        let surplus = match self.streams.get_mut(&name) {
+            _ if output.parts.is_empty() => None,
+            Some(stream) => stream.add(output),
+            None if output.first.index == 0 => self.streams.insert(name, Stream::new(output)),
+            None => Some(Stream::new(output)),
+        };
+        if let Some(surplus) = surplus {
+            context.discard(surplus);
         }
     }
 

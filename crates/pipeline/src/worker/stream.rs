@@ -58,9 +58,17 @@ impl Stream {
         self.is_complete().then(|| Intake { first, parts: rest.cloned().collect() })
     }
 
-    /// `parts` start at its end.
-    pub(super) fn extend(&mut self, parts: Vec<Part>) {
-        self.parts.extend(parts);
+    /// Takes its next parts, or gives way to a new attempt unless it is complete. Returns whichever
+    /// is of no more use.
+    pub(super) fn add(&mut self, output: Output) -> Option<Stream> {
+        if self.is_complete() || output.first != self.end() && output.first.index > 0 {
+            return Some(Stream::new(output));
+        }
+        if output.first.index == 0 {
+            return Some(std::mem::replace(self, Stream::new(output)));
+        }
+        self.parts.extend(output.parts);
+        None
     }
 
     /// Lets go of a part that a step has taken, so that a batch is not kept at every cut that it
@@ -95,5 +103,48 @@ impl Stream {
     fn offset_of(&self, name: PartName) -> Option<usize> {
         let offset = name.index.checked_sub(self.first.index)?;
         (name.stamp == self.first.stamp).then_some(offset as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{NodeId, message::Stamp};
+
+    fn name(attempt: u64, index: u32) -> PartName {
+        PartName { stamp: Stamp { node: NodeId(1), number: attempt }, index }
+    }
+
+    fn output(first: PartName, roles: &[Role]) -> Output {
+        let part = |&role| Part { role, parcel: Parcel::Open(Arc::default()) };
+        Output { first, parts: roles.iter().map(part).collect() }
+    }
+
+    /// The first part that a reader is given, and how many.
+    fn read(stream: &Stream, due: Option<PartName>, overlaps: bool) -> Option<(PartName, usize)> {
+        stream.intake(due, || overlaps).map(|intake| (intake.first, intake.parts.len()))
+    }
+
+    #[test]
+    fn only_the_parts_of_one_attempt_in_order_complete_it() {
+        let mut stream = Stream::new(output(name(1, 0), &[Role::InBatch, Role::EndsBatch]));
+        for stray in [name(2, 2), name(1, 1), name(1, 3)] {
+            stream.add(output(stray, &[Role::Last]));
+            assert!(!stream.is_complete(), "{stray:?}");
+        }
+        assert_eq!(read(&stream, None, false), None);
+        stream.add(output(name(1, 2), &[Role::Last]));
+        stream.add(output(name(2, 0), &[Role::InBatch]));
+        assert_eq!(read(&stream, None, false), Some((name(1, 0), 3)));
+    }
+
+    #[test]
+    fn a_reader_starts_again_with_a_new_attempt_and_never_past_its_start() {
+        let mut stream = Stream::new(output(name(1, 0), &[Role::InBatch]));
+        stream.add(output(name(2, 0), &[Role::InBatch, Role::EndsBatch]));
+        assert_eq!(read(&stream, Some(name(1, 1)), true), Some((name(2, 0), 1)));
+        stream.let_go(name(2, 0));
+        assert_eq!(read(&stream, Some(name(2, 1)), true), Some((name(2, 1), 1)));
+        assert_eq!(read(&stream, Some(name(1, 1)), true), None);
     }
 }
