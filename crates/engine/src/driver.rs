@@ -26,7 +26,7 @@ use crate::{
     lender::Slack,
     meter::{Meter, thread_cpu},
     pool::Pool,
-    priority::Priority,
+    priority::{self, Priority},
     run::Watcher,
     shelf::Shelf,
     workshop::Workshop,
@@ -175,7 +175,13 @@ impl Driver {
             let helpers = self.pools[usize::from(!is_urgent)].helpers();
             let run = || step.run(&|| self.is_out_of_memory(), &helpers);
             let timed = || guarded(id, || self.meter.time(name, run));
-            let mut finished = if is_urgent { timed() } else { at_low_priority(id, timed) };
+            let mut finished = if is_urgent {
+                timed()
+            } else {
+                priority::run_lowered(timed).unwrap_or_else(|error| {
+                    Finished::with_mishap(id, Mishap::Failed(no_thread(error)))
+                })
+            };
             finished.cpu += helpers.cpu();
             let ((), mut effects) = self.consult(|peer| peer.finish(finished));
             let is_on_chain =
@@ -309,19 +315,6 @@ fn tick(driver: &Weak<Driver>, mut habit: Habit) {
             watchers.iter().for_each(|(&owner, watcher)| watcher.refresh(peer, owner));
         });
     }
-}
-
-fn at_low_priority(id: TaskId, task: impl FnOnce() -> Finished + Send) -> Finished {
-    let lowered = || {
-        Priority::Step.adopt();
-        task()
-    };
-    let outcome = thread::scope(|scope| {
-        let thread = thread::Builder::new().name("bulk".into()).spawn_scoped(scope, lowered);
-        let thread = thread.map_err(no_thread)?;
-        thread.join().map_err(|_| Failure::Crashed("a task's thread died".into()))
-    });
-    outcome.unwrap_or_else(|failure| Finished::with_mishap(id, Mishap::Failed(failure)))
 }
 
 fn no_thread(error: io::Error) -> Failure {
