@@ -21,7 +21,7 @@ So the serial work is the flows that cross more epochs than there are batches. A
 
 **Exactness.** How a frontier is divided depends on the cuts, which is why this was left on paper before. But every part of any
 attempt is true, and only completeness is at stake. So each attempt stamps its parts, and an epoch that meets a new stamp starts again
-under a new one of its own. The simulation's storms use parts of one run, and `scripts/mutate` has three mutants for these paths.
+under a new one of its own. The simulation's storms use parts of one run. They missed one mutant, which joins two attempts' parts, so that has a test of its own.
 
 **Claims.** If one set among the arrivals includes all the others, it is swept first, and later sweeps skip what it reached. Under `index`
 that is what lets a second batch cost only what is new.
@@ -35,6 +35,9 @@ Routing server. Each cell is the seconds until the chain ends, and the CPU of al
 | one REPORT, bytes | 1e11 | 785 | 392 | 10.7, 34 | 3.1, 47 |
 | | | 785 | 98 | 4.4, 15 | 1.7, 22 |
 | | | 785 | none, 32 cores | 2.5, 12 | 1.8, 16 |
+| | 1e10 | 785 | 98 | 1.3, 2.6 | 0.64, 3.5 |
+| | | 3,138 | 98 | 3.1, 5.6 | 1.4, 6.8 |
+| | | 3,138 | none, 32 cores | 2.7, 4.3 | 1.4, 5.1 |
 | one output under `index` | the last 3.2e10 of 1e11 | 16 | 15 | 3.8, 21 | 2.1, 27 |
 | | the last 9e10 | 45 | 44 | not run | 2.9, 90 |
 | all-to-all | 1e10 | 60 | 29 | 6.5, 51 | 2.4, 53 |
@@ -45,7 +48,13 @@ Under `index` the serial part of a hop falls from 250 ms to between 8 and 50, af
 All-to-all's whole wait fell from 7.6 s to 4.3 s on 30 nodes, and stayed at 3.7 s in one process, where harvests fill the cores.
 On the `chains`, Duktape and skew guests, all-to-all's frontier is seldom or never wide enough to be divided, and nothing changed.
 
+**On the real engine,** in one process with 32 jobs at 1e11 and a load of about 170, a warm REPORT fell from 1.7 s to 0.65 s at event grain
+and from 3.1 s to 1.2 s in bytes, against `932653e`. Other warm narrow queries took 0.02 s. That load also slows a cold query, so it
+does not settle whether a REPORT is within a twentieth of one.
+
 **The price** is up to 45% more CPU in the passes, and up to a quarter more bytes (a half under `index`), since batches may hold the same location.
+The model missed one more cost. Each step that is not urgent started a thread, and a window over 389 epochs now has 22,000 steps. Keeping
+those threads took it from 20 s of CPU to 15.
 
 **Narrow frontiers** were never the trouble. A planted incident over 100 nodes costs 0.04 ms an epoch, and 0.1 ms a change of node beyond
 the message's own delay: 0.09 s for 800 epochs in blocks, 0.5 s if each is on another node, and 0.18 s and 2.1 s for 3,200.
