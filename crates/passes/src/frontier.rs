@@ -25,7 +25,10 @@ impl Frontier {
     }
 
     /// `runs` are ascending and disjoint, and their labels index `sets`.
-    pub(crate) fn from_runs(runs: &[Run], sets: &[IdSet]) -> Frontier {
+    pub(crate) fn from_runs<'a>(
+        runs: impl IntoIterator<Item = &'a Run>,
+        sets: &[IdSet],
+    ) -> Frontier {
         let (mut shards, mut builder, mut number) = (Vec::new(), Builder::default(), 0);
         // For each label, the last shard that used it and what it is called there.
         let mut renamed = vec![None; sets.len()];

@@ -1,14 +1,16 @@
 //! From the labels that reach an epoch's own events to its findings.
 
-use std::ops::Range as Indexes;
+use std::{hash::BuildHasher, ops::Range as Indexes};
 
+use contrail_epoch::gallop;
 use contrail_query::{Range, Row};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
     Allowance, Cursor, Findings, Interrupted, Passage,
     findings::{Writer, append},
     labels::{Label, Labels},
+    lookout::Lookout,
 };
 
 /// It is shown an epoch's summaries in the order of the run, whichever way the pass went.
@@ -17,8 +19,16 @@ pub struct Harvest {
     pub(crate) writer: Writer,
     /// Going backward, runs of sources in ascending order, each with the number of its sinks.
     sources: Vec<(Range, u32)>,
-    /// Every distinct list of sinks, and its number.
-    sinks: FxHashMap<Vec<Range>, u32>,
+    sinks: Lists<Range>,
+    /// The numbers of recent lists of sinks, by their hash, so that few are listed twice.
+    known: FxHashMap<u64, u32>,
+}
+
+/// Numbered lists, end to end. There may be one for each byte of an event.
+#[derive(Debug)]
+struct Lists<T> {
+    items: Vec<T>,
+    bounds: Vec<usize>,
 }
 
 /// Cuts the sinks into pieces, so that each of some ranges is made of whole pieces.
@@ -27,11 +37,17 @@ struct Cuts(Vec<u64>);
 /// Sources are sorted out to their sinks in rounds. Each reads them all, so it writes at least as
 /// many runs, or this many.
 const LEAST_RUNS_PER_ROUND: usize = 1 << 20;
+/// Beside its runs, a piece's list takes the room of this many.
+const RUNS_PER_LIST: usize = 3;
+/// A table doubles all at once, so a large one could pass the memory limit unseen.
+const MOST_KNOWN_LISTS: usize = 1 << 17;
+const RECENT_CUTS: usize = 1024;
 
 impl Harvest {
     pub fn new(from: Cursor, allowance: Allowance) -> Harvest {
         let writer = Writer::new(from, allowance);
-        Harvest { writer, sources: Vec::new(), sinks: FxHashMap::default() }
+        let sinks = Lists { items: Vec::new(), bounds: vec![0] };
+        Harvest { writer, sources: Vec::new(), sinks, known: FxHashMap::default() }
     }
 
     /// No later summary can add to it.
@@ -41,30 +57,32 @@ impl Harvest {
 
     /// Turns sources with their sinks inside out, if the pass went backward.
     pub fn finish(self, should_stop: &dyn Fn() -> bool) -> Result<Findings, Interrupted> {
-        let Harvest { mut writer, sources, sinks } = self;
-        let cuts = Cuts::new(sinks.keys().flatten().copied());
-        let mut pieces = vec![Vec::new(); sinks.len()];
-        for (list, number) in sinks {
-            pieces[number as usize] = list.into_iter().map(|run| cuts.pieces_of(run)).collect();
-        }
-        let sizes = cuts.count_runs(&pieces, &sources);
+        let Harvest { mut writer, sources, sinks: Lists { items, bounds }, .. } = self;
+        let lookout = Lookout::new(should_stop);
+        let cuts = Cuts::new(lookout.watch(&items));
+        lookout.verdict()?;
+        let items = items.into_iter().map(|run| cuts.pieces_of(run)).collect();
+        let pieces = Lists { items, bounds };
+        let sizes = cuts.count_runs(&pieces, &sources, &lookout)?;
 
         while let Some(sink) = writer.next_sink() {
-            let (first, mut room) = (cuts.piece_at(sink), sources.len().max(LEAST_RUNS_PER_ROUND));
-            let fits = |size: &&usize| room.checked_sub(**size).map(|left| room = left).is_some();
-            let fitting = sizes[first..].iter().take_while(fits);
+            let first = cuts.piece_at(sink);
+            let mut room = sources.len().max(LEAST_RUNS_PER_ROUND) + RUNS_PER_LIST;
+            let fits = |size: &&usize| {
+                room.checked_sub(**size + RUNS_PER_LIST).map(|left| room = left).is_some()
+            };
+            let fitting = lookout.watch(sizes[first..].iter().take_while(fits));
             let mut lists: Vec<_> = fitting.map(|&size| Vec::with_capacity(size)).collect();
-            if should_stop() {
-                return Err(Interrupted);
-            }
+            lookout.verdict()?;
             if lists.is_empty() {
                 break;
             }
             let round = first..first + lists.len();
-            let in_round: Vec<_> = pieces.iter().map(|own| clipped(own, &round)).collect();
             for &(run, number) in &sources {
-                for own in &in_round[number as usize] {
-                    lists[own.clone()].iter_mut().for_each(|list| append(list, run));
+                lookout.count(1)?;
+                for own in clipped(pieces.get(number), &round) {
+                    lookout.count(own.len())?;
+                    lists[own].iter_mut().for_each(|list| append(list, run));
                 }
             }
             round.zip(lists).for_each(|(piece, list)| writer.add_list(cuts.sinks_of(piece), &list));
@@ -106,16 +124,16 @@ impl Harvest {
         should_stop: &dyn Fn() -> bool,
     ) -> Result<(), Interrupted> {
         let (mut numbers, mut list) = (vec![None; labels.sets().len()], Vec::new());
+        let lookout = Lookout::new(should_stop);
         for &(run, label) in found {
+            lookout.count(1)?;
             let number = match numbers[label.index()] {
                 Some(number) => number,
                 None => {
                     list.clear();
                     labels.settle(label, should_stop)?.runs(0, usize::MAX, &mut list);
-                    let (known, fresh) = (self.sinks.get(&list).copied(), self.sinks.len() as u32);
-                    let number = known.unwrap_or(fresh);
-                    self.sinks.extend(known.is_none().then(|| (list.clone(), fresh)));
-                    *numbers[label.index()].insert(number)
+                    lookout.count(list.len())?;
+                    *numbers[label.index()].insert(self.number_of(&list))
                 }
             };
             match self.sources.last_mut() {
@@ -127,20 +145,60 @@ impl Harvest {
         }
         Ok(())
     }
+
+    fn number_of(&mut self, list: &[Range]) -> u32 {
+        let hash = FxBuildHasher.hash_one(list);
+        if let Some(&number) = self.known.get(&hash)
+            && self.sinks.get(number) == list
+        {
+            return number;
+        }
+        if self.known.len() == MOST_KNOWN_LISTS {
+            self.known.clear();
+        }
+        let number = self.sinks.len() as u32;
+        self.sinks.items.extend_from_slice(list);
+        self.sinks.bounds.push(self.sinks.items.len());
+        self.known.insert(hash, number);
+        number
+    }
+}
+
+impl<T> Lists<T> {
+    fn len(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
+    #[inline]
+    fn get(&self, number: u32) -> &[T] {
+        &self.items[self.bounds[number as usize]..self.bounds[number as usize + 1]]
+    }
 }
 
 /// The parts of `pieces` that lie in `round`, counted from its start.
-fn clipped(pieces: &[Indexes<usize>], round: &Indexes<usize>) -> Vec<Indexes<usize>> {
-    let rest = pieces[pieces.partition_point(|own| own.end <= round.start)..].iter();
+#[inline]
+fn clipped(
+    pieces: &[Indexes<usize>],
+    round: &Indexes<usize>,
+) -> impl Iterator<Item = Indexes<usize>> {
+    let rest = pieces[gallop(pieces, |own| own.end <= round.start)..].iter();
     let clip = |index: usize| index.clamp(round.start, round.end) - round.start;
-    rest.take_while(|own| own.start < round.end).map(|own| clip(own.start)..clip(own.end)).collect()
+    rest.take_while(|own| own.start < round.end).map(move |own| clip(own.start)..clip(own.end))
 }
 
 impl Cuts {
-    fn new(ranges: impl Iterator<Item = Range>) -> Cuts {
-        let cuts: FxHashSet<u64> = ranges.flat_map(|range| [range.first, range.last + 1]).collect();
-        let mut cuts: Vec<u64> = cuts.into_iter().collect();
+    fn new<'a>(ranges: impl Iterator<Item = &'a Range>) -> Cuts {
+        // Most lists end where others do, and this spares the sort most of the repeats.
+        let mut recent = [u64::MAX; RECENT_CUTS];
+        let is_new = |&cut: &u64| {
+            let slot = FxBuildHasher.hash_one(cut) as usize % RECENT_CUTS;
+            std::mem::replace(&mut recent[slot], cut) != cut
+        };
+        let ends = ranges.flat_map(|range| [range.first, range.last + 1]);
+        let mut cuts: Vec<u64> = ends.filter(is_new).collect();
         cuts.sort_unstable();
+        cuts.dedup();
+        cuts.shrink_to_fit();
         Cuts(cuts)
     }
 
@@ -158,13 +216,19 @@ impl Cuts {
     }
 
     /// For each piece, how many of `sources` it has. `pieces` has those of each list of sinks.
-    fn count_runs(&self, pieces: &[Vec<Indexes<usize>>], sources: &[(Range, u32)]) -> Vec<usize> {
+    fn count_runs(
+        &self,
+        pieces: &Lists<Indexes<usize>>,
+        sources: &[(Range, u32)],
+        lookout: &Lookout<'_>,
+    ) -> Result<Vec<usize>, Interrupted> {
         let (mut uses, mut sizes) =
             (vec![0; pieces.len()], vec![0; self.0.len().saturating_sub(1)]);
-        sources.iter().for_each(|&(_, number)| uses[number as usize] += 1);
-        for (own, uses) in pieces.iter().zip(uses) {
-            own.iter().cloned().flatten().for_each(|piece| sizes[piece] += uses);
+        lookout.watch(sources).for_each(|&(_, number)| uses[number as usize] += 1);
+        for (number, uses) in (0..).zip(uses) {
+            let own = pieces.get(number).iter().cloned().flatten();
+            lookout.watch(own).for_each(|piece| sizes[piece] += uses);
         }
-        sizes
+        lookout.verdict().map(|()| sizes)
     }
 }

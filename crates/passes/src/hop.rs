@@ -184,7 +184,8 @@ impl<'a> Hop<'a> {
         self.seed(&mut sweep);
         sweep.add_shards(&arrivals.united(&InTurn { parts: 1 }).shards, self.near_side());
         let reached = sweep.run_to(side.ports, |ports| side.sift(ports), |_, _| {})?;
-        let found = side.selected(&reached, &mut sweep.labels);
+        let found = side.selected(&reached, &mut sweep.labels, &sweep.lookout)?;
+        drop(reached);
         match self.pass.is_forward() {
             true => harvest.add_sinks(&found, &mut sweep.labels, self.should_stop),
             false => harvest.add_sources(&found, &mut sweep.labels, self.should_stop),
@@ -213,7 +214,8 @@ impl<'a> Hop<'a> {
         for run in &runs {
             sweep.labels.settle(run.label, self.should_stop)?;
         }
-        let made = Frontier::from_runs(&runs, sweep.labels.sets());
+        let made = Frontier::from_runs(sweep.lookout.watch(&runs), sweep.labels.sets());
+        sweep.lookout.verdict()?;
         Ok(match self.pruning {
             Some(pruning) => made.within(&pruning.exits),
             None => made,
@@ -268,7 +270,7 @@ impl<'a> Hop<'a> {
         }
         let (mut last_ids, mut label) = (None, Label::NONE);
         side.for_each_seed(self.seeds, |vertices, ids| {
-            if !sweep.admits_any(vertices.clone()) {
+            if !sweep.admits_any(vertices.clone()) || sweep.lookout.count(1).is_err() {
                 return;
             }
             let ids = if self.pass == Pass::Prune { Range::only(0) } else { ids };
@@ -358,15 +360,21 @@ mod tests {
     use contrail_machine::{
         Address, Channel, Event, EventNumber, InstructionCount, Observer, Position, Time,
     };
+    use contrail_query::Row;
 
     use super::*;
-    use crate::Allowance;
+    use crate::{Allowance, Passage};
 
     const PAGE_BYTES: u32 = 1 << 16;
     const COPIES: u64 = 100;
+    const ONE_COPY: &[u8] = br#"{"sinks": [{"events": [70, 70]}]}"#;
 
-    /// Harvests a page that came in once and went out many times, and is stopped at the tenth look.
-    fn rows_of_a_short_harvest(query: &[u8]) -> Result<usize, Interrupted> {
+    /// Harvests a page that came in once and went out many times, and is told to stop at one look.
+    fn rows_of_a_harvest(
+        query: &[u8],
+        pass: Pass,
+        stopping_look: u32,
+    ) -> Result<Vec<Row>, Interrupted> {
         let event = |number: u64| Event {
             number: EventNumber(number),
             position: Position(number * u64::from(PAGE_BYTES)),
@@ -378,23 +386,37 @@ mod tests {
         let (mut logger, page, looks) = (Logger::new(), Address(1 << 20), AtomicU32::new(0));
         logger.input(&event(0), page, &[]);
         (0..COPIES).for_each(|number| logger.output(&event(number), page, &[]));
+        let should_stop = || looks.fetch_add(1, Relaxed) == stopping_look;
         let hop = Hop {
             summary: &logger.seal(InstructionCount(COPIES)),
             query: &Query::from_json(query).unwrap(),
-            pass: Pass::Forward,
+            pass,
             seeds: Span::new(0, COPIES),
             pruning: None,
-            should_stop: &|| looks.fetch_add(1, Relaxed) >= 9,
+            should_stop: &should_stop,
             helpers: &InTurn { parts: 1 },
         };
         let mut harvest = Harvest::new(Cursor::default(), Allowance::UNLIMITED);
-        hop.harvest(&Arrivals::default(), &mut harvest).map(|()| harvest.into_rows().len())
+        hop.harvest(&Arrivals::default(), &mut harvest)?;
+        let page = harvest.finish(&should_stop)?.page(Cursor::default(), usize::MAX).unwrap();
+        Ok(page.passages().unwrap().into_iter().flat_map(Passage::into_rows).collect())
     }
 
     #[test]
     fn a_harvest_labels_only_the_selected_copies_and_can_be_stopped_among_them() {
-        let one_copy = rows_of_a_short_harvest(br#"{"sinks": [{"events": [70, 70]}]}"#);
-        assert_eq!(one_copy.unwrap(), PAGE_BYTES as usize);
-        assert!(rows_of_a_short_harvest(b"{}").is_err());
+        let one_copy = rows_of_a_harvest(ONE_COPY, Pass::Forward, 30);
+        assert_eq!(one_copy.unwrap().len(), PAGE_BYTES as usize);
+        assert!(rows_of_a_harvest(b"{}", Pass::Forward, 30).is_err());
+    }
+
+    /// Memory may come free right after a look, so a loop that skipped some work must remember it.
+    #[test]
+    fn a_harvest_that_is_told_to_stop_at_any_one_look_gives_no_rows() {
+        for pass in [Pass::Forward, Pass::Backward] {
+            let whole = rows_of_a_harvest(ONE_COPY, pass, u32::MAX).unwrap();
+            let mut outcomes = (0..).map(|look| (look, rows_of_a_harvest(ONE_COPY, pass, look)));
+            let (looks, rows) = outcomes.find(|(_, rows)| rows.is_ok()).unwrap();
+            assert!(rows.unwrap() == whole && looks >= 16, "{pass:?}: {looks} looks");
+        }
     }
 }

@@ -7,7 +7,9 @@ use contrail_machine::{Event, Span};
 use contrail_query::{Grain, Range, Selector, Term};
 
 use crate::{
+    Interrupted,
     labels::{Label, Labels},
+    lookout::Lookout,
     overlap::{overlapping, overlaps, reaching_past},
     shard::Run,
 };
@@ -75,12 +77,18 @@ impl Side<'_> {
     }
 
     /// Keeps the reached bytes that the query selects, and names them by its grain.
-    pub(crate) fn selected(&self, reached: &[Run], labels: &mut Labels) -> Vec<(Range, Label)> {
+    pub(crate) fn selected(
+        &self,
+        reached: &[Run],
+        labels: &mut Labels,
+        lookout: &Lookout<'_>,
+    ) -> Result<Vec<(Range, Label)>, Interrupted> {
         let (mut found, mut selection) = (Vec::new(), Selection::new(self.selector));
         let mut current: Option<(Event, Offsets<u32>)> = None;
         for run in reached {
             let mut start = run.start;
             while start < run.end {
+                lookout.count(1)?;
                 current.take_if(|(_, offsets)| offsets.end <= start);
                 let (event, offsets) = current.get_or_insert_with(|| {
                     let (event, offsets) = self.events.get(self.events.index_at(start));
@@ -97,7 +105,7 @@ impl Side<'_> {
                 start = offsets.end;
             }
         }
-        found
+        Ok(found)
     }
 
     /// The events' identities are all below this.

@@ -13,20 +13,20 @@ use contrail_epoch::{Adjacency, BLOCK, Port, Ports, Reach, Reaches, STEPS_AHEAD,
 use rustc_hash::FxHashMap;
 
 use crate::{
+    Interrupted,
     labels::{Label, Labels},
+    lookout::Lookout,
     marks::{Claims, Marks, Vertices, bits_of, first_bit, group_of},
     overlap::overlaps,
     shard::{MOST_SETS_MATCHED, Run, Shard},
 };
 
-/// The work was told to stop.
-#[derive(Clone, Copy, Debug)]
-pub struct Interrupted;
-
 pub(crate) struct Sweep<'a> {
     route: Route<'a>,
     pub(crate) marks: Marks,
     pub(crate) labels: Labels,
+    /// Seeds are dropped once it has stopped, and then the sweep does not run.
+    pub(crate) lookout: Lookout<'a>,
     /// Each is in one block, and holds its label.
     seeds: Vec<(Range<u32>, Label)>,
     has_several_labels: bool,
@@ -59,7 +59,6 @@ struct Track {
 /// How much is swept between two looks at whether to stop.
 const BLOCKS_PER_POLL: u32 = 256;
 const VERTICES_PER_POLL: usize = 16_384;
-const PORTS_PER_POLL: usize = 4096;
 /// In place of the rank of a target that was not worth visiting.
 const DROPPED: u32 = u32::MAX;
 /// And in place of the rank of one in a later stage.
@@ -74,6 +73,7 @@ impl<'a> Sweep<'a> {
     pub(crate) fn new(route: Route<'a>) -> Sweep<'a> {
         let (marks, labels) = (Marks::new(route.reach.vertex_count()), Labels::new());
         Sweep {
+            lookout: Lookout::new(route.should_stop),
             route,
             marks,
             labels,
@@ -90,7 +90,7 @@ impl<'a> Sweep<'a> {
             let (mut renamed, mut unmatched) = (vec![None; shard.sets.len()], Vec::new());
             overlaps(&shard.runs, ports.by_place(), |places, run, port| {
                 let vertices = port.vertices_at(places);
-                if !self.admits_any(vertices.clone()) {
+                if !self.admits_any(vertices.clone()) || self.lookout.count(1).is_err() {
                     return;
                 }
                 let label = *renamed[run.label.index()].get_or_insert_with(|| {
@@ -142,12 +142,14 @@ impl<'a> Sweep<'a> {
         sift: impl Fn(&mut Vec<Port>),
         mut visit: impl FnMut(u32, u64),
     ) -> Result<Vec<Run>, Interrupted> {
+        self.lookout.verdict()?;
         let (mut track, mut runs) = (Track::default(), Vec::new());
         let mut groups = self.marks.all_groups();
         let Some(&(_, only_label)) = self.seeds.first() else { return Ok(runs) };
         if !self.has_several_labels {
             let stage = self.spread::<false>(&mut groups, &mut track, visit)?;
-            for port in self.reached_ports(ports, &stage) {
+            for port in self.reached_ports(ports, &stage)? {
+                self.lookout.count(port.vertices().len())?;
                 let (block, mut bits) = self.reached_of(&port);
                 while bits != 0 {
                     let low = bits.trailing_zeros();
@@ -162,13 +164,11 @@ impl<'a> Sweep<'a> {
 
         while !groups.is_empty() {
             let stage = self.spread::<true>(&mut groups, &mut track, &mut visit)?;
-            let mut ports = self.reached_ports(ports, &stage);
+            let mut ports = self.reached_ports(ports, &stage)?;
             sift(&mut ports);
             let labels = self.attach_labels(&mut track, &ports, &stage)?;
-            for (port, count) in ports.into_iter().zip(1_usize..) {
-                if count.is_multiple_of(PORTS_PER_POLL) && (self.route.should_stop)() {
-                    return Err(Interrupted);
-                }
+            for port in ports {
+                self.lookout.count(port.vertices().len())?;
                 let (block, mut bits) = self.reached_of(&port);
                 for &label in &labels[self.marks.ranks(port.vertices())] {
                     let vertex = block * BLOCK + bits.trailing_zeros();
@@ -184,6 +184,7 @@ impl<'a> Sweep<'a> {
 
     /// Sweeps, for no more than the marks.
     pub(crate) fn run(&mut self) -> Result<(), Interrupted> {
+        self.lookout.verdict()?;
         self.spread::<false>(&mut self.marks.all_groups(), &mut Track::default(), |_, _| {})
             .map(drop)
     }
@@ -247,24 +248,28 @@ impl<'a> Sweep<'a> {
     }
 
     /// In ascending order of place.
-    fn reached_ports(&self, ports: &Ports, stage: &Range<u32>) -> Vec<Port> {
+    fn reached_ports(&self, ports: &Ports, stage: &Range<u32>) -> Result<Vec<Port>, Interrupted> {
         let is_reached =
             |port: &Port| stage.contains(&group_of(port.vertex.0)) && self.reached_of(port).1 != 0;
         let all = ports.by_place();
         if self.marks.blocks * BLOCK_COST_IN_PORTS > all.len() {
             // Unlike `collect`, this runs as one tight loop for each chunk of ports.
             let mut reached = Vec::new();
-            all.iter().filter(is_reached).for_each(|port| reached.push(port));
-            return reached;
+            all.iter()
+                .filter(is_reached)
+                .for_each(|port| reached.extend(self.lookout.count(1).is_ok().then_some(port)));
+            return self.lookout.verdict().map(|()| reached);
         }
         // In separate loops, the reads of many ports can wait for memory at once.
         let mut indexes = Vec::new();
         self.marks
             .reached_blocks(stage.clone())
             .for_each(|block| indexes.extend(ports.in_block(block)));
-        let mut reached: Vec<_> = all.gather(&indexes).filter(is_reached).collect();
+        let mut reached: Vec<_> =
+            self.lookout.watch(all.gather(&indexes).filter(is_reached)).collect();
+        self.lookout.verdict()?;
         reached.sort_unstable_by_key(|port| port.places().start);
-        reached
+        Ok(reached)
     }
 
     /// The block of a port, and the bits of its reached vertices.
@@ -281,10 +286,11 @@ impl<'a> Sweep<'a> {
         ports: &[Port],
         stage: &Range<u32>,
     ) -> Result<Vec<Label>, Interrupted> {
-        let Sweep { route, marks, labels, seeds, .. } = self;
+        let Sweep { route, marks, labels, seeds, lookout, .. } = self;
         let is_in_stage = |vertex: u32| stage.contains(&group_of(vertex));
         let mut by_rank = vec![Label::NONE; marks.count as usize];
         for (vertices, label) in seeds.extract_if(.., |seed| is_in_stage(seed.0.start)) {
+            lookout.count(1)?;
             by_rank[marks.ranks(vertices)].iter_mut().for_each(|held| labels.absorb(held, label));
             labels.release(label);
         }
@@ -296,6 +302,7 @@ impl<'a> Sweep<'a> {
             if is_in_stage(*target) {
                 *target = marks.rank(*target).unwrap_or(DROPPED);
             } else {
+                lookout.count(1)?;
                 seeds.push((*target..*target + 1, Label::NONE));
                 *target = LATER;
             }
