@@ -51,12 +51,11 @@ const REPLAY_SHARE: u64 = 45;
 const SUMMARY_SHARE: u64 = 30;
 /// Copies of summaries may fill the process up to this. They give way to all else within a tick.
 const COPIES_UP_TO: u64 = 78;
+/// Past this, summaries give up even their share, or reading ahead would undo every shedding.
+const SHARE_UP_TO: u64 = 82;
 /// These are for each query. Few but the wide ones come near them, and those take turns.
 const FINDINGS_SHARE: u64 = 3;
 const KEPT_FRONTIER_SHARE: u64 = 1;
-/// Past the first, caches are emptied. Past the second, steps fail.
-const SHED_AT: u64 = 85;
-const FULL_AT: u64 = 93;
 /// How often memory that is kept for later replays, or by the allocator, may be taken back for summaries.
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
@@ -173,7 +172,7 @@ impl Driver {
         while let Some(step) = next.take() {
             let (id, name, is_urgent) = (step.id, step.name(), step.is_urgent);
             let helpers = self.pools[usize::from(!is_urgent)].helpers();
-            let run = || step.run(&|| self.is_out_of_memory(), &helpers);
+            let run = || step.run(&|| self.workshop.is_out_of_memory(), &helpers);
             let timed = || guarded(id, || self.meter.time(name, run));
             let mut finished = if is_urgent {
                 timed()
@@ -229,45 +228,24 @@ impl Driver {
         let (shelf, process_bytes) = (self.shelf.clone(), self.meter.resident_bytes());
         let is_elastic = Slack::is_possible(process_bytes, memory_bytes, cores);
         let other_bytes = process_bytes.saturating_sub(shelf.resident_bytes());
-        let idle_bytes = (memory_bytes / 100 * COPIES_UP_TO).saturating_sub(other_bytes);
-        shelf.allow(if is_elastic { idle_bytes } else { 0 });
+        let left_below = |percent: u64| (memory_bytes / 100 * percent).saturating_sub(other_bytes);
+        let own_bytes = left_below(SHARE_UP_TO).min(memory_bytes / 100 * SUMMARY_SHARE);
+        shelf.allow(if is_elastic { left_below(COPIES_UP_TO).max(own_bytes) } else { own_bytes });
 
         let workshop = self.workshop.clone();
         let may_sweep = is_elastic && swept_at.elapsed() >= SWEEP_EVERY && workshop.is_idle();
         if may_sweep && shelf.wants_memory() {
             *swept_at = Instant::now();
             self.runtime.spawn_blocking(move || {
-                workshop.shed();
+                workshop.shed_benches();
                 allocator::return_what_is_kept();
             });
         } else if workshop.has_surplus() {
-            self.runtime.spawn_blocking(move || workshop.shed());
+            self.runtime.spawn_blocking(move || workshop.shed_benches());
         }
         if shelf.is_behind() {
             self.runtime.spawn_blocking(move || shelf.catch_up());
         }
-    }
-
-    fn is_out_of_memory(&self) -> bool {
-        let is_past =
-            |percent| self.meter.resident_bytes() > self.config.memory_bytes / 100 * percent;
-        if !is_past(SHED_AT) {
-            return false;
-        }
-        self.workshop.shed();
-        self.shelf.retreat();
-        allocator::return_what_is_kept();
-        self.meter.sample_memory();
-        if !is_past(SHED_AT) {
-            return false;
-        }
-        let is_still_full = |shed: fn(&Shelf)| {
-            shed(&self.shelf);
-            allocator::return_what_is_kept();
-            self.meter.sample_memory();
-            is_past(FULL_AT)
-        };
-        is_still_full(Shelf::shed) && is_still_full(Shelf::jettison)
     }
 }
 

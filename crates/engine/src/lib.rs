@@ -5,6 +5,7 @@
 //! disk and messages.
 
 mod allocator;
+mod ceiling;
 mod driver;
 mod lender;
 mod meter;

@@ -48,6 +48,8 @@ struct State {
 
 /// Busy cores can allocate some hundreds of megabytes in this time, and no more.
 const MEMORY_SAMPLE_LIFETIME: Duration = Duration::from_millis(10);
+/// How fast one task can touch fresh memory.
+const MOST_BYTES_A_NANOSECOND: u64 = 2;
 
 impl Meter {
     pub(crate) fn new() -> Meter {
@@ -77,8 +79,16 @@ impl Meter {
     }
 
     pub(crate) fn resident_bytes(&self) -> u64 {
+        self.resident_bytes_unless_past(u64::MAX)
+    }
+
+    /// Looks again if the process may have passed `bound_bytes` since the last look.
+    pub(crate) fn resident_bytes_unless_past(&self, bound_bytes: u64) -> u64 {
         let mut state = lock(&self.0);
-        if state.sampled_at.elapsed() > MEMORY_SAMPLE_LIFETIME {
+        let (age, tasks) = (state.sampled_at.elapsed(), state.running.iter().map(|phase| phase.0));
+        let growth =
+            MOST_BYTES_A_NANOSECOND * (1 + tasks.sum::<usize>() as u64) * age.as_nanos() as u64;
+        if age > MEMORY_SAMPLE_LIFETIME || state.resident_bytes + growth >= bound_bytes {
             state.sample_memory();
         }
         state.resident_bytes

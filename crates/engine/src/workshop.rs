@@ -2,6 +2,7 @@
 
 use std::{
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -12,6 +13,8 @@ use contrail_pipeline::{Build, Failure, Mishap, Sealed};
 use contrail_recording::{Recording, Replay};
 
 use crate::{
+    allocator,
+    ceiling::{Cache, Ceiling, Process},
     failure,
     lender::{Lender, Loan, Slack},
     meter::Meter,
@@ -22,6 +25,7 @@ pub(crate) struct Workshop {
     budget_bytes: u64,
     cores: u32,
     lender: Lender<Bench>,
+    ceiling: Ceiling,
     shelf: Arc<Shelf>,
     meter: Arc<Meter>,
 }
@@ -42,6 +46,9 @@ enum Setback {
 const LEAST_GRAPH_BYTES: u64 = 8 << 20;
 /// Measured on the skew guest. It only steers where replays are cut.
 const SEALING_A_UNION: Duration = Duration::from_nanos(50);
+/// Longer than a step waits, so that one which has filled the memory fails first, and frees it.
+const MOST_WAIT_FOR_ROOM: Duration = Duration::from_secs(15);
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(100);
 
 impl Workshop {
     pub(crate) fn new(
@@ -54,7 +61,14 @@ impl Workshop {
         let (gauge, copies) = (meter.clone(), shelf.clone());
         let taken_bytes = move || gauge.resident_bytes().saturating_sub(copies.borrowed_bytes());
         let slack = move || Slack::new(taken_bytes(), limit_bytes, cores);
-        Workshop { budget_bytes, cores, lender: Lender::new(budget_bytes, slack), shelf, meter }
+        Workshop {
+            budget_bytes,
+            cores,
+            lender: Lender::new(budget_bytes, slack),
+            ceiling: Ceiling::new(limit_bytes),
+            shelf,
+            meter,
+        }
     }
 
     /// When memory is short for all the cores, fewer replays run at once.
@@ -103,6 +117,9 @@ impl Workshop {
         let graph_bytes = (bytes - recording.memory_needed()) as usize;
         let started = Instant::now();
         let (loan, reused) = self.lender.lend(bytes, &build.control)?;
+        if reused.is_none() {
+            await_room(build, || self.ceiling.make_room(self, recording.memory_needed()))?;
+        }
         let Bench { memory, mut logger } = reused.map_or_else(Bench::new, Ok)?;
 
         let mut replay = self.meter.time("restore", || restore(recording, memory, build, &loan))?;
@@ -121,8 +138,13 @@ impl Workshop {
     }
 
     /// Gives back the memory that no replay is using.
-    pub(crate) fn shed(&self) {
+    pub(crate) fn shed_benches(&self) {
         self.lender.shed();
+    }
+
+    /// Whether a step must fail. It may wait for replays to free their memory first.
+    pub(crate) fn is_out_of_memory(&self) -> bool {
+        self.ceiling.is_out_of_memory(self)
     }
 
     fn seal(
@@ -135,16 +157,45 @@ impl Workshop {
     ) -> Result<Arc<dyn Sealed>, Setback> {
         let mut epoch = self.shelf.begin(build.series, build.span);
         while !build.control.ends_at(replay.machine().cpu.instructions) {
+            let pressure = await_room(build, || self.ceiling.make_room(self, 0))?;
+            let _graph = self.ceiling.count_graph();
             logger.begin(replay.machine(), build.series.policy, graph_bytes);
-            let end = self.meter.time("log", || log(replay, logger, build, loan))?;
+            let may_grow = |sealing_bytes| self.ceiling.may_grow(self, pressure, sealing_bytes);
+            let end = self.meter.time("log", || log(replay, logger, build, loan, may_grow))?;
+
+            let bytes = logger.fresh_bytes_to_seal();
+            let turn = await_room(build, || self.ceiling.turn_to_seal(self, bytes))?;
             let started = Instant::now();
             let summary = self.meter.time("seal", || logger.seal(end));
             tracing::debug!(span = %summary.span, elapsed = ?started.elapsed(), "sealed");
+            if turn.leaves_little_room(self) {
+                *logger = Logger::new();
+                allocator::return_what_is_kept();
+            }
+            drop(turn);
             self.meter.count_sealed(summary.span.len(), summary.memory_bytes() as u64);
             build.control.count_sealed(summary.span, summary.memory_bytes() as u64);
             epoch.push(summary);
         }
         Ok(self.shelf.finish(epoch, replay.machine().cpu.instructions))
+    }
+}
+
+impl Process for Workshop {
+    fn resident_bytes(&self, bound_bytes: u64) -> u64 {
+        self.meter.resident_bytes_unless_past(bound_bytes)
+    }
+
+    fn shed(&self, cache: Cache) {
+        match cache {
+            Cache::Spare => {
+                self.lender.shed();
+                self.shelf.retreat();
+            }
+            Cache::Summaries => self.shelf.shed(),
+            Cache::SoleCopies => self.shelf.jettison(),
+        }
+        allocator::return_what_is_kept();
     }
 }
 
@@ -160,6 +211,22 @@ impl Bench {
 impl From<Mishap> for Setback {
     fn from(mishap: Mishap) -> Setback {
         Setback::Mishap(mishap)
+    }
+}
+
+/// Tries until there is room, for as long as that is worth waiting for.
+fn await_room<T>(build: &Build, attempt: impl Fn() -> Option<T>) -> Result<T, Mishap> {
+    let deadline = Instant::now() + MOST_WAIT_FOR_ROOM;
+    loop {
+        if let Some(room) = attempt() {
+            return Ok(room);
+        } else if build.control.is_abandoned() {
+            return Err(Mishap::Abandoned);
+        } else if Instant::now() > deadline {
+            let reason = "its passes leave no memory for its replays; select fewer bytes";
+            return Err(over_budget(reason.into()));
+        }
+        thread::sleep(LOOK_FOR_ROOM_EVERY);
     }
 }
 
@@ -187,13 +254,15 @@ fn log(
     logger: &mut Logger,
     build: &Build,
     loan: &Loan<'_, Bench>,
+    may_grow: impl Fn(u64) -> bool,
 ) -> Result<InstructionCount, Setback> {
     let native = Native::of(replay.machine().program());
     loop {
         replay.run(next_stop(replay, build, loan)?, &mut native.logging(logger)).map_err(failed)?;
         let now = replay.machine().cpu.instructions;
         let has_room = logger.tidy().map_err(Setback::Cramped)?;
-        let is_over = build.control.ends_at(now) || !has_room;
+        let is_over =
+            build.control.ends_at(now) || !has_room || !may_grow(logger.fresh_bytes_to_seal());
         build.control.owe(SEALING_A_UNION.saturating_mul(logger.surviving_unions()), is_over);
         if is_over {
             return Ok(now);

@@ -30,6 +30,8 @@ pub struct Logger {
     outputs: Events,
     ledger: Ledger,
     refused: Option<EventTooLarge>,
+    /// The most that sealing has been thought to take. Most of that is kept for the next time.
+    most_sealing_bytes: usize,
 }
 
 /// What is known of the graph's size, and when it is next collected.
@@ -120,6 +122,7 @@ impl Logger {
             outputs: Events::default(),
             ledger: Ledger::default(),
             refused: None,
+            most_sealing_bytes: 0,
         }
     }
 
@@ -185,12 +188,21 @@ impl Logger {
         (if kept_most { weighed.weight } else { old.weight }) as u32
     }
 
+    /// At most about this much is added to the process, if the epoch is sealed now.
+    pub fn fresh_bytes_to_seal(&self) -> u64 {
+        let bytes = self.sealing_bytes();
+        let reused_bytes = bytes.min(self.most_sealing_bytes) / 8 * 7;
+        // The log holds some of it already. The blow-up guest, which was the worst, added 55%.
+        ((bytes - reused_bytes) / 8 * 5) as u64
+    }
+
     pub fn raw(&mut self) -> RawTracker<'_> {
         RawTracker(&mut self.tracker)
     }
 
     pub fn seal(&mut self, end: InstructionCount) -> Summary {
         assert!(self.refused.is_none(), "an epoch that refused an event has no true summary");
+        self.most_sealing_bytes = self.most_sealing_bytes.max(self.sealing_bytes());
         let events = [&mut self.inputs, &mut self.outputs].map(std::mem::take);
         let alive = match self.tracker.log.len() {
             nodes if self.ledger.marked_nodes == Some(nodes) => Alive::Marked,
@@ -254,6 +266,11 @@ impl Logger {
         // A node weighs at least one.
         let Tally { nodes, weight } = self.ledger.weighed;
         (left / BYTES_PER_SEALED_UNION).min(MOST_WEIGHT).min(weight - nodes + MOST_NODES)
+    }
+
+    fn sealing_bytes(&self) -> usize {
+        self.ledger.weighed.weight * BYTES_PER_SEALED_UNION + self.bytes_apart_from_nodes()
+            - self.tracker.shadow.backed_bytes()
     }
 
     fn deferred_unions(&self) -> usize {

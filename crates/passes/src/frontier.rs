@@ -5,6 +5,7 @@ use contrail_epoch::Stretch;
 use crate::{
     helpers::{Helpers, map},
     id_set::IdSet,
+    labels::Label,
     overlap::Placed,
     shard::{Builder, Run, SHARD_PLACES, Shard},
 };
@@ -30,8 +31,9 @@ impl Frontier {
         sets: &[IdSet],
     ) -> Frontier {
         let (mut shards, mut builder, mut number) = (Vec::new(), Builder::default(), 0);
-        // For each label, the last shard that used it and what it is called there.
-        let mut renamed = vec![None; sets.len()];
+        // For each label, one more than the last shard that used it, and what it is called there.
+        // Zeros take no memory until they are written, which the caller can stop.
+        let mut renamed = vec![[0; 2]; sets.len()];
         for run in runs {
             let mut start = run.start;
             while start < run.end {
@@ -39,12 +41,12 @@ impl Frontier {
                     shards.extend(std::mem::take(&mut builder).finish());
                     number = start / SHARD_PLACES;
                 }
-                let known = &mut renamed[run.label.index()];
-                known.take_if(|(shard, _)| *shard != number);
-                let (_, label) =
-                    *known.get_or_insert_with(|| (number, builder.label(&sets[run.label.index()])));
+                let [shard, label] = &mut renamed[run.label.index()];
+                if std::mem::replace(shard, number + 1) != number + 1 {
+                    *label = builder.label(&sets[run.label.index()]).0;
+                }
                 let end = run.end.min((number * SHARD_PLACES).saturating_add(SHARD_PLACES));
-                builder.push(start..end, label);
+                builder.push(start..end, Label(*label));
                 start = end;
             }
         }

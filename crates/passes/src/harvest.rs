@@ -123,19 +123,18 @@ impl Harvest {
         labels: &mut Labels,
         should_stop: &dyn Fn() -> bool,
     ) -> Result<(), Interrupted> {
-        let (mut numbers, mut list) = (vec![None; labels.sets().len()], Vec::new());
+        // For each label, one more than its number. Zeros take no memory until they are written.
+        let (mut numbers, mut list) = (vec![0; labels.sets().len()], Vec::new());
         let lookout = Lookout::new(should_stop);
         for &(run, label) in found {
             lookout.count(1)?;
-            let number = match numbers[label.index()] {
-                Some(number) => number,
-                None => {
-                    list.clear();
-                    labels.settle(label, should_stop)?.runs(0, usize::MAX, &mut list);
-                    lookout.count(list.len())?;
-                    *numbers[label.index()].insert(self.number_of(&list))
-                }
-            };
+            if numbers[label.index()] == 0 {
+                list.clear();
+                labels.settle(label, should_stop)?.runs(0, usize::MAX, &mut list);
+                lookout.count(list.len())?;
+                numbers[label.index()] = self.number_of(&list) + 1;
+            }
+            let number = numbers[label.index()] - 1;
             match self.sources.last_mut() {
                 Some((last, own)) if *own == number && last.last + 1 == run.first => {
                     last.last = run.last;

@@ -42,7 +42,7 @@ use crate::driver::lock;
 pub(crate) struct Shelf {
     folder: Folder,
     share_bytes: u64,
-    /// Never less than the share.
+    /// Less than the share only while the process is short of memory.
     allowance_bytes: AtomicU64,
     /// A slot's last handle takes this lock as it goes, so none may be dropped under it.
     ledger: Mutex<Ledger>,
@@ -170,9 +170,9 @@ impl Shelf {
         self.share_bytes + self.folder.room_bytes()
     }
 
-    /// Lets summaries take this much memory, or their share if that is more. It does not wait.
+    /// Lets summaries take this much memory. It does not wait.
     pub(crate) fn allow(self: &Arc<Self>, bytes: u64) {
-        self.allowance_bytes.store(bytes.max(self.share_bytes), Relaxed);
+        self.allowance_bytes.store(bytes, Relaxed);
         self.start_shrinking();
         if self.next_to_read().is_some_and(|(_, fits)| fits) {
             self.start_reading();
@@ -202,13 +202,15 @@ impl Shelf {
 
     /// Gives back at once all that it has beyond its share.
     pub(crate) fn retreat(&self) {
-        self.allowance_bytes.store(self.share_bytes, Relaxed);
+        self.allowance_bytes.fetch_min(self.share_bytes, Relaxed);
         self.drop_copies(self.share_bytes);
     }
 
-    /// Moves as many summaries to the disk as it has room for.
+    /// Moves as many summaries to the disk as it has room for. None is read ahead until memory is
+    /// allowed again.
     pub(crate) fn shed(&self) {
-        self.shrink(Bounds { resident_bytes: 0, ..self.bounds() });
+        self.allowance_bytes.store(0, Relaxed);
+        self.shrink(self.bounds());
     }
 
     /// Empties memory, even if that loses summaries.

@@ -62,6 +62,8 @@ fn a_summary_that_is_read_ahead_comes_back_unasked() {
     epoch.shelf.shed();
     assert_eq!(resident(&epoch), 0);
     epoch.read_ahead(1);
+    assert!(epoch.shelf.wants_memory(), "it must not undo the shedding");
+    epoch.shelf.allow(epoch.shelf.share_bytes);
     assert!(comes_true(|| resident(&epoch) == 1));
     assert_eq!(epoch.slots[1].in_memory().as_deref(), Some(&summary()));
 }
