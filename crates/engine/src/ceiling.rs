@@ -122,7 +122,7 @@ impl Ceiling {
         }
     }
 
-    /// For a replay that is to take `bytes` more. It gives `None` if they do not fit now.
+    /// For whoever is to take `bytes` more. It gives `None` if they do not fit now.
     pub(crate) fn make_room(&self, process: &dyn Process, bytes: u64) -> Option<Pressure> {
         self.await_sealing(process);
         if !self.fits(process, bytes) {

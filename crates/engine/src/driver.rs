@@ -39,7 +39,7 @@ pub(crate) struct Driver {
     peer: Mutex<Peer>,
     watchers: Mutex<HashMap<Owner, Arc<Watcher>>>,
     transport: Arc<dyn Transport>,
-    workshop: Arc<Workshop>,
+    pub(crate) workshop: Arc<Workshop>,
     /// For urgent steps, and for the others.
     pools: [Pool; 2],
     meter: Arc<Meter>,

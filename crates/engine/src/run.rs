@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use contrail_pipeline::{Admission, Answer, Failure, Job, Layout, Owner, Peer, Progress};
-use contrail_query::Row;
-use tokio::sync::{Notify, watch};
+use contrail_query::{Range, Row};
+use tokio::{
+    sync::{Notify, watch},
+    task::block_in_place,
+};
 
 use crate::driver::Driver;
 
@@ -24,6 +27,9 @@ pub(crate) struct Watcher {
     pub(crate) progress: watch::Sender<Progress>,
 }
 
+/// A shorter row takes a few megabytes.
+const LEAST_RUNS_WEIGHED: usize = 1 << 20;
+
 impl Run {
     /// The next final rows, in ascending order of sink, or `None` once the answer is complete.
     /// It is safe to cancel. Workers wait while nobody calls it.
@@ -35,7 +41,9 @@ impl Run {
                 Answer::Complete => Some(None),
             })
         });
-        rows.await
+        let rows = rows.await?;
+        rows.iter().flatten().try_for_each(|row| self.make_room_for_text(row))?;
+        Ok(rows)
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
@@ -63,6 +71,23 @@ impl Run {
 
     pub(crate) async fn admitted(&self) -> Result<(), Failure> {
         self.wait_for(|peer, owner| Ok(peer.is_admitted(owner)?.then_some(()))).await
+    }
+
+    /// A row is held whole, and so is the line that its reader makes of it.
+    fn make_room_for_text(&self, row: &Row) -> Result<(), Failure> {
+        if row.sources.len() < LEAST_RUNS_WEIGHED {
+            return Ok(());
+        }
+        let field = |number: u64| u64::from(number.checked_ilog10().unwrap_or(0)) + 2;
+        let fields = |run: &Range| field(run.last) * (1 + u64::from(run.first != run.last));
+        let bytes = row.sources.iter().map(fields).sum();
+        if block_in_place(|| self.driver.workshop.make_room(bytes)) {
+            return Ok(());
+        }
+        let (sink, runs) = (row.sink, row.sources.len());
+        Err(Failure::OverBudget(format!(
+            "sink {sink} has {runs} runs of sources, which is too many to hold"
+        )))
     }
 
     /// A query with no work gives the default at once.

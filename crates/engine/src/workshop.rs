@@ -147,6 +147,11 @@ impl Workshop {
         self.ceiling.is_out_of_memory(self)
     }
 
+    /// Empties the caches as far as it must for `bytes` to fit, and says whether they do.
+    pub(crate) fn make_room(&self, bytes: u64) -> bool {
+        self.ceiling.make_room(self, bytes).is_some()
+    }
+
     fn seal(
         &self,
         replay: &mut Replay,

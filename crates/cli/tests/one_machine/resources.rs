@@ -19,6 +19,27 @@ fn bench(folder: &Folder, options: &str) -> Value {
     folder.json(&format!("contrail bench rec --json {options}"))["runs"][0].take()
 }
 
+/// Runs the program, and prints only the most that it held, in MiB.
+fn weighed(arguments: &str) -> String {
+    format!(
+        "python3 -c 'import resource, subprocess, sys
+status = subprocess.call(sys.argv[1:], stdout=subprocess.DEVNULL)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10, end=\"\")
+sys.exit(status)' \"$PROGRAM\" {arguments}"
+    )
+}
+
+/// Of a guest that echoes `count` messages of `len` bytes.
+fn echoed(count: usize, len: u32) -> Folder {
+    let header = [&1_u64.to_le_bytes()[..], &7_u32.to_le_bytes(), &len.to_le_bytes()].concat();
+    let message = [header, vec![b'x'; len as usize]].concat();
+    let folder = Folder::new();
+    folder.write("guest.elf", contrail_testkit::echo_elf(len));
+    folder.write("traffic.bin", [&b"TRAFFIC1"[..], &message.repeat(count)].concat());
+    folder.ok("contrail record guest.elf --traffic traffic.bin --out rec");
+    folder
+}
+
 fn peak_mebibytes(run: &Value) -> u64 {
     run["peak_memory_bytes"].as_u64().unwrap().div_ceil(1 << 20)
 }
@@ -55,12 +76,23 @@ fn memory_bounds_the_engines_whole_process() {
 fn the_oracle_gives_up_before_it_passes_its_memory() {
     let folder = generated("blowup", "2e8");
     folder.write("q.json", LATE_OUTPUTS_UNDER_INDEX);
-    let script = "python3 -c 'import resource, subprocess, sys
-status = subprocess.call(sys.argv[1:])
-print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10, end=\"\")
-sys.exit(status)' \"$PROGRAM\" query rec --spec q.json --sequential --memory 128MiB";
-    let peak_mebibytes: u64 = folder.fails(script, 1, &["--memory"]).parse().unwrap();
+    let script = weighed("query rec --spec q.json --sequential --memory 128MiB");
+    let peak_mebibytes: u64 = folder.fails(&script, 1, &["--memory"]).parse().unwrap();
     assert!(peak_mebibytes <= 128, "{peak_mebibytes}");
+}
+
+/// Each byte has a set of its own, so these take over a gigabyte in one sweep.
+#[test]
+fn passes_over_huge_events_give_up_before_they_pass_the_memory() {
+    let folder = echoed(4, 4 << 20);
+    for query in ["{}", r#"{"sinks": [{"events": [1, 3]}]}"#] {
+        folder.write("q.json", query);
+        for limit in [400, 500, 600] {
+            let script = weighed(&format!("query rec --spec q.json --jobs 1 --memory {limit}MiB"));
+            let peak_mebibytes: u64 = folder.fails(&script, 1, &["passes"]).parse().unwrap();
+            assert!(peak_mebibytes <= limit, "{query}: {peak_mebibytes} MiB of {limit}");
+        }
+    }
 }
 
 #[test]
@@ -77,13 +109,8 @@ fn a_cache_spares_the_next_process_its_replay() {
 /// It is echoed, so it is an input and an output, each beyond one core's share of the memory.
 #[test]
 fn a_huge_event_borrows_the_memory_of_other_cores_or_is_refused() {
-    const LEN: u32 = 6 << 20;
-    let header = [&1_u64.to_le_bytes()[..], &7_u32.to_le_bytes(), &LEN.to_le_bytes()].concat();
-    let folder = Folder::new();
-    folder.write("guest.elf", contrail_testkit::echo_elf(LEN));
-    folder.write("traffic.bin", [&b"TRAFFIC1"[..], &header, &vec![b'x'; LEN as usize]].concat());
+    let folder = echoed(1, 6 << 20);
     folder.write("q.json", r#"{"sinks": [{"bytes": [5000000, 5000000]}]}"#);
-    folder.ok("contrail record guest.elf --traffic traffic.bin --out rec");
     let query = "contrail query rec --spec q.json --jobs 32 --memory";
     assert_eq!(folder.ok(&format!("{query} 1GiB")), "5000000\t5000000\n");
     // In one epoch, since a later one could be the first to refuse, and would name the output.
