@@ -82,4 +82,4 @@ would leave 60% of routing's edges and 41% of Duktape's, but needs a second fold
 ## What remains
 
 Routing takes about 0.1 bytes an instruction under `data`, half of it in ports. Under `index` it takes about 0.7, or 2 TB at full size,
-and sealing it takes 7 ns an instruction.
+and sealing it takes 7 ns an instruction. [smaller-summaries.md](smaller-summaries.md) went on from there.
