@@ -30,7 +30,8 @@ pub struct Logger {
     outputs: Events,
     ledger: Ledger,
     refused: Option<EventTooLarge>,
-    /// The most that sealing has been thought to take. Most of that is kept for the next time.
+    /// The most that sealing has been thought to take. Its arrays are kept, but the next graph may
+    /// fill others, so only half of this is counted on.
     most_sealing_bytes: usize,
 }
 
@@ -94,6 +95,8 @@ const BYTES_PER_EVENT_BYTE: u64 = 24;
 /// Beside its node (8 bytes), sealing holds two edges for each union, as uses (16), in the order of
 /// their children (8) and packed in both directions (about 19 at worst), and a cursor and a reach.
 const BYTES_PER_SEALED_UNION: usize = 56;
+/// The part of that which sealing adds. The blow-up guest, which was the worst, took 31.
+const FRESH_BYTES_PER_UNION: usize = 35;
 /// It is listed, and becomes a port twice over, with perhaps a leaf and a port for that.
 const BYTES_PER_CHANGED_WORD: usize = 56;
 /// Collecting copies a mixed word, and each of its lanes may become a port of its own.
@@ -191,9 +194,7 @@ impl Logger {
     /// At most about this much is added to the process, if the epoch is sealed now.
     pub fn fresh_bytes_to_seal(&self) -> u64 {
         let bytes = self.sealing_bytes();
-        let reused_bytes = bytes.min(self.most_sealing_bytes) / 8 * 7;
-        // The log holds some of it already. The blow-up guest, which was the worst, added 55%.
-        ((bytes - reused_bytes) / 8 * 5) as u64
+        (bytes - bytes.min(self.most_sealing_bytes) / 2) as u64
     }
 
     pub fn raw(&mut self) -> RawTracker<'_> {
@@ -269,7 +270,7 @@ impl Logger {
     }
 
     fn sealing_bytes(&self) -> usize {
-        self.ledger.weighed.weight * BYTES_PER_SEALED_UNION + self.bytes_apart_from_nodes()
+        self.ledger.weighed.weight * FRESH_BYTES_PER_UNION + self.bytes_apart_from_nodes()
             - self.tracker.shadow.backed_bytes()
     }
 
