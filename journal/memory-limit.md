@@ -49,8 +49,9 @@ core); copying 40 MB peaked at 827. Sent runs and a sample of the changed words 
 **Copies that nobody asked about.** A harvest labelled every reached byte of every output, and only then asked the selector. The
 sources of one copy of a 1 MiB page, which was sent hundreds of times, took 992 MiB under a limit of 400. Ports are now sifted first.
 
-**Where the limit can still be passed.** The passes look at memory only between steps of their work. All-to-all on events of several
+**Where the limit could still be passed.** The passes looked at memory only between steps of their work. All-to-all on events of several
 megabytes was refused at 797 MiB under a limit of 700. With the interpreter, a guest of masks and shifts peaked at 226 under 200.
+The last section mends most of this.
 
 **What remains.** Findings are not spilled, so all-to-all on that `routing` run ends with an error under 512 MiB, at a peak
 of 493. `blowup` under 64 MiB kept to the limit but had not finished after 100 s.
@@ -58,3 +59,36 @@ of 493. `blowup` under 64 MiB kept to the limit but had not finished after 100 s
 **Who waits for the disk.** Whoever brought a summary to a full shelf wrote others out, so a narrow query could wait for summaries
 under `index`. Now a thread of the shelf's own does that for `data` and `copy`, while the shelf is within 15% over its share.
 Copies of what it has written may [stay in idle memory](warm-summaries.md).
+
+## A ceiling for everything
+
+Six guests took ten messages of 4 MiB each, and echoed them, permuted them, summed them in stretches, stored them reversed, masked and shifted
+them, or mixed them into one buffer. Five queries on each ran on 3 cores with a limit of 700 MiB, and 10 of the 30 passed it, by up to 175 MiB.
+Page faults, recorded with `perf` and matched against the times at which the process was above 94%, then showed who took the memory.
+
+| who | what was done |
+|---|---|
+| seeding, selecting and turning a harvest inside out | each such loop looks every 16,384 items (`passes/lookout.rs`), and a harvest's table of lists is bounded |
+| a look that was up to 10 ms old | it is renewed as soon as the running tasks could have reached the limit |
+| replays, which never looked | a graph ends while there is room to seal it, and waits for room before the next (`engine/ceiling.rs`) |
+| sealing, which cannot stop | it reserves its room first; if that is short, graphs take turns and the steps wait |
+| reading ahead, which brought back at once what had been shed: up to 23 GB in one run | above 82%, summaries give up their share |
+| the text of a very long row (by argument) | room is made for it, or the query fails |
+
+A step that finds the memory full now waits up to 5 s for the replays to free theirs, and only then fails.
+
+After that, none of the 30 passed 700 MiB, and the highest was 700. One that used to be refused was answered.
+Four had not ended after 40 s on a machine under a load of over 100.
+With the usual 4 GiB a core, all digests were as before.
+
+**Wrong guesses.** I began by moving the marks from 85 and 93% to 80 and 90%. That hid most of the cases, but would have emptied the caches
+of a node in ordinary use, so they went back. And I blamed the passes for what remained, until the page faults named reading ahead.
+
+**Where the limit can still be passed.**
+
+- *What sealing will take is an estimate,* and an event cannot be cut. Under limits of 400 to 450 MiB, the guest that permutes 4 MiB by bytes
+  passed them in 2 runs of 9, by 3 and 23 MiB. Three guesses at the estimate were tried; the first missed by up to 46 MiB.
+- *By argument, and not seen:* nothing looks while a frontier is copied, packed or unpacked, while one summary is read from the disk,
+  or while a coordinator joins a row, which may have 1 GiB of runs.
+
+**The sets of a sweep or a frontier still do not spill.** A query whose sets outgrow the memory ends with an error. It does not take longer and succeed.
