@@ -43,6 +43,10 @@ pub struct Terms {
     least_percent: usize,
 }
 
+/// A batch may be this much smaller than a part. A small table that every epoch reads is nothing to
+/// carry, but much to sweep.
+const SMALL_BATCHES_PER_PART: usize = 4;
+
 impl Terms {
     pub const USUAL: Terms = Terms { most_batches: 3, least_percent: 400 };
     /// For sweeps that leave alone what earlier ones have claimed. Then each batch takes work off the
@@ -72,7 +76,9 @@ impl Relay {
         assert_ne!(role, Role::Last);
         self.held = Frontier::union(vec![relayed, std::mem::take(&mut self.held)], helpers);
         let ends_batch = role == Role::EndsBatch;
-        if 2 * self.held.run_count() < self.least_runs && !(ends_batch && self.is_in_batch) {
+        let share = if ends_batch { SMALL_BATCHES_PER_PART } else { 1 };
+        if 2 * share * self.held.run_count() < self.least_runs && !(ends_batch && self.is_in_batch)
+        {
             return Vec::new();
         }
         self.batches_sent += usize::from(ends_batch);
@@ -83,7 +89,8 @@ impl Relay {
 
     /// Whether it is large enough, and there is room for one more.
     pub fn may_be_a_batch(&self, frontier: &Frontier, terms: Terms) -> bool {
-        frontier.run_count() / 2 >= self.least_runs && self.batches_sent < terms.most_batches
+        frontier.run_count() * SMALL_BATCHES_PER_PART >= self.least_runs
+            && self.batches_sent < terms.most_batches
     }
 
     /// The parts that are left to send, given what of the last one needed no sweep, and the rest.
@@ -151,7 +158,8 @@ mod tests {
                 HELPERS,
             ))
         };
-        assert_eq!(finish(19), [(Role::Last, 22)]);
+        assert_eq!(finish(2), [(Role::Last, 5)]);
+        assert_eq!(finish(19), [(Role::EndsBatch, 19), (Role::Last, 3)]);
         assert_eq!(finish(20), [(Role::InBatch, 10), (Role::EndsBatch, 10), (Role::Last, 3)]);
         let restless =
             |terms| Relay::new(LEAST_RUNS).finish(spread(0..100), spread(50..80), terms, HELPERS);
@@ -166,10 +174,10 @@ mod tests {
         assert_eq!(pass_on(Role::InBatch, 0..3), []);
         assert_eq!(pass_on(Role::InBatch, 3..6), [(Role::InBatch, 6)]);
         assert_eq!(pass_on(Role::EndsBatch, 6..7), [(Role::EndsBatch, 1)]);
-        assert_eq!(pass_on(Role::EndsBatch, 7..9), []);
+        assert_eq!(pass_on(Role::EndsBatch, 8..9), []);
         assert_eq!(
             sizes(relay.finish(spread(9..10), spread(10..11), Terms::USUAL, HELPERS)),
-            [(Role::Last, 4)]
+            [(Role::Last, 3)]
         );
     }
 
