@@ -27,8 +27,9 @@ pub(crate) struct Covered {
     pub(crate) lesser: Frontier,
 }
 
-/// Among more sets than this, it is unlikely that one includes the rest, and dear to find out.
-const MOST_SETS_COMPARED: usize = 4096;
+/// Among sets with more leaves than this in all, it is unlikely that one includes the rest, and far
+/// dearer to find out than to sweep.
+const MOST_LEAVES_COMPARED: u64 = 8192;
 
 impl Cover {
     /// Keeps `cover` if it includes all of `arrivals`, or else starts anew with a set of theirs that
@@ -39,9 +40,12 @@ impl Cover {
         vertices: usize,
     ) -> Option<Covered> {
         let mut sets: FxHashMap<Identity, &IdSet> = FxHashMap::default();
+        let mut leaves = 0;
         for set in arrivals.shards.iter().flat_map(|shard| shard.sets.iter()) {
-            sets.insert(set.identity(), set);
-            if sets.len() > MOST_SETS_COMPARED {
+            if sets.insert(set.identity(), set).is_none() {
+                leaves += u64::from(set.leaves());
+            }
+            if leaves > MOST_LEAVES_COMPARED && sets.len() > 1 {
                 return None;
             }
         }
@@ -99,5 +103,18 @@ mod tests {
         assert_eq!(claimed(&cover), 1);
         assert_eq!(fit(&mut cover, &[[0, 301]]), Some([1, 0]));
         assert_eq!(claimed(&cover), 0);
+    }
+
+    #[test]
+    fn large_sets_are_not_compared_but_one_alone_is_a_cover() {
+        let scattered = |leaves: u64| {
+            let ids = (0..leaves).map(|leaf| IdSet::from_range(Range::only(leaf * 100)));
+            Uniter::default().union_of_all(&ids.collect::<Vec<_>>().iter().collect::<Vec<_>>())
+        };
+        let sets = [scattered(MOST_LEAVES_COMPARED + 1), scattered(3)];
+        let runs = [0, 1].map(|label| Run { start: label, end: label + 1, label: Label(label) });
+        let fits = |runs| Cover::fit(&mut None, &Frontier::from_runs(runs, &sets), 64).is_some();
+        assert!(fits(&runs[..1]));
+        assert!(!fits(&runs));
     }
 }
