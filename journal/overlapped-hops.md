@@ -52,12 +52,27 @@ On the `chains`, Duktape and skew guests, all-to-all's frontier is seldom or nev
 and from 3.1 s to 1.2 s in bytes, against `932653e`. Other warm narrow queries took 0.02 s. That load also slows a cold query, so it
 does not settle whether a REPORT is within a twentieth of one.
 
-**The price** is up to 45% more CPU in the passes, and up to a quarter more bytes (a half under `index`), since batches may hold the same location.
+**The price** in these is up to 45% more CPU in the passes, and up to a quarter more bytes (a half under `index`), since batches may hold the same location.
 The model missed one more cost. Each step that is not urgent started a thread, and a window over 389 epochs now has 22,000 steps. Keeping
 those threads took it from 20 s of CPU to 15.
 
 **Narrow frontiers** were never the trouble. A planted incident over 100 nodes costs 0.04 ms an epoch, and 0.1 ms a change of node beyond
 the message's own delay: 0.09 s for 800 epochs in blocks, 0.5 s if each is on another node, and 0.18 s and 2.1 s for 3,200.
+
+## At full size
+
+On 792 real cores at 3e12 instructions, with `4147d51`, a warm REPORT took 4.5 s over 920 epochs, and warm narrow queries 0.4 to 1.3 s.
+A backward pass under `index` ended after 146 s. On 6 real workers, over 1.38e11, that pass had fallen from 30 s to 12 s. Two queries
+showed faults that no smaller run had. **Both remedies were measured only in the model.**
+
+- *A window* had given 53% of its sinks after 272 s, at about 1.5 s an epoch on one core. Claims were to blame. Its last part is some
+  2,000 running totals with huge sets, and looking among them for one that includes the rest took 400 ms a summary, where the sweep takes 6.
+  The search was limited by the number of sets, and is now limited by their size (`2c0c8c6`). With 12 million source events and 18 epochs of 4e9,
+  the chain fell from 43 s to 8.7 s, against 13.8 s for a serial one.
+- *128 inputs to 20,000 outputs* took 40 s, and 330 s of CPU in passing parts on. At 1e11 its forward frontier stayed under 24,000 runs, which
+  was too few for a batch, though every epoch had to sweep it. A batch may now have 3,000 (`922e85e`). That took this query from 2.3 s
+  to 1.9 s, against 2.5 s serially, and a forward one from 256 inputs at 1e10 from 1.2 s to 0.74 s. So it **gains little, for twice the CPU** of
+  a serial pass. Probably that is because, in pruning, each batch is held against all of a summary's entries.
 
 ## Options that lost
 
@@ -84,4 +99,5 @@ when nodes change often. But it needs a broadcast, and leaves every sweep on the
 - *That passing through was all that had to overlap.* The little that sweeps make soon added up to a wide frontier of its own.
 - *That `index` could not gain.* It did not with epochs of 8e7 instructions, and gained little while a flow needed one more batch
   for each *summary* that it crossed. A sweep now goes straight through all of an epoch's summaries.
+- *That a window at 1e10 stands for one at 3e12.* Its sets are three hundred times smaller.
 - *That a wide query's large sets would suffer from being packed a part at a time.* All-to-all sent slightly less.
