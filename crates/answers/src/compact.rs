@@ -6,7 +6,7 @@
 //! [`Cursor`]: crate::Cursor
 
 use bytes::Bytes;
-use contrail_query::{Range, Row};
+use contrail_query::{Range, write_runs};
 use memchr::{memchr, memchr_iter};
 
 const DIGIT_BITS: u32 = 5;
@@ -23,7 +23,7 @@ pub struct Compactor {
 #[derive(Debug, Default)]
 pub struct Expander {
     /// The canonical text of the last row, from its tab on.
-    last_sources: Vec<u8>,
+    last_sources: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,23 +58,26 @@ impl Expander {
     /// `enough` bytes. A few bytes can stand for a row of megabytes, so it does not take them all.
     pub fn expand(&mut self, lines: &mut Bytes, enough: usize) -> Result<Bytes, MalformedRow> {
         let (mut text, mut rest) = (Vec::new(), &lines[..]);
-        let mut row = Row { sink: 0, sources: Vec::new() };
+        let mut last_place = None;
         while !rest.is_empty() && text.len() < enough {
             let (line, after) = rest.split_at(memchr(b'\n', rest).ok_or(MalformedRow)?);
             let (sink, sources) = line.split_at(memchr(b'\t', line).ok_or(MalformedRow)?);
-            if sources.len() > 1 {
-                read_runs(&sources[1..], &mut row.sources).ok_or(MalformedRow)?;
-                self.last_sources.clear();
-                row.write_sources(&mut self.last_sources);
-            } else if self.last_sources.is_empty() {
-                return Err(MalformedRow);
-            }
             text.extend_from_slice(sink);
-            text.extend_from_slice(&self.last_sources);
-            rest = &after[1..];
+            let start = text.len();
+            match last_place {
+                _ if sources.len() > 1 => expand_sources(&sources[1..], &mut text)?,
+                Some(place) => text.extend_from_within(place),
+                None if self.last_sources.is_empty() => return Err(MalformedRow),
+                None => text.extend_from_slice(&self.last_sources),
+            }
+            (last_place, rest) = (Some(start..text.len()), &after[1..]);
         }
         *lines = lines.slice(lines.len() - rest.len()..);
-        Ok(text.into())
+        let text = Bytes::from(text);
+        if let Some(place) = last_place {
+            self.last_sources = text.slice(place);
+        }
+        Ok(text)
     }
 }
 
@@ -101,15 +104,20 @@ fn write_number(mut number: u64, text: &mut Vec<u8>) {
     text.push(ZERO + number as u8);
 }
 
-fn read_runs(mut text: &[u8], runs: &mut Vec<Range>) -> Option<()> {
-    runs.clear();
-    let mut previous = 0_u64;
-    while !text.is_empty() {
-        let first = previous.checked_add(read_number(&mut text)?)?;
-        previous = first.checked_add(read_number(&mut text)?)?;
-        runs.push(Range { first, last: previous });
+fn expand_sources(mut compact: &[u8], text: &mut Vec<u8>) -> Result<(), MalformedRow> {
+    let (mut previous, mut separator) = (0, b'\t');
+    while !compact.is_empty() {
+        let run = read_run(&mut compact, previous).ok_or(MalformedRow)?;
+        write_runs(separator, std::iter::once(run), text);
+        (previous, separator) = (run.last, b',');
     }
-    Some(())
+    text.push(b'\n');
+    Ok(())
+}
+
+fn read_run(text: &mut &[u8], previous: u64) -> Option<Range> {
+    let first = previous.checked_add(read_number(text)?)?;
+    Some(Range { first, last: first.checked_add(read_number(text)?)? })
 }
 
 fn read_number(text: &mut &[u8]) -> Option<u64> {
@@ -126,7 +134,7 @@ fn read_number(text: &mut &[u8]) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use contrail_query::canonical_text;
+    use contrail_query::{Row, canonical_text};
     use proptest::prelude::*;
 
     use super::*;

@@ -28,16 +28,19 @@ impl Cursor {
             self.unfinished.extend_from_slice(text);
             return Bytes::new();
         };
+        // Only the new text is searched, since the row that it ends may have gigabytes.
+        let before_last_row = memrchr(b'\n', &text[..last_newline]);
+        let last_row = before_last_row.map_or(0, |newline| self.unfinished.len() + newline + 1);
         self.unfinished.extend_from_slice(&text[..=last_newline]);
         let mut rows = std::mem::replace(&mut self.unfinished, text[last_newline + 1..].into());
-        while let Some(newline) = memchr(b'\n', &rows)
-            && sink(&rows) <= self.last_sink
+        let last_sink = sink(&rows[last_row..]);
+        while sink(&rows) <= self.last_sink
+            && let Some(newline) = memchr(b'\n', &rows)
         {
             _ = rows.split_to(newline + 1);
         }
-        if let Some((_, before_newline)) = rows.split_last() {
-            let last_row = memrchr(b'\n', before_newline).map_or(0, |newline| newline + 1);
-            self.last_sink = sink(&rows[last_row..]);
+        if !rows.is_empty() {
+            self.last_sink = last_sink;
         }
         rows.freeze()
     }

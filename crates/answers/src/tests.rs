@@ -7,9 +7,10 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use proptest::prelude::*;
+use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
-use crate::writer::PARTS_HELD_MAX;
+use crate::writer::{PARTS_HELD_MAX, RUNS_AT_ONCE};
 use crate::{Answer, Cursor, Error, Folder, PART_BYTES, SpareParts, Writer};
 
 /// Sinks 0, 2, 4 and so on, with `runs` runs of about 13 bytes each.
@@ -66,6 +67,19 @@ async fn a_large_answer_resumes_at_any_cursor_in_bounded_memory() {
     drop(writer);
     assert_eq!(growing.bytes_in_memory(), 0);
     assert!(read(&growing, None).await.unwrap() == canonical_text(&rows));
+}
+
+#[tokio::test]
+async fn a_long_row_leaves_its_thread_to_others_while_it_is_written() {
+    let (folder, rows) = (stalled_folder(), rows([1, 2 * RUNS_AT_ONCE as u64, 1]));
+    let mut writer = Writer::new(folder, u64::MAX, SpareParts::new(0));
+    let (answer, expected) = (writer.answer(), canonical_text(&rows));
+    let mut appending = Box::pin(writer.append(&rows));
+    assert!(futures::poll!(&mut appending).is_pending());
+    assert!(answer.bytes() < expected.len() as u64 * 2 / 3);
+    appending.await.unwrap();
+    assert_eq!(writer.close().sha256, hex::encode(Sha256::digest(&expected)));
+    assert!(read(&answer, None).await.unwrap() == expected);
 }
 
 #[tokio::test]

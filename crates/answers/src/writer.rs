@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use contrail_api::AnswerSummary;
-use contrail_query::{Lines, Row};
+use contrail_query::{Lines, Row, write_runs};
 use sha2::{Digest, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -15,6 +15,8 @@ use crate::{Answer, Error, Folder, INLINE_BYTES_MAX, Landmark, PART_BYTES, Text}
 /// An answer of up to this many parts reaches its readers even while the store is stalled.
 pub(crate) const PARTS_HELD_MAX: usize = 8;
 const PUTS_AT_ONCE: usize = 8;
+/// A longer row is written this many runs at a time, so that its thread is never held for long.
+pub(crate) const RUNS_AT_ONCE: usize = 1 << 19;
 
 /// Memory that a node's writers borrow, to hold more parts than their own few. Then neither a slow
 /// store nor a slow reader delays an answer of some hundred megabytes. Cheap to clone.
@@ -35,6 +37,8 @@ pub struct Writer {
     bytes_max: u64,
     rows: u64,
     last_sink: Option<u64>,
+    /// Where the first part begins that has no landmark yet.
+    unmarked_part: u64,
     digest: Sha256,
     is_stored: bool,
 }
@@ -63,6 +67,7 @@ impl Writer {
             bytes_max,
             rows: 0,
             last_sink: None,
+            unmarked_part: 0,
             digest: Sha256::new(),
             is_stored: false,
         }
@@ -74,27 +79,65 @@ impl Writer {
 
     /// Waits only while the store is behind. After an error the writer must be dropped.
     pub async fn append(&mut self, rows: &[Row]) -> Result<(), Error> {
-        let start = self.text.borrow().index.bytes();
-        let mut boundary = start.next_multiple_of(PART_BYTES as u64);
-        let (mut lines, mut landmarks) = (Lines::default(), Vec::new());
-        for row in rows {
-            assert!(self.last_sink < Some(row.sink), "rows must ascend, or cursors would skip");
-            self.last_sink = Some(row.sink);
-            let offset = start + lines.text.len() as u64;
-            lines.push(row);
-            let end = start + lines.text.len() as u64;
-            if end > self.bytes_max {
-                return Err(Error::TooLarge(self.bytes_max));
-            }
-            while boundary < end {
-                landmarks.push(Landmark { sink: row.sink, offset });
-                boundary += PART_BYTES as u64;
+        let is_long = |row: &Row| row.sources.len() > RUNS_AT_ONCE;
+        for batch in rows.chunk_by(|one, next| !is_long(one) && !is_long(next)) {
+            match batch {
+                [row] if is_long(row) => self.append_long(row).await?,
+                _ => self.append_short(batch).await?,
             }
         }
-        self.rows += rows.len() as u64;
-        self.digest.update(&lines.text);
-        self.text.send_modify(|text| text.index.landmarks.extend(landmarks));
-        let mut rest = lines.text.as_slice();
+        Ok(())
+    }
+
+    async fn append_short(&mut self, rows: &[Row]) -> Result<(), Error> {
+        let (start, mut lines) = (self.bytes(), Lines::default());
+        for row in rows {
+            let landmark = self.begin_row(row.sink, start + lines.text.len() as u64);
+            lines.push(row);
+            self.reach(landmark, start + lines.text.len() as u64)?;
+        }
+        self.write(&lines.text).await
+    }
+
+    async fn append_long(&mut self, row: &Row) -> Result<(), Error> {
+        let landmark = self.begin_row(row.sink, self.bytes());
+        let (mut text, mut separator) = (row.sink.to_string().into_bytes(), b'\t');
+        let mut stretches = row.sources.chunks(RUNS_AT_ONCE).peekable();
+        while let Some(runs) = stretches.next() {
+            write_runs(std::mem::replace(&mut separator, b','), runs.iter().copied(), &mut text);
+            text.extend(stretches.peek().is_none().then_some(b'\n'));
+            self.reach(landmark, self.bytes() + text.len() as u64)?;
+            self.write(&text).await?;
+            text.clear();
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    fn bytes(&self) -> u64 {
+        self.text.borrow().index.bytes()
+    }
+
+    fn begin_row(&mut self, sink: u64, offset: u64) -> Landmark {
+        assert!(self.last_sink < Some(sink), "rows must ascend, or cursors would skip");
+        (self.last_sink, self.rows) = (Some(sink), self.rows + 1);
+        Landmark { sink, offset }
+    }
+
+    /// Notes that the row at `landmark` goes at least as far as `end`.
+    fn reach(&mut self, landmark: Landmark, end: u64) -> Result<(), Error> {
+        if end > self.bytes_max {
+            return Err(Error::TooLarge(self.bytes_max));
+        }
+        while self.unmarked_part < end {
+            self.text.send_modify(|text| text.index.landmarks.push(landmark));
+            self.unmarked_part += PART_BYTES as u64;
+        }
+        Ok(())
+    }
+
+    async fn write(&mut self, mut rest: &[u8]) -> Result<(), Error> {
+        self.digest.update(rest);
         while !rest.is_empty() {
             if self.text.borrow().index.tail.len() == PART_BYTES {
                 self.seal().await?;
@@ -113,7 +156,7 @@ impl Writer {
         self.text.send_modify(|text| text.whole = true);
         AnswerSummary {
             rows: self.rows.into(),
-            bytes: self.text.borrow().index.bytes().into(),
+            bytes: self.bytes().into(),
             sha256: hex::encode(self.digest.clone().finalize()),
         }
     }
@@ -121,7 +164,7 @@ impl Writer {
     /// Waits until the store has every part of a closed answer, and returns its index.
     pub async fn store(&mut self) -> Result<Vec<u8>, Error> {
         assert!(self.text.borrow().whole, "a short part may only come last");
-        if self.text.borrow().index.bytes() > INLINE_BYTES_MAX as u64 {
+        if self.bytes() > INLINE_BYTES_MAX as u64 {
             self.seal().await?;
         }
         while !self.puts.is_empty() {

@@ -27,7 +27,7 @@ pub(crate) struct Watcher {
     pub(crate) progress: watch::Sender<Progress>,
 }
 
-/// A shorter row takes a few megabytes.
+/// A shorter row takes a few megabytes, and a few milliseconds.
 const LEAST_RUNS_WEIGHED: usize = 1 << 20;
 
 impl Run {
@@ -41,9 +41,15 @@ impl Run {
                 Answer::Complete => Some(None),
             })
         });
-        let rows = rows.await?;
-        rows.iter().flatten().try_for_each(|row| self.make_room_for_text(row))?;
-        Ok(rows)
+        let Some(rows) = rows.await? else { return Ok(None) };
+        if rows.runs() < LEAST_RUNS_WEIGHED {
+            return Ok(Some(rows.spell_out()));
+        }
+        block_in_place(|| {
+            let rows = rows.spell_out();
+            rows.iter().try_for_each(|row| self.make_room_for_text(row))?;
+            Ok(Some(rows))
+        })
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
@@ -81,7 +87,7 @@ impl Run {
         let field = |number: u64| u64::from(number.checked_ilog10().unwrap_or(0)) + 2;
         let fields = |run: &Range| field(run.last) * (1 + u64::from(run.first != run.last));
         let bytes = row.sources.iter().map(fields).sum();
-        if block_in_place(|| self.driver.workshop.make_room(bytes)) {
+        if self.driver.workshop.make_room(bytes) {
             return Ok(());
         }
         let (sink, runs) = (row.sink, row.sources.len());

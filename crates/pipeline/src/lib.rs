@@ -29,7 +29,7 @@ mod worker;
 
 pub use build::{Build, BuildControl};
 pub use contrail_passes::{Helpers, InTurn, Leg};
-pub use coordinator::{Admission, Answer, EpochView, Layout, Progress};
+pub use coordinator::{Admission, Answer, EpochView, FinalRows, Layout, Progress};
 pub use district::Preference;
 pub use job::{Extent, Failure, Job, Series};
 pub use message::{Lane, Message};

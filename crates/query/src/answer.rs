@@ -45,19 +45,23 @@ impl Row {
         self.write_sources(text);
     }
 
-    /// Appends the part of the line that follows the sink: from the tab to the newline.
-    pub fn write_sources(&self, text: &mut Vec<u8>) {
-        let (mut digits, mut separator) = (itoa::Buffer::new(), b'\t');
-        for run in &self.sources {
-            text.push(separator);
-            text.extend_from_slice(digits.format(run.first).as_bytes());
-            if run.last != run.first {
-                text.push(b'-');
-                text.extend_from_slice(digits.format(run.last).as_bytes());
-            }
-            separator = b',';
-        }
+    fn write_sources(&self, text: &mut Vec<u8>) {
+        write_runs(b'\t', self.sources.iter().copied(), text);
         text.push(b'\n');
+    }
+}
+
+/// Appends part of a line. `separator` is the tab before a row's first run, or else the comma.
+pub fn write_runs(mut separator: u8, runs: impl Iterator<Item = Range>, text: &mut Vec<u8>) {
+    let mut digits = itoa::Buffer::new();
+    for run in runs {
+        text.push(separator);
+        text.extend_from_slice(digits.format(run.first).as_bytes());
+        if run.last != run.first {
+            text.push(b'-');
+            text.extend_from_slice(digits.format(run.last).as_bytes());
+        }
+        separator = b',';
     }
 }
 

@@ -9,7 +9,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use answer::{Lines, Row, RowError, canonical_text};
+pub use answer::{Lines, Row, RowError, canonical_text, write_runs};
 pub use json::QueryError;
 pub use run_set::RunSet;
 pub use selector::{Range, Selector, Term};

@@ -17,6 +17,7 @@ use contrail_engine::QueryId;
 use contrail_peers::Piece;
 use contrail_query::Row;
 use futures::stream;
+use tokio::task::block_in_place;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, JsonBody, Parameters, Path, malformed};
@@ -26,6 +27,8 @@ use crate::service::Pieces;
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(450);
+/// A longer row would hold up the other tasks of its thread, heartbeats among them.
+const MOST_BYTES_CONVERTED_AT_ONCE: usize = 8 << 20;
 
 /// One response's body.
 struct Lines {
@@ -152,6 +155,9 @@ impl Lines {
     async fn next(&mut self) -> (Bytes, bool) {
         loop {
             match self.results.next().await {
+                Piece::Text(rows) if rows.len() > MOST_BYTES_CONVERTED_AT_ONCE => {
+                    return (block_in_place(|| self.rows(rows)), false);
+                }
                 Piece::Text(rows) => return (self.rows(rows), false),
                 Piece::Note(note @ Note::Progress(_)) => {
                     if self.progress_sent_at.is_none_or(|at| at.elapsed() >= PROGRESS_INTERVAL) {

@@ -7,8 +7,9 @@
 use std::{collections::VecDeque, ops::Range};
 
 use contrail_passes::{Cursor, Page, Passage};
-use contrail_query::{self as query, Row};
+use contrail_query as query;
 
+use super::final_rows::{FinalRows, Parts};
 use crate::{Failure, Job, message::Duty};
 
 #[derive(Debug)]
@@ -155,10 +156,10 @@ impl Gather {
     }
 
     /// Some of the rows that are final, or none if there are none.
-    pub(super) fn take_final_rows(&mut self) -> Vec<Row> {
+    pub(super) fn take_final_rows(&mut self) -> FinalRows {
         let rows = if self.forward { self.take_whole_rows() } else { self.take_joined_rows() };
-        if let Some(last) = rows.last() {
-            self.taken_before = self.taken_before.max(last.sink + 1);
+        if let Some(last) = rows.last_sink() {
+            self.taken_before = self.taken_before.max(last + 1);
         }
         rows
     }
@@ -168,8 +169,8 @@ impl Gather {
         self.streams[self.drained..].iter().all(|stream| stream.next.is_none())
     }
 
-    fn take_whole_rows(&mut self) -> Vec<Row> {
-        let (mut rows, mut room) = (Vec::new(), MOST_RUNS_TAKEN);
+    fn take_whole_rows(&mut self) -> FinalRows {
+        let (mut rows, mut room) = (FinalRows::default(), MOST_RUNS_TAKEN);
         let first = self.drained;
         while let Some(stream) = self.streams.get_mut(self.drained) {
             let end = stream.next.map_or(u64::MAX, |next| next.sink);
@@ -184,8 +185,8 @@ impl Gather {
         rows
     }
 
-    fn take_joined_rows(&mut self) -> Vec<Row> {
-        let (mut rows, mut room) = (Vec::new(), MOST_RUNS_TAKEN);
+    fn take_joined_rows(&mut self) -> FinalRows {
+        let (mut rows, mut room) = (FinalRows::default(), MOST_RUNS_TAKEN);
         let holds_back =
             |stream: &Stream| stream.next.is_some_and(|next| next.sink <= self.taken_before);
         if self.streams.iter().any(holds_back) {
@@ -228,19 +229,17 @@ impl Stream {
     }
 
     /// Adds its sources to `whole`, if it has any for those sinks, and moves past them.
-    fn release(&mut self, whole: &mut Passage) {
-        let starts_alike = |own: &&mut Passage| own.sinks.first == whole.sinks.first;
+    fn release(&mut self, whole: &mut Parts) {
+        let sinks = whole.sinks();
+        let starts_alike = |own: &&mut Passage| own.sinks.first == sinks.first;
         let Some(own) = self.passages.front_mut().filter(starts_alike) else { return };
-        if own.sinks.last > whole.sinks.last {
-            own.sinks.first = whole.sinks.last + 1;
-            return whole.append(&own.sources);
+        if own.sinks.last > sinks.last {
+            own.sinks.first = sinks.last + 1;
+            return whole.add(own.sources.clone());
         }
         let Passage { sources, .. } = self.passages.pop_front().expect("just found");
         self.runs -= sources.len();
-        match whole.sources.is_empty() {
-            true => whole.sources = sources,
-            false => whole.append(&sources),
-        }
+        whole.add(sources);
     }
 }
 
@@ -254,7 +253,7 @@ fn leads_up_to(passages: &[Passage], from: Cursor, next: Option<Cursor>) -> bool
 
 /// Joins the parts that some streams, in the order of the run, have of the rows before `end`. It
 /// stops early when `room` for runs is used up.
-fn take_rows(streams: &mut [&mut Stream], end: u64, room: &mut usize, rows: &mut Vec<Row>) {
+fn take_rows(streams: &mut [&mut Stream], end: u64, room: &mut usize, rows: &mut FinalRows) {
     while *room > 0 {
         let fronts = || streams.iter().filter_map(|stream| stream.passages.front());
         let first = fronts().map(|front| front.sinks.first).min();
@@ -267,8 +266,8 @@ fn take_rows(streams: &mut [&mut Stream], end: u64, room: &mut usize, rows: &mut
         let repeats = (last - first).min((*room / runs) as u64);
         *room = room.saturating_sub(runs * (1 + repeats as usize));
         let sinks = query::Range { first, last: first + repeats };
-        let mut whole = Passage { sinks, sources: Vec::new() };
+        let mut whole = Parts::new(sinks);
         streams.iter_mut().for_each(|stream| stream.release(&mut whole));
-        rows.extend(whole.into_rows());
+        rows.push(whole);
     }
 }

@@ -2,6 +2,7 @@
 //! what it wants. All that it knows can be found again, so a successor simply starts afresh.
 
 mod crew;
+mod final_rows;
 mod gather;
 mod grid;
 mod plan;
@@ -9,10 +10,9 @@ mod plan;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use contrail_machine::Span;
-use contrail_query::Row;
 
 use self::{crew::Crew, gather::Gather, plan::Candidate};
-pub use self::{crew::EpochView, plan::Layout};
+pub use self::{crew::EpochView, final_rows::FinalRows, plan::Layout};
 use crate::{
     Effect, Failure, Job, Member, NodeId, Owner, Preference,
     message::{Body, Findings, Holdings, Report},
@@ -45,7 +45,7 @@ pub enum Admission {
 pub enum Answer {
     Pending,
     /// At least one.
-    Rows(Vec<Row>),
+    Rows(FinalRows),
     Complete,
 }
 
@@ -151,7 +151,7 @@ impl Coordinator {
         };
         let rows = gather.take_final_rows();
         crew.set_duties(gather, context);
-        Ok(match rows.is_empty() {
+        Ok(match rows.last_sink().is_none() {
             false => Answer::Rows(rows),
             true if gather.is_complete() => Answer::Complete,
             true => Answer::Pending,

@@ -152,7 +152,7 @@ impl Cluster {
         match self.with_peer(node, |peer| peer.take_rows(owner)).expect("it was alive") {
             Ok(Answer::Pending) => {}
             Ok(Answer::Rows(rows)) => {
-                self.check_rows(owner, &rows);
+                self.check_rows(owner, &rows.spell_out());
                 self.wake(node, owner);
             }
             Ok(Answer::Complete) => self.take_end(node, owner),
