@@ -63,5 +63,16 @@ after them the reader gets `answer_lost`, with the reason.
 **The 25 ms were mostly wasted** on an answer that goes to the store. Its reader now asks for the vouching at once, and a deletion waits a moment
 for the query. Side by side on a very busy machine, the command's median for 423 KB fell from 126 ms to 105 ms; for an empty answer it was 42 and 40 ms.
 
+**A row of gigabytes.** At 3e12 instructions, one output under `index` has one row, of about 3 GB. Its pass ended after 146 s, and then
+the coordinator fell silent for 13 s: it joined the row under the node's one lock, and formatted it on a thread of the runtime. A reader's
+node took the query and did the same. We cancelled the third attempt. No smaller run had shown this, since the row grows with the run.
+
+- The parts now leave the lock as they are, and are joined outside it. The text is written half a million runs at a time.
+- The limit on a row, 2^26 runs, had counted only epochs that were still sending. So one query failed or not by the luck of its timing,
+  and a row could outgrow the node unseen. All parts now count, against 35% of the node's memory.
+- A guest that sums every other byte of 375 MiB has a row of 1.9 GB. Read through another node, it took 27 and 31 s against 37, and
+  the client held 2.3 GB against 7.2. Both versions lost their first coordinator once. A coordinator takes the pages of its *own*
+  epochs in one turn of the lock, which there lasted 0.25 s for each. That is not fixed.
+
 **Not done.** While the store is stalled, a finished answer above 32 KiB that has left memory is waited for, though it could
 be computed again. A row is held whole by the node that serves it, however long it is.

@@ -56,6 +56,8 @@ const SHARE_UP_TO: u64 = 82;
 /// These are for each query. Few but the wide ones come near them, and those take turns.
 const FINDINGS_SHARE: u64 = 3;
 const KEPT_FRONTIER_SHARE: u64 = 1;
+/// For one very long row, at its coordinator. The caches give way to it.
+const ROW_SHARE: u64 = 35;
 /// How often memory that is kept for later replays, or by the allocator, may be taken back for summaries.
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
@@ -76,6 +78,7 @@ impl Driver {
         let limits = Limits {
             findings_bytes: share(FINDINGS_SHARE),
             kept_frontier_bytes: share(KEPT_FRONTIER_SHARE),
+            row_runs: share(ROW_SHARE) as usize / size_of::<contrail_query::Range>(),
             ..Limits::new(cores, config.cores_per_query.max(1), summary_bytes)
         };
         let mut peer = Peer::new(id, limits);

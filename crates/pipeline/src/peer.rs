@@ -41,6 +41,8 @@ pub struct Limits {
     pub findings_bytes: u64,
     /// For each query, the frontiers that are kept in case a neighbour is lost.
     pub kept_frontier_bytes: u64,
+    /// A coordinator holds a row whole, and fails a query whose row has many more runs than this.
+    pub row_runs: usize,
     /// How fast a core is taken to log a recording, until it has been seen to.
     pub instructions_per_tick: f64,
     /// The most runs in a page of findings, and bytes of a frontier in answer to one request.
@@ -95,6 +97,7 @@ impl Limits {
             summary_bytes,
             findings_bytes: u64::MAX,
             kept_frontier_bytes: u64::MAX,
+            row_runs: usize::MAX,
             instructions_per_tick: 5e7,
             page_runs: 1 << 15,
             piece_bytes: 3 << 19,

@@ -10,7 +10,7 @@ use contrail_passes::{Cursor, Page, Passage};
 use contrail_query as query;
 
 use super::final_rows::{FinalRows, Parts};
-use crate::{Failure, Job, message::Duty};
+use crate::{Failure, Job, Limits, message::Duty};
 
 #[derive(Debug)]
 pub(super) struct Gather {
@@ -23,12 +23,11 @@ pub(super) struct Gather {
     /// How many streams from there on are asked for pages.
     window: usize,
     page_runs: u32,
+    row_runs: usize,
     /// Covers the streams whose duties may have changed since they were last looked at.
     touched: Range<usize>,
     /// Every row before this sink has been taken.
     taken_before: u64,
-    /// The runs so far of all the rows that go on in a next page.
-    unfinished_runs: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -53,11 +52,11 @@ const MOST_WIDE_WINDOW: usize = 128;
 const RECEIVED_RUNS_PER_PAGE_RUN: usize = 4;
 /// Repeated rows are spelt out as they are taken, so taking stops after this many runs.
 const MOST_RUNS_TAKEN: usize = 1 << 19;
-/// A row is held whole. This is a GiB of memory, and about as much text.
-const MOST_RUNS_IN_A_ROW: usize = 1 << 26;
+/// A stream holds more pages than this only for a row that is longer.
+const MOST_PAGES_HELD: usize = 2;
 
 impl Gather {
-    pub(super) fn new(job: &Job, epochs: usize, cores: u64, page_runs: u32) -> Gather {
+    pub(super) fn new(job: &Job, epochs: usize, cores: u64, limits: &Limits) -> Gather {
         let forward = job.last_pass().is_forward();
         let most = if job.is_wide() { MOST_WIDE_WINDOW } else { usize::MAX };
         let window = if forward { most.min(2 * cores as usize + 2) } else { usize::MAX };
@@ -66,10 +65,10 @@ impl Gather {
             streams: vec![Stream { next: Some(Cursor::default()), ..Stream::default() }; epochs],
             drained: 0,
             window,
-            page_runs,
+            page_runs: limits.page_runs,
+            row_runs: limits.row_runs,
             touched: 0..epochs,
             taken_before: 0,
-            unfinished_runs: 0,
         }
     }
 
@@ -115,21 +114,23 @@ impl Gather {
         let malformed = || Failure::Crashed("a worker sent malformed findings".into());
         let is_sound = |passages: &Vec<_>| leads_up_to(passages, from, page.next);
         let passages = page.passages().filter(is_sound).ok_or_else(malformed)?;
-        self.unfinished_runs -= stream.unfinished_runs();
         stream.next = page.next;
         passages.into_iter().for_each(|passage| stream.push(passage));
-        self.unfinished_runs += stream.unfinished_runs();
         self.touch(epoch..epoch + 1);
         if ends_pass {
             let beyond = if self.forward { epoch + 1..self.streams.len() } else { 0..epoch };
             self.touch(beyond.clone());
             for stream in &mut self.streams[beyond] {
-                self.unfinished_runs -= stream.unfinished_runs();
                 stream.skipped |= stream.next.take().is_some();
             }
         }
-        if self.unfinished_runs > MOST_RUNS_IN_A_ROW {
-            let reason = format!("one sink has more than {MOST_RUNS_IN_A_ROW} runs of sources");
+        // Streams that have ended count too: a row is held until every part of it has come.
+        let excess =
+            |stream: &Stream| stream.runs.saturating_sub(MOST_PAGES_HELD * self.page_runs as usize);
+        if excess(&self.streams[epoch]) > 0
+            && self.streams.iter().map(excess).sum::<usize>() > self.row_runs
+        {
+            let reason = format!("one sink has more than {} runs of sources", self.row_runs);
             return Err(Failure::OverBudget(reason));
         }
         Ok(())
@@ -145,7 +146,6 @@ impl Gather {
             skipped: is_over && old.iter().all(|stream| stream.skipped),
             ..Stream::default()
         };
-        self.unfinished_runs -= old.iter().map(Stream::unfinished_runs).sum::<usize>();
         // Nothing would wake the reader to drain again what has ended, and the window would stay back.
         self.drained = match self.drained.checked_sub(epochs.end) {
             Some(later) => epochs.start + count + later,
@@ -223,11 +223,6 @@ impl Stream {
         }
     }
 
-    fn unfinished_runs(&self) -> usize {
-        let goes_on = |last: &&Passage| self.next.is_some_and(|next| next.sink == last.sinks.first);
-        self.passages.back().filter(goes_on).map_or(0, |last| last.sources.len())
-    }
-
     /// Adds its sources to `whole`, if it has any for those sinks, and moves past them.
     fn release(&mut self, whole: &mut Parts) {
         let sinks = whole.sinks();
@@ -269,5 +264,29 @@ fn take_rows(streams: &mut [&mut Stream], end: u64, room: &mut usize, rows: &mut
         let mut whole = Parts::new(sinks);
         streams.iter_mut().for_each(|stream| stream.release(&mut whole));
         rows.push(whole);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use contrail_machine::{InstructionCount, Span};
+
+    use super::*;
+    use crate::Extent;
+
+    #[test]
+    fn the_parts_of_a_row_count_against_its_limit_after_their_epochs_have_ended() {
+        let span = Span { start: InstructionCount(0), end: InstructionCount(100) };
+        let one = Extent { span, events: 1, bytes: 1 };
+        let job = Job::new([0; 32], query::Query::default(), one, one).unwrap();
+        let limits = Limits { page_runs: 1, row_runs: 20, ..Limits::new(1, 1, 0) };
+        let mut gather = Gather::new(&job, 4, 1, &limits);
+        let outcomes = [0, 1, 2].map(|epoch| {
+            let sources = (0..12).map(|run| query::Range::only(100 * epoch as u64 + 2 * run));
+            let part = Passage { sinks: query::Range::only(0), sources: sources.collect() };
+            gather.streams[epoch].push(part);
+            gather.add(epoch, Cursor::default(), Page::default(), false)
+        });
+        assert!(matches!(outcomes, [Ok(()), Ok(()), Err(Failure::OverBudget(_))]), "{outcomes:?}");
     }
 }

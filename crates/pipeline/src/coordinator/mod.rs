@@ -300,7 +300,7 @@ impl Coordinator {
         let epochs = joined
             .or_else(|| plan::spread(&epochs, self.job.span(), &self.layout, cores, &idle))
             .unwrap_or_else(|| plan::deal(epochs, &team));
-        let mut gather = Gather::new(&self.job, epochs.len(), cores, context.limits.page_runs);
+        let mut gather = Gather::new(&self.job, epochs.len(), cores, &context.limits);
         let mut crew = Crew::new(
             self.owner,
             self.job.clone(),
