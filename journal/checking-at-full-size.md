@@ -31,4 +31,16 @@ prove little. A coordinator can be given a fixed stride instead.
   the busiest still sent 1.5 times the average, copies included, and the fullest still held 1.2 times. Reads rose from 4.1 to
   7.1 GB/s, but on other machines, so we cannot credit the change.
 - Waiting out [a gateway's queue](gateway-failover.md) was not the whole cure. Cold queries still changed gateway up to 128 times
-  on good machines, and once 4,106 times on bad ones. A limit on each node's fetches at once is untried.
+  on good machines, and once 4,106 times on bad ones. A [limit on each node's fetches](saturated-store.md) came later.
+
+## The run itself
+
+[docs/full-size.md](../docs/full-size.md) has the figures.
+
+- **A slice of the true recording was the best rehearsal.** Six workers on its last 5% have the full size's epochs and heap, for a
+  sixteenth of the price. That showed in two minutes that `index` would spend 650 s in its pass, and there was time to cure it.
+- **It hid what grows with the length of the run,** which is where both faults lay: a row of 3 GB, and a window's sets of millions of events.
+- **Our extrapolations.** The stored size (62 GB, against 67) and the cold query (25 to 45 s, against 24 to 32) were close. We had the
+  report's answer at 3 GB, and it is 0.4: it is bounded by the heap. We had recording at 50 minutes, and faster machines took 36.
+- **One query was left running by mistake** when all 99 workers were destroyed. Eight minutes later, new workers with a newer build took it up.
+- The oracle's thin check of `index` is now 407 pairs. Two of our own answers, on different clusters and builds, agree on 10 million.

@@ -62,4 +62,8 @@ The runs on 4 nodes used drafts of `26ba97d`. The first try of two passes at 1.2
 - A backward query whose findings also pass [their budget](findings-within-a-budget.md) replays what does not fit for each stretch of them.
 - Under `data`, short epochs spend much on plain replay from their checkpoint. With plain replay only 2.5 times as fast as logging,
   five times the room cost 3.8 times the wait, on 16 simulated nodes.
-- No real cluster has run out of room. Smaller summaries, which came on the same day, brought the full size within it.
+
+## On real machines
+
+On 99 workers the full size fitted, at 877 GiB, thanks to [smaller summaries](smaller-summaries.md). On 32 it did not, and went in waves
+that held 400 GiB at most. Logging took 13,400 core-seconds against 12,500 with room, and the query took 284 s on a third of the cores.
