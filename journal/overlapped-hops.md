@@ -63,16 +63,20 @@ the message's own delay: 0.09 s for 800 epochs in blocks, 0.5 s if each is on an
 
 On 792 real cores at 3e12 instructions, with `4147d51`, a warm REPORT took 4.5 s over 920 epochs, and warm narrow queries 0.4 to 1.3 s.
 A backward pass under `index` ended after 146 s. On 6 real workers, over 1.38e11, that pass had fallen from 30 s to 12 s. Two queries
-showed faults that no smaller run had. **Both remedies were measured only in the model.**
+showed faults that no smaller run had. **The second remedy was measured only in the model.**
 
 - *A window* had given 53% of its sinks after 272 s, at about 1.5 s an epoch on one core. Claims were to blame. Its last part is some
   2,000 running totals with huge sets, and looking among them for one that includes the rest took 400 ms a summary, where the sweep takes 6.
   The search was limited by the number of sets, and is now limited by their size (`2c0c8c6`). With 12 million source events and 18 epochs of 4e9,
-  the chain fell from 43 s to 8.7 s, against 13.8 s for a serial one.
+  the chain fell from 43 s to 8.7 s, against 13.8 s for a serial one. On 256 real cores the whole window then took 120 s, cold.
 - *128 inputs to 20,000 outputs* took 40 s, and 330 s of CPU in passing parts on. At 1e11 its forward frontier stayed under 24,000 runs, which
   was too few for a batch, though every epoch had to sweep it. A batch may now have 3,000 (`922e85e`). That took this query from 2.3 s
   to 1.9 s, against 2.5 s serially, and a forward one from 256 inputs at 1e10 from 1.2 s to 0.74 s. So it **gains little, for twice the CPU** of
   a serial pass. Probably that is because, in pruning, each batch is held against all of a summary's entries.
+
+A third is open. With `19bd4a8` on 256 cores, all-to-all's pruning crossed 365 epochs in 33 s. Then its coordinator fell silent, and that node's
+epochs were cut into 480 small ones elsewhere. From the 60th second on, the pass crossed one epoch a second and kept 8 cores busy. At
+`4147d51`, on 792 cores, all of it had taken under 120 s. Suspects are the smaller batches of `922e85e`, and batches that never merge. We kept no logs.
 
 ## Options that lost
 
