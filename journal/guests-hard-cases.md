@@ -19,7 +19,7 @@ makes 0.001 unions an instruction, so the ratio should grow as replay gets faste
 equal sets could fold it away. The guest averages neighbours instead, in rows of 64 to 4,096 cells:
 sets soon become equal in short rows and stay different in long ones. GCC's unrolling of the first
 loop added two moves to every cell; a loop over two cells needs none. A plain mark-and-sweep count
-(`crates/workload/tests/hard_cases.rs`) finds 0.332 live unions an instruction.
+(`crates/app/workload/tests/hard_cases.rs`) finds 0.332 live unions an instruction.
 
 **The routing server's heap.** Guest memory in use was 65 MB after 1e10 instructions, 189 MB after
 5e10 and 216 MB after 1e11; a run of 4e11 ended with 227 MB. The traffic keeps at most 900,000

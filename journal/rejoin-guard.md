@@ -62,7 +62,7 @@ old would mean declaring it lost, and three hosts that booted with their disks u
 
 ## Evidence
 
-`crates/launcher/tests/cluster/rejoin.rs` runs each scenario on both programs. Its last one writes without pause while it kills one,
+`crates/app/launcher/tests/cluster/rejoin.rs` runs each scenario on both programs. Its last one writes without pause while it kills one,
 two or all members, spoils one disk (recent copy, oldest copy, empty, damaged), and in half of the rounds kills again during the recovery.
 `CONTRAIL_SEED` and `CONTRAIL_ROUNDS` make it longer.
 

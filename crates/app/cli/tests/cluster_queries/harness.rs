@@ -1,0 +1,190 @@
+//! A cluster, recordings for it, and ways to ask it things.
+
+use std::{fmt::Write, ops::ControlFlow, process::Output, sync::Arc, time::Duration};
+
+use contrail_api::{QueryState, QueryStatus};
+use contrail_client::Client;
+use contrail_launcher::testing::TestCluster;
+use contrail_machine::{Channel, InstructionCount, Time};
+use contrail_oracle::Plan;
+use contrail_query::{Query, Range, Selector, Term, canonical_text};
+use contrail_recording::{Message, Messages, Options, Recording, Traffic};
+use contrail_settings::{ClientSettings, Limits, NodeSettings, Secret};
+use contrail_workload::{Generated, Guest, Workload};
+use object_store::{ObjectStore, memory::InMemory};
+use tokio::{io::AsyncWriteExt, task::block_in_place};
+use tokio_util::sync::CancellationToken;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_contrail");
+/// Only there to turn a hang into a failure, on however slow a machine.
+const LIMIT: Duration = Duration::from_secs(300);
+pub(crate) const ECHO_MESSAGE_BYTES: u64 = 1000;
+
+pub(crate) struct Site {
+    pub(crate) cluster: TestCluster,
+    pub(crate) client: Client,
+}
+
+impl Site {
+    /// Each node is a process, which a test may kill.
+    pub(crate) async fn start(nodes: u8) -> Site {
+        let cluster = block_in_place(|| TestCluster::whole(PROGRAM.as_ref(), nodes)).unwrap();
+        Site::around(cluster, nodes).await
+    }
+
+    /// The nodes are tasks of the test.
+    pub(crate) async fn with_limits(nodes: u8, limits: Limits) -> Site {
+        Site::with_settings(nodes, |settings| settings.limits = limits.clone()).await
+    }
+
+    pub(crate) async fn with_settings(nodes: u8, adjust: impl Fn(&mut NodeSettings)) -> Site {
+        let cluster = block_in_place(|| TestCluster::etcd_and_store(nodes)).unwrap();
+        for index in 0..nodes {
+            let mut settings = cluster.node_settings(index).unwrap();
+            adjust(&mut settings);
+            tokio::spawn(async {
+                contrail_node::run(settings, CancellationToken::new()).await.unwrap()
+            });
+        }
+        Site::around(cluster, nodes).await
+    }
+
+    pub(crate) async fn around(cluster: TestCluster, nodes: u8) -> Site {
+        let client = Client::new(&cluster.client_settings().unwrap()).unwrap();
+        let site = Site { cluster, client };
+        for index in 0..nodes {
+            let client = site.through(index);
+            let knows_all =
+                async || client.cluster().await.unwrap().nodes.len() == usize::from(nodes);
+            eventually("every node knows the others", knows_all).await;
+        }
+        site
+    }
+
+    /// A client that knows only `node-INDEX`.
+    pub(crate) fn through(&self, index: u8) -> Client {
+        Client::new(&self.settings_for(index)).unwrap()
+    }
+
+    pub(crate) fn through_as(&self, index: u8, token: &str) -> Client {
+        let settings = ClientSettings { token: Secret::new(token), ..self.settings_for(index) };
+        Client::new(&settings).unwrap()
+    }
+
+    pub(crate) fn settings_for(&self, index: u8) -> ClientSettings {
+        let address = self.cluster.node_settings(index).unwrap().api.advertise;
+        let nodes = vec![format!("https://{address}")];
+        ClientSettings { nodes, ..self.cluster.client_settings().unwrap() }
+    }
+
+    /// Does something to the cluster's processes.
+    pub(crate) fn on(
+        &self,
+        names: &[&str],
+        act: impl Fn(&TestCluster, &str) -> anyhow::Result<()>,
+    ) {
+        block_in_place(|| names.iter().for_each(|name| act(&self.cluster, name).unwrap()));
+    }
+
+    pub(crate) async fn record(&self, elf: &[u8], traffic: &mut dyn Traffic, every: u64) -> String {
+        let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
+        let (options, mut carry_on) =
+            (Options::checkpoint_every(every), |_| ControlFlow::Continue(()));
+        block_in_place(|| {
+            contrail_recording::record(store.clone(), elf, traffic, &options, &mut carry_on)
+        })
+        .unwrap();
+        self.upload(&*store).await
+    }
+
+    /// A run whose outputs are its inputs, so that [`echo`] can ask for an answer of any size.
+    pub(crate) async fn record_echo(&self, messages: u64) -> String {
+        let bytes = vec![0; ECHO_MESSAGE_BYTES as usize];
+        let message =
+            |time| Message { time: Time(time), channel: Channel(1), bytes: bytes.clone() };
+        let elf = contrail_testkit::echo_elf(ECHO_MESSAGE_BYTES as u32);
+        self.record(&elf, &mut Messages::new((0..messages).map(message)), messages).await
+    }
+
+    pub(crate) async fn generate(&self, guest: Guest, instructions: u64, seed: u64) -> Generated {
+        let workload = Workload::new(guest, InstructionCount(instructions), seed).unwrap();
+        let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
+        let (options, mut carry_on) = (workload.options(), |_| ControlFlow::Continue(()));
+        let generated =
+            block_in_place(|| workload.record(store.clone(), &options, None, &mut carry_on));
+        self.upload(&*store).await;
+        generated.unwrap()
+    }
+
+    pub(crate) async fn upload(&self, store: &dyn ObjectStore) -> String {
+        self.client.upload(store, "test", &|_, _| ()).await.unwrap().to_string()
+    }
+
+    /// Runs `contrail` against the cluster, with `input` as its standard input.
+    pub(crate) async fn run(&self, arguments: &str, input: &str) -> Output {
+        let piped = std::process::Stdio::piped;
+        let mut child = tokio::process::Command::new(PROGRAM)
+            .args(arguments.split(' '))
+            .env("CONTRAIL_CLUSTER", self.cluster.client_file())
+            .stdin(piped())
+            .stdout(piped())
+            .stderr(piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        child.stdin.take().unwrap().write_all(input.as_bytes()).await.unwrap();
+        within_limit(arguments, child.wait_with_output()).await.unwrap()
+    }
+
+    /// The standard output of a command that must succeed.
+    pub(crate) async fn ok(&self, arguments: &str, input: &str) -> String {
+        let Output { status, stdout, stderr } = self.run(arguments, input).await;
+        assert!(status.success(), "{arguments}: {status}: {}", String::from_utf8_lossy(&stderr));
+        String::from_utf8(stdout).unwrap()
+    }
+}
+
+pub(crate) const GATEWAYS: &[&str] = &["gateway-0", "gateway-1"];
+
+/// A query about the first `messages` of an echo recording, and its answer.
+pub(crate) fn echo(messages: u64) -> (Query, String) {
+    let events = Range { first: 0, last: messages - 1 };
+    let sinks = Selector { terms: vec![Term { events, ..Term::EVERYTHING }] };
+    let mut answer = String::new();
+    (0..messages * ECHO_MESSAGE_BYTES).for_each(|at| writeln!(answer, "{at}\t{at}").unwrap());
+    (Query { sinks, ..Query::default() }, answer)
+}
+
+pub(crate) async fn oracle(recording: &Recording, query: &Query) -> String {
+    let (plan, mut text) = (Plan::new(recording, query).await.unwrap(), String::new());
+    let mut gather = |rows: &[_], _| {
+        text += &canonical_text(rows);
+        ControlFlow::Continue(())
+    };
+    block_in_place(|| plan.run(8 << 30, &mut gather)).unwrap();
+    text
+}
+
+pub(crate) async fn assert_answer(client: &Client, id: &str, expected: &str) {
+    let answer = within_limit("the answer", client.answer(id)).await.unwrap();
+    assert!(answer == expected, "{} bytes came, of {}", answer.len(), expected.len());
+}
+
+pub(crate) async fn ended(client: &Client, id: &str) -> QueryStatus {
+    let has_ended = async || client.status(id).await.unwrap().state != QueryState::Running;
+    eventually("the query ends", has_ended).await;
+    client.status(id).await.unwrap()
+}
+
+pub(crate) async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+    let poll = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    within_limit(what, poll).await;
+}
+
+pub(crate) async fn within_limit<T>(what: &str, work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(LIMIT, work).await.unwrap_or_else(|_| panic!("timed out: {what}"))
+}

@@ -1,0 +1,99 @@
+//! Talking to a guest over TCP, stopping it, and asking about that run.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    net::TcpStream,
+    path::Path,
+    process::{Command, Stdio},
+    time::SystemTime,
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::harness::Folder;
+
+/// Records `guest.elf` into `out` while it answers each of `requests` with a line, and then
+/// presses Ctrl-C. Returns the replies.
+fn talk(folder: &Folder, out: &str, requests: &[&str]) -> Vec<String> {
+    let mut recorder = Command::new(env!("CARGO_BIN_EXE_contrail"))
+        .args(["record", "guest.elf", "--listen", "127.0.0.1:0", "--out", out])
+        .current_dir(folder.path(""))
+        .stdout(Stdio::null())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut messages = BufReader::new(recorder.stderr.take().unwrap()).lines();
+    let greeting = messages.next().unwrap().unwrap();
+    let address = greeting.split(' ').nth(2).unwrap().trim_end_matches('.');
+    let mut socket = TcpStream::connect(address).unwrap();
+    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines();
+    let mut ask = |request| {
+        writeln!(socket, "{request}").unwrap();
+        lines.next().unwrap().unwrap()
+    };
+    let replies = requests.iter().map(&mut ask).collect();
+    kill_process(Pid::from_child(&recorder), Signal::INT).unwrap();
+    assert!(recorder.wait().unwrap().success(), "{:?}", messages.next());
+    replies
+}
+
+fn only_event(folder: &Folder, options: &str) -> Value {
+    folder.json(&format!("contrail events {options} --limit 1 --json"))["events"][0].clone()
+}
+
+#[test]
+fn a_conversation_with_the_routing_server_can_be_explained() {
+    let folder = Folder::new();
+    folder.ok("contrail guest routing --out guest.elf");
+    let nanoseconds = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+    let requests =
+        ["JUNCTION 1 0 0 Quay", "JUNCTION 2 900 0 Mill", "ROAD 1 2 950 777", "ROUTE 1 2"];
+    let (before, replies) = (nanoseconds(), talk(&folder, "chat", &requests));
+    assert!(replies[3].starts_with("ROUTE seconds=777 "), "{replies:?}");
+    assert_eq!(folder.json("contrail info chat --json")["end"], "exit");
+    folder.ok("contrail replay chat");
+
+    let road = only_event(&folder, "chat --inputs --contains ROAD");
+    let route = only_event(&folder, "chat --outputs --channel 100 --contains seconds=777");
+    let time = |event: &Value| event["time"].as_str().unwrap().parse::<u64>().unwrap();
+    assert!([before, time(&road), time(&route), nanoseconds()].is_sorted());
+    let (input, output) = (&road["number"], &route["number"]);
+    let told = folder.ok(&format!("contrail explain chat --input {input}:13 --output {output}:14"));
+    assert!(told.contains("It flows") && told.contains("handle_road"), "{told}");
+
+    talk(&folder, "again", &requests[..1]);
+    let seed =
+        |name| only_event(&folder, &format!("{name} --inputs --channel 4294967294"))["hex"].clone();
+    assert_ne!(seed("chat"), seed("again"));
+}
+
+#[test]
+fn a_guest_that_will_not_exit_is_stopped_and_still_leaves_a_recording() {
+    let (folder, kit) =
+        (Folder::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../guests/kit"));
+    let source = "#include <contrail.h>
+        int main(void) {
+            char line[64];
+            struct contrail_message message = contrail_recv(line, sizeof line);
+            contrail_send(line, message.length, message.channel);
+            for (volatile unsigned busy = 1;; busy = 1000003 / (busy | 1)) {}
+        }";
+    folder.write("stubborn.c", source);
+    folder.ok(&format!("{}/build -o guest.elf stubborn.c", kit.display()));
+    assert_eq!(talk(&folder, "chat", &["hello"]), ["hello"]);
+    assert!(folder.ok("contrail info chat").contains("it was stopped"));
+    folder.ok("contrail replay chat");
+    assert!(folder.ok("contrail explain chat --input 0 --output 0").contains("in 2 steps"));
+}
+
+#[test]
+fn an_address_that_cannot_be_listened_on_is_bad_input() {
+    let folder = Folder::new();
+    folder.ok("contrail guest chains --out guest.elf");
+    folder.fails(
+        "contrail record guest.elf --listen 7000 --out chat",
+        2,
+        &["cannot listen on 7000"],
+    );
+}

@@ -1,0 +1,312 @@
+//! `contrail cluster`, used as docs/operating.md describes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use contrail_launcher::testing::TestCluster;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Only a test that is going to fail waits this long.
+const PATIENCE: Duration = Duration::from_secs(240);
+
+/// A folder for `--dir`. Whatever runs from it is stopped when the test ends.
+struct Folder(PathBuf);
+
+impl Folder {
+    fn command(&self, words: &str) -> Command {
+        let mut command = contrail();
+        command.arg("cluster").args(words.split(' ')).arg("--dir").arg(&self.0);
+        command
+    }
+
+    fn must(&self, words: &str) -> String {
+        succeed(&mut self.command(words))
+    }
+
+    fn processes(&self) -> Vec<Value> {
+        let mut status: Value = serde_json::from_str(&self.must("status --json")).unwrap();
+        serde_json::from_value(status["processes"].take()).unwrap()
+    }
+
+    fn pid(&self, name: &str) -> Option<u64> {
+        self.processes().iter().find(|process| process["name"] == name).unwrap()["pid"].as_u64()
+    }
+
+    fn supervise(&self) -> Child {
+        self.command("run").stderr(Stdio::null()).spawn().unwrap()
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        self.command("down").output().unwrap();
+    }
+}
+
+fn contrail() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_contrail"))
+}
+
+fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn as_user(cluster: &Path, words: &str) -> String {
+    succeed(contrail().args(words.split(' ')).env("CONTRAIL_CLUSTER", cluster.join("client.toml")))
+}
+
+fn upload(cluster: &Path) -> String {
+    as_user(cluster, "generate routing --instructions 1e6 --upload day").trim().to_owned()
+}
+
+fn kill(pid: u64) {
+    succeed(Command::new("sh").args(["-c", &format!("kill -KILL {pid}")]));
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "never saw {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Hosts named `h0` onwards, on loopback addresses that no other test has.
+fn hosts(block: u8, roles: &[&str]) -> String {
+    let [high, low] = (std::process::id() as u16).to_be_bytes();
+    let host = |(index, roles): (usize, &&str)| {
+        let address = format!("127.{}.{low}.{}", high.max(1), usize::from(block) * 16 + index + 1);
+        let roles: Vec<_> = roles.split(' ').collect();
+        format!("[[host]]\nname = 'h{index}'\naddress = '{address}'\nroles = {roles:?}\n")
+    };
+    let defaults = "[defaults]\nfirst_port = 6400\ncores = 1\nmemory = '2 GiB'\n";
+    defaults.to_owned() + &String::from_iter(roles.iter().enumerate().map(host))
+}
+
+fn init(scratch: &TempDir, cluster_file: &str) -> Output {
+    fs::write(scratch.path().join("plan.toml"), cluster_file).unwrap();
+    contrail().args(["cluster", "init", "plan.toml"]).current_dir(scratch).output().unwrap()
+}
+
+#[test]
+fn a_local_cluster_keeps_a_killed_process_down_until_it_is_started() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Folder(scratch.path().join("a folder"));
+    cluster.must("up --nodes 2 --cores-per-node 1");
+    let processes = cluster.processes();
+    let count = |role| processes.iter().filter(|process| process["role"] == role).count();
+    assert_eq!(["etcd", "monitor", "storage", "gateway", "node"].map(count), [3, 3, 5, 2, 2]);
+    assert!(processes.iter().all(|process| Path::new(process["data"].as_str().unwrap()).is_dir()));
+
+    let victims = ["etcd-0", "monitor-0", "storage-0", "gateway-0", "node-0"];
+    victims.iter().for_each(|name| kill(cluster.pid(name).unwrap()));
+    let recording = upload(&cluster.0);
+    for name in victims {
+        assert_eq!(cluster.pid(name), None);
+        cluster.must(&format!("start {name}"));
+    }
+    cluster.must("status --wait");
+    assert_eq!(cluster.command("start etcd-9").output().unwrap().status.code(), Some(2));
+
+    let pids = Vec::from_iter(cluster.processes().iter().map(|each| each["pid"].as_u64().unwrap()));
+    cluster.must("down");
+    assert!(pids.iter().all(|pid| !Path::new(&format!("/proc/{pid}")).exists()));
+    cluster.must("up");
+    as_user(&cluster.0, &format!("replay {recording}"));
+}
+
+#[test]
+fn many_hosts_restart_what_ends_survive_a_power_cut_and_take_a_new_node() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = scratch.path().join("cluster");
+    let core = "etcd monitor storage";
+    let mut roles = vec![core, core, core, "storage gateway node", "gateway node"];
+    assert!(init(&scratch, &hosts(0, &roles)).status.success());
+    let share = |index: usize| Folder(cluster.join(format!("hosts/h{index}")));
+    let shares = Vec::from_iter((0..roles.len()).map(share));
+    let start_all = || {
+        let supervisors = Vec::from_iter(shares.iter().map(Folder::supervise));
+        shares.iter().for_each(|share| drop(share.must("status --wait")));
+        supervisors
+    };
+    let supervisors = start_all();
+    let recording = upload(&cluster);
+
+    let first = shares[0].pid("etcd-h0").unwrap();
+    kill(first);
+    eventually("a restart", || shares[0].pid("etcd-h0").is_some_and(|pid| pid != first));
+
+    for mut supervisor in supervisors {
+        supervisor.kill().unwrap();
+        supervisor.wait().unwrap();
+    }
+    let is_off = |share: &Folder| share.processes().iter().all(|each| each["state"] == "down");
+    eventually("everything end with its supervisor", || shares.iter().all(is_off));
+    fs::remove_dir_all(shares[1].0.join("data")).unwrap();
+    let supervisors = start_all();
+    as_user(&cluster, &format!("replay {recording}"));
+
+    roles.push("node");
+    assert!(init(&scratch, &hosts(0, &roles)).status.success());
+    let newcomer = share(5);
+    let mut supervisor = newcomer.supervise();
+    eventually("the new node", || as_user(&cluster, "nodes").contains("node-h5"));
+    newcomer.must("down");
+    assert!(supervisor.wait().unwrap().success());
+    eventually("the node leave", || !as_user(&cluster, "nodes").contains("node-h5"));
+
+    roles.push("etcd");
+    assert_eq!(init(&scratch, &hosts(0, &roles)).status.code(), Some(2));
+    drop(shares);
+    supervisors.into_iter().for_each(|mut each| assert!(each.wait().unwrap().success()));
+}
+
+#[test]
+fn nodes_run_on_the_users_own_etcd_and_store() {
+    let foreign = TestCluster::etcd_and_store(1).unwrap();
+    let mut settings = foreign.node_settings(0).unwrap();
+    settings.etcd.tls = Some(settings.tls);
+    let etcd = toml::to_string(&settings.etcd).unwrap().replace("[tls]", "[etcd.tls]");
+    let store = toml::to_string(&settings.store).unwrap();
+    let file = format!("[etcd]\n{etcd}[store]\n{store}{}", hosts(1, &["node"]));
+
+    let scratch = tempfile::tempdir().unwrap();
+    assert!(String::from_utf8_lossy(&init(&scratch, &file).stderr).contains("vouched"));
+    assert!(init(&scratch, &file.replace("\"checked\"", "\"vouched\"")).status.success());
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.must("up");
+    as_user(&cluster.0, &format!("replay {}", upload(&cluster.0)));
+}
+
+#[test]
+fn a_mistake_in_a_cluster_file_is_named() {
+    let example = include_str!("../../../../deploy/cluster.toml");
+    assert!(init(&tempfile::tempdir().unwrap(), example).status.success());
+    for (right, wrong, named) in [
+        ("\"etcd\", ", "", "the role etcd needs at least 3 hosts, and has 0"),
+        ("\"storage\"", "\"disk\"", "unknown variant `disk`"),
+        ("bravo", "alpha", "two hosts are named `alpha`"),
+        ("bravo", "../bravo", "host `../bravo`: a name has only"),
+        (", memory = \"48 GiB\"", "", "host `worker`: a pool needs `cores`, `memory`"),
+        ("storage_size", "size", "unknown field `size`"),
+    ] {
+        let scratch = tempfile::tempdir().unwrap();
+        let output = init(&scratch, &example.replace(right, wrong));
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains(named) && message.contains("plan.toml"), "{message}");
+        assert_eq!(output.status.code(), Some(2));
+        assert!(!scratch.path().join("cluster").exists());
+    }
+}
+
+#[test]
+fn a_missing_package_is_named_and_nothing_is_left_running() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Folder(scratch.path().to_owned());
+    let output = cluster.command("up").env("PATH", "/nowhere").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is not installed"), "{output:?}");
+    assert!(cluster.processes().iter().all(|process| process["state"] == "down"));
+}
+
+#[test]
+fn a_storage_host_hands_over_its_copies_and_leaves() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.must("up --nodes 1 --cores-per-node 1");
+    let recording = upload(&cluster.0);
+    let ceph = |words: &[&str]| succeed(cluster.command("ceph").args(words));
+    let tree: Value = serde_json::from_str(&ceph(&["osd tree", "format=json"])).unwrap();
+    let host = tree["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "storage-0");
+    ceph(&["osd out", &format!("ids={}", host.unwrap()["children"][0])]);
+    let is_whole = || cluster.command("check-copies").output().unwrap().status.success();
+    eventually("all copies in place", is_whole);
+
+    // Had an object kept only three other copies, it could not be read without a second host.
+    ceph(&["osd set", "key=noout"]);
+    ["storage-0", "storage-1"].iter().for_each(|name| kill(cluster.pid(name).unwrap()));
+    as_user(
+        &cluster.0,
+        &format!("download {recording} --out {}", scratch.path().join("copy").display()),
+    );
+}
+
+#[test]
+fn a_share_holds_only_the_secrets_of_its_roles() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage";
+    let file = hosts(2, &[core, core, core, "storage gateway", "gateway", "node"]);
+    assert!(init(&scratch, &file).status.success());
+    let cluster = scratch.path().join("cluster");
+    let secrets: toml::Table =
+        fs::read_to_string(cluster.join("secrets.toml")).unwrap().parse().unwrap();
+    let holders = |secret: &toml::Value| {
+        let holds = |file: fs::DirEntry| {
+            fs::read_to_string(file.path()).unwrap().contains(secret.as_str().unwrap().trim())
+        };
+        let files = |host| fs::read_dir(cluster.join(format!("hosts/h{host}"))).unwrap();
+        Vec::from_iter((0..6).filter(|&host| files(host).flatten().any(holds)))
+    };
+    assert_eq!(holders(&secrets["authority"]["key"]), [0; 0]);
+    assert_eq!(holders(&secrets["administrator_token"]), [0; 0]);
+    assert_eq!(holders(&secrets["monitor_key"]), [0, 1, 2]);
+    assert_eq!(holders(&secrets["ceph_administrator_key"]), [0, 1, 2, 3]);
+    assert_eq!(holders(&secrets["gateway_key"]), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_share_does_not_grow_with_the_cluster_and_a_client_gets_a_sample_of_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage gateway";
+    let roles = [vec![core; 4], vec!["gateway node"; 100], vec!["node"; 100]].concat();
+    assert!(init(&scratch, &hosts(0, &roles)).status.success());
+    let read = |file: &str| fs::read_to_string(scratch.path().join("cluster").join(file)).unwrap();
+    for host in [0, 50, 203] {
+        assert!(read(&format!("hosts/h{host}/cluster.toml")).matches("[[host]]").count() <= 9);
+    }
+    let client: toml::Table = read("client.toml").parse().unwrap();
+    let nodes = client["nodes"].as_array().unwrap();
+    let last = nodes.last().unwrap().as_str().unwrap().rsplit(['.', ':']).nth(1).unwrap();
+    assert!(nodes.len() <= 32 && last.parse::<u8>().unwrap() > 190, "{nodes:?}");
+}
+
+#[test]
+fn a_store_that_grows_gets_more_placement_groups_and_sheds_old_maps() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage";
+    let mut roles = vec![core, core, core, "storage gateway node", "gateway"];
+    // Ceph would otherwise keep the last 500 maps.
+    let few_maps = "[ceph]\nmon_min_osdmap_epochs = '5'\npaxos_service_trim_min = '1'\n";
+    assert!(init(&scratch, &(hosts(3, &roles) + few_maps)).status.success());
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.must("up");
+    let recording = upload(&cluster.0);
+    let ask = |command: &str| -> Value {
+        let text = succeed(cluster.command("ceph").args([command, "format=json"]));
+        serde_json::from_str(&text).unwrap()
+    };
+    let placed_groups = || {
+        let pools = ask("osd dump")["pools"].take();
+        pools.as_array().unwrap().iter().map(|pool| pool["pg_placement_num"].as_u64()).max()
+    };
+    assert_eq!(placed_groups(), Some(Some(32)));
+
+    roles.extend(["storage"; 2]);
+    assert!(init(&scratch, &(hosts(3, &roles) + few_maps)).status.success());
+    cluster.must("up");
+    eventually("twice the groups", || placed_groups() == Some(Some(64)));
+    eventually("old maps go", || ask("report")["osdmap_first_committed"].as_u64() > Some(1));
+
+    // A daemon that comes after the trimming has no history to read, and must be filled anyway.
+    kill(cluster.pid("storage-h3").unwrap());
+    eventually("its keeper end", || cluster.pid("storage-h3").is_none());
+    fs::remove_dir_all(cluster.0.join("hosts/h3/data/storage-h3")).unwrap();
+    cluster.must("up");
+    let is_whole = || cluster.command("check-copies").output().unwrap().status.success();
+    eventually("all copies in place", is_whole);
+    as_user(&cluster.0, &format!("replay {recording}"));
+}

@@ -1,0 +1,194 @@
+//! Explanations of random guests, under random cuts and policies: `flows` against the oracle, and
+//! each step against the rules.
+
+mod helpers;
+mod witness;
+
+use contrail_api::{Big, Explanation, ExplanationRequest, Place, StepKind};
+use contrail_engine::{Config, Engine};
+use contrail_explain::{Error, Explainer, Helper, Limits};
+use contrail_machine::Event;
+use contrail_query::{Policy, Query};
+use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
+use contrail_testkit::{Guest, History};
+use proptest::prelude::*;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tokio::runtime::Runtime;
+
+use crate::witness::{Byte, Executed};
+
+const PAIRS_PER_GUEST: usize = 12;
+const REGISTERS: &str = "zero ra sp gp tp t0 t1 t2 s0 s1 a0 a1 a2 a3 a4 a5 a6 a7 \
+                         s2 s3 s4 s5 s6 s7 s8 s9 s10 s11 t3 t4 t5 t6";
+
+struct Bench {
+    runtime: Runtime,
+    recording: Recording,
+    explainer: Explainer,
+    helpers: Vec<Box<dyn Helper>>,
+}
+
+impl Bench {
+    fn new(guest: &Guest, stride: u64, limits: Limits) -> Bench {
+        let mut traffic = TrafficReader::new(&guest.traffic[..]).unwrap();
+        let messages = std::iter::from_fn(|| traffic.read_message().unwrap());
+        let options = Options::checkpoint_every(700.max(stride));
+        let recording = record_in_memory(&guest.elf, messages, &options).unwrap();
+        let config = Config {
+            cores: 3,
+            memory_bytes: 1 << 40,
+            cache: None,
+            cache_bytes: 0,
+            cores_per_query: 3,
+            epoch_instructions: Some(stride),
+        };
+        let runtime = Runtime::new().unwrap();
+        let engine = runtime.block_on(async { Engine::alone(config, recording.clone()).unwrap() });
+        Bench { runtime, recording, explainer: Explainer::new(engine, limits), helpers: Vec::new() }
+    }
+
+    fn explain(&self, source: u64, sink: u64, policy: Policy) -> Result<Explanation, Error> {
+        let request =
+            ExplanationRequest { input_position: Big(source), output_position: Big(sink), policy };
+        self.runtime.block_on(self.explainer.explain(
+            &self.recording,
+            request,
+            &self.helpers,
+            &|_| (),
+        ))
+    }
+}
+
+fn limits() -> Limits {
+    Limits::new(3, 4 << 30)
+}
+
+fn byte(place: &Option<Place>) -> Byte {
+    let Place { register, byte, .. } = place.as_ref().unwrap();
+    let number = |name| REGISTERS.split_whitespace().position(|other| other == name).unwrap();
+    register.as_ref().map_or(Byte::Memory(*byte), |name| Byte::Lane(number(name), *byte))
+}
+
+/// The call of the event that holds a position, and where in memory that byte was.
+fn call(run: &[Executed], events: &[Event], position: u64) -> (u64, Byte) {
+    let event = events.iter().rfind(|event| event.position.0 <= position).unwrap();
+    let buffer = run[event.instruction.0 as usize].buffer;
+    (event.instruction.0, Byte::Memory(buffer + (position - event.position.0) as u32))
+}
+
+fn validate(
+    Explanation { steps, instructions_traced, .. }: &Explanation,
+    (run, history): (&[Executed], &History),
+    [source, sink]: [u64; 2],
+    stride: u64,
+) {
+    let [input, .., output] = &steps[..] else { panic!("{steps:?}") };
+    assert_eq!((input.kind, output.kind), (StepKind::Input, StepKind::Output));
+    assert_eq!((input.instruction.0, byte(&input.to)), call(run, &history.inputs, source));
+    assert_eq!((output.instruction.0, byte(&output.from)), call(run, &history.outputs, sink));
+
+    let span = |step: &contrail_api::Step| {
+        let last = step.repeats.as_ref().map_or(step.instruction, |loop_| loop_.last_instruction);
+        step.instruction.0 as usize..last.0 as usize + 1
+    };
+    let epoch = |instruction: usize| instruction as u64 / stride;
+    let mut epochs = std::collections::BTreeSet::new();
+    for step in steps {
+        epochs.extend(span(step).map(epoch));
+        assert_eq!(step.pc, run[span(step).start].pc);
+        let events = history.inputs.iter().chain(&history.outputs);
+        let times = events.filter(|event| event.instruction.0 <= step.instruction.0);
+        assert_eq!(Some(step.time.0), times.map(|event| event.time.0).max());
+    }
+    for step in &steps[1..steps.len() - 1] {
+        let (instructions, from, to) = (&run[span(step)], byte(&step.from), byte(&step.to));
+        let reads = instructions[0].writes.iter().any(|write| write.1.contains(&from));
+        let writes = instructions.last().unwrap().writes.iter().any(|write| write.0 == to);
+        assert!(reads && writes && witness::flows(instructions, from, to), "{step:?}");
+    }
+    for [step, next] in steps.array_windows() {
+        let (place, between) = (byte(&step.to), span(step).end..span(next).start);
+        assert_eq!(place, byte(&next.from));
+        assert!(witness::flows(&run[between.clone()], place, place), "{step:?}");
+        // Only within epochs that were not replayed may the value leave, and come back the same.
+        let [left, found] =
+            [between.start, between.end].map(|end| witness::value_after(&run[..end], place));
+        assert_eq!(left, found, "{step:?}");
+        let overwrites = |&at: &usize| run[at].writes.iter().any(|write| write.0 == place);
+        assert!(between.filter(overwrites).all(|at| !epochs.contains(&epoch(at))), "{step:?}");
+    }
+    // A summary may count a byte as written for the sake of the rest of its word.
+    let wrote_nearby = |[step, next]: &[contrail_api::Step; 2]| {
+        let word = |byte| match byte {
+            Byte::Lane(register, _) => register as u32,
+            Byte::Memory(address) => address / 4,
+        };
+        let place = word(byte(&step.to));
+        let writes = move |&at: &usize| run[at].writes.iter().any(|write| word(write.0) == place);
+        (span(step).end..span(next).start).filter(writes).map(epoch)
+    };
+    epochs.extend(steps.array_windows().flat_map(wrote_nearby));
+    assert!(instructions_traced.0 <= epochs.len() as u64 * stride);
+}
+
+fn check(seed: u64, instructions: u64, stride: u64, policy: Policy, limits: Limits) {
+    let (guest, random) = (Guest::random(seed, instructions), &mut StdRng::seed_from_u64(seed));
+    let (bench, history) = (Bench::new(&guest, stride, limits), guest.history());
+    let run = witness::run(&guest, policy);
+    let rows =
+        contrail_oracle::rows(&Query { policy, ..Query::default() }, |pass| _ = guest.run(pass));
+    for pair in 0..PAIRS_PER_GUEST {
+        let Some(row) = rows.choose(random) else { return };
+        let source = match (pair % 3, row.sources.choose(random).unwrap()) {
+            (0, _) => random.random_range(0..bench.recording.facts().input_bytes),
+            (1, _) => row.sources[0].first,
+            (_, run) => random.random_range(run.first..=run.last),
+        };
+        let explanation = bench.explain(source, row.sink, policy).unwrap();
+        assert_eq!(explanation.flows, row.sources.iter().any(|run| run.contains(source)));
+        match explanation.flows {
+            true => validate(&explanation, (&run, &history), [source, row.sink], stride),
+            false => assert_eq!(explanation.steps, []),
+        }
+    }
+}
+
+fn policy() -> impl Strategy<Value = Policy> {
+    prop::sample::select(&Policy::ALL)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, max_shrink_iters: 8, ..Default::default() })]
+
+    #[test]
+    fn with_cuts_anywhere(seed: u64, stride in 30..8000_u64, policy in policy()) {
+        check(seed, 6000, stride, policy, limits());
+    }
+
+    #[test]
+    fn with_epochs_of_a_few_instructions(seed: u64, stride in 1..4_u64, policy in policy()) {
+        check(seed, 300, stride, policy, limits());
+    }
+
+    #[test]
+    fn with_a_log_that_keeps_filling(seed: u64, most_moves in 1..100_usize, policy in policy()) {
+        check(seed, 6000, 2500, policy, Limits { most_moves, ..limits() });
+    }
+}
+
+/// Native code puts the union of a register's lanes in all four, if nothing will tell them apart.
+#[test]
+fn a_trail_may_cross_a_cut_in_a_lane_that_does_not_hold_the_value() {
+    check(16_438_877_741_412_504_658, 300, 2, Policy::Data, limits());
+}
+
+#[test]
+fn a_byte_that_is_not_there_and_too_little_memory_are_errors() {
+    let guest = Guest::random(1, 6000);
+    let rows = contrail_oracle::rows(&Query::default(), |pass| _ = guest.run(pass));
+    let (source, sink) = (rows[0].sources[0].first, rows[0].sink);
+    let bench = Bench::new(&guest, 1000, Limits::new(1, 1 << 20));
+    assert!(matches!(bench.explain(source, sink, Policy::Data), Err(Error::OverBudget)));
+    let past_end = bench.recording.facts().output_bytes;
+    assert!(matches!(bench.explain(source, past_end, Policy::Data), Err(Error::NoSuchByte { .. })));
+}

@@ -1,0 +1,57 @@
+//! Compiles the programs in `guests/`, for the crate to embed.
+
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    process::{Command, ExitCode},
+};
+
+/// Where Debian's `duktape-dev` keeps Duktape's source.
+const DUKTAPE_FOLDER: &str = "/usr/share/duktape";
+
+fn main() -> ExitCode {
+    match build_all() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("{error}\n`make build` installs all that the guests need.");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn build_all() -> Result<(), String> {
+    let folder = |name| PathBuf::from(env::var_os(name).expect("cargo sets it"));
+    let (guests, out) = (folder("CARGO_MANIFEST_DIR").join("../../../guests"), folder("OUT_DIR"));
+    println!("cargo::rerun-if-changed=../../../guests");
+    println!("cargo::rerun-if-changed={DUKTAPE_FOLDER}");
+
+    for name in ["routing", "skew", "blowup", "chains"] {
+        build(&guests, name, &out, &["-Wall", "-Wextra", "common/text.c"])?;
+    }
+    let duktape = format!("{DUKTAPE_FOLDER}/duktape.c");
+    if !Path::new(&duktape).exists() {
+        return Err(format!("{duktape} is missing: install duktape-dev."));
+    }
+    build(&guests, "duktape", &out, &["-I", DUKTAPE_FOLDER, &duktape])
+}
+
+/// Links every C file in the guest's folder, with `extra`, into `NAME.elf`.
+fn build(guests: &Path, name: &str, out: &Path, extra: &[&str]) -> Result<(), String> {
+    let files = fs::read_dir(guests.join(name)).map_err(|error| format!("{name}: {error}"))?;
+    let mut sources: Vec<_> = files
+        .flatten()
+        .map(|file| Path::new(name).join(file.file_name()))
+        .filter(|path| path.extension().is_some_and(|extension| extension == "c"))
+        .collect();
+    // The order of a folder's listing varies, and would change the program's layout.
+    sources.sort();
+    let status = Command::new("sh")
+        .current_dir(guests)
+        .args(["kit/build", "-o"])
+        .arg(out.join(format!("{name}.elf")))
+        .args(sources)
+        .args(extra)
+        .status()
+        .map_err(|error| format!("cannot run guests/kit/build: {error}"))?;
+    if status.success() { Ok(()) } else { Err(format!("The guest `{name}` did not build.")) }
+}

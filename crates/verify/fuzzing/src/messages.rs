@@ -1,0 +1,116 @@
+//! No series of messages makes a peer panic or hang, whether it coordinates or works.
+//!
+//! Nodes prove who they are, and are believed, so a false message can make a false answer. But a
+//! faulty node must not be able to take the others down. The input is what one peer hears from a
+//! second while each coordinates a query. An empty part is a tick.
+
+use std::{collections::VecDeque, rc::Rc};
+
+use contrail_query::Policy;
+use contrail_scheduler::{
+    Admission, Effect, Failure, Fence, Finished, Limits, Member, Message, Mishap, NodeId, Owner,
+    Peer, QueryId,
+};
+use contrail_simulation::{Question, Strategy, Subject};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{SEPARATOR, small_run::HELPERS, split};
+
+/// A peer whose tasks finish at once.
+struct Node {
+    peer: Peer,
+    owner: Owner,
+    random: StdRng,
+}
+
+const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
+/// What one message may lead to. A true one leads to a few for each epoch.
+const MOST_EFFECTS: usize = 10_000;
+
+thread_local! {
+    static SUBJECT: Rc<Subject> = Subject::new(&mut StdRng::seed_from_u64(1), 150, Some(4));
+    static QUESTIONS: [Question; 3] = SUBJECT
+        .with(|subject| Strategy::ALL.map(|strategy| subject.whole_question(Policy::Data, strategy)));
+}
+
+pub(crate) fn run(input: &[u8]) -> bool {
+    let Some((&strategy, input)) = input.split_first() else { return false };
+    let (mut node, mut all_decode) = (Node::new(NODES[0], strategy), true);
+    for part in split(input, SEPARATOR) {
+        node.settle();
+        match Message::decode(part) {
+            Some(message) => node.peer.receive(NODES[1], message),
+            None if part.is_empty() => node.peer.tick(),
+            None => all_decode = false,
+        }
+    }
+    // Long enough for the silent peer's work to be taken over.
+    for _ in 0..12 {
+        node.settle();
+        node.peer.tick();
+    }
+    node.peer.release(node.owner);
+    all_decode
+}
+
+pub(crate) fn samples() -> Vec<Vec<u8>> {
+    let sample = |strategy| {
+        let [mut node, mut other] = NODES.map(|id| Node::new(id, strategy));
+        let (mut heard, mut sent) = (Vec::new(), node.settle());
+        for round in 1..=16 {
+            sent.drain(..).for_each(|message| other.peer.receive(NODES[0], message));
+            for message in other.settle() {
+                heard.push(message.encode().to_vec());
+                node.peer.receive(NODES[1], message);
+                sent.extend(node.settle());
+            }
+            if round % 4 == 0 {
+                heard.push(Vec::new());
+                node.peer.tick();
+                other.peer.tick();
+                sent.extend(node.settle());
+            }
+        }
+        [vec![strategy], heard.join(SEPARATOR)].concat()
+    };
+    (0..Strategy::ALL.len() as u8).map(sample).collect()
+}
+
+impl Node {
+    fn new(id: NodeId, strategy: u8) -> Node {
+        let mut peer = Peer::new(id, Limits { page_runs: 16, ..Limits::new(2, 800, u64::MAX) });
+        peer.set_members(NODES.map(|id| Member { id, cores: 2 }).into());
+        let owner = Owner { query: QueryId(id.0.into()), fence: Fence(0) };
+        let job = QUESTIONS.with(|all| all[usize::from(strategy) % all.len()].job.clone());
+        peer.coordinate(owner, job, SUBJECT.with(|subject| subject.layout()), Admission::Ask);
+        Node { peer, owner, random: StdRng::seed_from_u64(0) }
+    }
+
+    /// Does all that the peer asks, and returns what it sends.
+    fn settle(&mut self) -> Vec<Message> {
+        let (mut effects, mut sent) = (VecDeque::new(), Vec::new());
+        for _ in 0..MOST_EFFECTS {
+            effects.extend(self.peer.take_effects());
+            match effects.pop_front() {
+                None => return sent,
+                Some(Effect::Send(_, message)) => sent.push(message),
+                Some(Effect::Step(step)) => self.peer.finish(step.run(&|| false, HELPERS)),
+                Some(Effect::Build(build)) => {
+                    let sealed = SUBJECT.with(|subject| {
+                        subject.seal(build.series, build.control.span(), &mut self.random)
+                    });
+                    let failed = Mishap::Failed(Failure::Recording("no such part".into()));
+                    self.peer.finish(match sealed {
+                        Some(sealed) => Finished::sealed(build.id, sealed),
+                        None => Finished::with_mishap(build.id, failed),
+                    });
+                }
+                Some(Effect::Wake(owner)) => {
+                    _ = (self.peer.take_rows(owner), self.peer.progress(owner))
+                }
+                Some(Effect::Discard(_)) => {}
+            }
+        }
+        panic!("the peer never settles");
+    }
+}

@@ -1,0 +1,138 @@
+//! What can be done to a cluster.
+
+use std::time::Duration;
+
+use contrail_scheduler::{NodeId, Series};
+use rand::{Rng, seq::IndexedRandom};
+
+use super::{Cluster, Event};
+use crate::{Cut, Question, Weather};
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// It comes back after a lease and a little more, under a new name, with some of its summaries.
+    Crash(NodeId),
+    /// Whichever node asks for the effect after this many more crashes instead of getting it.
+    CrashAfterEffects(u64),
+    Pause(NodeId, Duration),
+    /// Its tasks take this many times as long from now on.
+    Slow(NodeId, u32),
+    /// Loses what any of `from` sends to any of `to`.
+    Cut {
+        from: Vec<NodeId>,
+        to: Vec<NodeId>,
+        cut: Cut,
+        lasting: Duration,
+    },
+    /// It is told of a random part of all the members that there have ever been.
+    FalseMembers(NodeId),
+    LoseSummary(NodeId),
+    /// This many bytes of its summaries fit nowhere, and that series has the most.
+    Shortage(NodeId, u64, Series),
+    Weather(Weather),
+}
+
+impl Cluster {
+    pub fn strike(&mut self, fault: Fault) {
+        self.trace(format_args!("{fault:?}"));
+        self.tally.add(fault.name(), 1);
+        match fault {
+            Fault::Crash(id) => self.crash(id),
+            Fault::CrashAfterEffects(effects) => self.fuse = Some(effects),
+            Fault::Pause(id, time) => self.node(id).paused_until = self.now + time,
+            Fault::Slow(id, slowness) => self.node(id).slowness = slowness,
+            Fault::Cut { from, to, cut, lasting } => {
+                for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to)))
+                {
+                    self.network.cut(from, to, cut, self.now + lasting);
+                }
+            }
+            Fault::FalseMembers(id) => {
+                let everyone = self.roster.iter().chain(&self.departed).copied();
+                let members = everyone.filter(|_| self.random.random()).collect();
+                self.tell_of_members(id, members);
+            }
+            Fault::LoseSummary(id) => {
+                let held: Vec<_> =
+                    self.node(id).stored.iter().filter_map(|stored| stored.upgrade()).collect();
+                if let Some(stored) = held.choose(&mut self.random) {
+                    stored.spoil(&mut self.random);
+                }
+            }
+            Fault::Shortage(id, bytes, largest) => {
+                self.with_peer(id, |peer| peer.make_room(bytes, largest));
+            }
+            Fault::Weather(weather) => self.network.weather = weather,
+        }
+    }
+
+    /// From now on, a node dies if it replays an instruction that this answer cannot do without.
+    pub fn poison(&mut self, question: &Question) {
+        self.poison = Some((question.subject.recording, question.middle_sink_call().0));
+    }
+
+    /// The node cannot read the store, and knows it, until the calm.
+    pub fn deny_store(&mut self, id: NodeId) {
+        self.storeless.push(id);
+        self.with_peer(id, |peer| peer.set_fit_to_replay(false));
+    }
+
+    /// Until the calm, each link carries its bulk messages one by one, and takes this long over each.
+    pub fn throttle_bulk(&mut self, pace: Duration) {
+        self.network.bulk_pace = pace;
+    }
+
+    /// Ends every fault. Messages that are late stay late, and lost summaries stay lost.
+    pub fn calm(&mut self) {
+        self.trace(format_args!("calm"));
+        self.network.heal();
+        self.fuse = None;
+        for id in std::mem::take(&mut self.storeless) {
+            self.with_peer(id, |peer| peer.set_fit_to_replay(true));
+        }
+        self.nodes.values_mut().for_each(|node| node.slowness = 1);
+        self.announce_members();
+    }
+
+    pub(super) fn fuse_burns_out(&mut self) -> bool {
+        let burns_out = self.fuse == Some(0);
+        self.fuse = self.fuse.and_then(|left| left.checked_sub(1));
+        burns_out
+    }
+
+    pub(super) fn end_lease(&mut self, id: NodeId) {
+        self.departed.extend(self.roster.extract_if(.., |member| member.id == id));
+        self.announce_members();
+        self.take_over_from(id);
+    }
+
+    fn crash(&mut self, id: NodeId) {
+        let node = self.nodes.remove(&id).expect("only the living crash");
+        let stored = node.stored.iter().filter_map(|stored| stored.upgrade());
+        let saved = stored.filter(|_| self.random.random()).collect();
+        self.schedule(self.pace.lease, id, Event::LeaseEnd);
+        let downtime = self.pace.lease + self.draw(self.pace.downtime);
+        self.schedule(downtime, id, Event::Restart(node.limits, saved));
+    }
+
+    fn node(&mut self, id: NodeId) -> &mut super::Node {
+        self.nodes.get_mut(&id).expect("faults strike the living")
+    }
+}
+
+impl Fault {
+    fn name(&self) -> &'static str {
+        match self {
+            Fault::Crash(_) => "fault: crash",
+            Fault::CrashAfterEffects(_) => "fault: crash set for the middle of a step",
+            Fault::Pause(..) => "fault: pause",
+            Fault::Slow(..) => "fault: slow node",
+            Fault::Cut { cut: Cut::BothLanes, .. } => "fault: link cut",
+            Fault::Cut { cut: Cut::BulkLane, .. } => "fault: bulk lane cut",
+            Fault::FalseMembers(_) => "fault: false list of members",
+            Fault::LoseSummary(_) => "fault: summary lost",
+            Fault::Shortage(..) => "fault: no room",
+            Fault::Weather(_) => "fault: change of weather",
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What each node knows of the others. As in a real cluster, only a coordinator is told of members,
+//! and only of those that its queries prefer. A worker knows those that messages have named.
+
+use std::collections::BTreeSet;
+
+use contrail_scheduler::{Member, Message, NodeId, Preference, Series, TICK};
+
+use super::{Cluster, Event};
+
+#[derive(Debug, Default)]
+pub(super) struct Acquaintance {
+    /// Of the queries that it has coordinated.
+    series: BTreeSet<Series>,
+    addresses: BTreeSet<NodeId>,
+}
+
+impl Cluster {
+    /// How many others each living node has ever had the address of, in ascending order.
+    pub(crate) fn nodes_known(&self) -> Vec<usize> {
+        let mut known =
+            Vec::from_iter(self.nodes.values().map(|one| one.acquaintance.addresses.len()));
+        known.sort();
+        known
+    }
+
+    pub(super) fn announce_members(&mut self) {
+        for id in self.living() {
+            self.schedule_within(self.pace.news, id, Event::Members);
+        }
+    }
+
+    /// Before a node coordinates a query.
+    pub(super) fn canvass(&mut self, id: NodeId, series: Series) {
+        if let Some(node) = self.nodes.get_mut(&id) {
+            node.acquaintance.series.insert(series);
+            self.refresh_members(id);
+        }
+    }
+
+    pub(super) fn refresh_members(&mut self, id: NodeId) {
+        let node = &self.nodes[&id];
+        if node.acquaintance.series.is_empty() {
+            return;
+        }
+        let mut districts = BTreeSet::new();
+        for &series in &node.acquaintance.series {
+            let preference = Preference::new(series, node.limits.cores_per_query);
+            let mut cores = 0;
+            for member in preference.rank(&self.roster) {
+                if cores < preference.cores {
+                    districts.insert(member.id.district());
+                }
+                cores += u64::from(member.cores);
+            }
+        }
+        let members = self.roster.iter().filter(|one| districts.contains(&one.id.district()));
+        self.tell_of_members(id, members.copied().collect());
+        if let Some(dead) = self.departed.last().filter(|_| self.pace.lease < TICK).copied() {
+            self.with_peer(id, |peer| peer.bury(dead.id));
+        }
+    }
+
+    pub(super) fn tell_of_members(&mut self, id: NodeId, members: Vec<Member>) {
+        self.acquaint(id, members.iter().map(|member| member.id));
+        self.with_peer(id, |peer| peer.set_members(members));
+    }
+
+    pub(super) fn acquaint(&mut self, id: NodeId, others: impl IntoIterator<Item = NodeId>) {
+        if let Some(node) = self.nodes.get_mut(&id) {
+            node.acquaintance.addresses.extend(others);
+        }
+    }
+
+    pub(super) fn check_addresses(&self, from: NodeId, to: NodeId, message: &Message) {
+        let known = &self.nodes[&from].acquaintance.addresses;
+        let mut needed = message.mentions().into_iter().chain([to]);
+        let stranger = needed.find(|node| *node != from && !known.contains(node));
+        assert!(
+            stranger.is_none(),
+            "limit: node {from} lacks the address of {stranger:?}, which `Message::mentions` must \
+             have left out"
+        );
+    }
+}

@@ -1,0 +1,217 @@
+//! Several queries under every kind of fault, and then calm.
+//!
+//! Each seed uses its own few kinds of fault and its own sizes, since a rare course is reached more
+//! often by a lopsided mix than by an even one.
+
+use std::time::Duration;
+
+use contrail_query::Policy;
+use contrail_scheduler::{Failure, Limits, NodeId, QueryId};
+use rand::{
+    Rng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+
+use crate::{Cluster, Cut, Ending, Fault, Pace, Question, Subject, Tally, Weather};
+
+#[derive(Clone, Copy, Debug)]
+enum Upset {
+    Crash,
+    CrashWithinStep,
+    Pause,
+    Slow,
+    Partition,
+    FalseMembers,
+    LoseSummary,
+    Weather,
+    TakeOver,
+    Cancel,
+}
+
+const UPSETS: [Upset; 10] = [
+    Upset::Crash,
+    Upset::CrashWithinStep,
+    Upset::Pause,
+    Upset::Slow,
+    Upset::Partition,
+    Upset::FalseMembers,
+    Upset::LoseSummary,
+    Upset::Weather,
+    Upset::TakeOver,
+    Upset::Cancel,
+];
+
+/// The longest of these outlasts every time limit in a peer.
+const LENGTHS_MILLIS: [u64; 4] = [200, 1500, 5000, 15_000];
+/// Pages may be tiny, but not so that an answer takes many more than this.
+const MOST_PAGES: usize = 200;
+/// From the calm to the last answer. A replay that began on a slow node may take a third of it.
+const DEADLINE: Duration = Duration::from_secs(900);
+
+/// Panics if a promise is broken.
+pub fn storm(seed: u64) -> Tally {
+    rage(Cluster::new(seed))
+}
+
+/// The same, on nodes that have room for only a part of a run's summaries.
+pub fn cramped_storm(seed: u64) -> Tally {
+    let mut cluster = Cluster::new(seed);
+    cluster.room_bytes = Some(pick(&mut cluster.random, &[40, 150, 600]));
+    rage(cluster)
+}
+
+fn rage(mut cluster: Cluster) -> Tally {
+    let mut questions = questions(&mut cluster.random);
+    cluster.pace = pace(&mut cluster.random);
+    let nodes = nodes(&mut cluster.random, &questions);
+    cluster.start(nodes);
+
+    let upsets: Vec<Upset> = UPSETS.into_iter().filter(|_| cluster.random.random()).collect();
+    let gap = millis(&mut cluster.random, &[100, 500, 2000]);
+    let last_question = questions.pop().expect("there are at least two");
+    for question in &questions {
+        ask(&mut cluster, question);
+        for _ in 0..cluster.random.random_range(0..12) {
+            let wait = cluster.draw(gap);
+            cluster.run_for(wait);
+            if let Some(&upset) = upsets.choose(&mut cluster.random) {
+                cause(&mut cluster, upset);
+            }
+        }
+    }
+
+    cluster.calm();
+    cluster.pace.read = Pace::default().read;
+    if cluster.random.random_ratio(1, 4) {
+        // Progress must not wait for the last fault to be mended.
+        partition(&mut cluster, 10 * DEADLINE);
+    }
+    let calm_at = cluster.now();
+    cluster.await_endings(DEADLINE);
+    cluster.tally.time("from the calm to the last answer", cluster.now() - calm_at);
+
+    // Earlier faults are no excuse for this one, though a dead coordinator's work may fill the room.
+    let query = ask(&mut cluster, &last_question);
+    cluster.await_endings(DEADLINE);
+    let ending = cluster.ending(query);
+    let is_fine = matches!(ending, Some(Ending::Answered | Ending::Failed(Failure::Busy)));
+    assert!(is_fine, "failure: a query after the calm ends as {ending:?}");
+    cluster.finish(DEADLINE)
+}
+
+fn questions(random: &mut StdRng) -> Vec<Question> {
+    let subjects: Vec<_> = (0..random.random_range(1..=2))
+        .map(|_| {
+            let instructions = random.random_range(200..3000);
+            let fixed_epochs = random.random_ratio(1, 3).then(|| random.random_range(1..40));
+            Subject::new(random, instructions, fixed_epochs)
+        })
+        .collect();
+    let mut policies = Policy::ALL;
+    policies.shuffle(random);
+    let policies = &policies[..random.random_range(1..=policies.len())];
+    (0..random.random_range(2..=8))
+        .map(|_| {
+            let policy = pick(random, policies);
+            pick(random, &subjects).random_question(random, policy)
+        })
+        .collect()
+}
+
+fn pace(random: &mut StdRng) -> Pace {
+    Pace {
+        replay: millis(random, &[100, 3000, 20_000]),
+        step: millis(random, &[1, 30, 300]),
+        read: millis(random, &[0, 10, 1000]),
+        news: millis(random, &[10, 3000]),
+        lease: millis(random, &[10, 2000, 12_000]),
+        downtime: millis(random, &[0, 5000]),
+        restore: millis(random, &[0, 400]),
+        seal: millis(random, &[0, 400]),
+        ..Pace::default()
+    }
+}
+
+fn nodes(random: &mut StdRng, questions: &[Question]) -> Vec<Limits> {
+    let runs = questions.iter().map(Question::runs).max().unwrap_or(0);
+    let least_page_runs = (runs / MOST_PAGES + 1) as u32;
+    let cores_per_query = pick(random, &[1, 4, 8, 800, 800]);
+    (0..random.random_range(1..=8))
+        .map(|_| {
+            let summary_bytes = pick(random, &[0, 500, u64::MAX, u64::MAX]);
+            let usual = Limits::new(random.random_range(1..=4), cores_per_query, summary_bytes);
+            let page_runs = pick(random, &[least_page_runs, 8 * least_page_runs, usual.page_runs]);
+            let piece_bytes = pick(random, &[7, 100, usual.piece_bytes]);
+            let [findings_bytes, kept_frontier_bytes] =
+                [(); 2].map(|()| pick(random, &[0, u64::MAX]));
+            let part_runs = pick(random, &[1, 1, 4, usual.part_runs]);
+            Limits {
+                page_runs,
+                piece_bytes,
+                part_runs,
+                findings_bytes,
+                kept_frontier_bytes,
+                ..usual
+            }
+        })
+        .collect()
+}
+
+fn ask(cluster: &mut Cluster, question: &Question) -> QueryId {
+    cluster.run_until(DEADLINE, |cluster| !cluster.living().is_empty());
+    let node = *cluster.living().choose(&mut cluster.random).expect("the dead come back");
+    cluster.submit(node, question)
+}
+
+fn cause(cluster: &mut Cluster, upset: Upset) {
+    let (living, running) = (cluster.living(), cluster.running());
+    let random = &mut cluster.random;
+    let Some(&node) = living.choose(random) else { return };
+    let (query, length) = (running.choose(random), millis(random, &LENGTHS_MILLIS));
+    let fault = match (upset, query) {
+        (Upset::Crash, _) => Fault::Crash(node),
+        (Upset::CrashWithinStep, _) => Fault::CrashAfterEffects(random.random_range(0..50)),
+        (Upset::Pause, _) => Fault::Pause(node, length),
+        (Upset::Slow, _) => Fault::Slow(node, random.random_range(2..=15)),
+        (Upset::FalseMembers, _) => Fault::FalseMembers(node),
+        (Upset::LoseSummary, _) => Fault::LoseSummary(node),
+        (Upset::Weather, _) => Fault::Weather(Weather {
+            loss: pick(random, &[0.0, 0.02, 0.3]),
+            repetition: pick(random, &[0.0, 0.1, 0.5]),
+            lateness: pick(random, &[0.0, 0.05, 0.5]),
+            longest_delay: length,
+            task_failure: pick(random, &[0.0, 0.0, 0.05, 0.3]),
+        }),
+        (Upset::Partition, _) => return partition(cluster, length),
+        (Upset::TakeOver, Some(&query)) => return cluster.take_over(query, node),
+        (Upset::Cancel, Some(&query)) if random.random_ratio(1, 3) => return cluster.cancel(query),
+        (Upset::TakeOver | Upset::Cancel, _) => return,
+    };
+    cluster.strike(fault);
+}
+
+/// Between two groups that may leave out other nodes, one way or both, on one lane or both.
+fn partition(cluster: &mut Cluster, lasting: Duration) {
+    let mut rest: Vec<NodeId> = cluster.living();
+    let random = &mut cluster.random;
+    if rest.len() < 2 {
+        return;
+    }
+    rest.shuffle(random);
+    let from: Vec<NodeId> = rest.drain(..random.random_range(1..rest.len())).collect();
+    let to: Vec<NodeId> = rest.drain(..random.random_range(1..=rest.len())).collect();
+    let cut = pick(random, &[Cut::BothLanes, Cut::BulkLane]);
+    if random.random() {
+        cluster.strike(Fault::Cut { from: to.clone(), to: from.clone(), cut, lasting });
+    }
+    cluster.strike(Fault::Cut { from, to, cut, lasting });
+}
+
+fn pick<T: Clone>(random: &mut StdRng, choices: &[T]) -> T {
+    choices.choose(random).expect("there is a choice").clone()
+}
+
+fn millis(random: &mut StdRng, choices: &[u64]) -> Duration {
+    Duration::from_millis(pick(random, choices))
+}

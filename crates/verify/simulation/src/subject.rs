@@ -1,0 +1,211 @@
+//! What the cluster is asked about, and the oracle's answers.
+
+use std::{rc::Rc, sync::Arc};
+
+use contrail_machine::{Event, InstructionCount, Span};
+use contrail_query::{Policy, Query, Range, Row, Selector, Term};
+use contrail_scheduler::{Extent, Job, Layout, Sealed, Series};
+use contrail_testkit::{Guest, History, random_query};
+use rand::{Rng, rngs::StdRng};
+
+use crate::workshop::Stored;
+
+/// A random guest, standing in for a recording.
+#[derive(Debug)]
+pub struct Subject {
+    pub(crate) recording: [u8; 32],
+    pub(crate) guest: Guest,
+    history: History,
+    layout: Layout,
+}
+
+#[derive(Clone, Debug)]
+pub struct Question {
+    pub(crate) subject: Rc<Subject>,
+    pub job: Job,
+    pub(crate) answer: Rc<[Row]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strategy {
+    Backward,
+    Forward,
+    PruneThenForward,
+}
+
+/// Many random queries have an empty answer, which proves less.
+const TRIES_FOR_ROWS: usize = 3;
+
+impl Strategy {
+    pub const ALL: [Strategy; 3] =
+        [Strategy::Backward, Strategy::Forward, Strategy::PruneThenForward];
+
+    /// The estimates of how many sources and sinks there are that lead a job to choose it.
+    fn estimates(self) -> [u64; 2] {
+        match self {
+            Strategy::Backward => [2, 1],
+            Strategy::Forward => [1, 2],
+            Strategy::PruneThenForward => [u64::MAX; 2],
+        }
+    }
+}
+
+impl Subject {
+    /// Some output of it depends on some input. With `fixed_epochs` it is cut into that many, and
+    /// otherwise as the planner likes.
+    pub fn new(random: &mut StdRng, instructions: u64, fixed_epochs: Option<u64>) -> Rc<Subject> {
+        let copies = Query { policy: Policy::Copy, ..Query::default() };
+        let guest = std::iter::repeat_with(|| Guest::random(random.random(), instructions))
+            .find(|guest| !oracle(guest, &copies).is_empty())
+            .expect("the guests never run out");
+        let history = guest.history();
+        let end = history.instructions.0;
+        let mut checkpoints: Vec<InstructionCount> = (0..random.random_range(1..40))
+            .map(|number| InstructionCount(number.min(1) * random.random_range(0..end)))
+            .collect();
+        checkpoints.sort();
+        checkpoints.dedup();
+        let fixed_stride = fixed_epochs.map(|epochs| end.div_ceil(epochs));
+        let layout = Layout { instructions: history.instructions, checkpoints, fixed_stride };
+        Rc::new(Subject { recording: random.random(), guest, history, layout })
+    }
+
+    /// With evenly spaced checkpoints, and calls near enough to both ends to make a query span it.
+    pub fn with_checkpoints(random: &mut StdRng, instructions: u64, count: u64) -> Rc<Subject> {
+        let is_spanned = |subject: &Rc<Subject>| {
+            let span = subject.whole_question(Policy::Copy, Strategy::Backward).job.span();
+            span.len() > subject.instructions().max(instructions) / 100 * 97
+        };
+        let subject =
+            std::iter::repeat_with(|| Subject::new(random, instructions, None)).find(is_spanned);
+        let mut subject = subject.and_then(Rc::into_inner).expect("the guests never run out");
+        let end = subject.instructions();
+        let checkpoints = (0..count).map(|number| InstructionCount(number * end / count));
+        subject.layout.checkpoints = checkpoints.collect();
+        Rc::new(subject)
+    }
+
+    /// The same run, recorded again.
+    pub(crate) fn twin(&self, random: &mut StdRng) -> Rc<Subject> {
+        let (guest, layout) = (self.guest.clone(), self.layout());
+        Rc::new(Subject { recording: random.random(), history: guest.history(), guest, layout })
+    }
+
+    pub(crate) fn instructions(&self) -> u64 {
+        self.history.instructions.0
+    }
+
+    /// How many checkpoints into the run `at` lies, if they are evenly spaced.
+    pub(crate) fn place_of(&self, at: InstructionCount) -> f64 {
+        at.0 as f64 * self.layout.checkpoints.len() as f64 / self.instructions() as f64
+    }
+
+    /// Where a replay of `span` starts from. Fixed epochs are each taken to have their own.
+    pub(crate) fn checkpoint_for(&self, span: Span) -> InstructionCount {
+        let Layout { checkpoints, fixed_stride, .. } = &self.layout;
+        let before = checkpoints.iter().copied().rfind(|&checkpoint| checkpoint <= span.start);
+        before.filter(|_| fixed_stride.is_none()).unwrap_or(span.start)
+    }
+
+    /// Every input against every output.
+    pub fn whole_question(self: &Rc<Self>, policy: Policy, strategy: Strategy) -> Question {
+        self.question(Query { policy, ..Query::default() }, strategy, [0; 2])
+            .expect("some output depends on some input")
+    }
+
+    /// The inputs and the outputs that lie in two parts of the run, each given as fractions of it.
+    /// A part that has no event gets the nearest one. `None` if no source comes before a sink.
+    pub(crate) fn question_between(
+        self: &Rc<Self>,
+        [sources, sinks]: [[f64; 2]; 2],
+        policy: Policy,
+        strategy: Strategy,
+    ) -> Option<Question> {
+        let select = |events: &[Event], part: [f64; 2]| {
+            let [first, last] = part.map(|fraction| {
+                let at = InstructionCount((fraction * self.instructions() as f64) as u64);
+                let index = events.partition_point(|event| event.instruction < at);
+                events[index.min(events.len() - 1)].number.0
+            });
+            Selector { terms: vec![Term { events: Range { first, last }, ..Term::EVERYTHING }] }
+        };
+        let sources = select(&self.history.inputs, sources);
+        let sinks = select(&self.history.outputs, sinks);
+        self.question(Query { sources, sinks, policy, ..Query::default() }, strategy, [0; 2])
+    }
+
+    pub fn random_question(self: &Rc<Self>, random: &mut StdRng, policy: Policy) -> Question {
+        let strategy = Strategy::ALL[random.random_range(0..Strategy::ALL.len())];
+        let draw = || {
+            let query = Query { policy, ..random_query(random.random(), &self.history) };
+            let slack = [(); 2].map(|()| random.random_range(0..200_u64).saturating_sub(100));
+            self.question(query, strategy, slack)
+        };
+        (std::iter::repeat_with(draw).flatten().enumerate())
+            .find(|(tries, question)| *tries == TRIES_FOR_ROWS || !question.answer.is_empty())
+            .expect("the queries never run out")
+            .1
+    }
+
+    /// As a node would, for those who drive a peer without a [`Cluster`](crate::Cluster). `None` if
+    /// `span` is not a part of the run.
+    pub fn seal(&self, series: Series, span: Span, random: &mut StdRng) -> Option<Arc<dyn Sealed>> {
+        let is_within = !span.is_empty() && span.end <= self.history.instructions;
+        is_within.then(|| Arc::new(Stored::seal(&self.guest, series, span, random)) as _)
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout.clone()
+    }
+
+    /// A real index may give extents that are too wide, as `slack` makes these.
+    fn question(
+        self: &Rc<Self>,
+        query: Query,
+        strategy: Strategy,
+        slack: [u64; 2],
+    ) -> Option<Question> {
+        let [source_count, sink_count] = strategy.estimates();
+        let sources = self.extent(&self.history.inputs, &query.sources, source_count, slack[0])?;
+        let sinks = self.extent(&self.history.outputs, &query.sinks, sink_count, slack[1])?;
+        let job = Job::new(self.recording, query, sources, sinks)?;
+        let answer = oracle(&self.guest, &job.query).into();
+        Some(Question { subject: self.clone(), job, answer })
+    }
+
+    fn extent(
+        &self,
+        events: &[Event],
+        selector: &Selector,
+        count: u64,
+        slack: u64,
+    ) -> Option<Extent> {
+        let mut offsets = Vec::new();
+        let mut selected = events.iter().filter(|event| {
+            selector.select(event, &mut offsets);
+            !offsets.is_empty()
+        });
+        let first = selected.next()?;
+        let last = selected.next_back().unwrap_or(first);
+        let end = self.instructions().min(last.instruction.0 + 1 + slack);
+        let span = Span::new(first.instruction.0.saturating_sub(slack), end);
+        Some(Extent { span, events: count, bytes: count })
+    }
+}
+
+impl Question {
+    /// The call that sent the sink of the answer's middle row, which must be at byte grain.
+    pub(crate) fn middle_sink_call(&self) -> InstructionCount {
+        let (sink, outputs) =
+            (self.answer[self.answer.len() / 2].sink, &self.subject.history.outputs);
+        outputs[outputs.partition_point(|output| output.position.0 <= sink) - 1].instruction
+    }
+
+    pub(crate) fn runs(&self) -> usize {
+        self.answer.iter().map(|row| row.sources.len()).sum()
+    }
+}
+
+fn oracle(guest: &Guest, query: &Query) -> Vec<Row> {
+    contrail_oracle::rows(query, |pass| _ = guest.run(pass))
+}

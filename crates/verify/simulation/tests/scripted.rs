@@ -1,0 +1,422 @@
+//! Courses that chance seldom takes. Each ends with the simulation's own checks for leaks, and
+//! every row is checked against the oracle on the way.
+
+use std::{rc::Rc, time::Duration};
+
+use contrail_query::Policy;
+use contrail_scheduler::{Failure, Limits, NodeId, QueryId, TICK};
+use contrail_simulation::{
+    Cluster, Cut, Ending, Fault, Question, Strategy, Subject, Tally, run_seeds,
+};
+
+const DEADLINE: Duration = Duration::from_secs(300);
+const FOR_GOOD: Duration = Duration::from_secs(100_000);
+
+fn cluster(seed: u64, nodes: usize, cores: u32) -> (Cluster, Vec<NodeId>) {
+    let mut cluster = Cluster::new(seed);
+    let nodes = cluster.start(vec![Limits::new(cores, 800, u64::MAX); nodes]);
+    (cluster, nodes)
+}
+
+fn subject(cluster: &mut Cluster, epochs: u64) -> Rc<Subject> {
+    Subject::new(&mut cluster.random, 1000, Some(epochs))
+}
+
+fn question(subject: &Rc<Subject>, seed: u64) -> Question {
+    subject.whole_question(Policy::Data, Strategy::ALL[seed as usize % Strategy::ALL.len()])
+}
+
+/// Submits a query, and waits until it is acknowledged or refused.
+fn admit(cluster: &mut Cluster, node: NodeId, question: &Question) -> QueryId {
+    let query = cluster.submit(node, question);
+    let is_decided =
+        |cluster: &Cluster| cluster.running().contains(&query) || cluster.ending(query).is_some();
+    assert!(cluster.run_until(Duration::from_secs(5), is_decided), "admission hangs");
+    query
+}
+
+fn finish_with_answers(mut cluster: Cluster, queries: &[QueryId]) -> Tally {
+    cluster.await_endings(DEADLINE);
+    for &query in queries {
+        assert_eq!(cluster.ending(query), Some(Ending::Answered), "query {}", query.0);
+    }
+    cluster.finish(DEADLINE)
+}
+
+fn check(seeds: u64, run: fn(u64) -> Tally) -> Tally {
+    let (tally, broken) = run_seeds(0..seeds, run);
+    assert_eq!(broken, []);
+    tally
+}
+
+#[test]
+fn a_crash_at_any_effect_costs_only_time() {
+    const EFFECTS: u64 = 300;
+    let tally = check(3 * EFFECTS, |number| {
+        let (strategy, effects) = (number / EFFECTS, number % EFFECTS);
+        let (mut cluster, nodes) = cluster(1, 3, 1);
+        cluster.pace.replay = Duration::from_millis(100);
+        let question = question(&subject(&mut cluster, 5), strategy);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.strike(Fault::CrashAfterEffects(effects));
+        finish_with_answers(cluster, &[query])
+    });
+    // The last fuses are longer than the runs, so no effect was left out.
+    assert!((100..2 * EFFECTS).contains(&tally.count("fault: crash")), "{tally}");
+}
+
+#[test]
+fn a_shortage_of_room_evicts_what_is_unused_and_then_fails_only_the_query_to_blame() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1, 2);
+        cluster.pace.replay = Duration::from_secs(20);
+        let [old, large, small] = [(); 3].map(|()| question(&subject(&mut cluster, 10), seed));
+        let earlier = admit(&mut cluster, nodes[0], &old);
+        cluster.await_endings(DEADLINE);
+        cluster.run_for(DEADLINE);
+        let shortage = Fault::Shortage(nodes[0], u64::MAX, large.job.series);
+        let [large, small] = [large, small].map(|one| admit(&mut cluster, nodes[0], &one));
+
+        assert_ne!(cluster.load(nodes[0]).summary_bytes, 0);
+        cluster.strike(shortage.clone());
+        assert_eq!((cluster.load(nodes[0]).summary_bytes, cluster.running().len()), (0, 2));
+        for _ in 0..20 {
+            cluster.run_for(TICK);
+            cluster.strike(shortage.clone());
+        }
+        assert!(matches!(cluster.ending(large), Some(Ending::Failed(Failure::OverBudget(_)))));
+        finish_with_answers(cluster, &[earlier, small])
+    });
+}
+
+#[test]
+fn a_node_that_knows_itself_unfit_is_given_nothing_to_replay() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 2);
+        cluster.deny_store(nodes[1]);
+        let question = question(&subject(&mut cluster, 16), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        let progress = cluster.progress(query).unwrap();
+        assert_eq!((progress.workers, progress.epochs_moved), (3, 0));
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn excess_replays_are_refused_but_a_shared_one_or_a_takeover_is_not() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 2);
+        let questions: Vec<_> = (0..12).map(|_| question(&subject(&mut cluster, 40), 0)).collect();
+        let queries: Vec<_> = (questions.iter().zip(nodes.iter().cycle()))
+            .map(|(question, &node)| admit(&mut cluster, node, question))
+            .collect();
+        let mut accepted = cluster.running();
+        assert!((1..=6).contains(&accepted.len()), "{accepted:?}");
+        assert_eq!(accepted, queries[..accepted.len()]);
+        for &query in &queries[accepted.len()..] {
+            assert_eq!(cluster.ending(query), Some(Ending::Failed(Failure::Busy)));
+        }
+
+        accepted.push(admit(&mut cluster, nodes[1], &questions[0]));
+        cluster.take_over(accepted[1], nodes[3]);
+        cluster.await_endings(DEADLINE);
+        accepted.push(admit(&mut cluster, nodes[2], &questions[11]));
+        finish_with_answers(cluster, &accepted)
+    });
+}
+
+#[test]
+fn of_queries_that_race_for_the_last_room_some_get_it() {
+    check(40, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 6, 1);
+        for &node in nodes.iter().cycle().take(12) {
+            let question = question(&subject(&mut cluster, 12), 0);
+            cluster.submit(node, &question);
+        }
+        cluster.run_for(Duration::from_secs(1));
+        let accepted = cluster.running();
+        assert!((1..=8).contains(&accepted.len()), "{accepted:?}");
+        finish_with_answers(cluster, &accepted)
+    });
+}
+
+#[test]
+fn simultaneous_and_later_queries_share_one_replay() {
+    check(30, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 5, 2);
+        let subject = subject(&mut cluster, 10);
+        let ask = |cluster: &mut Cluster, number: usize| {
+            cluster.submit(nodes[number], &question(&subject, number as u64))
+        };
+        let mut queries: Vec<_> = (0..4).map(|number| ask(&mut cluster, number)).collect();
+        cluster.await_endings(DEADLINE);
+        queries.push(ask(&mut cluster, 4));
+        let tally = finish_with_answers(cluster, &queries);
+        assert!(tally.count("epochs sealed") <= 10, "{tally}");
+        tally
+    });
+}
+
+#[test]
+fn a_poison_epoch_fails_only_its_own_query_and_kills_only_a_few_nodes() {
+    check(100, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 12, 2);
+        let [poisoned, innocent] = [(); 2].map(|()| question(&subject(&mut cluster, 24), seed));
+        cluster.poison(&poisoned);
+        let doomed = admit(&mut cluster, nodes[0], &poisoned);
+        let bystander = admit(&mut cluster, nodes[1], &innocent);
+        cluster.await_endings(DEADLINE);
+        let ending = cluster.ending(doomed);
+        assert!(matches!(ending, Some(Ending::Failed(Failure::Crashed(_)))), "{ending:?}");
+        let tally = finish_with_answers(cluster, &[bystander]);
+        assert!(tally.count("fault: crash") <= 8, "{} crashes", tally.count("fault: crash"));
+        tally
+    });
+}
+
+#[test]
+fn a_deposed_coordinator_is_told_and_does_not_disturb_its_successor() {
+    let tally = check(30, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        let question = question(&subject(&mut cluster, 12), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.strike(Fault::Pause(nodes[0], Duration::from_millis(50 * seed)));
+        cluster.take_over(query, nodes[1]);
+        finish_with_answers(cluster, &[query])
+    });
+    assert_eq!(tally.count("coordinators superseded"), 30);
+}
+
+#[test]
+fn a_query_ends_though_one_node_stays_cut_off_in_any_way() {
+    check(2 * 2 * 3 * 6, |seed| {
+        let (mut cluster, mut others) = cluster(seed, 10, 1);
+        let question = question(&subject(&mut cluster, 10), seed / 12);
+        let query = admit(&mut cluster, others[0], &question);
+        let cut = [Cut::BothLanes, Cut::BulkLane][seed as usize % 2];
+        let alone = vec![others.remove(seed as usize / 2 % 2)];
+        for (from, to) in [(&alone, &others), (&others, &alone)]
+            .into_iter()
+            .zip([seed / 4 % 3 != 0, seed / 4 % 3 != 1])
+            .filter_map(|(link, is_cut)| is_cut.then_some(link))
+        {
+            cluster.strike(Fault::Cut {
+                from: from.clone(),
+                to: to.clone(),
+                cut,
+                lasting: FOR_GOOD,
+            });
+        }
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn queries_end_though_one_node_cannot_read_the_store() {
+    check(60, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2 + seed as usize % 5, 2);
+        let [earlier, later] = [(); 2].map(|()| question(&subject(&mut cluster, 12), seed));
+        let earlier = admit(&mut cluster, nodes[0], &earlier);
+        cluster.deny_store(nodes[seed as usize % 2]);
+        let later = admit(&mut cluster, nodes[0], &later);
+        cluster.await_endings(DEADLINE);
+        // Only then can the replays that hang see that they are no longer wanted.
+        cluster.calm();
+        finish_with_answers(cluster, &[earlier, later])
+    });
+}
+
+#[test]
+fn a_coordinator_that_is_cut_off_for_a_few_seconds_keeps_its_workers() {
+    check(30, |seed| {
+        let (mut cluster, mut others) = cluster(seed, 10, 1);
+        cluster.pace.replay = Duration::from_secs(100);
+        let question = question(&subject(&mut cluster, 10), seed);
+        let query = admit(&mut cluster, others[0], &question);
+        let (from, lasting) = (vec![others.remove(0)], Duration::from_millis(1500 + 100 * seed));
+        cluster.strike(Fault::Cut { from, to: others, cut: Cut::BothLanes, lasting });
+        cluster.await_endings(DEADLINE);
+        let wait = cluster.now();
+        assert!(wait < Duration::from_secs(15), "ten epochs of at most 10 s took {wait:?}");
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_reader_that_is_slower_than_every_time_limit_moves_no_work() {
+    check(9, |seed| {
+        let mut cluster = Cluster::new(seed);
+        let nodes = cluster.start([Limits { page_runs: 64, ..Limits::new(1, 800, u64::MAX) }; 3]);
+        let question = question(&subject(&mut cluster, 12), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.pace.read = Duration::from_secs(30);
+        let has_moved = |cluster: &Cluster| {
+            cluster.progress(query).is_some_and(|progress| progress.epochs_moved > 0)
+        };
+        assert!(!cluster.run_until(Duration::from_secs(200), has_moved));
+        cluster.pace.read = Duration::ZERO;
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn an_onlooker_can_tell_stolen_work_from_retried() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 2);
+        cluster.pace.replay = Duration::from_secs(60);
+        let question = question(&Subject::with_checkpoints(&mut cluster.random, 1000, 50), seed);
+        let is_crash = seed % 2 == 0;
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.strike(if is_crash { Fault::Crash(nodes[2]) } else { Fault::Slow(nodes[2], 10) });
+        let moves = |cluster: &Cluster| {
+            let epochs = cluster.epochs(nodes[0], query).into_iter();
+            epochs.fold((0, 0), |sum, epoch| (sum.0 + epoch.retries, sum.1 + epoch.thefts))
+        };
+        assert!(cluster.run_until(DEADLINE, |cluster| moves(cluster) != (0, 0)));
+        let (retries, thefts) = moves(&cluster);
+        assert_eq!((retries > 0, thefts > 0), (is_crash, !is_crash));
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_cancelled_query_frees_every_core_within_a_second() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 2);
+        let question = question(&subject(&mut cluster, 24), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.cancel(query);
+        cluster.run_for(Duration::from_secs(1));
+        for node in nodes {
+            let load = cluster.load(node);
+            assert_eq!((load.queries, load.epochs_replaying), (0, 0));
+        }
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn a_tiny_query_takes_one_core_from_a_long_one_and_does_not_wait() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1, 4);
+        cluster.pace.replay = Duration::from_secs(100);
+        let [long, tiny] = [(); 2].map(|()| question(&subject(&mut cluster, 4), seed));
+        let long = admit(&mut cluster, nodes[0], &long);
+        cluster.run_for(Duration::from_secs(2));
+        cluster.pace.replay = Duration::from_millis(100);
+        let tiny = admit(&mut cluster, nodes[0], &tiny);
+        let has_ended = |cluster: &Cluster| cluster.ending(tiny).is_some();
+        assert!(cluster.run_until(Duration::from_secs(1), has_ended));
+        let tally = finish_with_answers(cluster, &[long, tiny]);
+        assert!(tally.count("replays cut short") <= 1, "{tally}");
+        tally
+    });
+}
+
+#[test]
+fn an_index_query_does_not_evict_what_narrow_ones_use() {
+    check(6, |seed| {
+        let mut cluster = Cluster::new(seed);
+        cluster.pace.index_factor = 5;
+        let subject = subject(&mut cluster, 4);
+        let budget = 2 * subject.layout().instructions.0;
+        let node = cluster.start([Limits::new(2, 800, budget)])[0];
+        let mut sealed = Vec::new();
+        for policy in [Policy::Data, Policy::Index, Policy::Data] {
+            cluster.submit(node, &subject.whole_question(policy, Strategy::PruneThenForward));
+            cluster.await_endings(DEADLINE);
+            sealed.push(cluster.tally.count("epochs sealed"));
+        }
+        assert_eq!(sealed[1], sealed[2]);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn an_index_query_ends_though_narrow_ones_never_leave_a_core_idle() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1, 2);
+        let index = subject(&mut cluster, 4).whole_question(Policy::Index, Strategy::Backward);
+        let index = admit(&mut cluster, nodes[0], &index);
+        while cluster.ending(index).is_none() {
+            assert!(cluster.now() < 2 * DEADLINE, "it starves");
+            let narrow = question(&subject(&mut cluster, 4), 0);
+            admit(&mut cluster, nodes[0], &narrow);
+            cluster.run_until(DEADLINE, |cluster| cluster.running().len() < 3);
+        }
+        finish_with_answers(cluster, &[index])
+    });
+}
+
+#[test]
+fn an_epoch_is_not_blamed_for_deaths_at_different_places_in_it() {
+    let tally = check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 8, 1);
+        (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(100), 1.0);
+        let question = question(&subject(&mut cluster, 1), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        for seconds in [10, 20, 30, 40, 50] {
+            cluster.run_for(Duration::from_secs(seconds));
+            let is_replaying = |node: &NodeId| cluster.load(*node).epochs_replaying > 0;
+            let worker = cluster.living().into_iter().find(is_replaying);
+            if let Some(worker) = worker.filter(|&worker| worker != nodes[0]) {
+                cluster.strike(Fault::Crash(worker));
+            }
+        }
+        finish_with_answers(cluster, &[query])
+    });
+    assert!(tally.count("fault: crash") > 6 * 3, "{tally}");
+}
+
+#[test]
+fn wide_queries_take_turns_and_none_is_refused_or_left_waiting() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        cluster.pace.step = Duration::from_millis(200);
+        let question =
+            subject(&mut cluster, 8).whole_question(Policy::Data, Strategy::PruneThenForward);
+        let queries: Vec<_> =
+            nodes.iter().cycle().take(12).map(|&node| cluster.submit(node, &question)).collect();
+        let has_begun = |cluster: &Cluster, query| {
+            cluster.progress(query).is_some_and(|progress| progress.backward > Some(0))
+        };
+        let begun =
+            |cluster: &Cluster| queries.iter().filter(|&&one| has_begun(cluster, one)).count();
+        assert!(!cluster.run_until(Duration::from_secs(60), |cluster| begun(cluster) > 8));
+        finish_with_answers(cluster, &queries)
+    });
+}
+
+#[test]
+fn pages_that_queue_on_a_slow_link_move_no_work() {
+    const EPOCHS: u64 = 40;
+    let tally = check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 10);
+        cluster.pace.best_luck = 1.0;
+        cluster.throttle_bulk(Duration::from_millis(300));
+        let question = question(&subject(&mut cluster, EPOCHS), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        finish_with_answers(cluster, &[query])
+    });
+    assert!(tally.count("epochs sealed") <= 12 * EPOCHS, "{tally}");
+}
+
+#[test]
+fn an_epoch_is_not_blamed_for_workers_that_are_only_cut_off() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 12, 1);
+        let question = question(&subject(&mut cluster, 4), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        for _ in 0..6 {
+            cluster.run_for(Duration::from_secs(1));
+            let epochs = cluster.epochs(nodes[0], query);
+            let remote = epochs.iter().find(|epoch| epoch.worker != nodes[0] && !epoch.sealed);
+            let from = Vec::from_iter(remote.map(|epoch| epoch.worker));
+            let (to, cut) = (nodes.clone(), Cut::BothLanes);
+            cluster.strike(Fault::Cut { from, to, cut, lasting: FOR_GOOD });
+        }
+        cluster.await_endings(DEADLINE);
+        cluster.calm();
+        finish_with_answers(cluster, &[query])
+    });
+}
