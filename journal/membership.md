@@ -13,7 +13,7 @@ the query runs. Nothing is watched. Considered, and not built:
   simulation fails if a node is led to call one that nobody named to it.
 - *Gossip.* It would spare etcd the leases, but those cost half a core for 1,000 nodes.
 
-Three things had leant on the whole list. The stewards are now the lowest IDs, and a node asks how many are below it, the more seldom
+Three things had leant on the whole list. The reapers are now the lowest IDs, and a node asks how many are below it, the more seldom
 the more there are. A user's share scales by the part of the list that was read. And an ID begins with a hash of the node's name, so
 a restarted node finds its predecessor's entry, and keeps its place.
 

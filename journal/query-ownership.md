@@ -13,7 +13,7 @@ node watch every query.
   ready, so that a submission does not wait for a grant.
 - *A refused connection counts as a death,* once for each process. Whoever sees it ends that node's membership, and a node
   with a waiting client takes the query at once. That is safe because every write is fenced by revision.
-- *Three stewards poll* for queries that nobody is waiting for. etcd 3.4's watches lose events, so a watch would need the poll too.
+- *Three reapers poll* for queries that nobody is waiting for. etcd 3.4's watches lose events, so a watch would need the poll too.
 - *etcd calls are hedged* after 250 ms, as a paused member gives no error. So each write is a comparison of revisions, and
   recognises its own earlier copy by its lease.
 - *The ID is random, not a hash of the idempotency key.* Two nodes given one key would otherwise admit the same ID, and the
@@ -40,5 +40,5 @@ again whenever the query gets further than ever before. From three deaths on, a 
 suspect; at six it fails. Those numbers are a judgement. A healthy query that cannot advance, say with the store down, does
 fail if six coordinators die meanwhile. The test uses just that, since we have no query that really kills a node.
 
-**Expiry uses no wall clock.** One node with a clock a year ahead would erase every answer. The first steward notes etcd's
+**Expiry uses no wall clock.** One node with a clock a year ahead would erase every answer. The first reaper notes etcd's
 revision each hour by its steady clock, and a query expires when it ended 168 notes ago. Outages only make that longer.

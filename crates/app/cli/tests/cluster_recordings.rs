@@ -138,12 +138,12 @@ async fn transfers_survive_faults_and_an_acknowledgement_means_three_copies() {
     site.generate("refused", 9);
     let id = site.upload("last", || {}).await;
     cluster.kill("storage-0").and_then(|()| cluster.kill("storage-3")).unwrap();
-    let patient = client.clone().with_patience(Duration::from_secs(600));
+    let patient = client.clone().with_retry_timeout(Duration::from_secs(600));
     site.assert_reads_back(&patient, id, "last").await;
 
     cluster.kill("storage-1").unwrap();
     let source = existing_folder(&site.folder.path("refused")).unwrap();
-    let impatient = client.clone().with_patience(Duration::ZERO);
+    let impatient = client.clone().with_retry_timeout(Duration::ZERO);
     let error = impatient.upload(&*source, "refused", &|_, _| {}).await.unwrap_err();
     let says_why = matches!(&error, Error::Unreachable(why) if why.contains("storage machines"));
     assert!(says_why, "{error}");

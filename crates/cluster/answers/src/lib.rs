@@ -9,7 +9,7 @@
 
 mod compact;
 mod cursor;
-mod folder;
+mod part_store;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -23,7 +23,7 @@ use tokio::sync::watch;
 
 pub use crate::compact::{Compactor, Expander, MalformedRow};
 pub use crate::cursor::Cursor;
-pub use crate::folder::Folder;
+pub use crate::part_store::PartStore;
 pub use crate::reader::Reader;
 pub use crate::writer::{SpareParts, Writer};
 
@@ -34,7 +34,7 @@ const PART_BYTES: usize = 4 << 20;
 /// An answer, whole or still growing. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Answer {
-    folder: Folder,
+    part_store: PartStore,
     text: watch::Receiver<Text>,
 }
 
@@ -44,7 +44,7 @@ struct Index {
     /// Of the parts in the store. All but the last are full.
     hashes: Vec<[u8; 32]>,
     /// For each part, and for the tail, the row that holds its first byte.
-    landmarks: Vec<Landmark>,
+    entries: Vec<IndexEntry>,
     /// The length of the parts together.
     sealed_bytes: u64,
     /// The text after the parts.
@@ -73,7 +73,7 @@ struct Text {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Landmark {
+struct IndexEntry {
     sink: u64,
     /// Where the row begins.
     offset: u64,
@@ -81,21 +81,21 @@ struct Landmark {
 
 impl Answer {
     /// A finished answer, from the index that [`Writer::store`] gave.
-    pub fn open(folder: Folder, index: &[u8]) -> Result<Answer, Error> {
+    pub fn open(part_store: PartStore, index: &[u8]) -> Result<Answer, Error> {
         let (hash, body) = index.split_first_chunk::<32>().ok_or(Error::Lost("missing"))?;
         let index = postcard::from_bytes(body).ok().filter(|_| blake3::hash(body) == *hash);
         let index = index.ok_or(Error::Lost("damaged"))?;
         let (_, text) = watch::channel(Text { index, held: VecDeque::new(), whole: true });
-        Ok(Answer { folder, text })
+        Ok(Answer { part_store, text })
     }
 
     /// Starts at the beginning of a row, no later than the first whose sink is above `after`.
     /// A [`Cursor`] drops the rest.
     pub fn read(&self, after: Option<u64>) -> Reader {
         let text = self.text.borrow();
-        let landmarks = &text.index.landmarks;
-        let passed = landmarks.partition_point(|landmark| Some(landmark.sink) <= after);
-        Reader::new(self.clone(), landmarks[..passed].last().map_or(0, |mark| mark.offset))
+        let entries = &text.index.entries;
+        let passed = entries.partition_point(|entry| Some(entry.sink) <= after);
+        Reader::new(self.clone(), entries[..passed].last().map_or(0, |mark| mark.offset))
     }
 
     /// The length of the text so far.

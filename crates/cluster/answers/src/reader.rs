@@ -72,7 +72,7 @@ impl Reader {
             return Next::Text(text.held[held].slice((self.offset % PART_BYTES as u64) as usize..));
         }
         for wanted in part + self.fetches.len()..first_held.min(part + FETCHES_MAX) {
-            let fetch = self.answer.folder.clone().get(wanted, index.hashes[wanted]);
+            let fetch = self.answer.part_store.clone().get(wanted, index.hashes[wanted]);
             self.fetches.push_back(AbortOnDropHandle::new(tokio::spawn(fetch)));
         }
         Next::Fetching

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
 use crate::writer::{PARTS_HELD_MAX, RUNS_AT_ONCE};
-use crate::{Answer, Cursor, Error, Folder, PART_BYTES, SpareParts, Writer};
+use crate::{Answer, Cursor, Error, PART_BYTES, PartStore, SpareParts, Writer};
 
 /// Sinks 0, 2, 4 and so on, with `runs` runs of about 13 bytes each.
 fn rows(runs: impl IntoIterator<Item = u64>) -> Vec<Row> {
@@ -25,12 +25,12 @@ fn large_rows() -> Vec<Row> {
     rows((0..3000).map(|place| if place == 1000 { 800_000 } else { 1000 }))
 }
 
-async fn write(folder: &Folder, rows: &[Row]) -> Writer {
-    write_with(folder, rows, &SpareParts::new(0)).await
+async fn write(part_store: &PartStore, rows: &[Row]) -> Writer {
+    write_with(part_store, rows, &SpareParts::new(0)).await
 }
 
-async fn write_with(folder: &Folder, rows: &[Row], spare: &SpareParts) -> Writer {
-    let mut writer = Writer::new(folder.clone(), u64::MAX, spare.clone());
+async fn write_with(part_store: &PartStore, rows: &[Row], spare: &SpareParts) -> Writer {
+    let mut writer = Writer::new(part_store.clone(), u64::MAX, spare.clone());
     for batch in rows.chunks(7) {
         writer.append(batch).await.unwrap();
     }
@@ -46,19 +46,19 @@ async fn read(answer: &Answer, after: Option<u64>) -> Result<String, Error> {
     Ok(String::from_utf8(text).unwrap())
 }
 
-fn stalled_folder() -> Folder {
+fn stalled_folder() -> PartStore {
     let stall = ThrottleConfig { wait_put_per_call: Duration::MAX / 4, ..Default::default() };
-    Folder::new(Arc::new(ThrottledStore::new(InMemory::new(), stall)), "query")
+    PartStore::new(Arc::new(ThrottledStore::new(InMemory::new(), stall)), "query")
 }
 
 #[tokio::test]
 async fn a_large_answer_resumes_at_any_cursor_in_bounded_memory() {
-    let (folder, rows) = (Folder::new(Arc::new(InMemory::new()), "query"), large_rows());
-    let mut writer = write(&folder, &rows).await;
+    let (part_store, rows) = (PartStore::new(Arc::new(InMemory::new()), "query"), large_rows());
+    let mut writer = write(&part_store, &rows).await;
     let growing = writer.answer();
     assert!(growing.bytes() as usize > (PARTS_HELD_MAX + 2) * PART_BYTES);
     assert!(growing.bytes_in_memory() <= (PARTS_HELD_MAX + 2) * PART_BYTES);
-    let stored = Answer::open(folder, &writer.store().await.unwrap()).unwrap();
+    let stored = Answer::open(part_store, &writer.store().await.unwrap()).unwrap();
     for after in [None, Some(0), Some(1998), Some(2000), Some(2001), Some(5998), Some(u64::MAX)] {
         let expected = canonical_text(&rows[rows.partition_point(|row| Some(row.sink) <= after)..]);
         assert!(read(&growing, after).await.unwrap() == expected, "growing, after {after:?}");
@@ -71,8 +71,8 @@ async fn a_large_answer_resumes_at_any_cursor_in_bounded_memory() {
 
 #[tokio::test]
 async fn a_long_row_leaves_its_thread_to_others_while_it_is_written() {
-    let (folder, rows) = (stalled_folder(), rows([1, 2 * RUNS_AT_ONCE as u64, 1]));
-    let mut writer = Writer::new(folder, u64::MAX, SpareParts::new(0));
+    let (part_store, rows) = (stalled_folder(), rows([1, 2 * RUNS_AT_ONCE as u64, 1]));
+    let mut writer = Writer::new(part_store, u64::MAX, SpareParts::new(0));
     let (answer, expected) = (writer.answer(), canonical_text(&rows));
     let mut appending = Box::pin(writer.append(&rows));
     assert!(futures::poll!(&mut appending).is_pending());
@@ -85,42 +85,42 @@ async fn a_long_row_leaves_its_thread_to_others_while_it_is_written() {
 #[tokio::test]
 async fn a_missing_or_damaged_part_is_never_read_as_text() {
     let store = Arc::new(InMemory::new());
-    let folder = Folder::new(store.clone(), "query");
-    let mut index = write(&folder, &rows([10_000])).await.store().await.unwrap();
-    let answer = Answer::open(folder.clone(), &index).unwrap();
+    let part_store = PartStore::new(store.clone(), "query");
+    let mut index = write(&part_store, &rows([10_000])).await.store().await.unwrap();
+    let answer = Answer::open(part_store.clone(), &index).unwrap();
     store.put(&"answers/query/000000".into(), "0\t1\n".into()).await.unwrap();
     assert!(matches!(read(&answer, None).await, Err(Error::Lost("damaged"))));
-    folder.delete().await.unwrap();
+    part_store.delete().await.unwrap();
     assert_eq!(store.list(None).try_collect::<Vec<_>>().await.unwrap(), []);
     assert!(matches!(read(&answer, None).await, Err(Error::Lost("missing"))));
     *index.last_mut().unwrap() ^= 1;
-    assert!(matches!(Answer::open(folder, &index), Err(Error::Lost("damaged"))));
+    assert!(matches!(Answer::open(part_store, &index), Err(Error::Lost("damaged"))));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_stalled_store_holds_back_only_a_large_answer() {
-    let (folder, hour) = (stalled_folder(), Duration::from_secs(3600));
+    let (part_store, hour) = (stalled_folder(), Duration::from_secs(3600));
     let small = rows([1, 2, 3]);
-    let index = timeout(hour, write(&folder, &small).await.store()).await.unwrap().unwrap();
-    let stored = Answer::open(folder.clone(), &index).unwrap();
+    let index = timeout(hour, write(&part_store, &small).await.store()).await.unwrap().unwrap();
+    let stored = Answer::open(part_store.clone(), &index).unwrap();
     assert_eq!(read(&stored, None).await.unwrap(), canonical_text(&small));
 
     let medium = rows([1000; 1000]);
-    let mut writer = timeout(hour, write(&folder, &medium)).await.unwrap();
+    let mut writer = timeout(hour, write(&part_store, &medium)).await.unwrap();
     assert!(read(&writer.answer(), None).await.unwrap() == canonical_text(&medium));
     assert!(timeout(hour, writer.store()).await.is_err(), "it must not count as stored");
-    assert!(timeout(hour, write(&folder, &large_rows())).await.is_err());
+    assert!(timeout(hour, write(&part_store, &large_rows())).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
 async fn spare_parts_carry_one_large_answer_past_a_stalled_store_and_come_back() {
-    let (folder, rows, hour) = (stalled_folder(), large_rows(), Duration::from_secs(3600));
+    let (part_store, rows, hour) = (stalled_folder(), large_rows(), Duration::from_secs(3600));
     let spare = SpareParts::new(6 * PART_BYTES as u64);
-    let first = timeout(hour, write_with(&folder, &rows, &spare)).await.unwrap();
+    let first = timeout(hour, write_with(&part_store, &rows, &spare)).await.unwrap();
     assert!(read(&first.answer(), None).await.unwrap() == canonical_text(&rows));
-    assert!(timeout(hour, write_with(&folder, &rows, &spare)).await.is_err());
+    assert!(timeout(hour, write_with(&part_store, &rows, &spare)).await.is_err());
     drop(first);
-    assert!(timeout(hour, write_with(&folder, &rows, &spare)).await.is_ok());
+    assert!(timeout(hour, write_with(&part_store, &rows, &spare)).await.is_ok());
 }
 
 #[tokio::test]

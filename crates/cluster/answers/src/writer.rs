@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Answer, Error, Folder, INLINE_BYTES_MAX, Landmark, PART_BYTES, Text};
+use crate::{Answer, Error, INLINE_BYTES_MAX, IndexEntry, PART_BYTES, PartStore, Text};
 
 /// An answer of up to this many parts reaches its readers even while the store is stalled.
 pub(crate) const PARTS_HELD_MAX: usize = 8;
@@ -27,7 +27,7 @@ pub struct SpareParts(Arc<Semaphore>);
 /// store if the answer was stored, and fail otherwise.
 #[derive(Debug)]
 pub struct Writer {
-    folder: Folder,
+    part_store: PartStore,
     text: watch::Sender<Text>,
     /// One for each held part, in the same order.
     puts: VecDeque<AbortOnDropHandle<Result<(), Error>>>,
@@ -37,7 +37,7 @@ pub struct Writer {
     bytes_max: u64,
     rows: u64,
     last_sink: Option<u64>,
-    /// Where the first part begins that has no landmark yet.
+    /// Where the first part begins that has no entry yet.
     unmarked_part: u64,
     digest: Sha256,
     is_stored: bool,
@@ -56,9 +56,9 @@ impl SpareParts {
 }
 
 impl Writer {
-    pub fn new(folder: Folder, bytes_max: u64, spare: SpareParts) -> Writer {
+    pub fn new(part_store: PartStore, bytes_max: u64, spare: SpareParts) -> Writer {
         Writer {
-            folder,
+            part_store,
             text: watch::Sender::default(),
             puts: VecDeque::new(),
             put_slots: Arc::new(Semaphore::new(PUTS_AT_ONCE)),
@@ -74,7 +74,7 @@ impl Writer {
     }
 
     pub fn answer(&self) -> Answer {
-        Answer { folder: self.folder.clone(), text: self.text.subscribe() }
+        Answer { part_store: self.part_store.clone(), text: self.text.subscribe() }
     }
 
     /// Waits only while the store is behind. After an error the writer must be dropped.
@@ -92,21 +92,21 @@ impl Writer {
     async fn append_short(&mut self, rows: &[Row]) -> Result<(), Error> {
         let (start, mut lines) = (self.bytes(), Lines::default());
         for row in rows {
-            let landmark = self.begin_row(row.sink, start + lines.text.len() as u64);
+            let entry = self.begin_row(row.sink, start + lines.text.len() as u64);
             lines.push(row);
-            self.reach(landmark, start + lines.text.len() as u64)?;
+            self.reach(entry, start + lines.text.len() as u64)?;
         }
         self.write(&lines.text).await
     }
 
     async fn append_long(&mut self, row: &Row) -> Result<(), Error> {
-        let landmark = self.begin_row(row.sink, self.bytes());
+        let entry = self.begin_row(row.sink, self.bytes());
         let (mut text, mut separator) = (row.sink.to_string().into_bytes(), b'\t');
         let mut stretches = row.sources.chunks(RUNS_AT_ONCE).peekable();
         while let Some(runs) = stretches.next() {
             write_runs(std::mem::replace(&mut separator, b','), runs.iter().copied(), &mut text);
             text.extend(stretches.peek().is_none().then_some(b'\n'));
-            self.reach(landmark, self.bytes() + text.len() as u64)?;
+            self.reach(entry, self.bytes() + text.len() as u64)?;
             self.write(&text).await?;
             text.clear();
             tokio::task::yield_now().await;
@@ -118,19 +118,19 @@ impl Writer {
         self.text.borrow().index.bytes()
     }
 
-    fn begin_row(&mut self, sink: u64, offset: u64) -> Landmark {
+    fn begin_row(&mut self, sink: u64, offset: u64) -> IndexEntry {
         assert!(self.last_sink < Some(sink), "rows must ascend, or cursors would skip");
         (self.last_sink, self.rows) = (Some(sink), self.rows + 1);
-        Landmark { sink, offset }
+        IndexEntry { sink, offset }
     }
 
-    /// Notes that the row at `landmark` goes at least as far as `end`.
-    fn reach(&mut self, landmark: Landmark, end: u64) -> Result<(), Error> {
+    /// Notes that the row at `entry` goes at least as far as `end`.
+    fn reach(&mut self, entry: IndexEntry, end: u64) -> Result<(), Error> {
         if end > self.bytes_max {
             return Err(Error::TooLarge(self.bytes_max));
         }
         while self.unmarked_part < end {
-            self.text.send_modify(|text| text.index.landmarks.push(landmark));
+            self.text.send_modify(|text| text.index.entries.push(entry));
             self.unmarked_part += PART_BYTES as u64;
         }
         Ok(())
@@ -187,7 +187,7 @@ impl Writer {
         let hash = blake3::hash(&self.text.borrow().index.tail);
         self.text.send_modify(|Text { index, held, .. }| {
             let part = Bytes::from(std::mem::take(&mut index.tail).into_boxed_slice());
-            let put = self.folder.clone().put(index.hashes.len(), part.clone());
+            let put = self.part_store.clone().put(index.hashes.len(), part.clone());
             let slot = self.put_slots.clone().acquire_owned();
             self.puts.push_back(AbortOnDropHandle::new(tokio::spawn(async {
                 let _slot = slot.await;

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 
-/// How long a request is retried, unless [`Client::with_patience`] says otherwise.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a request is retried, unless [`Client::with_retry_timeout`] says otherwise.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a node that answers pings may take over an ordinary request.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const BULK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -43,7 +43,7 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
 pub struct Client {
     nodes: Arc<[Node]>,
     chosen: Arc<Mutex<Choice>>,
-    patience: Duration,
+    retry_timeout: Duration,
 }
 
 /// One node, for building a request to it.
@@ -77,11 +77,11 @@ impl Client {
         let mut nodes: Vec<Node> = settings.nodes.iter().map(node).collect();
         nodes.shuffle(&mut rand::rng());
         let chosen = Arc::new(Mutex::new(Choice::Open(0)));
-        Ok(Client { nodes: nodes.into(), chosen, patience: PATIENCE })
+        Ok(Client { nodes: nodes.into(), chosen, retry_timeout: RETRY_TIMEOUT })
     }
 
-    pub fn with_patience(self, patience: Duration) -> Client {
-        Client { patience, ..self }
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Client {
+        Client { retry_timeout, ..self }
     }
 
     /// A client that starts at another node, so that parallel transfers do not all use one.
@@ -113,7 +113,7 @@ impl Client {
         build: impl Fn(&Node) -> RequestBuilder,
         read: impl Fn(Response) -> F,
     ) -> Result<(T, usize), Error> {
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.retry_timeout;
         let (mut pause, mut moves) = (RETRY_PAUSE_MIN, 0);
         loop {
             let problem = match self.choose().await {
@@ -121,7 +121,7 @@ impl Client {
                     let (attempt, moves_before) =
                         (attempt(build(&self.nodes[index]), &read), moves);
                     match self.unless_overtaken(index, &mut moves, attempt).await {
-                        // Finding a better node is no failure, so the first few take no patience.
+                        // Finding a better node is no failure, so the first few do not count against the retry timeout.
                         Err(_) if moves > moves_before && moves <= HEAD_START_DOUBLINGS_MAX => {
                             continue;
                         }
@@ -142,14 +142,14 @@ impl Client {
         }
     }
 
-    pub(crate) fn patience(&self) -> Duration {
-        self.patience
+    pub(crate) fn retry_timeout(&self) -> Duration {
+        self.retry_timeout
     }
 
     /// Waits for a call to a node, unless another node turns out readier and is chosen in its place.
     ///
     /// No timeout could tell a paused node from a long request or a distant cluster, but a race of
-    /// health checks can. A node that knows itself to be ailing loses that race on purpose.
+    /// health checks can. A node that knows itself to be degraded loses that race on purpose.
     pub(crate) async fn unless_overtaken<T>(
         &self,
         index: usize,

@@ -21,7 +21,7 @@ use crate::{Client, Error, Node};
 /// A node sends progress twice a second, so one that is this quiet is stuck.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// A saved query outlives an outage of the whole cluster, so its reader waits longer than usual.
-const PATIENCE_FACTOR: u32 = 10;
+const RETRY_TIMEOUT_FACTOR: u32 = 10;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 const NOTE_BYTES_MAX: usize = 1 << 20;
 /// Compact rows are expanded until they have this many bytes, and then handed out.
@@ -35,7 +35,7 @@ pub struct Results {
     response: Option<(Response, usize)>,
     /// How often another node has overtaken the one that was being read.
     moves: u32,
-    /// Received from `response`, and not yet looked at.
+    /// Piece from `response`, and not yet looked at.
     unread: Bytes,
     /// The beginning of a note whose end has not arrived.
     note: Vec<u8>,
@@ -64,7 +64,9 @@ impl Client {
     /// The rows whose sink is above `after`. Nothing is sent before the first [`Results::next`].
     pub fn results(&self, id: &str, after: Option<u64>) -> Results {
         Results {
-            client: self.clone().with_patience(self.patience().saturating_mul(PATIENCE_FACTOR)),
+            client: self
+                .clone()
+                .with_retry_timeout(self.retry_timeout().saturating_mul(RETRY_TIMEOUT_FACTOR)),
             path: query_path(id, "/results"),
             response: None,
             moves: 0,
@@ -111,8 +113,8 @@ impl Results {
             };
             let connection = self.response.take();
             let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
-            // Connecting has used up a patience of its own.
-            let Some((_, node)) = connection.filter(|_| failing_for < self.client.patience())
+            // Connecting has used up a retry timeout of its own.
+            let Some((_, node)) = connection.filter(|_| failing_for < self.client.retry_timeout())
             else {
                 return Err(Error::Unreachable(problem));
             };

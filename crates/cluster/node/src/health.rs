@@ -1,7 +1,7 @@
 //! What a node knows to be wrong with itself.
 //!
 //! A node that is only half alive keeps its leases and answers its pings, so nobody else can tell.
-//! It can, but it cannot tell whether the others are any better off. So an ailing node refuses
+//! It can, but it cannot tell whether the others are any better off. So a degraded node refuses
 //! only what it cannot do, and otherwise *gives way*: it is slower to call itself ready and to adopt
 //! a query, and tells those who read from it. A healthy node then wins each race, and if there is
 //! none, work goes on.
@@ -19,22 +19,22 @@ use futures::future::select_ok;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-/// Longer than a client's head start for the node that it has, and than the stewards' polls.
-const HANDICAP: Duration = Duration::from_millis(500);
+/// Longer than a client's head start for the node that it has, and than the reapers' polls.
+const GIVE_WAY_DELAY: Duration = Duration::from_millis(500);
 /// On top of the silence after which etcd counts as out of reach.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(1);
-const PULSE: Duration = Duration::from_millis(100);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(1);
+const LATENESS_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A node is slow when its timers are this late on average. One long pause is not enough.
 const LATENESS_MAX: Duration = Duration::from_millis(50);
 const LATENESS_SMOOTHING: u32 = 4;
 /// So many peers are asked to call back, and one that does is enough.
 const WITNESSES: usize = 3;
 /// Enough for two TLS handshakes and a lost packet.
-const WITNESS_PATIENCE: Duration = Duration::from_millis(400);
+const WITNESS_TIMEOUT: Duration = Duration::from_millis(400);
 const WITNESS_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Ailment {
+pub(crate) enum HealthCondition {
     NoEtcd,
     /// It has had none for longer than an election takes.
     LostEtcd,
@@ -47,7 +47,7 @@ pub(crate) enum Ailment {
 }
 
 pub(crate) struct Health {
-    ailments: watch::Sender<BTreeSet<Ailment>>,
+    conditions: watch::Sender<BTreeSet<HealthCondition>>,
     roster: Arc<Roster>,
     dialer: Dialer,
     peers_needed: Notify,
@@ -56,39 +56,44 @@ pub(crate) struct Health {
 impl Health {
     pub(crate) fn new(roster: Arc<Roster>, dialer: Dialer) -> Arc<Health> {
         Arc::new(Health {
-            ailments: Default::default(),
+            conditions: Default::default(),
             roster,
             dialer,
             peers_needed: Notify::new(),
         })
     }
 
-    /// Looks for ailments, and keeps the engine told of them. Never returns.
+    /// Looks for bad conditions, and keeps the engine told of them. Never returns.
     pub(crate) async fn watch(&self, etcd: &Etcd, store: &Gateways, engine: &Engine) {
         let tell_engine = async {
-            let mut changes = self.ailments.subscribe();
+            let mut changes = self.conditions.subscribe();
             while changes.changed().await.is_ok() {
-                let is_unfit = self.has(&[Ailment::NoCatalog, Ailment::NoStore, Ailment::Slow]);
+                let is_unfit = self.has(&[
+                    HealthCondition::NoCatalog,
+                    HealthCondition::NoStore,
+                    HealthCondition::Slow,
+                ]);
                 engine.set_fit_to_replay(!is_unfit);
             }
         };
-        let watch_store = store.watch_reach(|in_reach| self.set(Ailment::NoStore, !in_reach));
+        let watch_store =
+            store.watch_reach(|in_reach| self.set(HealthCondition::NoStore, !in_reach));
         let watch_etcd = async {
             let mut silence = etcd.silence();
             while silence.changed().await.is_ok() {
                 let is_silent = *silence.borrow_and_update();
-                self.set(Ailment::NoEtcd, is_silent);
+                self.set(HealthCondition::NoEtcd, is_silent);
                 if !is_silent {
-                    self.set(Ailment::NoCatalog, false);
-                    self.set(Ailment::LostEtcd, false);
-                } else if timeout(ELECTION_PATIENCE, silence.clone().changed()).await.is_err() {
-                    self.set(Ailment::LostEtcd, true);
+                    self.set(HealthCondition::NoCatalog, false);
+                    self.set(HealthCondition::LostEtcd, false);
+                } else if timeout(ELECTION_TIMEOUT, silence.clone().changed()).await.is_err() {
+                    self.set(HealthCondition::LostEtcd, true);
                 }
             }
         };
         let watch_peers = async {
             loop {
-                if !self.has(&[Ailment::NoPeers]) {
+                if !self.has(&[HealthCondition::NoPeers]) {
                     self.peers_needed.notified().await;
                 }
                 self.check_peers().await;
@@ -104,27 +109,27 @@ impl Health {
         tokio::select! {
             biased;
             outcome = &mut work => return outcome,
-            () = self.suffers(&[Ailment::NoEtcd], Duration::ZERO) => self.set(Ailment::NoCatalog, true),
+            () = self.persists(&[HealthCondition::NoEtcd], Duration::ZERO) => self.set(HealthCondition::NoCatalog, true),
         }
         let outcome = work.await;
-        if !self.has(&[Ailment::NoEtcd]) {
-            self.set(Ailment::NoCatalog, false);
+        if !self.has(&[HealthCondition::NoEtcd]) {
+            self.set(HealthCondition::NoCatalog, false);
         }
         outcome
     }
 
-    fn set(&self, ailment: Ailment, is_present: bool) {
-        let has_changed = self.ailments.send_if_modified(|ailments| match is_present {
-            true => ailments.insert(ailment),
-            false => ailments.remove(&ailment),
+    fn set(&self, condition: HealthCondition, is_present: bool) {
+        let has_changed = self.conditions.send_if_modified(|conditions| match is_present {
+            true => conditions.insert(condition),
+            false => conditions.remove(&condition),
         });
         if has_changed {
-            tracing::warn!(?ailment, is_present, "this node's health has changed");
+            tracing::warn!(?condition, is_present, "this node's health has changed");
         }
     }
 
-    pub(crate) fn is_ailing(&self) -> bool {
-        !self.ailments.borrow().is_empty()
+    pub(crate) fn is_degraded(&self) -> bool {
+        !self.conditions.borrow().is_empty()
     }
 
     /// Has the peers checked soon. Only nodes that coordinate ask, so an idle one sends nothing.
@@ -134,41 +139,42 @@ impl Health {
 
     /// For a node about to blame another: whether the fault might as well be its own.
     pub(crate) async fn may_be_at_fault(&self) -> bool {
-        self.is_ailing() || timeout(WITNESS_PATIENCE, self.is_called_back()).await != Ok(true)
+        self.is_degraded() || timeout(WITNESS_TIMEOUT, self.is_called_back()).await != Ok(true)
     }
 
     /// Returns at once if this node is healthy.
     pub(crate) async fn give_way(&self) {
-        _ = timeout(HANDICAP, self.ailments.subscribe().wait_for(BTreeSet::is_empty)).await;
+        _ = timeout(GIVE_WAY_DELAY, self.conditions.subscribe().wait_for(BTreeSet::is_empty)).await;
     }
 
-    /// Returns once this node has had one of `ailments` for `span` on end, counted from now.
-    pub(crate) async fn suffers(&self, ailments: &[Ailment], span: Duration) {
-        let mut changes = self.ailments.subscribe();
+    /// Returns once this node has had one of `conditions` for `span` on end, counted from now.
+    pub(crate) async fn persists(&self, conditions: &[HealthCondition], span: Duration) {
+        let mut changes = self.conditions.subscribe();
         loop {
-            let is_ill = |present: &BTreeSet<_>| ailments.iter().any(|one| present.contains(one));
-            _ = changes.wait_for(is_ill).await;
-            if timeout(span, changes.wait_for(|present| !is_ill(present))).await.is_err() {
+            let is_present =
+                |present: &BTreeSet<_>| conditions.iter().any(|one| present.contains(one));
+            _ = changes.wait_for(is_present).await;
+            if timeout(span, changes.wait_for(|present| !is_present(present))).await.is_err() {
                 return;
             }
         }
     }
 
-    pub(crate) fn has(&self, ailments: &[Ailment]) -> bool {
-        ailments.iter().any(|ailment| self.ailments.borrow().contains(ailment))
+    pub(crate) fn has(&self, conditions: &[HealthCondition]) -> bool {
+        conditions.iter().any(|condition| self.conditions.borrow().contains(condition))
     }
 
     /// Late calls are still waited for, or a slow network would never see a handshake finished.
     async fn check_peers(&self) {
         let mut call = std::pin::pin!(self.is_called_back());
-        let is_called_back = match timeout(WITNESS_PATIENCE, &mut call).await {
+        let is_called_back = match timeout(WITNESS_TIMEOUT, &mut call).await {
             Ok(is_called_back) => is_called_back,
             Err(_) => {
-                self.set(Ailment::NoPeers, true);
+                self.set(HealthCondition::NoPeers, true);
                 call.await
             }
         };
-        self.set(Ailment::NoPeers, !is_called_back);
+        self.set(HealthCondition::NoPeers, !is_called_back);
     }
 
     /// With a single peer there is no telling which of the two is at fault.
@@ -186,11 +192,11 @@ impl Health {
     async fn watch_pace(&self) {
         let mut lateness = Duration::ZERO;
         loop {
-            let due = Instant::now() + PULSE;
-            sleep(PULSE).await;
+            let due = Instant::now() + LATENESS_PROBE_INTERVAL;
+            sleep(LATENESS_PROBE_INTERVAL).await;
             let latest = due.elapsed().min(LATENESS_MAX * (LATENESS_SMOOTHING - 1));
             lateness = (lateness * (LATENESS_SMOOTHING - 1) + latest) / LATENESS_SMOOTHING;
-            self.set(Ailment::Slow, lateness > LATENESS_MAX);
+            self.set(HealthCondition::Slow, lateness > LATENESS_MAX);
         }
     }
 }

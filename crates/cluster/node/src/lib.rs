@@ -1,10 +1,10 @@
 //! A cluster node. Every node is the same program: it serves the API, coordinates queries and
 //! works on them. This crate is the engine's edge, where etcd, the store and the network are.
 
-mod alone;
 mod engine;
 mod health;
 mod http;
+mod local_server;
 mod metrics;
 mod queries;
 mod service;
@@ -28,17 +28,17 @@ use contrail_settings::NodeSettings;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-pub use crate::alone::{Alone, Machine};
 use crate::health::Health;
 pub use crate::http::openapi;
-use crate::queries::{Parts, Queries};
+pub use crate::local_server::{LocalServer, Machine};
+use crate::queries::{Dependencies, Queries};
 use crate::storage::Storage;
 use crate::tokens::Tokens;
 
 /// A quarter of the memory that the engine leaves to the rest of the node.
 const SPARE_PARTS_MEMORY_DIVISOR: u64 = 32;
 /// How long a leaving node tries to tell etcd. If it cannot, its leases say the same later.
-const FAREWELL_TIMEOUT: Duration = Duration::from_secs(3);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the routes share.
 struct Node {
@@ -66,11 +66,11 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
         () = http::serve(api_listener, acceptor, http::router(node.clone()), leave) => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
         () = roster.attend(|| engine::bury_the_dead(engine, roster)) => {}
-        () = queries.act_as_steward() => {}
+        () = queries.run_reaper() => {}
         () = health.watch(etcd, &node.storage.gateways, engine) => {}
     }
-    let farewell = async { tokio::join!(roster.leave(), queries.handed_over()).0 };
-    match tokio::time::timeout(FAREWELL_TIMEOUT, farewell).await {
+    let leaving = async { tokio::join!(roster.leave(), queries.handed_over()).0 };
+    match tokio::time::timeout(LEAVE_TIMEOUT, leaving).await {
         Ok(Ok(())) => tracing::info!("left the cluster"),
         _ => tracing::warn!("left the cluster, but could not tell etcd"),
     }
@@ -98,7 +98,7 @@ impl Node {
             links.clone(),
         )?;
         let limits = Limits::beside_queries(settings.cores, settings.memory.as_u64());
-        let parts = Parts {
+        let parts = Dependencies {
             engine: engine.clone(),
             explainer: Explainer::new(engine.clone(), limits),
             roster: roster.clone(),

@@ -1,5 +1,5 @@
 //! What the routes for people need of a server. A node gives it from its cluster, and
-//! [`Alone`](crate::Alone) from one machine, so the web page cannot tell them apart.
+//! [`LocalServer`](crate::LocalServer) from one machine, so the web page cannot tell them apart.
 
 use contrail_api::{
     ApiError, ClusterView, EpochList, ErrorCode, Explanation, ExplanationRequest, LoadPage,
@@ -12,7 +12,7 @@ use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
 
 use crate::Node;
-use crate::health::Ailment;
+use crate::health::HealthCondition;
 use crate::http::recordings::{refusal, saved};
 
 #[async_trait::async_trait]
@@ -60,7 +60,7 @@ impl Service for Node {
         // Every request needs etcd, so this sends a client elsewhere long before a call would fail.
         tokio::select! {
             token = self.tokens.check(secret) => token,
-            () = self.health.suffers(&[Ailment::LostEtcd], contrail_etcd::HEDGE_AFTER) => {
+            () = self.health.persists(&[HealthCondition::LostEtcd], contrail_etcd::HEDGE_AFTER) => {
                 Err(ApiError::new(ErrorCode::Unavailable, "this node has lost etcd"))
             }
         }

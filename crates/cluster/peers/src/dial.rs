@@ -38,7 +38,7 @@ pub struct Dialer {
 #[derive(Debug)]
 pub struct Following {
     pieces: Streaming<wire::Piece>,
-    is_ailing: bool,
+    is_degraded: bool,
 }
 
 impl Dialer {
@@ -60,7 +60,7 @@ impl Dialer {
         let request = addressed(peer, wire::FollowRequest { query, after });
         let response = self.reader(peer).await?.follow(request).await;
         let pieces = response.map_err(|status| self.failed(peer, status))?.into_inner();
-        Ok(Following { pieces, is_ailing: false })
+        Ok(Following { pieces, is_degraded: false })
     }
 
     pub async fn inspect(&self, peer: &Peer, query: String) -> Result<Progress, Error> {
@@ -159,15 +159,15 @@ impl Dialer {
 
 impl Following {
     /// What the coordinator said of its health with the last piece.
-    pub fn is_ailing(&self) -> bool {
-        self.is_ailing
+    pub fn is_degraded(&self) -> bool {
+        self.is_degraded
     }
 
     /// A stream that ends is an error too: its reader stops at the last note, before that.
     pub async fn next(&mut self) -> Result<Piece, Error> {
         match self.pieces.message().await {
             Ok(Some(piece)) => {
-                self.is_ailing = piece.is_ailing;
+                self.is_degraded = piece.is_degraded;
                 piece.try_into()
             }
             Ok(None) => Err(Error("the coordinator has let the query go".into())),

@@ -105,7 +105,7 @@ impl From<Piece> for wire::Piece {
                 serde_json::to_vec(&note).expect("a note is JSON").into(),
             ),
         };
-        wire::Piece { content: Some(content), is_ailing: false }
+        wire::Piece { content: Some(content), is_degraded: false }
     }
 }
 

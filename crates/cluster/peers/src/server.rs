@@ -35,7 +35,7 @@ pub trait Host: Send + Sync + 'static {
     /// `None` if this node cannot do it now.
     async fn trace(&self, errand: Bytes) -> Option<Bytes>;
     /// Whether another node might well coordinate better.
-    fn is_ailing(&self) -> bool;
+    fn is_degraded(&self) -> bool;
 }
 
 struct Service {
@@ -104,7 +104,8 @@ impl wire::peer_server::Peer for Service {
         let wire::FollowRequest { query, after } = request.into_inner();
         let pieces = self.host.follow(&query, after).ok_or_else(not_here)?;
         let host = self.host.clone();
-        let mark = move |piece: Piece| wire::Piece { is_ailing: host.is_ailing(), ..piece.into() };
+        let mark =
+            move |piece: Piece| wire::Piece { is_degraded: host.is_degraded(), ..piece.into() };
         Ok(Response::new(pieces.map(mark).map(Ok).boxed()))
     }
 

@@ -162,7 +162,7 @@ impl Host for Inbox {
         EpochList::default()
     }
 
-    fn is_ailing(&self) -> bool {
+    fn is_degraded(&self) -> bool {
         false
     }
 

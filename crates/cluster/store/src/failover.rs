@@ -8,7 +8,7 @@
 //!
 //! All gateways read an object from the same storage daemon, so when the store is saturated a second
 //! attempt only lengthens the queue that the first is in. Hence only one request at a time goes ahead
-//! as a *scout*. The others follow if it overtakes their gateway, and otherwise stay.
+//! as a *hedged request*. The others follow if it overtakes their gateway, and otherwise stay.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -29,8 +29,8 @@ const SUSPICION: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Silence counts once it is this many times the usual wait, so that a store which is merely busy
 /// does not get every request twice.
-const PATIENCE_FACTOR: u32 = 4;
-const PATIENCE_MAX: Duration = Duration::from_secs(5);
+const HEDGE_DELAY_FACTOR: u32 = 4;
+const HEDGE_DELAY_MAX: Duration = Duration::from_secs(5);
 /// While a gateway answers other requests, this much of one request's silence is put down to its
 /// queue. A cold start asks for hundreds of chunks at once, before any usual wait is known.
 const QUEUEING_MAX: Duration = Duration::from_secs(2);
@@ -39,8 +39,8 @@ const QUEUEING_MAX: Duration = Duration::from_secs(2);
 pub(crate) struct Failover {
     /// The nearest first.
     gateways: Vec<Gateway>,
-    pub(crate) reads: Patience,
-    pub(crate) writes: Patience,
+    pub(crate) reads: HedgeDelay,
+    pub(crate) writes: HedgeDelay,
     failovers: AtomicU64,
     new_suspect: Notify,
     silence: Arc<Mutex<Silence>>,
@@ -63,12 +63,12 @@ struct Gateway {
     store: Arc<dyn ObjectStore>,
     suspect_until: Mutex<Option<Instant>>,
     last_answer: Mutex<Option<Instant>>,
-    last_scout: Mutex<Option<Instant>>,
+    last_hedge: Mutex<Option<Instant>>,
 }
 
 /// How long one kind of request may be silent before another gateway is asked too.
 #[derive(Debug)]
-pub(crate) struct Patience {
+pub(crate) struct HedgeDelay {
     least: Duration,
     /// A moving average of the wait for a first sign of life.
     usual: Mutex<Duration>,
@@ -100,13 +100,13 @@ impl Failover {
             store,
             suspect_until: Mutex::new(None),
             last_answer: Mutex::new(None),
-            last_scout: Mutex::new(None),
+            last_hedge: Mutex::new(None),
         };
         Failover {
             gateways: gateways.into_iter().map(gateway).collect(),
-            reads: Patience::at_least(Duration::from_millis(300)),
+            reads: HedgeDelay::at_least(Duration::from_millis(300)),
             // A write shows no progress, and waits for several disks.
-            writes: Patience::at_least(Duration::from_millis(750)),
+            writes: HedgeDelay::at_least(Duration::from_millis(750)),
             failovers: AtomicU64::new(0),
             new_suspect: Notify::new(),
             silence: Arc::default(),
@@ -129,7 +129,7 @@ impl Failover {
     /// `request` may run several times at once, and must be harmless to repeat.
     pub(crate) async fn run<T, F: Future<Output = Result<T>>>(
         &self,
-        patience: &Patience,
+        hedge_delay: &HedgeDelay,
         request: impl Fn(Arc<dyn ObjectStore>, Pulse) -> F,
     ) -> Result<T> {
         let start = Instant::now();
@@ -137,7 +137,7 @@ impl Failover {
         let line = self.line(start);
         let mut attempts: Vec<Attempt> = line.iter().map(|_| Attempt::DueAt(start)).collect();
         let mut running = FuturesUnordered::new();
-        let (mut problem, mut is_scout) = (None, false);
+        let (mut problem, mut is_hedge) = (None, false);
         loop {
             let new_suspect = self.new_suspect.notified();
             let now = Instant::now();
@@ -151,20 +151,20 @@ impl Failover {
             let quiet_since = (attempts.iter().zip(&line))
                 .filter_map(|(attempt, gateway)| attempt.quiet_since(gateway))
                 .max();
-            let wanted = quiet_since.map_or(now, |since| since + patience.current() * doubling);
+            let wanted = quiet_since.map_or(now, |since| since + hedge_delay.current() * doubling);
             let next = attempts.iter().enumerate().filter_map(|(place, attempt)| match attempt {
                 Attempt::DueAt(due) => Some((*due, place)),
                 Attempt::Running { .. } => None,
             });
             let mut next = next.min().map(|(due, place)| (due.max(wanted), place));
-            if let Some((due, _)) = next.as_mut().filter(|(due, _)| *due <= now && !is_scout) {
+            if let Some((due, _)) = next.as_mut().filter(|(due, _)| *due <= now && !is_hedge) {
                 let is_trusted = |(attempt, gateway): &(&Attempt, &&Gateway)| {
                     matches!(attempt, Attempt::Running { .. })
                         && lock(&gateway.suspect_until).is_none()
                 };
                 if let Some((_, gateway)) = attempts.iter().zip(&line).find(is_trusted) {
-                    *due = gateway.claim_scouting(now, patience.current());
-                    is_scout = *due == now;
+                    *due = gateway.claim_hedge(now, hedge_delay.current());
+                    is_hedge = *due == now;
                 }
             }
             if let Some((_, place)) = next.filter(|(due, _)| *due <= now) {
@@ -188,7 +188,7 @@ impl Failover {
                 }
                 answer => {
                     waiting.end_with_answer();
-                    self.learn(patience, &line, &attempts, place);
+                    self.learn(hedge_delay, &line, &attempts, place);
                     return answer;
                 }
             }
@@ -214,11 +214,17 @@ impl Failover {
         line
     }
 
-    fn learn(&self, patience: &Patience, line: &[&Gateway], attempts: &[Attempt], winner: usize) {
+    fn learn(
+        &self,
+        hedge_delay: &HedgeDelay,
+        line: &[&Gateway],
+        attempts: &[Attempt],
+        winner: usize,
+    ) {
         let Attempt::Running { since: won_from, pulse } = &attempts[winner] else { return };
         *lock(&line[winner].last_answer) = Some(Instant::now());
         let first_sign = pulse.beats().map_or_else(Instant::now, |beats| beats.first);
-        patience.observe(first_sign - *won_from);
+        hedge_delay.observe(first_sign - *won_from);
         if lock(&line[winner].suspect_until).take().is_some() {
             tracing::info!(gateway = line[winner].name, "a gateway answers again");
         }
@@ -239,12 +245,12 @@ impl Failover {
 }
 
 impl Gateway {
-    /// When a request that waits here may go ahead as a scout. If that is `now`, it has the turn.
-    fn claim_scouting(&self, now: Instant, interval: Duration) -> Instant {
-        let mut last_scout = lock(&self.last_scout);
-        match last_scout.map(|last| last + interval) {
+    /// When a request that waits here may go ahead as a hedged request. If that is `now`, it has the turn.
+    fn claim_hedge(&self, now: Instant, interval: Duration) -> Instant {
+        let mut last_hedge = lock(&self.last_hedge);
+        match last_hedge.map(|last| last + interval) {
             Some(next) if next > now => next,
-            _ => *last_scout.insert(now),
+            _ => *last_hedge.insert(now),
         }
     }
 }
@@ -284,13 +290,13 @@ impl Attempt {
     }
 }
 
-impl Patience {
-    fn at_least(least: Duration) -> Patience {
-        Patience { least, usual: Mutex::new(Duration::ZERO) }
+impl HedgeDelay {
+    fn at_least(least: Duration) -> HedgeDelay {
+        HedgeDelay { least, usual: Mutex::new(Duration::ZERO) }
     }
 
     fn current(&self) -> Duration {
-        (*lock(&self.usual) * PATIENCE_FACTOR).clamp(self.least, PATIENCE_MAX)
+        (*lock(&self.usual) * HEDGE_DELAY_FACTOR).clamp(self.least, HEDGE_DELAY_MAX)
     }
 
     fn observe(&self, wait: Duration) {
@@ -445,12 +451,12 @@ mod tests {
             let failover = &failover;
             async move { read(failover, &[AnswersIn(4000 + 50 * place); 4]).await.2 }
         });
-        let scouts = join_all(reads).await.iter().filter(|asked| asked.len() > 1).count();
-        assert!(scouts <= 15, "{scouts} of 100 requests were repeated");
+        let hedges = join_all(reads).await.iter().filter(|asked| asked.len() > 1).count();
+        assert!(hedges <= 15, "{hedges} of 100 requests were repeated");
     }
 
     #[tokio::test(start_paused = true)]
-    async fn all_requests_follow_a_scout_past_a_paused_gateway() {
+    async fn all_requests_follow_a_hedged_request_past_a_paused_gateway() {
         let failover = gateways(2);
         let outcomes = join_all((0..50).map(|_| read(&failover, &[Paused, AnswersIn(10)]))).await;
         assert_eq!(outcomes.iter().map(|outcome| outcome.1).max(), Some(320));

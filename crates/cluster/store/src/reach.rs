@@ -18,11 +18,11 @@ const SILENCE_BEFORE_KNOCKING: Duration = Duration::from_millis(200);
 const PERIODS_BETWEEN_KNOCKS: u32 = 10;
 const KNOCK_LIMIT: Duration = Duration::from_secs(2);
 /// A gateway that accepts connections may still be frozen, or cut off from the storage daemons.
-const BUSY_PATIENCE_PERIODS: u32 = 45;
+const BUSY_TIMEOUT_PERIODS: u32 = 45;
 /// Probes fall on different storage daemons, so one that is frozen does not silence them all.
 pub(crate) const PROBES_AT_ONCE: usize = 4;
 /// Enough to pass over one silent gateway.
-const PROBE_PATIENCE_PERIODS: u32 = 6;
+const PROBE_TIMEOUT_PERIODS: u32 = 6;
 
 /// What the watch needs of a store.
 pub(crate) trait Watched {
@@ -64,7 +64,7 @@ pub(crate) async fn watch(store: &impl Watched, report: impl Fn(bool)) {
                 knocks.push(store.knock());
             }
             silent_periods += 1;
-            if is_way_open && silent_periods <= BUSY_PATIENCE_PERIODS {
+            if is_way_open && silent_periods <= BUSY_TIMEOUT_PERIODS {
                 doubtful_periods = 0;
             } else {
                 doubtful_periods += 1;
@@ -72,7 +72,7 @@ pub(crate) async fn watch(store: &impl Watched, report: impl Fn(bool)) {
                 probes.extend(more.map(|number| store.probe(number)));
             }
         }
-        let in_reach = doubtful_periods <= PROBE_PATIENCE_PERIODS;
+        let in_reach = doubtful_periods <= PROBE_TIMEOUT_PERIODS;
         if std::mem::replace(&mut was_in_reach, in_reach) != in_reach {
             tracing::warn!(in_reach, is_way_open, "the store's reach from this node has changed");
             report(in_reach);

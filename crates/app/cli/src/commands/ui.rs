@@ -1,7 +1,7 @@
 //! `contrail ui`
 
 use anyhow::{Context, bail};
-use contrail_node::{Alone, Machine};
+use contrail_node::{LocalServer, Machine};
 
 use crate::{local::Resources, output, target::Target};
 
@@ -22,7 +22,7 @@ pub(crate) async fn run(Arguments { target, port, resources }: Arguments) -> any
         bail!(contrail_web::NOT_BUILT_IN);
     }
     let machine = Machine { recording, name: target.name(), config: resources.config() };
-    let server = Alone::listen(machine, port.unwrap_or(0)).await?;
+    let server = LocalServer::listen(machine, port.unwrap_or(0)).await?;
     let stop = super::node::stop_signal().context("cannot watch for signals")?;
     eprintln!("Open this link, which holds the page's token. Ctrl-C stops the server.");
     output::line(server.link())?;

@@ -48,7 +48,7 @@ async fn an_answer_outlives_its_recording_until_it_is_lost_too(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_vouched_answer_that_cannot_be_computed_again_is_lost_and_not_failed() {
+async fn a_committed_answer_that_cannot_be_computed_again_is_lost_and_not_failed() {
     let site = Site::start(1).await;
     let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
     ended(&site.client, &site.client.submit(&recording, &query).await.unwrap().id).await;

@@ -48,7 +48,7 @@ async fn a_node_without_the_store_or_etcd_sends_its_clients_elsewhere() {
     })
     .await;
     let (recording, (query, expected)) = (site.record_echo(1).await, echo(1));
-    let stranded = site.through(0).with_patience(Duration::ZERO);
+    let stranded = site.through(0).with_retry_timeout(Duration::ZERO);
     let Err(Error::Unreachable(reason)) = stranded.submit(&recording, &query).await else {
         panic!("the node took a query that it cannot serve");
     };
@@ -62,7 +62,7 @@ async fn a_node_without_the_store_or_etcd_sends_its_clients_elsewhere() {
     }
 
     // A client asks whether a node is ready only when it chooses one, which this does beforehand.
-    let settled = site.through(0).with_patience(Duration::ZERO);
+    let settled = site.through(0).with_retry_timeout(Duration::ZERO);
     settled.cluster().await.unwrap();
     site.on(&["etcd-0", "etcd-1", "etcd-2"], TestCluster::pause);
     let is_unready = async || stranded.cluster().await.unwrap_err().to_string().contains("/readyz");

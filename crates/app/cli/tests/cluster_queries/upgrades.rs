@@ -35,7 +35,7 @@ async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
 
     // The first upgraded node leaves new queries to the others, and is given no part in them.
     nodes[0].upgrade(&site, 0).await;
-    let impatient = site.through(0).with_patience(Duration::ZERO);
+    let impatient = site.through(0).with_retry_timeout(Duration::ZERO);
     let refusal = impatient.submit(&recording, &echo(1).0).await.unwrap_err();
     assert!(refusal.to_string().contains("edition"), "{refusal}");
     a_refused_client_comes_back_on_a_new_connection(&site, &recording).await;

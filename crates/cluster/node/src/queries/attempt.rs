@@ -15,10 +15,10 @@ use crate::stored::unavailable;
 /// Progress goes out this often, which also tells a relaying node that we are alive.
 pub(super) const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A reader that has all of a small answer waits this long for the query to be marked done, which
-/// spares etcd a write. Then it asks for the answer to be vouched for. With an answer that goes to
+/// spares etcd a write. Then it asks for the answer's digest to be committed. With an answer that goes to
 /// the store it asks at once, since one write to etcd is quicker than the store's and then another.
 const SAVING_GRACE: Duration = Duration::from_millis(25);
-const VOUCHING_LIMIT: Duration = Duration::from_millis(500);
+const DIGEST_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct Attempt {
     answer: Answer,
@@ -26,7 +26,7 @@ pub(super) struct Attempt {
     /// Set once the engine has taken the query.
     gauge: OnceLock<watch::Receiver<contrail_engine::Progress>>,
     started_at: Instant,
-    impatience: Notify,
+    digest_wanted: Notify,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -37,7 +37,7 @@ pub(super) enum Phase {
     /// The whole text is there, and is being saved.
     Complete(AnswerSummary),
     /// It is still being saved, but etcd holds that the query can end in no other way.
-    Vouched(AnswerSummary),
+    DigestCommitted(AnswerSummary),
     /// etcd says that it has ended.
     Ended(Result<AnswerSummary, ApiError>),
     /// Readers must ask etcd what has become of the query.
@@ -50,16 +50,16 @@ pub(super) struct Feed {
     /// `None` once all the text has gone out.
     reader: Option<Reader>,
     heartbeat_at: Instant,
-    /// When it first asked for the answer to be vouched for.
-    impatient_since: Option<Instant>,
+    /// When it first asked for the answer's digest to be committed.
+    digest_wanted_since: Option<Instant>,
     is_over: bool,
 }
 
 impl Attempt {
     pub(super) fn new(answer: Answer) -> Attempt {
         let phase = watch::Sender::new(Phase::Running);
-        let (gauge, impatience) = (OnceLock::new(), Notify::new());
-        Attempt { answer, phase, gauge, started_at: Instant::now(), impatience }
+        let (gauge, digest_wanted) = (OnceLock::new(), Notify::new());
+        Attempt { answer, phase, gauge, started_at: Instant::now(), digest_wanted }
     }
 
     pub(super) fn attach(&self, gauge: watch::Receiver<contrail_engine::Progress>) {
@@ -93,7 +93,7 @@ impl Attempt {
 
     /// Waits until a reader lacks only the end marker, and returns what that would say.
     pub(super) async fn end_is_overdue(&self) -> AnswerSummary {
-        self.impatience.notified().await;
+        self.digest_wanted.notified().await;
         match self.phase_that(|phase| matches!(phase, Phase::Complete(_))).await {
             Phase::Complete(summary) => summary,
             _ => unreachable!("it waited for this phase"),
@@ -142,7 +142,8 @@ impl Attempt {
 
     /// Waits while a complete answer is being saved.
     pub(super) async fn settled_progress(&self) -> Progress {
-        self.phase_that(|phase| !matches!(phase, Phase::Complete(_) | Phase::Vouched(_))).await;
+        self.phase_that(|phase| !matches!(phase, Phase::Complete(_) | Phase::DigestCommitted(_)))
+            .await;
         self.progress()
     }
 
@@ -158,7 +159,7 @@ impl Feed {
             attempt,
             reader,
             heartbeat_at: Instant::now() + HEARTBEAT,
-            impatient_since: None,
+            digest_wanted_since: None,
             is_over: false,
         }
     }
@@ -204,9 +205,10 @@ impl Feed {
                 Err(error) => return Some(Piece::Note(Note::Error(unavailable(error)))),
             }
         }
-        let is_certain =
-            |phase: &Phase| matches!(phase, Phase::Vouched(_) | Phase::Ended(_) | Phase::Abandoned);
-        let impatient_since = match self.impatient_since {
+        let is_certain = |phase: &Phase| {
+            matches!(phase, Phase::DigestCommitted(_) | Phase::Ended(_) | Phase::Abandoned)
+        };
+        let digest_wanted_since = match self.digest_wanted_since {
             Some(since) => since,
             None => {
                 let is_small = attempt.answer.bytes() <= INLINE_BYTES_MAX as u64;
@@ -214,13 +216,13 @@ impl Feed {
                 if let Ok(phase) = timeout(grace, attempt.phase_that(is_certain)).await {
                     return last_note(phase);
                 }
-                attempt.impatience.notify_one();
-                *self.impatient_since.insert(Instant::now())
+                attempt.digest_wanted.notify_one();
+                *self.digest_wanted_since.insert(Instant::now())
             }
         };
         match timeout(HEARTBEAT, attempt.phase_that(is_certain)).await {
             Ok(phase) => last_note(phase),
-            Err(_) if impatient_since.elapsed() < VOUCHING_LIMIT => {
+            Err(_) if digest_wanted_since.elapsed() < DIGEST_COMMIT_TIMEOUT => {
                 Some(Piece::Note(Note::Progress(attempt.progress())))
             }
             // Without word from etcd in this time, the reader had better look for a successor.
@@ -231,7 +233,7 @@ impl Feed {
 
 fn last_note(phase: Phase) -> Option<Piece> {
     match phase {
-        Phase::Vouched(summary) | Phase::Ended(Ok(summary)) => {
+        Phase::DigestCommitted(summary) | Phase::Ended(Ok(summary)) => {
             Some(Piece::Note(Note::End(summary)))
         }
         Phase::Ended(Err(error)) => Some(Piece::Note(Note::Error(error))),

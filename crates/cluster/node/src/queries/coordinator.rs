@@ -15,9 +15,9 @@ use tracing::Instrument;
 use super::Queries;
 use super::attempt::{Attempt, Phase};
 use super::leases::LEASE_LIFE;
-use super::ledger::{Claim, Standing};
+use super::query_store::{Claim, QuerySnapshot};
 use super::record::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT, Record, state_of, unix_milliseconds};
-use crate::health::Ailment;
+use crate::health::HealthCondition;
 use crate::stored::unavailable;
 
 /// How soon a coordinator learns that its query was cancelled or taken.
@@ -25,11 +25,11 @@ const CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// After this long without word from etcd, readers are sent to look for a successor.
 const DOUBT_AFTER: Duration = LEASE_LIFE.saturating_mul(2);
 /// A query waits at least five minutes for a store that is out of reach.
-const SETBACKS_MAX: u32 = 300;
-const SETBACK_PAUSE: Duration = Duration::from_secs(1);
+const TRANSIENT_FAILURES_MAX: u32 = 300;
+const TRANSIENT_FAILURE_PAUSE: Duration = Duration::from_secs(1);
 /// A coordinator that has been cut off for this long lets another node try. The time doubles with
 /// each attempt, and the last attempt keeps the query, since all nodes may be in the same state.
-const CUT_OFF_PATIENCE: Duration = Duration::from_millis(500);
+const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(500);
 const ATTEMPTS_TO_FIND_HEALTH: u32 = 3;
 const WRITE_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A quick query is done before its client asks for results, which then need not be read back.
@@ -49,7 +49,7 @@ enum Stop {
     },
     Failed(ApiError),
     /// The store is out of reach. A later attempt may do better.
-    Setback(ApiError),
+    TransientFailure(ApiError),
     /// The node is leaving, the claim is over, or the answer must be written afresh.
     LetGo,
 }
@@ -66,32 +66,32 @@ struct Coordinator {
 impl Queries {
     /// Tries to become the coordinator of a query that has none, or whose answer is lost. Whether
     /// that worked, or somebody else was quicker, shows when the caller looks again.
-    pub(super) async fn adopt(self: &Arc<Self>, standing: Standing) -> Result<(), ApiError> {
-        let (id, roster) = (standing.id, &self.parts.roster);
+    pub(super) async fn adopt(self: &Arc<Self>, snapshot: QuerySnapshot) -> Result<(), ApiError> {
+        let (id, roster) = (snapshot.id, &self.parts.roster);
         if self.parts.leave.is_cancelled() {
             return Err(unavailable("this node is leaving"));
         }
-        let has_failed_here = standing.record.troubles.setbacks > 0
-            && standing.record.coordinator == roster.me().view.name;
-        if !self.find_workers(standing.record.recording, standing.record.query.policy).await?
+        let has_failed_here = snapshot.record.failures.transient_failures > 0
+            && snapshot.record.coordinator == roster.me().view.name;
+        if !self.find_workers(snapshot.record.recording, snapshot.record.query.policy).await?
             || has_failed_here
         {
             // Any other node that wants the query gets there first, and may do better.
-            sleep(SETBACK_PAUSE).await;
+            sleep(TRANSIENT_FAILURE_PAUSE).await;
         }
         self.parts.health.give_way().await;
-        let record = standing.record.clone().taken_by(roster.me());
-        let departed = match record.troubles.lost() {
+        let record = snapshot.record.clone().taken_by(roster.me());
+        let departed = match record.failures.lost() {
             few if few.len() < DEATHS_TO_SUSPECT => Vec::new(),
             lost => roster.departed(lost).await.map_err(unavailable)?,
         };
-        let deaths = record.troubles.deaths(|node| !departed.contains(&node));
+        let deaths = record.failures.deaths(|node| !departed.contains(&node));
         if deaths >= DEATHS_TO_FAIL {
             let reason = format!("{deaths} coordinators died in a row while it made no progress");
             let error =
                 ApiError::new(ErrorCode::Crashed, format!("the query was given up: {reason}"));
-            let record = standing.record.clone().ended(Err(error.clone()), None);
-            if self.ledger.end(&standing, &record).await? {
+            let record = snapshot.record.clone().ended(Err(error.clone()), None);
+            if self.query_store.end(&snapshot, &record).await? {
                 tracing::error!(query = %id, "{error}");
                 self.metrics.count_ending(record.state());
             }
@@ -103,8 +103,8 @@ impl Queries {
             .map_err(|_| unavailable("the query is waiting for a coordinator of its own"))?;
         let lease = self.leases.take().await?;
         let owner = (&roster.me().peer, &lease);
-        if let Some(revision) = self.ledger.claim(&standing, &record, owner).await? {
-            let (from, attempt) = (standing.record.coordinator, record.attempts);
+        if let Some(revision) = self.query_store.claim(&snapshot, &record, owner).await? {
+            let (from, attempt) = (snapshot.record.coordinator, record.attempts);
             tracing::info!(query = %id, from, attempt, repairing = record.repairing, "took over");
             self.metrics.taken_over.inc();
             self.coordinate(Claim { id, record, revision, lease }, Start::Resumed(slot));
@@ -114,7 +114,7 @@ impl Queries {
 
     pub(super) fn coordinate(self: &Arc<Self>, claim: Claim, start: Start) {
         let (limit, spare) = (self.parts.limits.answer_size, self.parts.spare_parts.clone());
-        let writer = Writer::new(self.folder(claim.id), limit.as_u64(), spare);
+        let writer = Writer::new(self.part_store(claim.id), limit.as_u64(), spare);
         let attempt = Arc::new(Attempt::new(writer.answer()));
         if let Some(older) = self.attempts.lock().unwrap().insert(claim.id, attempt.clone()) {
             older.abandon();
@@ -150,7 +150,7 @@ impl Coordinator {
             // Its user has been promised an answer, so other nodes get a try.
             Stop::Failed(error) if self.record().is_owed_another_try() => self.suffer(error).await,
             Stop::Failed(error) => self.finish(Err(error), None).await,
-            Stop::Setback(error) => self.suffer(error).await,
+            Stop::TransientFailure(error) => self.suffer(error).await,
             Stop::LetGo => self.let_go().await,
         }
         let Coordinator { queries, attempt, claim, suspect_slot, .. } = self;
@@ -184,7 +184,7 @@ impl Coordinator {
         drop(run);
         let summary = writer.close();
         if record.ending.as_ref().is_some_and(|first| first.outcome.as_ref() != Ok(&summary))
-            || record.vouched.as_ref().is_some_and(|first| *first != summary)
+            || record.committed_digest.as_ref().is_some_and(|first| *first != summary)
         {
             let problem = "it differs from the first answer";
             return Err(Stop::Failed(ApiError::new(ErrorCode::Internal, problem)));
@@ -193,23 +193,23 @@ impl Coordinator {
         Ok(Stop::Answered { summary, index: writer.store().await? })
     }
 
-    /// Returns when the claim is over. Until then, writes down any progress that clears a trouble.
+    /// Returns when the claim is over. Until then, saves progress that clears earlier failures.
     async fn watch_claim(&self) {
-        let ledger = &self.queries.ledger;
+        let query_store = &self.queries.query_store;
         let checks = async {
             loop {
                 if let Ok(summary) =
                     timeout(CLAIM_CHECK_INTERVAL, self.attempt.end_is_overdue()).await
                 {
-                    self.vouch_for(summary).await;
+                    self.commit_digest(summary).await;
                 }
-                if ledger.still_holds(&self.claim).await == Ok(false) {
+                if query_store.still_holds(&self.claim).await == Ok(false) {
                     return;
                 }
                 let (before, mut record) = (self.record(), self.record());
-                if !record.troubles.is_clear()
-                    && record.troubles.forgive(&self.attempt.progress())
-                    && ledger.amend(&self.claim, &before, &record).await.is_ok()
+                if !record.failures.is_clear()
+                    && record.failures.forgive(&self.attempt.progress())
+                    && query_store.amend(&self.claim, &before, &record).await.is_ok()
                 {
                     *self.record.lock().unwrap() = record;
                     self.suspect_slot.lock().unwrap().take();
@@ -236,24 +236,28 @@ impl Coordinator {
         if attempts > ATTEMPTS_TO_FIND_HEALTH {
             return std::future::pending().await;
         }
-        let ailments = [Ailment::NoPeers, Ailment::NoStore];
-        self.queries.parts.health.suffers(&ailments, CUT_OFF_PATIENCE * (1 << attempts) / 2).await;
+        let conditions = [HealthCondition::NoPeers, HealthCondition::NoStore];
+        self.queries
+            .parts
+            .health
+            .persists(&conditions, CUT_OFF_TIMEOUT * (1 << attempts) / 2)
+            .await;
     }
 
     /// If the write fails, the reader asks again.
-    async fn vouch_for(&self, summary: AnswerSummary) {
-        self.record.lock().unwrap().vouched = Some(summary.clone());
-        if self.queries.ledger.vouch(&self.claim, &self.record()).await == Ok(true) {
-            self.attempt.enter(Phase::Vouched(summary));
+    async fn commit_digest(&self, summary: AnswerSummary) {
+        self.record.lock().unwrap().committed_digest = Some(summary.clone());
+        if self.queries.query_store.commit_digest(&self.claim, &self.record()).await == Ok(true) {
+            self.attempt.enter(Phase::DigestCommitted(summary));
         }
     }
 
     async fn finish(&self, outcome: Result<AnswerSummary, ApiError>, index: Option<&[u8]>) {
-        let Queries { ledger, metrics, .. } = &*self.queries;
+        let Queries { query_store, metrics, .. } = &*self.queries;
         let progress = self.attempt.progress();
         let record = self.record().ended(outcome.clone(), Some(progress.clone()));
         let is_saved = loop {
-            match ledger.finish(&self.claim, &record, index).await {
+            match query_store.finish(&self.claim, &record, index).await {
                 Ok(is_saved) => break is_saved,
                 Err(error) if self.claim.lease.confirmed_within(DOUBT_AFTER * 4) => {
                     tracing::warn!(%error, "cannot save the query's end yet");
@@ -285,15 +289,15 @@ impl Coordinator {
 
     async fn suffer(&self, error: ApiError) {
         tracing::warn!(%error, "the attempt failed");
-        let setbacks = {
-            let troubles = &mut self.record.lock().unwrap().troubles;
-            troubles.setbacks += 1;
-            troubles.setbacks
+        let transient_failures = {
+            let failures = &mut self.record.lock().unwrap().failures;
+            failures.transient_failures += 1;
+            failures.transient_failures
         };
-        if setbacks >= SETBACKS_MAX {
+        if transient_failures >= TRANSIENT_FAILURES_MAX {
             return self.finish(Err(ApiError::new(ErrorCode::StoreFailed, error)), None).await;
         }
-        sleep(SETBACK_PAUSE).await;
+        sleep(TRANSIENT_FAILURE_PAUSE).await;
         self.let_go().await;
     }
 
@@ -301,9 +305,9 @@ impl Coordinator {
         tracing::info!("letting go");
         self.attempt.abandon();
         let mut record = self.record();
-        record.troubles.let_go();
+        record.failures.let_go();
         // If this fails the lease runs out, which does the same more slowly.
-        _ = self.queries.ledger.release(&self.claim, &record).await;
+        _ = self.queries.query_store.release(&self.claim, &record).await;
     }
 
     fn record(&self) -> Record {
@@ -315,7 +319,7 @@ impl From<Failure> for Stop {
     fn from(failure: Failure) -> Stop {
         match failure {
             Failure::Superseded => Stop::LetGo,
-            Failure::Busy | Failure::Unavailable(_) => Stop::Setback(explain(failure)),
+            Failure::Busy | Failure::Unavailable(_) => Stop::TransientFailure(explain(failure)),
             _ => Stop::Failed(explain(failure)),
         }
     }
@@ -328,7 +332,7 @@ impl From<contrail_answers::Error> for Stop {
                 Stop::Failed(ApiError::new(ErrorCode::AnswerTooLarge, error))
             }
             // The fault may be this node's alone, so another gets a turn.
-            _ => Stop::Setback(unavailable(error)),
+            _ => Stop::TransientFailure(unavailable(error)),
         }
     }
 }

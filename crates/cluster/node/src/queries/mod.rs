@@ -4,20 +4,20 @@
 //! running out or a connection being refused, only prompts somebody to try a fenced write. Two
 //! coordinators may therefore overlap, which is harmless: they produce the same text.
 
-mod alone;
 mod attempt;
 mod coordinator;
 mod explanations;
 mod leases;
-mod ledger;
-#[cfg(test)]
-mod ledger_tests;
+mod local;
 mod members;
-mod onlooker;
+mod query_store;
+#[cfg(test)]
+mod query_store_tests;
+mod reaper;
 mod record;
 mod relay;
 mod results;
-mod steward;
+mod status_view;
 mod submit;
 
 use std::collections::HashMap;
@@ -25,7 +25,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use contrail_answers::{Folder, SpareParts};
+use contrail_answers::{PartStore, SpareParts};
 use contrail_api::{
     ApiError, EpochList, ErrorCode, NodeLoad, Progress, QueryFilter, QueryPage, QueryState,
     QueryStatus, Token,
@@ -43,13 +43,13 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-pub(crate) use self::alone::LocalQueries;
 use self::attempt::{Attempt, Feed};
 use self::leases::Leases;
-pub(crate) use self::ledger::unknown_query;
-use self::ledger::{Ledger, Standing};
-pub(crate) use self::onlooker::load_of;
+pub(crate) use self::local::LocalQueries;
+pub(crate) use self::query_store::unknown_query;
+use self::query_store::{QuerySnapshot, QueryStore};
 use self::record::Record;
+pub(crate) use self::status_view::load_of;
 use crate::health::Health;
 use crate::metrics::QueryMetrics;
 use crate::stored::unavailable;
@@ -67,9 +67,9 @@ const LINGERING_BYTES_MAX: usize = 128 << 20;
 
 pub(crate) struct Queries {
     etcd: Etcd,
-    ledger: Ledger,
+    query_store: QueryStore,
     leases: Leases,
-    parts: Parts,
+    parts: Dependencies,
     /// What this node coordinates, or has just finished.
     attempts: Mutex<HashMap<QueryId, Arc<Attempt>>>,
     coordinators: TaskTracker,
@@ -81,7 +81,7 @@ pub(crate) struct Queries {
 }
 
 /// The rest of the node, as far as queries need it.
-pub(crate) struct Parts {
+pub(crate) struct Dependencies {
     pub(crate) engine: Engine,
     pub(crate) explainer: Explainer,
     pub(crate) roster: Arc<Roster>,
@@ -95,9 +95,9 @@ pub(crate) struct Parts {
 }
 
 impl Queries {
-    pub(crate) fn new(etcd: Etcd, parts: Parts) -> Arc<Queries> {
+    pub(crate) fn new(etcd: Etcd, parts: Dependencies) -> Arc<Queries> {
         Arc::new(Queries {
-            ledger: Ledger::new(etcd.clone()),
+            query_store: QueryStore::new(etcd.clone()),
             leases: Leases::new(etcd.clone()),
             etcd,
             parts,
@@ -111,15 +111,15 @@ impl Queries {
     }
 
     pub(crate) async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
-        let (standing, progress) = self.look(id).await?;
-        let status = standing.record.status(id);
+        let (snapshot, progress) = self.look(id).await?;
+        let status = snapshot.record.status(id);
         Ok(QueryStatus { progress: status.progress.clone().or(progress), ..status })
     }
 
     pub(crate) async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError> {
         for _ in 0..CONFLICTS_MAX {
-            let (standing, progress) = self.look(id).await?;
-            let record = standing.record.clone();
+            let (snapshot, progress) = self.look(id).await?;
+            let record = snapshot.record.clone();
             if record.user != token.user && !token.administrator {
                 let refusal = format!("only {} or an administrator may cancel it", record.user);
                 return Err(ApiError::new(ErrorCode::Forbidden, refusal));
@@ -130,12 +130,12 @@ impl Queries {
             let reason = format!("the query was cancelled by {}", token.user);
             let record = record.ended(Err(ApiError::new(ErrorCode::Cancelled, reason)), progress);
             let is_saved = match record.state() {
-                // Its answer was vouched for and is not stored yet, so the recording is still needed.
+                // Its answer's digest was committed and is not stored yet, so the recording is still needed.
                 QueryState::Done => {
                     let record = Record { repairing: true, ..record.clone() };
-                    self.ledger.depose(&standing, &record).await?
+                    self.query_store.depose(&snapshot, &record).await?
                 }
-                _ => self.ledger.end(&standing, &record).await?,
+                _ => self.query_store.end(&snapshot, &record).await?,
             };
             if is_saved {
                 tracing::info!(query = %id, user = token.user, "cancelled");
@@ -154,7 +154,7 @@ impl Queries {
             .as_ref()
             .map(|id| id.parse().map_err(|_| unknown_query(id)))
             .transpose()?;
-        let records = self.ledger.page(after, PAGE_RECORDS).await?;
+        let records = self.query_store.page(after, PAGE_RECORDS).await?;
         let next = records.get(PAGE_RECORDS - 1).map(|(id, _)| id.to_string());
         let queries = (records.into_iter())
             .filter(|(_, record)| record.fits(&filter))
@@ -164,7 +164,7 @@ impl Queries {
 
     /// On the whole cluster.
     pub(crate) async fn running(&self) -> Result<u32, ApiError> {
-        self.ledger.running().await
+        self.query_store.running().await
     }
 
     /// On this node.
@@ -184,11 +184,11 @@ impl Queries {
 
     /// The query's entries, and its coordinator's progress. A coordinator whose answer is complete
     /// delays its reply until that is saved, so whoever has read an answer finds its query done.
-    async fn look(&self, id: QueryId) -> Result<(Standing, Option<Progress>), ApiError> {
-        let standing = self.ledger.read(id).await?;
-        let Some(owner) = standing.owner.as_ref().filter(|_| standing.record.ending.is_none())
+    async fn look(&self, id: QueryId) -> Result<(QuerySnapshot, Option<Progress>), ApiError> {
+        let snapshot = self.query_store.read(id).await?;
+        let Some(owner) = snapshot.owner.as_ref().filter(|_| snapshot.record.ending.is_none())
         else {
-            return Ok((standing, None));
+            return Ok((snapshot, None));
         };
         let inspection = async {
             match self.attempt(id) {
@@ -197,15 +197,15 @@ impl Queries {
             }
         };
         let progress = timeout(INSPECTION_TIMEOUT, inspection).await.ok().flatten();
-        Ok((self.ledger.read(id).await?, progress))
+        Ok((self.query_store.read(id).await?, progress))
     }
 
     fn attempt(&self, id: QueryId) -> Option<Arc<Attempt>> {
         self.attempts.lock().unwrap().get(&id).filter(|attempt| !attempt.is_abandoned()).cloned()
     }
 
-    fn folder(&self, id: QueryId) -> Folder {
-        Folder::new(self.parts.store.clone(), id)
+    fn part_store(&self, id: QueryId) -> PartStore {
+        PartStore::new(self.parts.store.clone(), id)
     }
 }
 
@@ -233,8 +233,8 @@ impl Host for Queries {
         query.parse().map(|id| self.epochs_here(id)).unwrap_or_default()
     }
 
-    fn is_ailing(&self) -> bool {
-        self.parts.health.is_ailing()
+    fn is_degraded(&self) -> bool {
+        self.parts.health.is_degraded()
     }
 
     fn load(&self) -> NodeLoad {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const DEATHS_TO_SUSPECT: usize = 3;
 pub(super) const DEATHS_TO_FAIL: usize = 6;
 const LOST_COORDINATORS_MAX: usize = 4 * DEATHS_TO_FAIL;
-/// How many setbacks a query that can only end as done may have before a failure is believed.
+/// How many transient failures a query that can only end as done may have before a failure is believed.
 const SECOND_TRIES_MAX: u32 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,10 +32,10 @@ pub(super) struct Record {
     pub(super) submitted_unix_milliseconds: u64,
     pub(super) coordinator: String,
     pub(super) attempts: u32,
-    pub(super) troubles: Troubles,
+    pub(super) failures: FailureHistory,
     /// A reader may have been told that this is the whole answer, before it was stored.
     #[serde(default)]
-    pub(super) vouched: Option<AnswerSummary>,
+    pub(super) committed_digest: Option<AnswerSummary>,
     /// Never changes once it is there.
     pub(super) ending: Option<Ending>,
     /// It is done, but its answer was lost or never stored, and is being computed again.
@@ -58,13 +58,13 @@ pub(super) struct Ending {
 /// Nobody can tell whether a dead coordinator was killed by its query. But a query that does kill
 /// stops at the same place each time, and one that is merely unlucky keeps advancing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Troubles {
+pub(super) struct FailureHistory {
     /// The last coordinator, unless it let go in good order.
     holder: Option<PeerId>,
     /// Earlier ones that did not.
     lost: Vec<PeerId>,
     /// Attempts that ended in a way that the next may not, as when the store is out of reach.
-    pub(super) setbacks: u32,
+    pub(super) transient_failures: u32,
     furthest: Advance,
 }
 
@@ -92,8 +92,8 @@ impl Record {
             submitted_unix_milliseconds: unix_milliseconds(),
             coordinator: String::new(),
             attempts: 0,
-            troubles: Troubles::default(),
-            vouched: None,
+            failures: FailureHistory::default(),
+            committed_digest: None,
             ending: None,
             repairing: false,
         }
@@ -105,7 +105,7 @@ impl Record {
 
     pub(super) fn taken_by(mut self, member: &Member) -> Record {
         self.attempts += 1;
-        self.troubles.pass_to(member.peer.id);
+        self.failures.pass_to(member.peer.id);
         self.repairing = self.ending.is_some();
         if !self.repairing {
             self.coordinator.clone_from(&member.view.name);
@@ -113,7 +113,7 @@ impl Record {
         self
     }
 
-    /// A repair leaves the first ending as it was. A query whose answer was vouched for is done
+    /// A repair leaves the first ending as it was. A query whose answer's digest was committed is done
     /// whatever stops it, and if that answer was never stored, it counts as lost.
     pub(super) fn ended(
         mut self,
@@ -121,15 +121,16 @@ impl Record {
         progress: Option<Progress>,
     ) -> Record {
         self.ending.get_or_insert(Ending {
-            outcome: self.vouched.clone().map_or(outcome, Ok),
+            outcome: self.committed_digest.clone().map_or(outcome, Ok),
             progress,
             unix_milliseconds: unix_milliseconds(),
         });
-        Record { repairing: false, troubles: Troubles::default(), ..self }
+        Record { repairing: false, failures: FailureHistory::default(), ..self }
     }
 
     pub(super) fn is_owed_another_try(&self) -> bool {
-        (self.vouched.is_some() || self.repairing) && self.troubles.setbacks < SECOND_TRIES_MAX
+        (self.committed_digest.is_some() || self.repairing)
+            && self.failures.transient_failures < SECOND_TRIES_MAX
     }
 
     /// A query that is done cannot fail any more. Its answer can only be lost.
@@ -170,7 +171,7 @@ impl Record {
     }
 }
 
-impl Troubles {
+impl FailureHistory {
     pub(super) fn lost(&self) -> &[PeerId] {
         &self.lost
     }
@@ -185,7 +186,7 @@ impl Troubles {
     }
 
     pub(super) fn is_clear(&self) -> bool {
-        self.lost.is_empty() && self.setbacks == 0
+        self.lost.is_empty() && self.transient_failures == 0
     }
 
     /// Forgives everything, and says so, if `progress` is further than any before it.
@@ -198,7 +199,11 @@ impl Troubles {
         };
         let is_further = advance > self.furthest;
         if is_further {
-            *self = Troubles { holder: self.holder, furthest: advance, ..Troubles::default() };
+            *self = FailureHistory {
+                holder: self.holder,
+                furthest: advance,
+                ..FailureHistory::default()
+            };
         }
         is_further
     }
@@ -239,11 +244,11 @@ mod tests {
 
     /// The most deaths counted, when each coordinator gets as far as `reached` says and then dies.
     fn worst_count(reached: impl Fn(u64) -> u64) -> usize {
-        let mut troubles = Troubles::default();
+        let mut failures = FailureHistory::default();
         let attempt = |node| {
-            troubles.pass_to(PeerId(node));
-            let deaths = troubles.deaths(|_| false);
-            troubles.forgive(&at(reached(node)));
+            failures.pass_to(PeerId(node));
+            let deaths = failures.deaths(|_| false);
+            failures.forgive(&at(reached(node)));
             deaths
         };
         (1..=20).map(attempt).max().unwrap()
@@ -257,11 +262,11 @@ mod tests {
 
     #[test]
     fn pauses_handovers_and_repeats_are_not_deaths() {
-        let mut troubles = Troubles::default();
-        [1, 2, 1, 2, 1, 3].into_iter().for_each(|node| troubles.pass_to(PeerId(node)));
-        troubles.let_go();
-        troubles.pass_to(PeerId(4));
-        assert_eq!(troubles.deaths(|_| false), 2);
-        assert_eq!(troubles.deaths(|node| node == PeerId(1)), 1);
+        let mut failures = FailureHistory::default();
+        [1, 2, 1, 2, 1, 3].into_iter().for_each(|node| failures.pass_to(PeerId(node)));
+        failures.let_go();
+        failures.pass_to(PeerId(4));
+        assert_eq!(failures.deaths(|_| false), 2);
+        assert_eq!(failures.deaths(|node| node == PeerId(1)), 1);
     }
 }

@@ -12,11 +12,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Queries;
 use super::attempt::HEARTBEAT;
-use super::ledger::Owner;
+use super::query_store::Owner;
 
 /// With one doubt for each missed heartbeat, a coordinator outlasts one lost packet.
 const FIRST_DOUBTS_MAX: u32 = 3;
-/// Patience doubles with each attempt at a query, so that two nodes which cannot hear each other do
+/// The timeout doubles with each attempt at a query, so that two nodes which cannot hear each other do
 /// not take it in turns for ever. After this many doublings, the lease is the quicker.
 const DOUBLINGS_MAX: u32 = 6;
 const HEARTBEAT_GRACE: Duration = Duration::from_millis(50);
@@ -25,7 +25,7 @@ const HEARTBEAT_GRACE: Duration = Duration::from_millis(50);
 pub(super) struct Relay {
     id: QueryId,
     pub(super) owner: Owner,
-    /// Heartbeats in a row that were missed, or came from an ailing node.
+    /// Heartbeats in a row that were missed, or came from a degraded node.
     doubts: u32,
     doubts_max: u32,
 }
@@ -68,13 +68,13 @@ impl Relay {
     ) -> Option<Piece> {
         let piece = self.while_trusted(queries, deadline, following.next()).await?;
         match &piece {
-            // The coordinator's trouble is no reason to send the client away from this node.
+            // The coordinator's failure is no reason to send the client away from this node.
             Piece::Note(Note::Error(error)) if error.code == ErrorCode::Unavailable => {
                 self.doubt();
                 return None;
             }
-            Piece::Note(Note::Progress(_)) if following.is_ailing() => {
-                if !queries.parts.health.is_ailing() {
+            Piece::Note(Note::Progress(_)) if following.is_degraded() => {
+                if !queries.parts.health.is_degraded() {
                     self.doubt();
                 }
                 if self.has_given_up() {
@@ -86,7 +86,7 @@ impl Relay {
         Some(piece)
     }
 
-    /// Waits for a call to the coordinator, while etcd still names it and there is patience left.
+    /// Waits for a call to the coordinator, while etcd still names it and the timeout has not passed.
     /// Each doubt waits for a word from etcd, so neither an election nor a pause here adds up to many.
     async fn while_trusted<T>(
         &mut self,
@@ -99,7 +99,7 @@ impl Relay {
             sleep(HEARTBEAT_GRACE).await;
             loop {
                 sleep(HEARTBEAT).await;
-                match queries.ledger.owner(id).await {
+                match queries.query_store.owner(id).await {
                     Ok(owner) if owner.as_ref() != Some(&self.owner) => return,
                     Ok(_) => self.doubt(),
                     Err(_) => {}

@@ -16,15 +16,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Queries;
 use super::attempt::{Feed, HEARTBEAT};
-use super::ledger::Standing;
+use super::query_store::QuerySnapshot;
 use super::relay::Relay;
-use crate::health::Ailment;
+use crate::health::HealthCondition;
 use crate::service::PieceSource;
 use crate::stored::unavailable;
 
 /// After this long with no source the client is sent to another node, which may be on the right
 /// side of a partition. A paused coordinator's lease ends well before.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(4);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
 const SEARCH_PAUSE_MIN: Duration = Duration::from_millis(2);
 /// How often one stream may find the stored answer lost and have it computed again.
 const REPAIRS_MAX: u32 = 3;
@@ -63,7 +63,7 @@ impl Queries {
         let _slot = slot.map_err(|_| unavailable("this node has too many open streams"))?;
         // Our own coordinator may not have heard yet of a cancellation that the client has.
         if self.attempt(id).is_some()
-            && let Some(ending) = self.ledger.read(id).await?.record.ending
+            && let Some(ending) = self.query_store.read(id).await?.record.ending
         {
             ending.outcome?;
         }
@@ -79,7 +79,7 @@ impl Queries {
             storeless_heartbeats: 0,
             _slot,
         };
-        results.source = Some(results.search(Instant::now() + SEARCH_PATIENCE).await?);
+        results.source = Some(results.search(Instant::now() + SEARCH_TIMEOUT).await?);
         Ok(results)
     }
 }
@@ -93,7 +93,7 @@ impl PieceSource for Results {
 
 impl Results {
     async fn try_next(&mut self) -> Result<Piece, ApiError> {
-        let mut deadline = Instant::now() + SEARCH_PATIENCE;
+        let mut deadline = Instant::now() + SEARCH_TIMEOUT;
         loop {
             let mut source = match self.source.take() {
                 Some(source) => source,
@@ -111,7 +111,7 @@ impl Results {
             if !rows.is_empty() {
                 return Ok(Piece::Text(rows));
             }
-            deadline = Instant::now() + SEARCH_PATIENCE;
+            deadline = Instant::now() + SEARCH_TIMEOUT;
         }
     }
 
@@ -152,22 +152,22 @@ impl Results {
                 sleep(pause).await;
             }
             pause = (pause * 2).clamp(SEARCH_PAUSE_MIN, HEARTBEAT);
-            let standing = self.queries.ledger.read(self.id).await?;
-            if let Some(stored) = self.stored(&standing, after)? {
+            let snapshot = self.queries.query_store.read(self.id).await?;
+            if let Some(stored) = self.stored(&snapshot, after)? {
                 return Ok(stored);
             }
             let roster = &self.queries.parts.roster;
-            let Some(owner) = standing.owner.clone().filter(|owner| !roster.is_dead(owner.peer.id))
+            let Some(owner) = snapshot.owner.clone().filter(|owner| !roster.is_dead(owner.peer.id))
             else {
-                self.adopt(standing).await?;
+                self.adopt(snapshot).await?;
                 continue;
             };
             let known = self.relay.take().filter(|relay| relay.owner == owner);
             let mut relay =
-                known.unwrap_or_else(|| Relay::new(self.id, owner, standing.record.attempts));
+                known.unwrap_or_else(|| Relay::new(self.id, owner, snapshot.record.attempts));
             if relay.has_given_up() {
                 relay.try_again();
-                self.usurp(standing, &relay).await?;
+                self.usurp(snapshot, &relay).await?;
                 pause = Duration::ZERO;
             } else if let Some(following) = relay.open(&self.queries, after, deadline).await {
                 self.is_lost = false;
@@ -184,14 +184,14 @@ impl Results {
 
     fn stored(
         &mut self,
-        standing: &Standing,
+        snapshot: &QuerySnapshot,
         after: Option<u64>,
     ) -> Result<Option<Source>, ApiError> {
-        let Some(ending) = standing.record.ending.clone().filter(|_| !self.is_lost) else {
+        let Some(ending) = snapshot.record.ending.clone().filter(|_| !self.is_lost) else {
             return Ok(None);
         };
         let summary = ending.outcome?;
-        match Answer::open(self.queries.folder(self.id), &standing.index) {
+        match Answer::open(self.queries.part_store(self.id), &snapshot.index) {
             Ok(answer) => {
                 let progress = ending.progress.unwrap_or_default();
                 Ok(Some(Source::Stored(answer.read(after), summary, progress)))
@@ -201,7 +201,7 @@ impl Results {
     }
 
     fn note_wait_for_store(&mut self) -> Result<(), ApiError> {
-        let is_storeless = self.queries.parts.health.has(&[Ailment::NoStore]);
+        let is_storeless = self.queries.parts.health.has(&[HealthCondition::NoStore]);
         self.storeless_heartbeats = if is_storeless { self.storeless_heartbeats + 1 } else { 0 };
         if self.storeless_heartbeats > STORELESS_HEARTBEATS_MAX {
             return Err(unavailable("this node has lost the store"));
@@ -218,24 +218,24 @@ impl Results {
         Ok(())
     }
 
-    async fn adopt(&self, standing: Standing) -> Result<(), ApiError> {
-        if !standing.record.needs_coordinator()
-            && !self.queries.ledger.outlook(&standing.record).await?.recording_exists
+    async fn adopt(&self, snapshot: QuerySnapshot) -> Result<(), ApiError> {
+        if !snapshot.record.needs_coordinator()
+            && !self.queries.query_store.preconditions(&snapshot.record).await?.recording_exists
         {
             let reason = "the stored answer is lost, and its recording has been deleted";
             return Err(ApiError::new(ErrorCode::AnswerLost, reason));
         }
-        self.queries.adopt(standing).await
+        self.queries.adopt(snapshot).await
     }
 
     /// Takes the query from a coordinator whose lease still runs.
-    async fn usurp(&self, standing: Standing, relay: &Relay) -> Result<(), ApiError> {
+    async fn usurp(&self, snapshot: QuerySnapshot, relay: &Relay) -> Result<(), ApiError> {
         let parts = &self.queries.parts;
-        self.queries.find_workers(standing.record.recording, standing.record.query.policy).await?;
+        self.queries.find_workers(snapshot.record.recording, snapshot.record.query.policy).await?;
         if parts.health.may_be_at_fault().await {
             return Err(unavailable("this node may be cut off from the query's coordinator"));
         }
         parts.engine.doubt(NodeId(relay.owner.peer.id.0));
-        self.adopt(standing).await
+        self.adopt(snapshot).await
     }
 }

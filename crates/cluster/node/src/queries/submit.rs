@@ -11,16 +11,16 @@ use contrail_settings::Limits;
 use tracing::Instrument;
 
 use super::coordinator::{Start, explain};
-use super::ledger::{Claim, Outlook, idempotency_key};
+use super::query_store::{Claim, Preconditions, idempotency_key};
 use super::record::{Record, Share, new_id};
 use super::{CONFLICTS_MAX, Queries, contended};
-use crate::health::Ailment;
+use crate::health::HealthCondition;
 use crate::stored::unavailable;
 
 /// Each has 36 MiB for its answer. Another node can take the query, so this is not "busy".
 const COORDINATED_MAX: usize = 128;
 /// How long an admission may wait on a store that is out of reach, before the client tries elsewhere.
-const STORE_PATIENCE: Duration = Duration::from_millis(500);
+const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Spread at random, so that those refused together do not return together.
 const RETRY_AFTER_SECONDS: std::ops::RangeInclusive<u32> = 1..=3;
 
@@ -39,7 +39,7 @@ impl Queries {
         let mut outcome = self.admit_and_save(id, token, record.clone()).instrument(span).await;
         if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Busy) {
             // What filled the cluster may be this very query, saved meanwhile by an earlier try.
-            match self.ledger.outlook(&record).await?.earlier {
+            match self.query_store.preconditions(&record).await?.earlier {
                 Some(earlier) => outcome = self.repeat(earlier, &record).await,
                 None => _ = self.metrics.refused.inc(),
             }
@@ -53,11 +53,11 @@ impl Queries {
         token: &Token,
         mut record: Record,
     ) -> Result<QueryStatus, ApiError> {
-        let (mut outlook, has_workers) = tokio::try_join!(
-            self.ledger.outlook(&record),
+        let (mut preconditions, has_workers) = tokio::try_join!(
+            self.query_store.preconditions(&record),
             self.find_workers(record.recording, record.query.policy)
         )?;
-        if let Some(earlier) = self.judge(&outlook, token, &record)? {
+        if let Some(earlier) = self.judge(&preconditions, token, &record)? {
             return self.repeat(earlier, &record).await;
         }
         if self.coordinated() >= COORDINATED_MAX || self.parts.leave.is_cancelled() {
@@ -70,7 +70,7 @@ impl Queries {
         self.parts.health.rely_on_peers();
         let admission = tokio::select! {
             admission = admission => admission,
-            () = self.parts.health.suffers(&[Ailment::NoStore], STORE_PATIENCE) => {
+            () = self.parts.health.persists(&[HealthCondition::NoStore], STORE_TIMEOUT) => {
                 return Err(unavailable("this node cannot reach the store"));
             }
         };
@@ -79,29 +79,31 @@ impl Queries {
             Err(Failure::Busy) => return Err(busy("the cluster is busy")),
             // A recording that was deleted meanwhile looks damaged to the engine.
             Err(failure) => {
-                let earlier = self.judge(&self.ledger.outlook(&record).await?, token, &record)?;
+                let earlier =
+                    self.judge(&self.query_store.preconditions(&record).await?, token, &record)?;
                 return self.repeat(earlier.ok_or_else(|| explain(failure))?, &record).await;
             }
         };
         record.share = Share(run.share() * self.parts.roster.coverage());
         let lease = self.leases.take().await?;
         for _ in 0..CONFLICTS_MAX {
-            if let Some(earlier) = self.judge(&outlook, token, &record)? {
+            if let Some(earlier) = self.judge(&preconditions, token, &record)? {
                 drop(run);
                 return self.repeat(earlier, &record).await;
             }
             // If the outcome is unknown the run and the lease are dropped. Should the query have
             // been saved after all, it is then an orphan, and the client's retry finds its key.
             let owner = (&self.parts.roster.me().peer, &lease);
-            let shares_seen = (!token.administrator).then_some(&outlook);
-            if let Some(revision) = self.ledger.create(id, &record, owner, shares_seen).await? {
+            let shares_seen = (!token.administrator).then_some(&preconditions);
+            if let Some(revision) = self.query_store.create(id, &record, owner, shares_seen).await?
+            {
                 tracing::info!(user = record.user, recording = %record.recording, "accepted");
                 self.metrics.accepted.inc();
                 let status = record.clone().status(id);
                 self.coordinate(Claim { id, record, revision, lease }, Start::Admitted(run));
                 return Ok(status);
             }
-            outlook = self.ledger.outlook(&record).await?;
+            preconditions = self.query_store.preconditions(&record).await?;
         }
         Err(contended())
     }
@@ -109,26 +111,26 @@ impl Queries {
     /// Refuses the query, or lets it go on, or names the one that its key has made already.
     fn judge(
         &self,
-        outlook: &Outlook,
+        preconditions: &Preconditions,
         token: &Token,
         record: &Record,
     ) -> Result<Option<QueryId>, ApiError> {
-        if outlook.earlier.is_some() {
-            return Ok(outlook.earlier);
+        if preconditions.earlier.is_some() {
+            return Ok(preconditions.earlier);
         }
-        if !outlook.recording_exists {
+        if !preconditions.recording_exists {
             let unknown = contrail_catalog::Error::UnknownRecording(record.recording);
             return Err(crate::http::recordings::refusal(unknown));
         }
         // An administrator could issue tokens for any number of users, so a share would be idle.
-        if !token.administrator && !fits(&self.parts.limits, &outlook.shares, record.share) {
+        if !token.administrator && !fits(&self.parts.limits, &preconditions.shares, record.share) {
             return Err(busy("your running queries fill your share of the cluster"));
         }
         Ok(None)
     }
 
     async fn repeat(&self, earlier: QueryId, record: &Record) -> Result<QueryStatus, ApiError> {
-        repeated(earlier, self.ledger.read(earlier).await?.record, record)
+        repeated(earlier, self.query_store.read(earlier).await?.record, record)
     }
 }
 

@@ -122,7 +122,7 @@ impl Round {
             Err(_) => Some("stopped at the time limit".into()),
         };
         if let Some(id) = &timing.id {
-            let client = client.clone().with_patience(CLOSING_PATIENCE);
+            let client = client.clone().with_retry_timeout(CLOSING_PATIENCE);
             let is_complete = timing.problem.is_none();
             let status =
                 if is_complete { client.status(id).await } else { client.cancel(id).await };

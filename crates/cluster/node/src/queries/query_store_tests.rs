@@ -1,4 +1,4 @@
-//! The ledger's writes against a real etcd, in the orders that faults produce only by luck.
+//! The query_store's writes against a real etcd, in the orders that faults produce only by luck.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use contrail_peers::{Peer, PeerId};
 use contrail_query::Query;
 use contrail_recording::RecordingId;
 
-use super::ledger::{Claim, Ledger, idempotency_key};
+use super::query_store::{Claim, QueryStore, idempotency_key};
 use super::record::{Record, new_id};
 
 const RECORDING: RecordingId = RecordingId([7; 32]);
@@ -17,7 +17,7 @@ const RECORDING: RecordingId = RecordingId([7; 32]);
 struct Bench {
     _cluster: TestCluster,
     etcd: Etcd,
-    ledger: Ledger,
+    query_store: QueryStore,
     peer: Peer,
 }
 
@@ -30,7 +30,7 @@ impl Bench {
         let entry = TxnOp::put(format!("/contrail/catalog/recordings/{RECORDING}"), "", None);
         etcd.txn(Txn::new().and_then([entry])).await.unwrap();
         let peer = Peer { id: PeerId(1), address: "alpha:7401".into() };
-        Bench { _cluster: cluster, ledger: Ledger::new(etcd.clone()), etcd, peer }
+        Bench { _cluster: cluster, query_store: QueryStore::new(etcd.clone()), etcd, peer }
     }
 
     async fn lease(&self) -> Lease {
@@ -42,23 +42,26 @@ impl Bench {
         let record = Record::new("ann".into(), key, RECORDING, Query::default());
         let (id, lease) = (new_id(), self.lease().await);
         let revision =
-            self.ledger.create(id, &record, (&self.peer, &lease), None).await.unwrap()?;
+            self.query_store.create(id, &record, (&self.peer, &lease), None).await.unwrap()?;
         Some(Claim { id, record, revision, lease })
     }
 
     /// What a paused member of etcd does when it wakes.
     async fn create_again(&self, claim: &Claim) -> Option<i64> {
-        self.ledger.create(claim.id, &claim.record, (&self.peer, &claim.lease), None).await.unwrap()
+        self.query_store
+            .create(claim.id, &claim.record, (&self.peer, &claim.lease), None)
+            .await
+            .unwrap()
     }
 
     async fn finish(&self, claim: &Claim) -> bool {
         let summary = AnswerSummary { rows: 0.into(), bytes: 0.into(), sha256: String::new() };
         let record = claim.record.clone().ended(Ok(summary), None);
-        self.ledger.finish(claim, &record, Some(b"index")).await.unwrap()
+        self.query_store.finish(claim, &record, Some(b"index")).await.unwrap()
     }
 
     async fn state(&self, claim: &Claim) -> QueryState {
-        self.ledger.read(claim.id).await.unwrap().record.state()
+        self.query_store.read(claim.id).await.unwrap().record.state()
     }
 }
 
@@ -71,25 +74,26 @@ async fn a_repeated_save_is_recognised_and_revives_nothing() {
     assert!(bench.finish(&claim).await);
     assert_eq!(bench.create_again(&claim).await, None);
     assert_eq!(bench.state(&claim).await, QueryState::Done);
-    assert_eq!(bench.ledger.running().await.unwrap(), 0);
+    assert_eq!(bench.query_store.running().await.unwrap(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_successor_wins_and_the_old_owner_is_fenced_though_its_lease_lives() {
     let bench = Bench::start().await;
-    let (ledger, old) = (&bench.ledger, bench.create("key").await.unwrap());
+    let (query_store, old) = (&bench.query_store, bench.create("key").await.unwrap());
     let (seen, lease, rival) =
-        (ledger.read(old.id).await.unwrap(), bench.lease().await, bench.lease().await);
-    let revision = ledger.claim(&seen, &old.record, (&bench.peer, &lease)).await.unwrap().unwrap();
-    assert_eq!(ledger.claim(&seen, &old.record, (&bench.peer, &rival)).await.unwrap(), None);
+        (query_store.read(old.id).await.unwrap(), bench.lease().await, bench.lease().await);
+    let revision =
+        query_store.claim(&seen, &old.record, (&bench.peer, &lease)).await.unwrap().unwrap();
+    assert_eq!(query_store.claim(&seen, &old.record, (&bench.peer, &rival)).await.unwrap(), None);
     let new = Claim { id: old.id, record: old.record.clone(), revision, lease };
 
-    ledger.release(&old, &old.record).await.unwrap();
-    assert!(!bench.finish(&old).await && !ledger.still_holds(&old).await.unwrap());
+    query_store.release(&old, &old.record).await.unwrap();
+    assert!(!bench.finish(&old).await && !query_store.still_holds(&old).await.unwrap());
     assert_eq!(bench.state(&new).await, QueryState::Running);
-    assert_eq!(ledger.orphans().await.unwrap(), []);
+    assert_eq!(query_store.orphans().await.unwrap(), []);
     bench.etcd.revoke(new.lease.id()).await.unwrap();
-    assert_eq!(ledger.orphans().await.unwrap(), [new.id]);
+    assert_eq!(query_store.orphans().await.unwrap(), [new.id]);
     assert!(!bench.finish(&new).await);
 }
 
@@ -98,13 +102,13 @@ async fn of_cancelling_and_finishing_only_the_first_counts() {
     let bench = Bench::start().await;
     for (key, expected) in [("cancel", QueryState::Cancelled), ("finish", QueryState::Done)] {
         let claim = bench.create(key).await.unwrap();
-        let seen = bench.ledger.read(claim.id).await.unwrap();
+        let seen = bench.query_store.read(claim.id).await.unwrap();
         let cancelled =
             seen.record.clone().ended(Err(ApiError::new(ErrorCode::Cancelled, "")), None);
         if expected == QueryState::Done {
             assert!(bench.finish(&claim).await);
         }
-        bench.ledger.end(&seen, &cancelled).await.unwrap();
+        bench.query_store.end(&seen, &cancelled).await.unwrap();
         assert!(!bench.finish(&claim).await);
         assert_eq!(bench.state(&claim).await, expected);
     }

@@ -34,12 +34,12 @@ const ENDED: &str = "/contrail/ended/";
 const ANSWERS: &str = "/contrail/answers/";
 
 #[derive(Clone)]
-pub(super) struct Ledger {
+pub(super) struct QueryStore {
     etcd: Etcd,
 }
 
 /// A query's entries at one moment.
-pub(super) struct Standing {
+pub(super) struct QuerySnapshot {
     pub(super) id: QueryId,
     pub(super) record: Record,
     record_revision: i64,
@@ -64,7 +64,7 @@ pub(super) struct Claim {
 }
 
 /// What decides whether a new query may be saved.
-pub(super) struct Outlook {
+pub(super) struct Preconditions {
     /// The query that has the idempotency key already.
     pub(super) earlier: Option<QueryId>,
     pub(super) recording_exists: bool,
@@ -73,16 +73,16 @@ pub(super) struct Outlook {
     revision: i64,
 }
 
-impl Ledger {
-    pub(super) fn new(etcd: Etcd) -> Ledger {
-        Ledger { etcd }
+impl QueryStore {
+    pub(super) fn new(etcd: Etcd) -> QueryStore {
+        QueryStore { etcd }
     }
 
-    pub(super) async fn read(&self, id: QueryId) -> Result<Standing, ApiError> {
+    pub(super) async fn read(&self, id: QueryId) -> Result<QuerySnapshot, ApiError> {
         let gets = [QUERIES, OWNERS, ANSWERS].map(|prefix| TxnOp::get(key(prefix, id), None));
         let [record, owner, index] = found(&self.txn(Txn::new().and_then(gets)).await?);
         let record = record.first().ok_or_else(|| unknown_query(id))?;
-        Ok(Standing {
+        Ok(QuerySnapshot {
             id,
             record: decode(record)?,
             record_revision: record.mod_revision(),
@@ -108,7 +108,7 @@ impl Ledger {
         response.kvs().iter().map(|entry| Ok((id_in(entry)?, decode(entry)?))).collect()
     }
 
-    pub(super) async fn outlook(&self, record: &Record) -> Result<Outlook, ApiError> {
+    pub(super) async fn preconditions(&self, record: &Record) -> Result<Preconditions, ApiError> {
         let gets = [
             TxnOp::get(record.idempotency_key.as_str(), None),
             TxnOp::get(running_prefix(record), Some(GetOptions::new().with_prefix())),
@@ -117,7 +117,7 @@ impl Ledger {
         let response =
             self.txn(Txn::new().when(exists).and_then(gets.clone()).or_else(gets)).await?;
         let [earlier, running] = found(&response);
-        Ok(Outlook {
+        Ok(Preconditions {
             earlier: earlier.first().map(|entry| decode(entry).and_then(id_from)).transpose()?,
             recording_exists: response.succeeded(),
             shares: running.iter().map(decode).collect::<Result<_, _>>()?,
@@ -132,16 +132,20 @@ impl Ledger {
         id: QueryId,
         record: &Record,
         (me, lease): (&Peer, &Lease),
-        shares_seen: Option<&Outlook>,
+        shares_seen: Option<&Preconditions>,
     ) -> Result<Option<i64>, ApiError> {
         let idempotency_key = record.idempotency_key.as_str();
         let mut conditions = vec![
             Compare::create_revision(idempotency_key, CompareOp::Equal, 0),
             contrail_catalog::exists(record.recording),
         ];
-        conditions.extend(shares_seen.map(|outlook| {
-            Compare::mod_revision(running_prefix(record), CompareOp::Less, outlook.revision + 1)
-                .with_prefix()
+        conditions.extend(shares_seen.map(|preconditions| {
+            Compare::mod_revision(
+                running_prefix(record),
+                CompareOp::Less,
+                preconditions.revision + 1,
+            )
+            .with_prefix()
         }));
         let mut changes = start(id, record);
         changes.push(TxnOp::put(idempotency_key, encode(&id.to_string()), None));
@@ -149,20 +153,20 @@ impl Ledger {
     }
 
     /// Makes `me` the owner, with `record` in place of the old one, if nothing has changed since
-    /// `standing` was read. A query that had ended starts again, if its recording is still there.
+    /// `snapshot` was read. A query that had ended starts again, if its recording is still there.
     pub(super) async fn claim(
         &self,
-        standing: &Standing,
+        snapshot: &QuerySnapshot,
         record: &Record,
         (me, lease): (&Peer, &Lease),
     ) -> Result<Option<i64>, ApiError> {
-        let mut conditions = standing.unchanged();
+        let mut conditions = snapshot.unchanged();
         let mut changes = Vec::new();
-        if !standing.record.needs_coordinator() {
+        if !snapshot.record.needs_coordinator() {
             conditions.push(contrail_catalog::exists(record.recording));
-            changes = start(standing.id, record);
+            changes = start(snapshot.id, record);
         }
-        self.take(standing.id, record, (me, lease), conditions, changes).await
+        self.take(snapshot.id, record, (me, lease), conditions, changes).await
     }
 
     async fn take(
@@ -192,7 +196,7 @@ impl Ledger {
         Ok(self.owner(claim.id).await?.is_some_and(|owner| owner.revision == claim.revision))
     }
 
-    /// Does nothing unless the record is still `before`, so a late copy cannot undo a vouching.
+    /// Does nothing unless the record is still `before`, so a late copy cannot undo a committed digest.
     pub(super) async fn amend(
         &self,
         claim: &Claim,
@@ -206,8 +210,12 @@ impl Ledger {
             .map(drop)
     }
 
-    /// Saves a record that vouches for its answer. False if the claim was over.
-    pub(super) async fn vouch(&self, claim: &Claim, record: &Record) -> Result<bool, ApiError> {
+    /// Saves a record that commits its answer's digest. False if the claim was over.
+    pub(super) async fn commit_digest(
+        &self,
+        claim: &Claim,
+        record: &Record,
+    ) -> Result<bool, ApiError> {
         self.fenced(claim, vec![TxnOp::put(key(QUERIES, claim.id), encode(record), None)]).await
     }
 
@@ -230,24 +238,28 @@ impl Ledger {
         self.fenced(claim, changes).await
     }
 
-    /// Ends the query over its owner's head, if nothing has changed since `standing` was read.
-    pub(super) async fn end(&self, standing: &Standing, record: &Record) -> Result<bool, ApiError> {
-        let txn = Txn::new().when(standing.unchanged()).and_then(end(standing.id, record));
+    /// Ends the query over its owner's head, if nothing has changed since `snapshot` was read.
+    pub(super) async fn end(
+        &self,
+        snapshot: &QuerySnapshot,
+        record: &Record,
+    ) -> Result<bool, ApiError> {
+        let txn = Txn::new().when(snapshot.unchanged()).and_then(end(snapshot.id, record));
         Ok(self.txn(txn).await?.succeeded())
     }
 
     /// Saves `record` over its owner's head and leaves the query for another coordinator, if nothing
-    /// has changed since `standing` was read.
+    /// has changed since `snapshot` was read.
     pub(super) async fn depose(
         &self,
-        standing: &Standing,
+        snapshot: &QuerySnapshot,
         record: &Record,
     ) -> Result<bool, ApiError> {
         let changes = [
-            TxnOp::put(key(QUERIES, standing.id), encode(record), None),
-            TxnOp::delete(key(OWNERS, standing.id), None),
+            TxnOp::put(key(QUERIES, snapshot.id), encode(record), None),
+            TxnOp::delete(key(OWNERS, snapshot.id), None),
         ];
-        Ok(self.txn(Txn::new().when(standing.unchanged()).and_then(changes)).await?.succeeded())
+        Ok(self.txn(Txn::new().when(snapshot.unchanged()).and_then(changes)).await?.succeeded())
     }
 
     /// The queries that need a coordinator and have none.
@@ -282,12 +294,12 @@ impl Ledger {
             .collect()
     }
 
-    /// Removes every trace of a query that has ended, if nothing has changed since `standing`.
-    pub(super) async fn forget(&self, standing: &Standing) -> Result<(), ApiError> {
-        let keys = [QUERIES, ENDED, ANSWERS].map(|prefix| key(prefix, standing.id));
-        let keys = keys.into_iter().chain([standing.record.idempotency_key.clone()]);
+    /// Removes every trace of a query that has ended, if nothing has changed since `snapshot`.
+    pub(super) async fn forget(&self, snapshot: &QuerySnapshot) -> Result<(), ApiError> {
+        let keys = [QUERIES, ENDED, ANSWERS].map(|prefix| key(prefix, snapshot.id));
+        let keys = keys.into_iter().chain([snapshot.record.idempotency_key.clone()]);
         let deletes: Vec<TxnOp> = keys.map(|key| TxnOp::delete(key, None)).collect();
-        self.txn(Txn::new().when(standing.unchanged()).and_then(deletes)).await.map(drop)
+        self.txn(Txn::new().when(snapshot.unchanged()).and_then(deletes)).await.map(drop)
     }
 
     async fn fenced(&self, claim: &Claim, changes: Vec<TxnOp>) -> Result<bool, ApiError> {
@@ -300,7 +312,7 @@ impl Ledger {
     }
 }
 
-impl Standing {
+impl QuerySnapshot {
     /// Every change of owner writes the record too, so its revision stands for both.
     fn unchanged(&self) -> Vec<Compare> {
         vec![Compare::mod_revision(key(QUERIES, self.id), CompareOp::Equal, self.record_revision)]

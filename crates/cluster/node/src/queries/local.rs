@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use contrail_answers::{Cursor, Folder, SpareParts, Writer};
+use contrail_answers::{Cursor, PartStore, SpareParts, Writer};
 use contrail_api::{
     AnswerSummary, ApiError, EpochList, ErrorCode, Note, QueryFilter, QueryPage, QueryState,
     QueryStatus,
@@ -21,9 +21,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::attempt::{Attempt, Feed, Phase};
 use super::coordinator::explain;
-use super::ledger::idempotency_key;
-use super::onlooker::epochs_of;
+use super::query_store::idempotency_key;
 use super::record::{Record, new_id};
+use super::status_view::epochs_of;
 use super::submit::{busy, repeated};
 use super::unknown_query;
 use crate::service::{PieceSource, Pieces};
@@ -87,7 +87,7 @@ impl LocalQueries {
             other => other.map_err(explain)?,
         };
         let limit = Limits::default().answer_size.as_u64();
-        let writer = Writer::new(Folder::new(self.store.clone(), id), limit, SpareParts::new(0));
+        let writer = Writer::new(PartStore::new(self.store.clone(), id), limit, SpareParts::new(0));
         let attempt = Arc::new(Attempt::new(writer.answer()));
         attempt.attach(run.progress());
         let cancellation = CancellationToken::new();
@@ -137,7 +137,7 @@ impl LocalQueries {
             let Some(ending) = &record.ending else { continue };
             if newer >= QUERIES_KEPT || newer_bytes >= ANSWER_BYTES_KEPT {
                 self.entries.lock().unwrap().remove(id);
-                Folder::new(self.store.clone(), id).delete().await.map_err(unavailable)?;
+                PartStore::new(self.store.clone(), id).delete().await.map_err(unavailable)?;
             }
             newer_bytes += ending.progress.as_ref().map_or(0, |progress| progress.answer_bytes.0);
         }

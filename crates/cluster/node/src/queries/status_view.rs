@@ -18,7 +18,7 @@ const NODES_PER_PAGE: usize = 32;
 
 impl Queries {
     pub(crate) async fn epochs_anywhere(&self, id: QueryId) -> Result<EpochList, ApiError> {
-        let Some(owner) = self.ledger.read(id).await?.owner else {
+        let Some(owner) = self.query_store.read(id).await?.owner else {
             return Ok(EpochList::default());
         };
         if self.attempt(id).is_some() {

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::Queries;
 use crate::stored::{decode, encode, unavailable};
 
-const STEWARDS: usize = 3;
+const REAPERS: usize = 3;
 /// With the lease's 2 s and etcd's half second to notice its end, this makes a takeover within 3 s.
 const ORPHAN_POLL_INTERVAL: Duration = Duration::from_millis(300);
 const ADOPTIONS_AT_ONCE: usize = 8;
@@ -30,7 +30,7 @@ const CALENDAR_KEY: &str = "/contrail/expiry/calendar";
 const STEPS_PER_RETENTION: usize = 168;
 
 /// Tells age without a wall clock, so that a clock that jumps cannot make answers vanish. A step
-/// is added once a steward has seen the calendar unchanged for that long by its own steady clock.
+/// is added once a reaper has seen the calendar unchanged for that long by its own steady clock.
 struct Calendar {
     step: Duration,
     /// The calendar's revision, and when this node first saw it.
@@ -39,12 +39,12 @@ struct Calendar {
 
 impl Queries {
     /// Never returns.
-    pub(crate) async fn act_as_steward(self: &Arc<Self>) {
+    pub(crate) async fn run_reaper(self: &Arc<Self>) {
         let is_among = |first| self.parts.roster.place().is_some_and(|place| place < first);
         let adopt = async {
             loop {
                 sleep(ORPHAN_POLL_INTERVAL).await;
-                if is_among(STEWARDS)
+                if is_among(REAPERS)
                     && let Err(error) = self.adopt_orphans().await
                 {
                     tracing::warn!(%error, "cannot look for orphaned queries");
@@ -67,13 +67,13 @@ impl Queries {
     }
 
     async fn adopt_orphans(self: &Arc<Self>) -> Result<(), ApiError> {
-        let mut orphans = self.ledger.orphans().await?;
-        // The stewards then mostly try different ones.
+        let mut orphans = self.query_store.orphans().await?;
+        // The reapers then mostly try different ones.
         orphans.shuffle(&mut rand::rng());
         let adopt = |id| async move {
-            let standing = self.ledger.read(id).await?;
-            let is_orphan = standing.record.needs_coordinator() && standing.owner.is_none();
-            if is_orphan { self.adopt(standing).await } else { Ok(()) }
+            let snapshot = self.query_store.read(id).await?;
+            let is_orphan = snapshot.record.needs_coordinator() && snapshot.owner.is_none();
+            if is_orphan { self.adopt(snapshot).await } else { Ok(()) }
         };
         for_each(orphans, ADOPTIONS_AT_ONCE, "adopt", adopt).await;
         Ok(())
@@ -82,22 +82,22 @@ impl Queries {
     async fn expire(&self, calendar: &mut Calendar) -> Result<(), ApiError> {
         let horizon = self.turn(calendar).await?;
         let kept = self.parts.limits.queries_kept;
-        let expired = self.ledger.expired(horizon, kept, EXPIRIES_PER_ROUND_MAX).await?;
+        let expired = self.query_store.expired(horizon, kept, EXPIRIES_PER_ROUND_MAX).await?;
         for_each(expired, EXPIRIES_AT_ONCE, "expire", |id| self.forget(id)).await;
         Ok(())
     }
 
     /// The parts go first: if we stop halfway, the entries are there for the next round to find.
     async fn forget(&self, id: QueryId) -> Result<(), ApiError> {
-        let standing = self.ledger.read(id).await?;
-        let Some(ending) = standing.record.ending.as_ref().filter(|_| !standing.record.repairing)
+        let snapshot = self.query_store.read(id).await?;
+        let Some(ending) = snapshot.record.ending.as_ref().filter(|_| !snapshot.record.repairing)
         else {
             return Ok(());
         };
         if !ending.outcome.as_ref().is_ok_and(|answer| answer.bytes.0 <= INLINE_BYTES_MAX as u64) {
-            self.folder(id).delete().await.map_err(unavailable)?;
+            self.part_store(id).delete().await.map_err(unavailable)?;
         }
-        self.ledger.forget(&standing).await
+        self.query_store.forget(&snapshot).await
     }
 
     /// Adds a step if one is due, and returns the revision of one retention period ago, or 0.
@@ -125,7 +125,7 @@ impl Queries {
     }
 }
 
-/// One query's trouble must not hold up the others.
+/// One query's failure must not hold up the others.
 async fn for_each<F: Future<Output = Result<(), ApiError>>>(
     ids: Vec<QueryId>,
     at_once: usize,

@@ -43,13 +43,13 @@ pub struct Machine {
 }
 
 /// A server that is listening, and not yet answering.
-pub struct Alone {
+pub struct LocalServer {
     listener: TcpListener,
     secret: Secret,
-    desk: Arc<Desk>,
+    service: Arc<LocalService>,
 }
 
-struct Desk {
+struct LocalService {
     engine: Engine,
     explainer: Explainer,
     recording: Recording,
@@ -59,9 +59,9 @@ struct Desk {
     queries: LocalQueries,
 }
 
-impl Alone {
+impl LocalServer {
     /// Port 0 stands for any that is free.
-    pub async fn listen(machine: Machine, port: u16) -> anyhow::Result<Alone> {
+    pub async fn listen(machine: Machine, port: u16) -> anyhow::Result<LocalServer> {
         let Machine { recording, name, config } = machine;
         let listener = crate::listen((Ipv4Addr::LOCALHOST, port).into()).await?;
         let node = NodeView {
@@ -85,31 +85,38 @@ impl Alone {
         let queries = LocalQueries::new(engine.clone(), NAME).context("cannot keep answers")?;
         let secret = Secret::generate();
         let explainer = Explainer::new(engine.clone(), limits);
-        let desk =
-            Desk { engine, explainer, recording, entry, node, secret_hash: secret.hash(), queries };
-        Ok(Alone { listener, secret, desk: Arc::new(desk) })
+        let service = LocalService {
+            engine,
+            explainer,
+            recording,
+            entry,
+            node,
+            secret_hash: secret.hash(),
+            queries,
+        };
+        Ok(LocalServer { listener, secret, service: Arc::new(service) })
     }
 
     /// The token is in the fragment, which a browser sends to nobody.
     pub fn link(&self) -> String {
-        let Desk { node, entry, .. } = &*self.desk;
+        let LocalService { node, entry, .. } = &*self.service;
         format!("{}/#/recordings/{}?token={}", node.url, entry.id, self.secret.reveal())
     }
 
     /// Serves until `stop` is cancelled, and then saves the summaries, if there is a cache.
     pub async fn serve(self, stop: CancellationToken) -> anyhow::Result<()> {
         let router =
-            crate::http::shared_router(self.desk.clone()).layer(middleware::from_fn(guard));
+            crate::http::shared_router(self.service.clone()).layer(middleware::from_fn(guard));
         stop.run_until_cancelled(axum::serve(self.listener, router).into_future())
             .await
             .transpose()?;
-        self.desk.engine.save().context("cannot save the summaries")
+        self.service.engine.save().context("cannot save the summaries")
     }
 }
 
-impl std::fmt::Debug for Alone {
+impl std::fmt::Debug for LocalServer {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "Alone({})", self.desk.node.url)
+        write!(formatter, "LocalServer({})", self.service.node.url)
     }
 }
 
@@ -131,7 +138,7 @@ fn is_from_own_page(headers: &HeaderMap) -> bool {
 }
 
 #[async_trait::async_trait]
-impl Service for Desk {
+impl Service for LocalService {
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError> {
         if secret.hash() != self.secret_hash {
             let reason = "the token is not that of the link which `contrail ui` printed last";

@@ -12,14 +12,14 @@ use zstd::zstd_safe::CParameter;
 use crate::{Error, PART_BYTES};
 
 #[derive(Clone, Debug)]
-pub struct Folder {
+pub struct PartStore {
     store: Arc<dyn ObjectStore>,
     path: Path,
 }
 
-impl Folder {
-    pub fn new(store: Arc<dyn ObjectStore>, query: impl std::fmt::Display) -> Folder {
-        Folder { store, path: format!("answers/{query}").into() }
+impl PartStore {
+    pub fn new(store: Arc<dyn ObjectStore>, query: impl std::fmt::Display) -> PartStore {
+        PartStore { store, path: format!("answers/{query}").into() }
     }
 
     /// Removes every part, also those of an answer that was never finished.
