@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use contrail_etcd::{PutOptions, TxnOp};
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 
@@ -60,6 +60,7 @@ impl Catalog {
             };
             findings.note(name, outcome);
         }
+        self.remove_orphaned_derived().await?;
         Ok(findings)
     }
 
@@ -163,8 +164,10 @@ impl Catalog {
         let Some(folder) = folder.filter(|folder| folder.value.stage == Stage::Doomed) else {
             return Ok(());
         };
-        let objects = self.store.list(Some(&name.folder())).map_ok(|object| object.location);
-        self.store.delete_stream(objects.boxed()).try_for_each(async |_| Ok(())).await?;
+        self.remove_under(&name.folder()).await?;
+        if let Some(recording) = folder.value.recording {
+            self.remove_derived_if_deleted(recording).await?;
+        }
         self.change([folder.unchanged()], [folder.remove()]).await.map(drop)
     }
 }

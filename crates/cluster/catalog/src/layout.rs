@@ -4,10 +4,11 @@
 //! recordings/UPLOAD/manifest, chunks/HASH    as in a recording's folder on a disk
 //! recordings/UPLOAD/label.json               its name and owner, for a rebuild
 //! deleted/UPLOAD                             a tombstone
+//! derived/RECORDING/...                      caches computed from a recording
 //! ```
 
 use bytes::Bytes;
-use contrail_recording::{ChunkHash, MANIFEST_NAME};
+use contrail_recording::{ChunkHash, MANIFEST_NAME, RecordingId};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
@@ -15,6 +16,11 @@ use crate::{Catalog, Error, UploadId};
 
 pub(crate) const FOLDERS: &str = "recordings";
 pub(crate) const TOMBSTONES: &str = "deleted";
+pub(crate) const DERIVED: &str = "derived";
+
+pub(crate) fn derived(recording: RecordingId) -> Path {
+    format!("{DERIVED}/{recording}").into()
+}
 
 impl UploadId {
     pub(crate) fn folder(self) -> Path {

@@ -16,8 +16,16 @@
 //! 1. A folder gets its manifest only after every chunk was seen in it.
 //! 2. A folder gets a tombstone only after it is doomed, and loses an object only after that.
 //! 3. A folder is saved only if it has a manifest and no tombstone. Tombstones stay for good.
+//!
+//! # Derived objects
+//!
+//! [`Catalog::derived_store`] gives each recording a store for what nodes compute from it, such as
+//! its linked graphs. Nodes may put objects there (in one piece), read ranges, list and delete.
+//! The objects are a cache: **any of them may vanish at any time,** and a put may be refused. They
+//! are removed with the recording, and the cleaner removes those that a slow writer adds later.
 
 mod cleaning;
+mod derived;
 mod error;
 mod layout;
 mod reading;

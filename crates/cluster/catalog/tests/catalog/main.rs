@@ -14,6 +14,7 @@ use contrail_machine::Memory;
 use contrail_recording::{ChunkHash, Options};
 use contrail_settings::{ATTESTED_COPIES_KEY, Durability};
 use contrail_store::ChunkCache;
+use futures::StreamExt;
 use futures::future::join;
 use object_store::ObjectStoreExt;
 
@@ -255,4 +256,23 @@ async fn a_worker_follows_a_recording_to_its_new_folder_and_names_damage() {
     assert!(matches!(read, Err(Error::Damaged { .. })), "{read:?}");
     let read = catalog.read_chunk(sample.id, ChunkHash([0; 32])).await;
     assert!(matches!(read, Err(Error::UnknownChunk { .. })), "{read:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn derived_objects_go_with_their_recording_even_if_written_late() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (deleted, kept) = (Sample::new(1), Sample::new(2));
+    let [doomed, spared] = [&deleted, &kept].map(|sample| catalog.derived_store(&sample.id));
+    let block = "data/block-0".into();
+    for (sample, store) in [(&deleted, &doomed), (&kept, &spared)] {
+        sample.upload(catalog).await.unwrap();
+        store.put(&block, "0123456789".into()).await.unwrap();
+    }
+    catalog.delete(deleted.id, &user("ada")).await.unwrap();
+    for _ in 0..2 {
+        catalog.clean(9).await.unwrap();
+        assert_eq!(doomed.list(None).count().await, 0);
+        doomed.put(&block, "late".into()).await.unwrap();
+    }
+    assert_eq!(spared.get_range(&block, 2..5).await.unwrap(), "234");
 }
