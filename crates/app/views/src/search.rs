@@ -1,7 +1,7 @@
 //! A page of the events of both sides that fit a search.
 
 use contrail_api::{Big, EventPage, Excerpt};
-use contrail_machine::Event;
+use contrail_machine::{Event, Position};
 use contrail_query::{Range, Selector, Term};
 use contrail_recording::{Error, EventBytes, Outline, Recording, Side};
 use memchr::memmem;
@@ -103,13 +103,27 @@ impl Search {
         if self.text.is_empty() {
             return excerpt::read(reader, side, event, excerpt::around(event, 0), Vec::new());
         }
-        let mut starts = memmem::find_iter(reader.of(event)?, &self.text).peekable();
-        let offsets = excerpt::around(event, starts.peek().map_or(0, |&start| start as u32));
-        let marked = starts
-            .map(|start| [start as u32, (start + self.text.len() - 1) as u32])
-            .take_while(|[first, _]| *first < offsets.end)
-            .collect();
+        let first = self.first_match(reader, event)?;
+        let offsets = excerpt::around(event, first);
+        let reach = self.text.len() as u32 - 1;
+        let len = event.len.min(offsets.end + reach) - first;
+        let bytes = reader.read(Position(event.position.0 + u64::from(first)), len)?;
+        let starts = memmem::find_iter(bytes, &self.text).map(|start| first + start as u32);
+        let marked = starts.map(|start| [start, start + reach]).collect();
         excerpt::read(reader, side, event, offsets, marked)
+    }
+
+    /// Reads a window at a time, since an event may be 2 GiB long.
+    fn first_match(&self, reader: &mut EventBytes, event: &Event) -> Result<u32, Error> {
+        const WINDOW_BYTES: u32 = 1 << 20;
+        for start in (0..event.len).step_by(WINDOW_BYTES as usize) {
+            let len = (event.len - start).min(WINDOW_BYTES + self.text.len() as u32);
+            let bytes = reader.read(Position(event.position.0 + u64::from(start)), len)?;
+            if let Some(offset) = memmem::find(bytes, &self.text) {
+                return Ok(start + offset as u32);
+            }
+        }
+        Ok(0)
     }
 }
 

@@ -15,7 +15,7 @@ mod overlap;
 mod run;
 mod x64;
 
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError, Weak};
 
 use contrail_machine::{
     Address, Cpu, Event, Instruction, InstructionCount, Memory, Observer, Op, Program, Register,
@@ -66,34 +66,58 @@ const TURN_OUTSIDE_THE_LISTING: u64 = 64;
 /// Observers are asked between turns whether they want a pause.
 const TURN_WITHOUT_NATIVE_CODE: u64 = 1024;
 
-/// For programs that no replay is running. The very latest is kept whatever its size.
-const MOST_IDLE_BYTES: usize = 64 << 20;
-/// For the analyses and the code of two policies.
-const LIKELY_BYTES_PER_INSTRUCTION: usize = 600;
+/// For the latest programs, whose code is kept though nobody may hold it.
+const CACHED_BYTES_MAX: u64 = 64 << 20;
+/// For the tables and analyses of plain replay and of two policies. Data and gaps cost this too.
+const LIKELY_BYTES_PER_LISTED_WORD: usize = 300;
+/// For the code of the same.
+const LIKELY_BYTES_PER_INSTRUCTION: usize = 300;
+
+/// The programs that have native code.
+#[derive(Default)]
+struct Cache {
+    in_use: Vec<Weak<Compilations>>,
+    latest_first: Vec<Native>,
+}
+
+impl Cache {
+    fn find_or_add(&mut self, program: &Arc<Program>, cached_bytes_max: u64) -> Native {
+        self.in_use.retain(|compilations| compilations.strong_count() > 0);
+        let mut known = self.in_use.iter().filter_map(Weak::upgrade);
+        let compilations = known.find(|known| known.program == *program).unwrap_or_else(|| {
+            let compilations = Arc::new(Compilations::of(program));
+            self.in_use.push(Arc::downgrade(&compilations));
+            compilations
+        });
+        if compilations.memory_bytes() <= cached_bytes_max {
+            self.latest_first.retain(|other| !Arc::ptr_eq(&other.0, &compilations));
+            self.latest_first.insert(0, Native(compilations.clone()));
+        }
+        let mut bytes = 0;
+        self.latest_first.retain(|native| {
+            bytes += native.0.memory_bytes();
+            bytes <= cached_bytes_max
+        });
+        Native(compilations)
+    }
+}
 
 impl Native {
-    /// Equal programs share their code. It is kept while it is in use, and after that only if it is
-    /// among the latest, since a node may have many recordings open.
+    /// Equal programs share their code, which is compiled when it is first needed. It is kept while
+    /// anybody holds it, and after that only if it is among the latest and is not large.
     pub fn of(program: &Arc<Program>) -> Native {
-        static LATEST_FIRST: Mutex<Vec<Native>> = Mutex::new(Vec::new());
-        let mut known = LATEST_FIRST.lock().unwrap_or_else(PoisonError::into_inner);
-        Native::find_or_add(&mut known, program, MOST_IDLE_BYTES)
+        static CACHE: LazyLock<Mutex<Cache>> = LazyLock::new(Mutex::default);
+        CACHE.lock().unwrap_or_else(PoisonError::into_inner).find_or_add(program, CACHED_BYTES_MAX)
     }
 
-    fn find_or_add(known: &mut Vec<Native>, program: &Arc<Program>, idle_bytes: usize) -> Native {
-        let native = match known.iter().position(|native| native.0.program == *program) {
-            Some(index) => known.remove(index),
-            None => Native(Arc::new(Compilations::of(program))),
-        };
-        known.insert(0, native.clone());
-        let mut bytes = 0;
-        known.retain(|Native(compilations)| {
-            Arc::strong_count(compilations) > 1 || {
-                bytes += compilations.likely_bytes;
-                bytes <= idle_bytes
-            }
-        });
-        native
+    /// The program that this was made for, which is equal to the one that was asked about.
+    pub fn program(&self) -> &Arc<Program> {
+        &self.0.program
+    }
+
+    /// About what the program and its code take, once it has been queried under two policies.
+    pub fn memory_bytes(&self) -> u64 {
+        self.0.memory_bytes()
     }
 
     /// For a machine that runs this program.
@@ -152,11 +176,15 @@ impl Native {
 
 impl Compilations {
     fn of(program: &Arc<Program>) -> Compilations {
-        let instructions: usize = program.code().map(|(_, code)| code.len()).sum();
+        let (words, instructions) = Listing::measure(program);
         let likely_bytes =
-            instructions * LIKELY_BYTES_PER_INSTRUCTION + 4 * program.words().count();
+            words * LIKELY_BYTES_PER_LISTED_WORD + instructions * LIKELY_BYTES_PER_INSTRUCTION;
         let (listing, plain, logging) = Default::default();
         Compilations { program: program.clone(), likely_bytes, listing, plain, logging }
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        self.program.memory_bytes() + self.likely_bytes as u64
     }
 }
 
@@ -233,12 +261,17 @@ mod tests {
     #[test]
     fn equal_programs_share_code_and_idle_code_is_dropped() {
         let load = |seed| Arc::new(Program::load(&Guest::soup(seed).elf).unwrap());
-        let mut known = Vec::new();
-        let in_use = Native::find_or_add(&mut known, &load(0), 0);
-        let room = in_use.0.likely_bytes * 5 / 2;
-        (1..10).for_each(|seed| drop(Native::find_or_add(&mut known, &load(seed), room)));
-        let kept: Vec<_> = known.iter().map(|native| native.0.program.clone()).collect();
-        assert_eq!(kept, [9, 8, 7, 0].map(load));
-        assert!(Arc::ptr_eq(&in_use.0, &Native::find_or_add(&mut known, &load(0), room).0));
+        let mut cache = Cache::default();
+        let in_use = cache.find_or_add(&load(0), 0);
+        let room = in_use.memory_bytes() * 5 / 2;
+        (1..10).for_each(|seed| drop(cache.find_or_add(&load(seed), room)));
+        let alive = |cache: &Cache| -> Vec<_> {
+            cache.in_use.iter().filter_map(|code| Some(code.upgrade()?.program.clone())).collect()
+        };
+        assert_eq!(alive(&cache), [0, 8, 9].map(load));
+        assert!(Arc::ptr_eq(&in_use.0, &cache.find_or_add(&load(0), room).0));
+
+        drop((in_use, cache.find_or_add(&load(10), 0)));
+        assert_eq!(alive(&cache), [], "even the latest program must fit");
     }
 }

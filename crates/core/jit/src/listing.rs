@@ -44,17 +44,21 @@ pub(crate) enum Next {
 /// Compiling takes a few microseconds and up to a hundred bytes for each instruction.
 const MOST_INSTRUCTIONS: u32 = 1 << 21;
 
+fn near_entry(program: &Program) -> impl Iterator<Item = (u32, &[Instruction])> {
+    let (entry, reach) = (program.entry().0 as usize / 4, MOST_INSTRUCTIONS as usize / 2);
+    program.code().filter_map(move |(address, code)| {
+        let first = address.0 as usize / 4;
+        let [from, to] = [entry.saturating_sub(reach), entry + reach]
+            .map(|end| end.saturating_sub(first).min(code.len()));
+        (from < to).then(|| (4 * (first + from) as u32, &code[from..to]))
+    })
+}
+
 impl Listing {
     /// Takes as much code around the entry point as fits. A segment may be cut short, since large
     /// constants often share one with the code.
     pub(crate) fn new(program: &Program) -> Option<Listing> {
-        let (entry, reach) = (program.entry().0 as usize / 4, MOST_INSTRUCTIONS as usize / 2);
-        let mut near = program.code().filter_map(|(address, code)| {
-            let first = address.0 as usize / 4;
-            let [from, to] = [entry.saturating_sub(reach), entry + reach]
-                .map(|end| end.saturating_sub(first).min(code.len()));
-            (from < to).then(|| (4 * (first + from) as u32, &code[from..to]))
-        });
+        let mut near = near_entry(program);
         let (start, code) = near.next()?;
         let mut instructions = code.to_vec();
         for (address, code) in near {
@@ -65,6 +69,16 @@ impl Listing {
         let mut listing = Listing { start, instructions, marks, block_ends: Vec::new() };
         listing.mark_blocks(program);
         Some(listing)
+    }
+
+    /// How long the program's listing would be, and how many of its instructions are legal.
+    pub(crate) fn measure(program: &Program) -> (usize, usize) {
+        let (mut first, mut len, mut legal) = (None, 0, 0);
+        for (address, code) in near_entry(program) {
+            len = (address - *first.get_or_insert(address)) as usize / 4 + code.len();
+            legal += code.iter().filter(|instruction| instruction.op != Op::Illegal).count();
+        }
+        (len, legal)
     }
 
     pub(crate) fn len(&self) -> usize {

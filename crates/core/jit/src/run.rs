@@ -85,7 +85,9 @@ pub(crate) fn logging(
     tracker.watch(memory);
     let mut frame = Frame::new(code, cpu, memory, until);
     frame.allowance = frame.allowance.min(LOGGING_TURN);
-    (frame.shadow, frame.log) = tracker.open(room_for(frame.allowance));
+    let room = room_for(frame.allowance);
+    (frame.shadow, frame.log) = tracker.open(room);
+    let (first_node, first_mixed) = (frame.log.next_node.0, frame.shadow.next_mixed.0);
     let first_warm_node = Term(frame.log.next_node.0 - 2 * WARM_NODES);
     frame.first_warm_node = first_warm_node.max(Term::FIRST_OF_NODE);
     frame.kept = kept;
@@ -96,6 +98,10 @@ pub(crate) fn logging(
     let exit = unsafe { frame.run(code, block, cpu) };
 
     let Frame { kept, shadow, log, .. } = frame;
+    // The vectors often have spare capacity, which would hide a wrong bound from the tests.
+    let nodes_added = (log.next_node.0 - first_node) / 2;
+    let most_added = nodes_added.max(shadow.next_mixed.0 - first_mixed) as usize;
+    assert!(most_added <= room, "a turn of native code added {most_added} entries, not {room}");
     // SAFETY: native code wrote each entry that it counted, within the room left above.
     unsafe { tracker.close(&shadow, &log) };
     let state = match (exit, listing.index_of(cpu.pc.0)) {

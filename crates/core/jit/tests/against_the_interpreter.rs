@@ -6,7 +6,7 @@ use contrail_machine::{Address, Instruction, InstructionCount, Machine, Observer
 use contrail_passes::{Allowance, Cursor, Frontier, Harvest, Hop, InTurn, Pass};
 use contrail_query::{Grain, Policy, Query, Row, Selector};
 use contrail_summary::Logger;
-use contrail_testkit::{Guest, echo_elf};
+use contrail_testkit::{Guest, padded_echo_elf};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const INSTRUCTIONS: u64 = 6000;
@@ -201,17 +201,7 @@ fn most_instructions_run_natively() {
 
 #[test]
 fn large_constants_beside_the_code_do_not_turn_native_code_off() {
-    const ENTRY: usize = 24;
-    const SEGMENT_ADDRESS: usize = 60;
-    const SEGMENT_SIZES: [usize; 2] = [68, 72];
-    const HEADERS: usize = 84;
-    // The segment grows to 6 MiB, and moves clear of the guest's buffer.
-    let (mut elf, size) = (echo_elf(8), 6 << 20);
-    elf.resize(HEADERS + size as usize, 0);
-    let mut set = |at: usize, word: u32| elf[at..at + 4].copy_from_slice(&word.to_le_bytes());
-    [ENTRY, SEGMENT_ADDRESS].into_iter().for_each(|at| set(at, 0x100_0000));
-    SEGMENT_SIZES.into_iter().for_each(|at| set(at, size));
-    let guest = Guest { elf, ..Guest::random(1, 4000) };
+    let guest = Guest { elf: padded_echo_elf(8, 6 << 20, 0xff), ..Guest::random(1, 4000) };
 
     let (mut machine, mut world) = guest.start();
     let native = Native::of(machine.program());

@@ -124,7 +124,7 @@ impl Machine {
                 Err(Trap::Fault(fault)) => return Ok(Some(End::Fault(fault))),
                 Err(Trap::Call) => {
                     let end = self.call(world, observer)?;
-                    if end.is_some() || observer.wants_pause() {
+                    if end.is_some() || observer.wants_pause() || self.memory.exceeds_page_limit() {
                         return Ok(end);
                     }
                 }

@@ -30,6 +30,7 @@ pub struct Memory {
     protected: Vec<Range<usize>>,
     density: Density,
     era: Era,
+    page_limit: usize,
 }
 
 /// While a memory's era lasts, a page that has been written stays freely writable. No two memories
@@ -105,6 +106,7 @@ impl Memory {
             protected: Vec::new(),
             density: Density::new(),
             era: Era::new(),
+            page_limit: PAGE_COUNT,
         })
     }
 
@@ -131,6 +133,16 @@ impl Memory {
             let below = self.protected.partition_point(|run| run.end <= pages.start);
             self.protected.get(below).is_none_or(|run| run.start >= pages.end)
         })
+    }
+
+    /// The machine stops at the first store or call that takes it past this many used pages, and
+    /// must not be run again. Loading a program lifts the limit.
+    pub fn limit_pages(&mut self, limit: usize) {
+        self.page_limit = limit;
+    }
+
+    pub fn exceeds_page_limit(&self) -> bool {
+        self.used.len() > self.page_limit
     }
 
     pub fn raw(&mut self) -> RawMemory {
@@ -184,7 +196,7 @@ impl Memory {
     #[cold]
     fn store_slowly(&mut self, address: Address, value: &[u8]) -> Option<()> {
         self.write(address, value.len() as u32)?.copy_from_slice(value);
-        Some(())
+        (!self.exceeds_page_limit()).then_some(())
     }
 
     /// Makes every page zero and writable.
@@ -196,6 +208,7 @@ impl Memory {
         self.changed.clear();
         self.protected.clear();
         self.density.clear();
+        self.page_limit = PAGE_COUNT;
         self.era = Era::new();
     }
 

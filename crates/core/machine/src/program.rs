@@ -1,5 +1,7 @@
 //! Loading a guest's ELF file, which is not trusted.
 
+use std::ops::Range;
+
 use object::{
     LittleEndian, elf,
     read::elf::{FileHeader, ProgramHeader},
@@ -9,6 +11,8 @@ use crate::{Address, Instruction, MEMORY_END, MEMORY_START, Memory, Op, PAGE_SIZ
 
 /// Segments may share bytes of the file, so without a limit a small file could demand gigabytes.
 const MAX_LOADED_BYTES: u64 = 256 << 20;
+/// A block of this many zero bytes is left out of a loaded program, since memory starts as zeros.
+const BLOCK_BYTES: u32 = 64 << 10;
 
 /// A checked and decoded program. Code pages are read-only, so decoding once is enough.
 #[derive(Debug, PartialEq, Eq)]
@@ -16,6 +20,7 @@ pub struct Program {
     entry: Address,
     /// In ascending order of address.
     segments: Vec<Segment>,
+    memory_bytes: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +35,8 @@ pub enum LoadError {
     Compressed,
     #[error("the ELF segments load more than {MAX_LOADED_BYTES} bytes from the file")]
     TooLarge,
+    #[error("the loaded program takes more than the limit of {0} bytes of memory")]
+    TooHeavy(u64),
     #[error("the ELF segment at {address:#010x} {problem}")]
     Segment { address: u32, problem: &'static str },
 }
@@ -38,10 +45,18 @@ pub enum LoadError {
 struct Segment {
     address: u32,
     size: u32,
-    contents: Vec<u8>,
     executable: bool,
-    /// From the first aligned address on. It stops where the file's bytes do, so that a vast
-    /// empty segment costs nothing: the zeros that follow are all illegal.
+    /// In ascending order of address. The rest of the segment is zeros, which cost nothing here and
+    /// are all illegal as instructions.
+    parts: Vec<Part>,
+}
+
+/// Bytes that the file loads at consecutive addresses.
+#[derive(Debug, PartialEq, Eq)]
+struct Part {
+    address: u32,
+    contents: Vec<u8>,
+    /// From the first aligned address on. It is empty unless the segment is executable.
     code: Vec<Instruction>,
 }
 
@@ -54,6 +69,12 @@ pub(crate) struct Code<'a> {
 
 impl Program {
     pub fn load(file: &[u8]) -> Result<Program, LoadError> {
+        Program::load_within(file, u64::MAX)
+    }
+
+    /// Refuses a program whose [`memory_bytes`](Self::memory_bytes) would pass `limit`, before it
+    /// allocates that much.
+    pub fn load_within(file: &[u8], limit: u64) -> Result<Program, LoadError> {
         let malformed = |error: object::Error| LoadError::Malformed(error.to_string());
         let header = elf::FileHeader32::<LittleEndian>::parse(file).map_err(malformed)?;
         let endian = header.endian().map_err(malformed)?;
@@ -80,28 +101,59 @@ impl Program {
         }
         loaded.sort_by_key(|header| header.p_vaddr(endian));
         let mut segments: Vec<Segment> = Vec::new();
+        let mut memory_bytes = 0;
         for header in loaded {
             let free = segments.last().map_or(0, |last| last.address + last.size);
-            segments.push(Segment::new(header, file, free)?);
+            let (mut segment, contents) = Segment::new(header, file, free)?;
+            for range in non_zero_ranges(segment.address, contents) {
+                memory_bytes += Part::memory_bytes(range.len(), segment.executable);
+                if memory_bytes > limit {
+                    return Err(LoadError::TooHeavy(limit));
+                }
+                segment.add_part(segment.address + range.start as u32, &contents[range]);
+            }
+            segments.push(segment);
         }
-        Ok(Program { entry: Address(header.e_entry(endian)), segments })
+        Ok(Program { entry: Address(header.e_entry(endian)), segments, memory_bytes })
+    }
+
+    /// What this value holds, apart from any machine that runs the program.
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
+    /// How many pages of memory are in use before the first instruction.
+    pub fn pages(&self) -> usize {
+        let (mut count, mut counted_to) = (0, 0);
+        for part in self.parts() {
+            let start = part.address as usize;
+            let end_page = (start + part.contents.len()).div_ceil(PAGE_SIZE);
+            count += end_page - counted_to.max(start / PAGE_SIZE);
+            counted_to = end_page;
+        }
+        count
+    }
+
+    fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.segments.iter().flat_map(|segment| &segment.parts)
     }
 
     pub fn entry(&self) -> Address {
         self.entry
     }
 
-    /// Each executable segment's instructions, with the address of the first, in ascending order.
+    /// The stretches of instructions, each with the address of its first, in ascending order.
     pub fn code(&self) -> impl Iterator<Item = (Address, &[Instruction])> {
-        let with_code = self.segments.iter().filter(|segment| !segment.code.is_empty());
-        with_code.map(|segment| (Address(segment.address.next_multiple_of(4)), &segment.code[..]))
+        let with_code = self.parts().filter(|part| !part.code.is_empty());
+        with_code.map(|part| (Address(part.address.next_multiple_of(4)), &part.code[..]))
     }
 
-    /// Every aligned word that the file loads, among which are any pointers to its code.
+    /// Every aligned word that the file loads, but for long runs of zeros. Among them are any
+    /// pointers to its code.
     pub fn words(&self) -> impl Iterator<Item = u32> {
-        self.segments.iter().flat_map(|segment| {
-            let padding = segment.address.wrapping_neg() as usize % 4;
-            let (words, _) = segment.contents.get(padding..).unwrap_or_default().as_chunks();
+        self.parts().flat_map(|part| {
+            let padding = part.address.wrapping_neg() as usize % 4;
+            let (words, _) = part.contents.get(padding..).unwrap_or_default().as_chunks();
             words.iter().copied().map(u32::from_le_bytes)
         })
     }
@@ -119,11 +171,11 @@ impl Program {
     /// Leaves `memory` as it is before the first instruction, with no page counted as changed.
     pub(crate) fn install(&self, memory: &mut Memory) {
         memory.clear();
-        for segment in &self.segments {
+        for part in self.parts() {
             memory
-                .write(Address(segment.address), segment.contents.len() as u32)
+                .write(Address(part.address), part.contents.len() as u32)
                 .expect("segments lie in memory, and nothing is protected yet")
-                .copy_from_slice(&segment.contents);
+                .copy_from_slice(&part.contents);
         }
         memory.take_changed_pages();
         for segment in self.segments.iter().filter(|segment| segment.executable) {
@@ -145,18 +197,23 @@ impl Program {
         if !pc.is_multiple_of(4) || u64::from(pc - segment.address) + 4 > u64::from(segment.size) {
             return None;
         }
-        let code = Code { start: segment.address.next_multiple_of(4), instructions: &segment.code };
-        Some(if code.get(pc).is_some() { code } else { Code { start: pc, instructions: ZEROS } })
+        let after = segment.parts.partition_point(|part| part.address <= pc);
+        let code = segment.parts[..after]
+            .last()
+            .map(|part| Code { start: part.address.next_multiple_of(4), instructions: &part.code });
+        let code = code.filter(|code| code.get(pc).is_some());
+        Some(code.unwrap_or(Code { start: pc, instructions: ZEROS }))
     }
 }
 
 impl Segment {
-    /// `free` is the lowest address that earlier segments leave free.
-    fn new(
+    /// A segment with no parts yet, and its bytes in the file. `free` is the lowest address that
+    /// earlier segments leave free.
+    fn new<'a>(
         header: &elf::ProgramHeader32<LittleEndian>,
-        file: &[u8],
+        file: &'a [u8],
         free: u32,
-    ) -> Result<Segment, LoadError> {
+    ) -> Result<(Segment, &'a [u8]), LoadError> {
         let (address, size) = (header.p_vaddr(LittleEndian), header.p_memsz(LittleEndian));
         let refuse = |problem| LoadError::Segment { address, problem };
         if address < MEMORY_START || u64::from(address) + u64::from(size) > u64::from(MEMORY_END) {
@@ -174,14 +231,41 @@ impl Segment {
         };
 
         let executable = header.p_flags(LittleEndian) & elf::PF_X != 0;
-        let padding = address.next_multiple_of(4) - address;
-        let words = if executable { size.saturating_sub(padding) / 4 } else { 0 };
-        let code = (contents.get(padding as usize..).unwrap_or_default().chunks(4))
-            .take(words as usize)
+        Ok((Segment { address, size, executable, parts: Vec::new() }, contents))
+    }
+
+    fn add_part(&mut self, address: u32, contents: &[u8]) {
+        let first_word = address.next_multiple_of(4);
+        let whole_words = (self.address + self.size).saturating_sub(first_word) / 4;
+        let code = (contents.get((first_word - address) as usize..).unwrap_or_default().chunks(4))
+            .take(if self.executable { whole_words as usize } else { 0 })
             .map(|bytes| decode(bytes.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte))))
             .collect();
-        Ok(Segment { address, size, contents: contents.to_vec(), executable, code })
+        self.parts.push(Part { address, contents: contents.to_vec(), code });
     }
+}
+
+impl Part {
+    fn memory_bytes(len: usize, executable: bool) -> u64 {
+        let code = if executable { len.div_ceil(4) * size_of::<Instruction>() } else { 0 };
+        (size_of::<Part>() + len + code) as u64
+    }
+}
+
+/// The offsets of `contents`, which is loaded at `address`, less every aligned block of zeros.
+fn non_zero_ranges(address: u32, contents: &[u8]) -> Vec<Range<usize>> {
+    static ZEROS: [u8; BLOCK_BYTES as usize] = [0; _];
+    let first_block = (address.wrapping_neg() % BLOCK_BYTES) as usize;
+    let (mut ranges, mut start) = (Vec::new(), 0);
+    for block in (first_block..contents.len()).step_by(ZEROS.len()) {
+        if contents[block..].starts_with(&ZEROS) {
+            ranges.push(start..block);
+            start = block + ZEROS.len();
+        }
+    }
+    ranges.push(start..contents.len());
+    ranges.retain(|range| !range.is_empty());
+    ranges
 }
 
 impl<'a> Code<'a> {

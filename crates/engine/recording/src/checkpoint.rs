@@ -53,6 +53,13 @@ impl Checkpoint {
     }
 }
 
+/// How many bytes a checkpoint can take in the stream, if the run uses so many pages.
+pub(crate) fn possible_sizes(pages: u32) -> std::ops::RangeInclusive<u64> {
+    // A byte for the length of the `Cpu`, which has 38 numbers of at least one byte each.
+    let (least, most) = (1 + 38, 1 + u64::from(u8::MAX));
+    least..=most + u64::from(pages) * (PAGE_HEADER_SIZE + PAGE_SIZE) as u64
+}
+
 /// How many bytes of deltas may follow a key of `key_size` bytes.
 pub(crate) fn chain_allowance(key_size: u64) -> u64 {
     MIN_CHAIN_BYTES.max(key_size * CHAIN_PERCENT / 100)

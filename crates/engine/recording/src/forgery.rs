@@ -15,7 +15,7 @@ use crate::{
     Chunk, Error, MANIFEST_NAME, Message, Options, Recording, Replay, Side, TrafficReader,
     TrafficWriter,
     index::{IndexWriter, Summary},
-    manifest::{Contents, seal},
+    manifest::{Contents, Log, seal},
     record,
     storage::Storage,
     stream::{Piece, Stream},
@@ -170,12 +170,13 @@ fn a_summary_that_hides_events_is_found() {
     let edits: [fn(&mut Summary); 4] = [
         |summary| summary.channels[0].as_mut().unwrap().last -= 1,
         |summary| summary.times.last -= 1,
-        |summary| summary.longest -= 1,
+        |summary| summary.longest += 1,
         |summary| summary.instructions.last -= 1,
     ];
     for edit in edits {
         check("do not fit the manifest", |forger| edit(forger.input_summary()));
     }
+    check("cannot have happened", |forger| forger.input_summary().longest -= 1);
 }
 
 #[test]
@@ -201,14 +202,80 @@ fn a_manifest_cannot_ask_for_unbounded_work_or_memory() {
         *stream = vec![Piece { len, ..stream.pieces()[0] }; count].into();
     };
     check("impossible size", |forger| repeat(&mut forger.contents.states, u32::MAX, 1));
-    check("too large a program", |forger| repeat(&mut forger.contents.program, 8 << 20, 1000));
+    check("too large a program", |forger| repeat(&mut forger.contents.program, 1 << 20, 1000));
     check("does not unpack to 5 bytes", |forger| repeat(&mut forger.contents.program, 5, 1));
     check("too many deltas", |forger| {
-        repeat(&mut forger.contents.states, 8 << 20, 1000);
+        repeat(&mut forger.contents.states, 1 << 20, 8000);
         forger.contents.checkpoints.last_mut().unwrap().end = 1 << 32;
     });
     check("cannot have happened", |forger| forger.input_summary().longest = u32::MAX);
     check("impossible number", |forger| forger.contents.instructions.0 = u64::MAX);
+}
+
+/// A planner loops over the instructions, and a timeline over the events, before any is replayed.
+#[test]
+fn a_manifest_cannot_claim_more_than_its_chunks_could_hold() {
+    type Forgery = fn(&mut Forger);
+    let forgeries: [(&str, Forgery); 9] = [
+        ("impossible number", |forger| forger.contents.instructions.0 = 1 << 62),
+        ("too far apart", |forger| forger.contents.instructions.0 = 1 << 40),
+        ("too far apart", |forger| {
+            forger.contents.instructions.0 += 1 << 40;
+            forger.contents.checkpoints.iter_mut().for_each(|each| each.instructions.0 += 1 << 40);
+        }),
+        ("checkpoint of an impossible size", |forger| forger.contents.checkpoints[0].end = 1),
+        ("belong to no checkpoint", |forger| {
+            forger.contents.states = vec![forger.contents.states.pieces()[0]; 1000].into();
+        }),
+        ("impossible size", |forger| {
+            let piece = Piece { len: 8 << 20, ..forger.contents.program.pieces()[0] };
+            forger.contents.program = vec![piece].into();
+        }),
+        ("cannot have happened", |forger| forger.input_summary().numbers.last = 200_000),
+        ("cannot have happened", |forger| forger.input_summary().longest = 1),
+        ("fewer pages than its program", |forger| {
+            let checkpoints = Vec::new();
+            let Contents { outputs, .. } = forger.contents.clone();
+            let inputs = Log { index: [].into(), bytes: Vec::new().into() };
+            let states = Vec::new().into();
+            forger.contents = Contents {
+                pages: 0,
+                checkpoints,
+                states,
+                inputs,
+                outputs,
+                ..forger.contents.clone()
+            };
+        }),
+    ];
+    let accepted = forgeries.into_iter().enumerate().filter_map(|(place, (expected, forge))| {
+        let mut forger = Forger::new(&echo());
+        forge(&mut forger);
+        let refusal = forger.open(forger.contents.encode()).err().map(|error| error.to_string());
+        (!refusal.as_ref().is_some_and(|text| text.contains(expected))).then_some((place, refusal))
+    });
+    assert_eq!(accepted.collect::<Vec<_>>(), []);
+}
+
+/// Memory is set aside for a replay by the manifest's count of pages.
+#[test]
+fn a_replay_stops_as_soon_as_it_passes_the_pages_of_its_manifest() {
+    // lui t0, 1; then for ever: sub sp, sp, t0; sw t0, 0(sp). It faults on reaching its own code.
+    let mut elf = echo_elf(1);
+    let words: [u32; 4] = [0x0000_12b7, 0x4051_0133, 0x0051_2023, 0xff9f_f06f];
+    elf[84..100].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+    let mut forger = Forger::new(&echo());
+    forger.edit_stream(|contents| &mut contents.program, |bytes| *bytes = elf);
+    let nothing = Log { index: [].into(), bytes: Vec::new().into() };
+    let Contents { instructions, checkpoints, states, inputs, outputs, .. } = &mut forger.contents;
+    (instructions.0, *checkpoints, *states) = (30_000, Vec::new(), Vec::new().into());
+    (*inputs, *outputs) = (nothing.clone(), nothing);
+
+    let recording = forger.open(forger.contents.encode()).unwrap();
+    let mut replay = recording.replay_from(InstructionCount(0), Memory::new().unwrap()).unwrap();
+    let error = replay.run_plainly(InstructionCount(u64::MAX), &mut ()).unwrap_err();
+    assert!(error.to_string().contains("more memory than was recorded"), "{error}");
+    assert_eq!(replay.machine().memory.used_pages().len(), forger.contents.pages as usize + 1);
 }
 
 /// Overwrites a few bytes, often with ones that make a varint very large.

@@ -76,6 +76,17 @@ impl fmt::Display for Side {
     }
 }
 
+impl Block {
+    /// Whether the counts in the summary fit each other, and the chunk is long enough for them.
+    pub(crate) fn is_possible(&self) -> bool {
+        let Block { piece, summary } = self;
+        let (events, longest) = (summary.events(), u64::from(summary.longest));
+        HEADER_SIZE as u64 + events * COLUMNS as u64 <= piece.len.into()
+            && events - 1 <= summary.instructions.last - summary.instructions.first
+            && (longest + events - 1..=longest * events).contains(&summary.bytes())
+    }
+}
+
 impl Summary {
     pub(crate) fn events(&self) -> u64 {
         self.numbers.last - self.numbers.first + 1

@@ -11,6 +11,7 @@
 mod buffers;
 mod checkpoint;
 mod chunk;
+mod elf;
 mod error;
 mod events;
 mod extent;

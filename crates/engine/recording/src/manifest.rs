@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Chunk, Error, RecordingId, Side,
-    checkpoint::{Checkpoint, chain_allowance},
-    index::{Block, MAX_BLOCK_EVENTS},
+    checkpoint::{Checkpoint, chain_allowance, possible_sizes},
+    index::{Block, MAX_BLOCK_EVENTS, Summary},
     state_hash::StateHash,
     stream::{Piece, Stream},
 };
@@ -20,8 +20,13 @@ pub const MAX_MANIFEST_BYTES: u64 = 32 << 20;
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 256 << 20;
 pub(crate) const FORMAT_VERSION: u32 = 1;
 const MAGIC: &[u8; 8] = b"CONTRAIL";
-/// Centuries of running, and low enough that sums of counts cannot overflow.
-const MAX_INSTRUCTIONS: u64 = 1 << 62;
+/// Three days of a guest that never rests. The recorder stops a run that gets here.
+pub(crate) const MAX_INSTRUCTIONS: u64 = 1 << 48;
+/// A run must store a checkpoint for each this many instructions that it claims, so work that is
+/// planned by the instruction is bounded by what is stored.
+pub(crate) const MAX_CHECKPOINT_GAP: u64 = 1 << 35;
+/// Twice as many as any cadence makes.
+const MAX_CHECKPOINTS: usize = 1 << 19;
 
 /// A manifest whose parts are known to agree with each other.
 #[derive(Debug)]
@@ -127,6 +132,14 @@ impl Manifest {
         self.chunks().iter().map(|chunk| chunk.size).sum()
     }
 
+    /// What this value holds.
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        let Contents { checkpoints, inputs, outputs, .. } = &self.contents;
+        let pieces = self.contents.pieces().count() * (size_of::<Piece>() + size_of::<u64>());
+        let summaries = (inputs.index.len() + outputs.index.len()) * size_of::<Summary>();
+        (pieces + summaries + checkpoints.capacity() * size_of::<Checkpoint>()) as u64
+    }
+
     pub fn sizes(&self) -> Sizes {
         let Contents { program, states, inputs, outputs, .. } = &self.contents;
         let [program, checkpoints, input_bytes, output_bytes] =
@@ -171,7 +184,8 @@ impl Contents {
         }
     }
 
-    /// Checks all that readers rely on without checking it again.
+    /// Checks all that readers rely on without checking it again. That includes a bound on every
+    /// number by which anybody loops or allocates: `docs/recording-format.md` lists them.
     fn check(&self) -> Result<(), &'static str> {
         require(self.pieces().all(Piece::is_within_limits), "names a chunk of an impossible size")?;
         require(self.program.len() <= MAX_PROGRAM_BYTES, "names too large a program")?;
@@ -179,7 +193,16 @@ impl Contents {
         let fewest = u64::from(matches!(self.end, End::Exit { .. }));
         let possible = (fewest..=MAX_INSTRUCTIONS).contains(&self.instructions.0);
         require(possible, "claims an impossible number of instructions")?;
+        self.check_checkpoints()?;
+        self.inputs.check(self.instructions, u64::from(self.pages) * PAGE_SIZE as u64)?;
+        // An output may come from memory that was never written.
+        self.outputs.check(self.instructions, MEMORY_END.into())
+    }
 
+    fn check_checkpoints(&self) -> Result<(), &'static str> {
+        const TOO_FAR_APART: &str = "lists checkpoints too far apart";
+        require(self.checkpoints.len() <= MAX_CHECKPOINTS, "lists too many checkpoints")?;
+        let sizes = possible_sizes(self.pages);
         let (mut instructions, mut end) = (InstructionCount(0), 0);
         let mut chain_limit = chain_allowance(0);
         for checkpoint in &self.checkpoints {
@@ -193,10 +216,17 @@ impl Contents {
                 chain_limit = checkpoint.end + chain_allowance(checkpoint.end - end);
             }
             require(checkpoint.end <= chain_limit, "lists too many deltas after one key")?;
+            let size = checkpoint.end - end;
+            require(sizes.contains(&size), "lists a checkpoint of an impossible size")?;
+            require(
+                checkpoint.instructions.0 - instructions.0 <= MAX_CHECKPOINT_GAP,
+                TOO_FAR_APART,
+            )?;
             (instructions, end) = (checkpoint.instructions, checkpoint.end);
         }
-        self.inputs.check(self.instructions)?;
-        self.outputs.check(self.instructions)
+        require(self.instructions.0 - instructions.0 <= MAX_CHECKPOINT_GAP, TOO_FAR_APART)?;
+        // A checkpoint at the very end of a run is stored, but not listed.
+        require(self.states.len() - end <= *sizes.end(), "lists bytes that belong to no checkpoint")
     }
 }
 
@@ -205,9 +235,9 @@ impl Log {
         self.index.last().map_or(0, |block| block.summary.numbers.last + 1)
     }
 
-    fn check(&self, instructions: InstructionCount) -> Result<(), &'static str> {
+    fn check(&self, instructions: InstructionCount, longest: u64) -> Result<(), &'static str> {
         let (mut number, mut position, mut instruction, mut time) = (0, 0, 0, 0);
-        for Block { summary, .. } in self.index.iter() {
+        for block @ Block { summary, .. } in self.index.iter() {
             let ranges = [summary.numbers, summary.positions, summary.instructions, summary.times];
             let ascends = |range: &Range| range.first <= range.last;
             let in_order = ranges.iter().chain(summary.channels.iter().flatten()).all(ascends)
@@ -220,7 +250,8 @@ impl Log {
                 && summary.positions.last < self.bytes.len()
                 && summary.instructions.last < instructions.0
                 && summary.channels != [None; 2]
-                && (1..=summary.bytes().min(MEMORY_END.into())).contains(&summary.longest.into());
+                && (1..=longest).contains(&summary.longest.into())
+                && block.is_possible();
             require(possible, "lists events that cannot have happened")?;
             (number, position) = (summary.numbers.last + 1, summary.positions.last + 1);
             (instruction, time) = (summary.instructions.last + 1, summary.times.last);

@@ -23,7 +23,8 @@ pub use cadence::Cadence;
 use crate::{
     Error, MANIFEST_NAME, Manifest, Message, Messages, Recording, Traffic,
     checkpoint::CheckpointWriter,
-    manifest::{Contents, MAX_PROGRAM_BYTES},
+    elf::ElfFile,
+    manifest::{Contents, MAX_INSTRUCTIONS, MAX_PROGRAM_BYTES},
     storage::Storage,
     stream::StreamWriter,
     uploader::Uploader,
@@ -99,7 +100,9 @@ pub fn record(
     let manifest = Manifest::parse(&stored)?;
     refuse_to_overwrite(&storage)?;
     storage.put(MANIFEST_NAME.into(), stored).wait()?;
-    Ok(Recording::new(storage, manifest, elf.to_vec(), program))
+    let mut file = ElfFile::with_capacity(elf.len())?;
+    file.append(elf);
+    Ok(Recording::new(storage, manifest, file, &program))
 }
 
 /// Records into a store of its own, which lives as long as the recording.
@@ -140,7 +143,7 @@ impl Recorder<'_> {
                 if progress(report).is_break() {
                     return Err(Error::Cancelled);
                 }
-                if world.traffic.has_lost_patience() {
+                if world.traffic.has_lost_patience() || slice_end.0 > MAX_INSTRUCTIONS {
                     return Ok(End::Fault(Fault::Stopped));
                 }
             }

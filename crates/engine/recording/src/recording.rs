@@ -2,11 +2,13 @@
 
 use std::{ops::Range, path::Path, sync::Arc};
 
-use contrail_machine::{End, InstructionCount, PAGE_SIZE, Program, Time};
+use contrail_jit::Native;
+use contrail_machine::{End, InstructionCount, LoadError, PAGE_SIZE, Program, Time};
 use object_store::ObjectStore;
 
 use crate::{
     Error, Facts, Manifest, RecordingId, Side,
+    elf::ElfFile,
     manifest::{Contents, Log},
     storage::{Storage, block_on},
     stream::{CHUNKS_AHEAD, Piece, StreamReader},
@@ -26,8 +28,9 @@ pub struct Recording(Arc<Shared>);
 struct Shared {
     storage: Storage,
     manifest: Manifest,
-    elf: Vec<u8>,
-    program: Arc<Program>,
+    elf: ElfFile,
+    /// The program, and its native code for as long as the recording is open.
+    native: Native,
     meeting: Meeting,
 }
 
@@ -35,37 +38,75 @@ impl Recording {
     /// `store` is rooted at the recording. Later requests run on the caller's tokio runtime if it
     /// has several threads, and otherwise on one that this crate keeps.
     pub async fn open(store: Arc<dyn ObjectStore>) -> Result<Recording, Error> {
-        Recording::open_in(Storage::new(store)).await
+        Recording::open_within(store, u64::MAX).await
+    }
+
+    /// Like [`open`](Self::open), but a recording whose [`memory_bytes`](Self::memory_bytes) would
+    /// pass `limit` is refused, before its program takes that much.
+    pub async fn open_within(store: Arc<dyn ObjectStore>, limit: u64) -> Result<Recording, Error> {
+        Recording::open_in(Storage::new(store), limit).await
     }
 
     pub fn open_folder(path: &Path) -> Result<Recording, Error> {
-        block_on(Recording::open_in(Storage::folder(path)?))
+        block_on(Recording::open_in(Storage::folder(path)?, u64::MAX))
     }
 
-    async fn open_in(storage: Storage) -> Result<Recording, Error> {
+    async fn open_in(storage: Storage, limit: u64) -> Result<Recording, Error> {
         let stored = storage.fetch_manifest().join().await?.ok_or(Error::Missing)?;
         let reader = storage.clone();
-        storage.compute(move || Recording::load(reader, &stored)).join().await
+        storage.compute(move || Recording::load(reader, &stored, limit)).join().await
     }
 
-    fn load(storage: Storage, stored_manifest: &[u8]) -> Result<Recording, Error> {
+    fn load(storage: Storage, stored_manifest: &[u8], limit: u64) -> Result<Recording, Error> {
+        let too_large = || Error::TooLarge { what: "recording's program, in memory,", limit };
         let manifest = Manifest::parse(stored_manifest)?;
+        let left = limit.checked_sub(manifest.memory_bytes()).ok_or_else(too_large)?;
+
         let stream = &manifest.contents.program;
         let mut reader = StreamReader::new(&storage, stream, "the program");
         reader.seek(0..stream.len());
-        let elf = reader.read(stream.len() as usize)?.to_vec();
-        let program = Program::load(&elf)
-            .map_err(|error| Error::damaged("the program", format!("cannot be loaded: {error}")))?;
-        Ok(Recording::new(storage, manifest, elf, Arc::new(program)))
+        let mut elf = ElfFile::with_capacity(stream.len() as usize)?;
+        while reader.offset() < stream.len() {
+            elf.append(reader.read_some(usize::MAX)?);
+            if elf.memory_bytes() > left {
+                return Err(too_large());
+            }
+        }
+        let program = match Program::load_within(elf.bytes(), left - elf.memory_bytes()) {
+            Ok(program) => program,
+            Err(LoadError::TooHeavy(_)) => return Err(too_large()),
+            Err(error) => {
+                return Err(Error::damaged("the program", format!("cannot be loaded: {error}")));
+            }
+        };
+        if program.pages() > manifest.contents.pages as usize {
+            return Err(Error::damaged(
+                "the manifest",
+                "claims fewer pages than its program loads",
+            ));
+        }
+        let recording = Recording::new(storage, manifest, elf, &Arc::new(program));
+        if recording.memory_bytes() > limit {
+            return Err(too_large());
+        }
+        Ok(recording)
     }
 
     pub(crate) fn new(
         storage: Storage,
         manifest: Manifest,
-        elf: Vec<u8>,
-        program: Arc<Program>,
+        elf: ElfFile,
+        program: &Arc<Program>,
     ) -> Recording {
-        Recording(Arc::new(Shared { storage, manifest, elf, program, meeting: Meeting::default() }))
+        let (native, meeting) = (Native::of(program), Meeting::default());
+        Recording(Arc::new(Shared { storage, manifest, elf, native, meeting }))
+    }
+
+    /// What keeping the recording open costs: its manifest, its ELF file with the symbols in it, its
+    /// program, and the native code that replays will compile for that. It does not change. Each
+    /// replay takes [`memory_needed`](Self::memory_needed) besides.
+    pub fn memory_bytes(&self) -> u64 {
+        self.0.manifest.memory_bytes() + self.0.elf.memory_bytes() + self.0.native.memory_bytes()
     }
 
     pub fn id(&self) -> RecordingId {
@@ -87,11 +128,15 @@ impl Recording {
 
     /// The guest's ELF file, as it was given to the recorder.
     pub fn elf(&self) -> &[u8] {
-        &self.0.elf
+        self.0.elf.bytes()
     }
 
     pub fn program(&self) -> &Arc<Program> {
-        &self.0.program
+        self.0.native.program()
+    }
+
+    pub(crate) fn native(&self) -> &Native {
+        &self.0.native
     }
 
     /// The times of the first event and of the last, if there are any.

@@ -72,6 +72,7 @@ impl Recording {
         input_bytes.seek(checkpoints.last().map_or(0, |last| last.input_position.0)..u64::MAX);
 
         let mut machine = Machine::new(self.program().clone(), memory);
+        machine.memory.limit_pages(contents.pages as usize);
         while chain.apply_next(&mut machine)?.is_some() {}
         drop(chain);
         machine.memory.take_changed_pages();
@@ -88,7 +89,7 @@ impl Recording {
         let mut replay = Replay {
             recording: self.clone(),
             machine,
-            native: Native::of(self.program()),
+            native: self.native().clone(),
             world,
             hasher,
             next_checkpoint: passed,
@@ -164,7 +165,7 @@ impl Replay {
         let now = self.machine.cpu.instructions;
         self.world.inputs.check_none_missed(&self.machine.cpu)?;
         self.world.outputs.check_none_missed(&self.machine.cpu)?;
-        if self.machine.memory.used_pages().len() > contents.pages as usize {
+        if self.machine.memory.exceeds_page_limit() {
             return Err(Error::diverged(now, "the guest uses more memory than was recorded"));
         }
         if now == contents.instructions {

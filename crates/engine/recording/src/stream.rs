@@ -67,10 +67,14 @@ enum Supply {
 /// The guest takes far longer to use up a chunk of input than the store takes to send one.
 pub(crate) const CHUNKS_AHEAD: usize = 1;
 
+/// The best that zstd can do is four bytes for a block of 128 KiB.
+const MAX_COMPRESSION_RATIO: u64 = 1 << 15;
+
 impl Piece {
     pub(crate) fn is_within_limits(&self) -> bool {
         (1..=MAX_CONTENT_BYTES).contains(&(self.len as usize))
             && (1..=MAX_CHUNK_BYTES).contains(&self.chunk.size)
+            && u64::from(self.len) <= self.chunk.size * MAX_COMPRESSION_RATIO
     }
 }
 

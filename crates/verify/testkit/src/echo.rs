@@ -17,3 +17,21 @@ pub fn echo_elf(capacity: u32) -> Vec<u8> {
     words.push(assembler::jal(zero, -4 * words.len() as i32));
     assembler::elf(CODE, &[Segment { address: CODE, words: &words, executable: true }])
 }
+
+/// [`echo_elf`], with `padding` bytes of `filler` after the code in its one segment.
+pub fn padded_echo_elf(capacity: u32, padding: usize, filler: u8) -> Vec<u8> {
+    // Offsets in the file: of the entry point and the segment's address, and of its two sizes.
+    const ADDRESSES: [usize; 2] = [24, 60];
+    const SIZES: [usize; 2] = [68, 72];
+    const HEADER_BYTES: usize = 84;
+    const ABOVE_THE_BUFFER: u32 = 0x100_0000;
+    let mut elf = echo_elf(capacity);
+    elf.resize(elf.len() + padding, filler);
+    let size = (elf.len() - HEADER_BYTES) as u32;
+    for (offsets, word) in [(ADDRESSES, ABOVE_THE_BUFFER), (SIZES, size)] {
+        for offset in offsets {
+            elf[offset..offset + 4].copy_from_slice(&word.to_le_bytes());
+        }
+    }
+    elf
+}

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use contrail_machine::{Address, End, Event, InstructionCount, Machine, Memory, Observer, Program};
 use rand::{SeedableRng, rngs::StdRng};
 
-pub use echo::echo_elf;
+pub use echo::{echo_elf, padded_echo_elf};
 pub use funnel::{FUNNEL_HALF, funnel_elf};
 pub use queries::random_query;
 pub use traffic::TrafficWorld;

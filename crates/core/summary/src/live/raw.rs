@@ -77,10 +77,15 @@ impl RawTracker<'_> {
     /// written within the room that it left.
     #[expect(unsafe_code, reason = "generated code fills the room behind the vectors' backs")]
     pub unsafe fn close(&mut self, shadow: &RawShadow, log: &RawLog) {
-        // SAFETY: as the caller vouches.
+        let (entries, mixed) = (&mut self.0.log.entries, &mut self.0.shadow.mixed);
+        let nodes = log.next_node.node();
+        let mixed_words = (shadow.next_mixed.0 - Term::FIRST_SPECIAL.0) as usize;
+        assert!(nodes <= entries.capacity(), "native code wrote past the end of the log");
+        assert!(mixed_words <= mixed.capacity(), "native code wrote past the mixed words");
+        // SAFETY: both lengths are within capacity, and the caller vouches for the contents.
         unsafe {
-            self.0.log.entries.set_len(log.next_node.node());
-            self.0.shadow.mixed.set_len((shadow.next_mixed.0 - Term::FIRST_SPECIAL.0) as usize);
+            entries.set_len(nodes);
+            mixed.set_len(mixed_words);
         }
     }
 

@@ -100,3 +100,15 @@ fn collecting_again_and_again_keeps_what_each_byte_stands_for() {
         assert!(freed > 100 && expected[1].len() > 50, "seed {seed} had little to compare");
     }
 }
+
+#[test]
+#[should_panic(expected = "native code wrote past the end of the log")]
+#[expect(unsafe_code, reason = "it plays the part of faulty native code")]
+fn a_log_that_has_outgrown_its_capacity_is_not_taken_in() {
+    let mut logger = crate::Logger::new();
+    let mut tracker = logger.raw();
+    let (shadow, mut log) = tracker.open(1);
+    log.next_node = super::Term::of_node(tracker.0.log.entries.capacity() + 1);
+    // SAFETY: `close` panics before it changes anything.
+    unsafe { tracker.close(&shadow, &log) };
+}

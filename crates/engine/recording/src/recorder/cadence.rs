@@ -4,12 +4,15 @@ use std::{num::NonZeroU64, time::Duration};
 
 use contrail_machine::{Address, Event, InstructionCount, Observer, RANDOM_CHANNEL, Time};
 
+use crate::manifest::MAX_CHECKPOINT_GAP;
+
 /// Up to this many checkpoints are taken exactly as asked.
 const MAX_EXACT_CHECKPOINTS: usize = 100_000;
 /// Beyond that, the least gap between two doubles after each this many, so that no cadence can
 /// make the manifest too large.
 const CHECKPOINTS_PER_DOUBLING: usize = 4096;
 
+/// Whatever it says, checkpoints are at most 2^35 instructions apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cadence {
     /// At each multiple of this many instructions.
@@ -59,6 +62,7 @@ impl Schedule {
                 (min_gap, max_instructions.max(min_gap), Some(nanoseconds))
             }
         };
+        let [min_gap, max_gap] = [min_gap, max_gap].map(|gap| gap.min(MAX_CHECKPOINT_GAP));
         Schedule {
             min_gap,
             max_gap,
@@ -84,7 +88,7 @@ impl Schedule {
         if count >= MAX_EXACT_CHECKPOINTS
             && (count - MAX_EXACT_CHECKPOINTS).is_multiple_of(CHECKPOINTS_PER_DOUBLING)
         {
-            self.min_gap = self.min_gap.saturating_mul(2);
+            self.min_gap = (self.min_gap * 2).min(MAX_CHECKPOINT_GAP);
             self.max_gap = self.max_gap.max(self.min_gap);
         }
         self.earliest = at.0.saturating_add(self.min_gap);

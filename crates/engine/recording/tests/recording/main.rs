@@ -6,6 +6,7 @@ mod index;
 mod round_trip;
 mod search;
 mod traffic;
+mod weight;
 
 use std::{ops::ControlFlow, sync::Arc};
 
