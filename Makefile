@@ -1,5 +1,6 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
+.PHONY: test-rust-guest
 .PHONY: page openapi bundle build campaign cluster demo test lint simulate fuzz audit
 
 # Leaves the program at target/release/contrail.
@@ -32,6 +33,14 @@ test: page
 	@scripts/set-up build cluster test
 	cargo test --workspace --locked
 	cd web && npm test --silent
+
+# The kit's Rust example. It is apart from `test` because it may install a second Rust compiler.
+test-rust-guest:
+	@scripts/set-up build
+	@test -d "$$(rustc --print target-libdir --target riscv32im-unknown-none-elf)" || scripts/set-up rust-guest
+	cargo build --locked --bin contrail
+	guests/kit/examples/rust/build target/rust-guest.elf
+	guests/kit/examples/check-concordance target/debug/contrail target/rust-guest.elf
 
 # Starts a cluster on this machine, in cluster/, and asks it a question.
 cluster: build

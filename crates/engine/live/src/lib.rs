@@ -3,83 +3,108 @@
 //!
 //! A thread reads each connection into one short queue, and the guest's own thread writes replies.
 //! So a fast sender is held back by TCP, and a client that stops reading is dropped.
+//!
+//! A guest that asks on the control channel is also told when connections open and end, and can
+//! limit how long a `recv` waits. Any other guest sees only its clients' bytes.
+
+mod control;
+mod sources;
 
 use std::{
-    collections::HashMap,
-    io::{self, ErrorKind, Read, Write},
-    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
+    collections::VecDeque,
+    io::{self, Write},
+    net::{SocketAddr, TcpListener},
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
-        mpsc::{self, Receiver, SyncSender},
+        Arc,
+        mpsc::{self, Receiver},
     },
     thread,
     time::{Duration, Instant, SystemTime},
 };
 
-use contrail_machine::{Channel, Cpu, RANDOM_CHANNEL, Received, Time};
+use contrail_machine::{Channel, Cpu, Received, Time};
 use contrail_recording::{Traffic, TrafficError};
 use rand::RngCore;
 use tokio_util::sync::CancellationToken;
 
+pub use crate::control::CONTROL_CHANNEL;
+use crate::{
+    control::{Notice, Request},
+    sources::{Arrival, Sources},
+};
+
+/// What a guest is connected to.
+#[derive(Debug, Default)]
+pub struct Endpoints {
+    pub listener: Option<TcpListener>,
+    /// Whether channels 0, 1 and 2 are this process's standard input, output and error.
+    pub stdio: bool,
+}
+
 /// Dropping it closes the listener and every connection.
 #[derive(Debug)]
 pub struct Bridge {
-    listener: Arc<TcpListener>,
-    connections: Arc<Connections>,
+    listener: Option<Arc<TcpListener>>,
+    stdio: bool,
+    sources: Arc<Sources>,
     arrivals: Receiver<Arrival>,
-    current: Arrival,
+    /// The notices that are due, or `None` unless the guest has asked for notices.
+    notices: Option<VecDeque<Notice>>,
+    /// When the next `recv` times out.
+    deadline: Option<Instant>,
+    /// The message that the guest is reading.
+    channel: Channel,
+    bytes: Vec<u8>,
     delivered: usize,
     now: Time,
     stop: CancellationToken,
     stopped_at: Option<Instant>,
 }
 
-#[derive(Debug, Default)]
-struct Connections(Mutex<HashMap<Channel, Arc<TcpStream>>>);
-
-/// No bytes mean that the client will send no more.
-#[derive(Debug, Default)]
-struct Arrival {
-    channel: Channel,
-    bytes: Vec<u8>,
-}
-
-/// The lower channels are left to the guest, whose standard output and error are 1 and 2.
+/// The lower channels are left to the guest, whose standard input, output and error are 0, 1 and 2.
 pub const FIRST_CHANNEL: Channel = Channel(100);
 /// Further connections are closed at once.
 pub const MOST_CONNECTIONS: usize = 256;
-const LONGEST_MESSAGE: usize = 16 << 10;
+const STANDARD_INPUT: Channel = Channel(0);
+const STANDARD_OUTPUT: Channel = Channel(1);
+const STANDARD_ERROR: Channel = Channel(2);
 const MOST_WAITING_MESSAGES: usize = 64;
-/// How long one `send` may wait for a client, while all the others wait too.
-const SEND_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a guest may run on after the traffic has ended.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 /// How soon a waiting guest notices the stop, and `accept` is tried again after an error.
 const PAUSE: Duration = Duration::from_millis(50);
 
 impl Bridge {
-    /// The traffic ends when `stop` is cancelled.
-    pub fn new(listener: TcpListener, stop: CancellationToken) -> io::Result<Bridge> {
-        let (listener, connections) = (Arc::new(listener), Arc::<Connections>::default());
+    /// The traffic ends when `stop` is cancelled, or when nothing more can arrive.
+    pub fn new(endpoints: Endpoints, stop: CancellationToken) -> io::Result<Bridge> {
+        let (listener, sources) = (endpoints.listener.map(Arc::new), Arc::<Sources>::default());
         let (sender, arrivals) = mpsc::sync_channel(MOST_WAITING_MESSAGES);
-        let shared = (listener.clone(), connections.clone());
-        let serve = move || accept(&shared.0, &shared.1, &sender);
-        thread::Builder::new().name("accept".into()).spawn(serve)?;
-        let (current, now) = (Arrival::default(), Time(0));
+        if endpoints.stdio {
+            sources.read_standard_input(sender.clone())?;
+        }
+        if let Some(listener) = listener.clone() {
+            let sources = sources.clone();
+            let accept = move || sources.accept(&listener, &sender);
+            thread::Builder::new().name("accept".into()).spawn(accept)?;
+        }
         Ok(Bridge {
             listener,
-            connections,
+            stdio: endpoints.stdio,
+            sources,
             arrivals,
-            current,
+            notices: None,
+            deadline: None,
+            channel: Channel(0),
+            bytes: Vec::new(),
             delivered: 0,
-            now,
+            now: Time(0),
             stop,
             stopped_at: None,
         })
     }
 
-    pub fn address(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.listener.as_ref()?.local_addr().ok()
     }
 
     /// It stands still if the host's clock is set back.
@@ -88,31 +113,92 @@ impl Bridge {
         self.now = self.now.max(Time(since_1970.as_nanos() as u64));
         self.now
     }
+
+    /// Waits for the next message for the guest. `None` ends the traffic.
+    fn next_message(&mut self) -> Option<(Channel, Vec<u8>)> {
+        let deadline = self.deadline.take();
+        while !self.stop.is_cancelled() {
+            if let Some(notice) = self.notices.as_mut().and_then(VecDeque::pop_front) {
+                return Some((CONTROL_CHANNEL, notice.to_string().into_bytes()));
+            }
+            let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            let patience = left.map_or(PAUSE, |left| left.min(PAUSE));
+            match self.arrivals.recv_timeout(patience) {
+                Ok(Arrival::Bytes(channel, bytes)) => return Some((channel, bytes)),
+                Ok(Arrival::Opened(channel, peer)) => self.notify(Notice::Open(channel, peer)),
+                // This guest is asking for more, so it has answered all that the client sent.
+                Ok(Arrival::Ended(channel)) if self.notices.is_none() => {
+                    self.sources.close(channel);
+                }
+                Ok(Arrival::Ended(channel)) if self.sources.is_open(channel) => {
+                    self.notify(Notice::Eof(channel));
+                }
+                Ok(Arrival::Ended(_)) => {}
+                Err(_) if left == Some(Duration::ZERO) => self.notify(Notice::Timer),
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) if left.is_some() => {
+                    thread::sleep(patience);
+                }
+                Err(mpsc::RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        None
+    }
+
+    fn notify(&mut self, notice: Notice) {
+        if let Some(notices) = &mut self.notices {
+            notices.push_back(notice);
+        }
+    }
+
+    fn obey(&mut self, request: Request) {
+        match request {
+            Request::Start if self.notices.is_none() => {
+                self.notices = Some(VecDeque::new());
+                if !self.stdio {
+                    self.notify(Notice::Eof(STANDARD_INPUT));
+                }
+            }
+            Request::Start => {}
+            _ if self.notices.is_none() => {}
+            Request::Wait(span) => self.deadline = Instant::now().checked_add(span),
+            Request::Close(channel) => self.sources.close(channel),
+            Request::Shutdown(channel) => self.sources.stop_writing(channel),
+            Request::Pause(channel) => self.sources.set_paused(channel, true),
+            Request::Resume(channel) => self.sources.set_paused(channel, false),
+        }
+    }
 }
 
 impl Traffic for Bridge {
     fn receive(&mut self, _cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
-        while self.delivered == self.current.bytes.len() {
-            if self.stop.is_cancelled() {
-                return Ok(None);
-            }
-            let Ok(arrival) = self.arrivals.recv_timeout(PAUSE) else { continue };
-            // The guest is asking for more, so it has answered all that this client sent.
-            if arrival.bytes.is_empty() {
-                self.connections.close(arrival.channel);
-            }
-            (self.current, self.delivered) = (arrival, 0);
+        if self.delivered == self.bytes.len() {
+            let Some((channel, bytes)) = self.next_message() else { return Ok(None) };
+            (self.channel, self.bytes, self.delivered) = (channel, bytes, 0);
         }
-        let (time, rest) = (self.read_clock(), &self.current.bytes[self.delivered..]);
+        let (time, rest) = (self.read_clock(), &self.bytes[self.delivered..]);
         let bytes = &rest[..rest.len().min(capacity as usize)];
         self.delivered += bytes.len();
-        Ok(Some(Received { bytes, channel: self.current.channel, time }))
+        Ok(Some(Received { bytes, channel: self.channel, time }))
     }
 
     fn send(&mut self, channel: Channel, bytes: &[u8]) {
-        let Some(socket) = self.connections.lock().get(&channel).cloned() else { return };
-        if write_in_time(&socket, bytes).is_err() {
-            self.connections.close(channel);
+        match channel {
+            CONTROL_CHANNEL => {
+                let text = String::from_utf8_lossy(bytes);
+                text.lines().filter_map(Request::parse).for_each(|request| self.obey(request));
+            }
+            // The bytes are recorded whether or not anyone is left to read them.
+            STANDARD_OUTPUT if self.stdio => {
+                _ = io::stdout().write_all(bytes).and_then(|()| io::stdout().flush());
+            }
+            STANDARD_ERROR if self.stdio => _ = io::stderr().write_all(bytes),
+            _ => {
+                if self.sources.write(channel, bytes).is_err() {
+                    self.sources.close(channel);
+                    self.notify(Notice::Reset(channel));
+                }
+            }
         }
     }
 
@@ -132,71 +218,10 @@ impl Traffic for Bridge {
 
 impl Drop for Bridge {
     fn drop(&mut self) {
-        // This makes the thread that waits in `accept` return.
-        _ = rustix::net::shutdown(&*self.listener, rustix::net::Shutdown::Both);
-        for (_, socket) in self.connections.lock().drain() {
-            _ = socket.shutdown(Shutdown::Both);
+        if let Some(listener) = &self.listener {
+            // This makes the thread that waits in `accept` return.
+            _ = rustix::net::shutdown(&**listener, rustix::net::Shutdown::Both);
         }
+        self.sources.close_all();
     }
-}
-
-impl Connections {
-    fn close(&self, channel: Channel) {
-        if let Some(socket) = self.lock().remove(&channel) {
-            _ = socket.shutdown(Shutdown::Both);
-        }
-    }
-
-    fn lock(&self) -> MutexGuard<'_, HashMap<Channel, Arc<TcpStream>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// No channel is used twice.
-fn accept(listener: &TcpListener, connections: &Connections, arrivals: &SyncSender<Arrival>) {
-    let mut channel = FIRST_CHANNEL;
-    while channel < RANDOM_CHANNEL {
-        let socket = match listener.accept() {
-            Ok((socket, _)) if connections.lock().len() < MOST_CONNECTIONS => Arc::new(socket),
-            Err(error) if error.kind() == ErrorKind::InvalidInput => return,
-            _ => {
-                thread::sleep(PAUSE);
-                continue;
-            }
-        };
-        _ = socket.set_nodelay(true);
-        connections.lock().insert(channel, socket.clone());
-        let arrivals = arrivals.clone();
-        let reader = thread::Builder::new().name("connection".into());
-        if reader.spawn(move || read(&socket, channel, &arrivals)).is_err() {
-            connections.close(channel);
-        }
-        channel.0 += 1;
-    }
-}
-
-fn read(mut socket: &TcpStream, channel: Channel, arrivals: &SyncSender<Arrival>) {
-    let mut buffer = [0; LONGEST_MESSAGE];
-    loop {
-        let len = match socket.read(&mut buffer) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-            outcome => outcome.unwrap_or(0),
-        };
-        if arrivals.send(Arrival { channel, bytes: buffer[..len].to_vec() }).is_err() || len == 0 {
-            return;
-        }
-    }
-}
-
-fn write_in_time(mut socket: &TcpStream, mut bytes: &[u8]) -> io::Result<()> {
-    let deadline = Instant::now() + SEND_PATIENCE;
-    while !bytes.is_empty() {
-        // A timeout of zero is refused, which is the error that is wanted once time is up.
-        socket.set_write_timeout(Some(deadline.saturating_duration_since(Instant::now())))?;
-        match socket.write(bytes) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            outcome => bytes = &bytes[outcome?..],
-        }
-    }
-    Ok(())
 }

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use bytesize::ByteSize;
-use contrail_live::{Bridge, FIRST_CHANNEL};
+use contrail_live::{Bridge, Endpoints, FIRST_CHANNEL};
 use contrail_recording::{Cadence, Error, Options, Progress, Recording, Traffic, TrafficReader};
 use indicatif::{HumanCount, ProgressBar};
 use object_store::ObjectStore;
@@ -25,11 +25,14 @@ pub(crate) struct Arguments {
     #[arg(value_name = "GUEST.elf")]
     guest: PathBuf,
     /// The traffic file, or - for standard input
-    #[arg(long, value_name = "FILE", required_unless_present = "listen")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["listen", "stdio"])]
     traffic: Option<PathBuf>,
     /// Talk to the guest over TCP until Ctrl-C, at an address such as 127.0.0.1:7000
     #[arg(long, value_name = "ADDR", conflicts_with = "traffic")]
     listen: Option<String>,
+    /// Give the guest this program's standard input, output and error, as channels 0, 1 and 2
+    #[arg(long, conflicts_with_all = ["traffic", "json"])]
+    stdio: bool,
     /// A number of instructions, or a span of the run's own time
     #[arg(long, value_name = "N", value_parser = values::cadence, default_value = "30s")]
     checkpoint_every: Cadence,
@@ -54,13 +57,17 @@ pub(super) struct Destination {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { guest, traffic: path, listen, checkpoint_every: cadence, destination } =
+    let Arguments { guest, traffic: path, listen, stdio, checkpoint_every: cadence, destination } =
         arguments;
     let reading = |path: &Path| format!("cannot read {}", path.display());
     let elf = fs::read(&guest).with_context(|| reading(&guest)).map_err(bad_input)?;
     let path = path.unwrap_or_default();
     let (mut traffic, bar): (Box<dyn Traffic>, _) = match listen {
-        Some(address) => (Box::new(bridge(&address)?), progress::bar("recording", None)),
+        // A progress bar would be drawn over the guest's own output.
+        _ if stdio => (Box::new(bridge(listen.as_deref(), true)?), ProgressBar::hidden()),
+        Some(address) => {
+            (Box::new(bridge(Some(&address), false)?), progress::bar("recording", None))
+        }
         None => {
             let (file, size) = open(&path).with_context(|| reading(&path)).map_err(bad_input)?;
             let bar = progress::bar("recording", size);
@@ -77,19 +84,25 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-fn bridge(address: &str) -> anyhow::Result<Bridge> {
+fn bridge(address: Option<&str>, stdio: bool) -> anyhow::Result<Bridge> {
+    let listener = address.map(listen).transpose().map_err(bad_input)?;
+    let stop = super::node::stop_signal().context("cannot watch for signals")?;
+    let bridge = Bridge::new(Endpoints { listener, stdio }, stop)?;
+    if let Some(address) = bridge.address() {
+        eprintln!(
+            "Listening on {address}. Connections become channels {FIRST_CHANNEL} and up. \
+             Ctrl-C ends the run."
+        );
+    }
+    Ok(bridge)
+}
+
+fn listen(address: &str) -> anyhow::Result<TcpListener> {
     let listener = TcpListener::bind(address).map_err(|error| match error.kind() {
         io::ErrorKind::InvalidInput => anyhow!("expected an address such as 127.0.0.1:7000"),
         _ => error.into(),
     });
-    let listener = listener.with_context(|| format!("cannot listen on {address}"));
-    let stop = super::node::stop_signal().context("cannot watch for signals")?;
-    let bridge = Bridge::new(listener.map_err(bad_input)?, stop)?;
-    eprintln!(
-        "Listening on {}. Connections become channels {FIRST_CHANNEL} and up. Ctrl-C ends the run.",
-        bridge.address()?
-    );
-    Ok(bridge)
+    listener.with_context(|| format!("cannot listen on {address}"))
 }
 
 /// The traffic, and its size if that is known.

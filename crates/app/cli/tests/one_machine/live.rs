@@ -1,11 +1,11 @@
 //! Talking to a guest over TCP, stopping it, and asking about that run.
 
 use std::{
-    io::{BufRead, BufReader, Write},
-    net::TcpStream,
+    io::{BufRead, BufReader, Lines, Write},
+    net::{SocketAddr, TcpStream},
     path::Path,
-    process::{Command, Stdio},
-    time::SystemTime,
+    process::{Child, ChildStderr, Command, Stdio},
+    time::{Duration, SystemTime},
 };
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -13,32 +13,75 @@ use serde_json::Value;
 
 use crate::harness::Folder;
 
-/// Records `guest.elf` into `out` while it answers each of `requests` with a line, and then
-/// presses Ctrl-C. Returns the replies.
+/// `contrail record guest.elf --listen`. It is killed if it is dropped before it is stopped.
+pub(crate) struct Recorder {
+    process: Child,
+    messages: Lines<BufReader<ChildStderr>>,
+    pub(crate) address: SocketAddr,
+}
+
+pub(crate) struct Client {
+    pub(crate) socket: TcpStream,
+    lines: Lines<BufReader<TcpStream>>,
+}
+
+impl Recorder {
+    pub(crate) fn start(folder: &Folder, out: &str) -> Recorder {
+        let mut process = Command::new(env!("CARGO_BIN_EXE_contrail"))
+            .args(["record", "guest.elf", "--listen", "127.0.0.1:0", "--out", out])
+            .current_dir(folder.path(""))
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut messages = BufReader::new(process.stderr.take().unwrap()).lines();
+        let greeting = messages.next().unwrap().unwrap();
+        let address = greeting.split(' ').nth(2).unwrap().trim_end_matches('.').parse().unwrap();
+        Recorder { process, messages, address }
+    }
+
+    pub(crate) fn connect(&self) -> Client {
+        let socket = TcpStream::connect(self.address).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        Client { lines: BufReader::new(socket.try_clone().unwrap()).lines(), socket }
+    }
+
+    /// Presses Ctrl-C.
+    pub(crate) fn stop(mut self) {
+        kill_process(Pid::from_child(&self.process), Signal::INT).unwrap();
+        assert!(self.process.wait().unwrap().success(), "{:?}", self.messages.next());
+    }
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+impl Client {
+    /// `None` once the guest has closed the connection.
+    pub(crate) fn line(&mut self) -> Option<String> {
+        self.lines.next().map(Result::unwrap)
+    }
+
+    pub(crate) fn ask(&mut self, request: &str) -> String {
+        self.socket.write_all(format!("{request}\n").as_bytes()).unwrap();
+        self.line().unwrap()
+    }
+}
+
+/// Records `guest.elf` into `out` while it answers each of `requests` with a line.
 fn talk(folder: &Folder, out: &str, requests: &[&str]) -> Vec<String> {
-    let mut recorder = Command::new(env!("CARGO_BIN_EXE_contrail"))
-        .args(["record", "guest.elf", "--listen", "127.0.0.1:0", "--out", out])
-        .current_dir(folder.path(""))
-        .stdout(Stdio::null())
-        .stderr(Stdio::piped())
-        .spawn()
-        .unwrap();
-    let mut messages = BufReader::new(recorder.stderr.take().unwrap()).lines();
-    let greeting = messages.next().unwrap().unwrap();
-    let address = greeting.split(' ').nth(2).unwrap().trim_end_matches('.');
-    let mut socket = TcpStream::connect(address).unwrap();
-    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines();
-    let mut ask = |request| {
-        writeln!(socket, "{request}").unwrap();
-        lines.next().unwrap().unwrap()
-    };
-    let replies = requests.iter().map(&mut ask).collect();
-    kill_process(Pid::from_child(&recorder), Signal::INT).unwrap();
-    assert!(recorder.wait().unwrap().success(), "{:?}", messages.next());
+    let recorder = Recorder::start(folder, out);
+    let mut client = recorder.connect();
+    let replies = requests.iter().map(|request| client.ask(request)).collect();
+    recorder.stop();
     replies
 }
 
-fn only_event(folder: &Folder, options: &str) -> Value {
+pub(crate) fn only_event(folder: &Folder, options: &str) -> Value {
     folder.json(&format!("contrail events {options} --limit 1 --json"))["events"][0].clone()
 }
 

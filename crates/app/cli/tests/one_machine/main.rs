@@ -7,5 +7,6 @@ mod explain;
 mod guests;
 mod harness;
 mod live;
+mod programs;
 mod resources;
 mod tutorial;

@@ -1,0 +1,5 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#define TCP_NODELAY 1
