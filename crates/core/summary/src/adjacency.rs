@@ -14,6 +14,7 @@ use bytemuck::{Pod, Zeroable};
 use rustc_hash::FxBuildHasher;
 
 use crate::{
+    Column,
     bits::{BitWriter, SLACK, bits, mask, read, read_bits, width_of, write},
     prefetch::{CACHE_LINE_BYTES, prefetch},
 };
@@ -22,11 +23,11 @@ use crate::{
 /// leaves or roots, so an empty list takes only two bits.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Adjacency {
-    pub(crate) groups: Vec<Group>,
+    pub(crate) groups: Column<Group>,
     /// For each shape, its lists and then their table. The table's first byte gives the width of
     /// its entries in bits. If that has [`HAS_RUNS`], a word follows with a bit for each key that has
     /// a list of its own. The entries say how far before the table each list starts, and end with a 0.
-    pub(crate) bytes: Vec<u8>,
+    pub(crate) bytes: Column<u8>,
 }
 
 /// Consecutive keys.
@@ -222,7 +223,7 @@ impl Packer {
         self.bytes.truncate(self.len);
         self.bytes.extend([0; SLACK]);
         self.bytes.shrink_to_fit();
-        Adjacency { groups: self.groups, bytes: self.bytes }
+        Adjacency { groups: self.groups.into(), bytes: self.bytes.into() }
     }
 
     #[inline]

@@ -5,12 +5,14 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, Time};
 
+use crate::Column;
+
 /// Within an epoch, the bytes of its events are named by 32-bit offsets from the first.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Events {
     pub(crate) first_number: EventNumber,
     pub(crate) first_position: Position,
-    pub(crate) entries: Vec<Entry>,
+    pub(crate) entries: Column<Entry>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -58,19 +60,20 @@ impl Events {
     }
 
     pub(crate) fn starting_at(first_number: EventNumber, first_position: Position) -> Events {
-        Events { first_number, first_position, entries: Vec::new() }
+        Events { first_number, first_position, entries: Column::default() }
     }
 
     /// Returns the offset of the event's first byte.
     pub(crate) fn push(&mut self, event: &Event) -> u32 {
         let start = self.end();
         assert_eq!(self.position(start), event.position, "an event was missed");
-        self.entries.push(Entry {
+        let entry = Entry {
             end: start + event.len,
             channel: event.channel.0,
             time: event.time.0,
             instruction: event.instruction.0,
-        });
+        };
+        self.entries.edit(|entries| entries.push(entry));
         start
     }
 

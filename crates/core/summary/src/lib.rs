@@ -7,8 +7,9 @@
 
 mod adjacency;
 mod bits;
-mod columns;
+mod column;
 mod events;
+mod file;
 mod live;
 mod logger;
 mod pages;
@@ -22,6 +23,7 @@ mod tag;
 mod unions;
 
 pub use adjacency::Adjacency;
+pub use column::Column;
 pub use events::Events;
 pub use live::{Moves, RawLog, RawShadow, RawTracker, RecentNode, Term};
 pub use logger::{EventTooLarge, Logger};

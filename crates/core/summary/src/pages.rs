@@ -12,13 +12,6 @@ const LEAST_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 /// aligns only mappings of such sizes.
 const HEADER_BYTES: usize = 64;
 
-pub(crate) fn zeroed<T: Pod>(len: usize) -> Vec<T> {
-    let mut items = Vec::new();
-    refill(&mut items, len);
-    items.shrink_to_fit();
-    items
-}
-
 /// Makes it `len` zeros, in the memory that it has if that is enough.
 pub(crate) fn refill<T: Pod>(items: &mut Vec<T>, len: usize) {
     empty_with_room(items, len);

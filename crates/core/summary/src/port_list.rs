@@ -9,15 +9,15 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 
 use crate::{
-    Port, Vertex,
+    Column, Port, Vertex,
     bits::{BitWriter, SLACK, mask, read_bits, width_of},
     prefetch::{STEPS_AHEAD, prefetch},
 };
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct PackedPorts {
-    pub(crate) chunks: Vec<Chunk>,
-    pub(crate) bytes: Vec<u8>,
+    pub(crate) chunks: Column<Chunk>,
+    pub(crate) bytes: Column<u8>,
 }
 
 /// From its lowest bit, a record has the place, the length less one, the stride and the vertex.
@@ -66,7 +66,7 @@ impl PackedPorts {
                 writer.push(vertex | u64::from(port.stride()), chunk.vertex_bits + STRIDE_BITS);
             }
         }
-        PackedPorts { chunks, bytes }
+        PackedPorts { chunks: chunks.into(), bytes: bytes.into() }
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use std::ops::{BitOr, Range};
 
-use crate::{BLOCK, prefetch::prefetch};
+use crate::{BLOCK, Column, prefetch::prefetch};
 
 /// Some kinds of port.
 ///
@@ -13,7 +13,7 @@ pub struct Reach(pub(crate) u8);
 
 /// For each block of vertices, a word for each kind of port.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub struct Reaches(pub(crate) Vec<[u64; KINDS]>);
+pub struct Reaches(pub(crate) Column<[u64; KINDS]>);
 
 const KINDS: usize = 4;
 
@@ -50,7 +50,7 @@ impl Reaches {
 
     /// Adds blocks of vertices that have these kinds, until there are `count` vertices.
     pub(crate) fn grow(&mut self, count: u32, kinds: Reach) {
-        self.0.resize((count / BLOCK) as usize, kinds.masks());
+        self.0.edit(|blocks| blocks.resize((count / BLOCK) as usize, kinds.masks()));
     }
 
     /// `kind` is a single one.

@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use contrail_machine::Span;
 
-use crate::{Adjacency, Events, Ports, Reaches};
+use crate::{Adjacency, Column, Events, Ports, Reaches};
 
 /// An acyclic graph whose vertices stand for sets of sources, each the union of its parents'.
 ///
@@ -21,7 +21,7 @@ pub struct Summary {
     /// The written locations that do not end clean.
     pub exits: Ports,
     /// Every location that ends otherwise than it began, ascending. The rest pass through.
-    pub written: Vec<Stretch>,
+    pub written: Column<Stretch>,
     pub inputs: Ports,
     pub outputs: Ports,
     pub input_events: Events,

@@ -91,7 +91,7 @@ impl Sealer {
         self.number_unions(log, &mut vertices);
         self.resolve(log, &mut roots, &mut vertices);
         let Vertices { buckets, mut reach, .. } = vertices;
-        reach.0.shrink_to_fit();
+        reach.0.edit(Vec::shrink_to_fit);
 
         let filed = Filed { uses: log, edges: &self.edges, buckets: &buckets };
         let [parents, children] = link(filed, &mut self.folder, &mut reach, &mut self.sorter);
@@ -99,8 +99,8 @@ impl Sealer {
         let [entries, inputs, exits, outputs] = [entries, inputs, exits, outputs]
             .map(|ports| Ports::index(ports, reach.vertex_count(), &mut self.sorter));
         let [mut input_events, mut output_events] = events;
-        input_events.entries.shrink_to_fit();
-        output_events.entries.shrink_to_fit();
+        input_events.entries.edit(Vec::shrink_to_fit);
+        output_events.entries.edit(Vec::shrink_to_fit);
         Summary {
             span,
             parents,
@@ -108,7 +108,7 @@ impl Sealer {
             reach,
             entries,
             exits,
-            written: graph.changes.written.clone(),
+            written: graph.changes.written.clone().into(),
             inputs,
             outputs,
             input_events,

@@ -128,6 +128,17 @@ fn check_indexes(summary: &Summary) {
     }
 }
 
+fn check_file(summary: &Summary) {
+    let mut file = Vec::new();
+    summary.write_to(&mut file).unwrap();
+    let [aligned, padded] = [file.clone(), [&[0], &file[..]].concat()].map(bytes::Bytes::from);
+    let borrowed = Summary::from_bytes(aligned.clone()).unwrap();
+    assert!(borrowed == *summary);
+    assert!(aligned.as_ptr_range().contains(&borrowed.parents.groups.as_ptr().cast()));
+    assert!(Summary::from_bytes(padded.slice(1..)).unwrap() == *summary);
+    assert!(Summary::from_bytes(aligned.slice(..file.len() - 1)).is_err());
+}
+
 #[test]
 fn a_summary_has_the_sets_of_its_graph_both_ways() {
     let mut sealer = Sealer::new();
@@ -144,5 +155,6 @@ fn a_summary_has_the_sets_of_its_graph_both_ways() {
         let summary = sealer.seal(Span::new(0, 1), &mut maker.graph, Default::default());
         check_sets(&summary, &[at_exits, at_outputs]);
         check_indexes(&summary);
+        check_file(&summary);
     }
 }

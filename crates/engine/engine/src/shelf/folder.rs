@@ -212,13 +212,14 @@ fn write(file: &File, name: &str, summary: &Summary) -> io::Result<()> {
 
 fn read(file: impl Read, len: u64, name: &str) -> io::Result<Summary> {
     let mut file = Hashed::new(BufReader::new(file), name);
-    let summary = Summary::read_from(&mut file, len)?;
+    let mut bytes = vec![0; len.saturating_sub(32) as usize];
+    file.read_exact(&mut bytes)?;
     let mut hash = [0; 32];
     file.inner.read_exact(&mut hash)?;
     if file.hasher.finalize() != hash {
         return Err(io::Error::other(format!("{name} does not match its hash")));
     }
-    Ok(summary)
+    Summary::from_bytes(bytes.into())
 }
 
 impl Label {

@@ -1,14 +1,18 @@
-//! A summary as flat arrays, for keeping on the local disk.
+//! A summary as flat arrays, which can be used in place from a mapped file.
 //!
 //! The bytes are in the host's order and are not validated: whoever stores them must check that
 //! what it reads back is what it wrote.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 
-use bytemuck::{Pod, cast_slice, cast_slice_mut};
+use bytemuck::{Pod, cast_slice};
+use bytes::{Buf, Bytes};
 use contrail_machine::{EventNumber, Position, Span};
 
-use crate::{Adjacency, Events, Ports, Reaches, Summary, pages, port_list::PackedPorts};
+use crate::{Adjacency, Column, Events, Ports, Reaches, Summary, port_list::PackedPorts};
+
+/// Each column starts at a multiple of this, after a header of this size that holds its length.
+const ALIGNMENT: usize = crate::prefetch::CACHE_LINE_BYTES;
 
 impl Summary {
     pub fn memory_bytes(&self) -> usize {
@@ -24,14 +28,17 @@ impl Summary {
         ];
         for column in [cast_slice(&header)].into_iter().chain(self.columns()) {
             writer.write_all(&(column.len() as u64).to_ne_bytes())?;
+            writer.write_all(&[0; ALIGNMENT - size_of::<u64>()])?;
             writer.write_all(column)?;
+            writer.write_all(&[0; ALIGNMENT][..column.len().wrapping_neg() % ALIGNMENT])?;
         }
         Ok(())
     }
 
-    /// Reads at most `len` bytes, and allocates no more.
-    pub fn read_from(reader: &mut dyn Read, len: u64) -> io::Result<Summary> {
-        let mut reader = Columns(reader.take(len));
+    /// Borrows what [`Summary::write_to`] wrote, and ignores anything after it. Nothing is copied
+    /// if `bytes` start at a multiple of 8.
+    pub fn from_bytes(bytes: Bytes) -> io::Result<Summary> {
+        let mut reader = Columns(bytes);
         let [span, inputs, outputs] = reader.column::<[u64; 2]>()?[..] else {
             return Err(io::ErrorKind::InvalidData.into());
         };
@@ -68,19 +75,21 @@ impl Summary {
     }
 }
 
-struct Columns<'a>(io::Take<&'a mut dyn Read>);
+struct Columns(Bytes);
 
-impl Columns<'_> {
-    fn column<T: Pod>(&mut self) -> io::Result<Vec<T>> {
-        let mut len = [0; 8];
-        self.0.read_exact(&mut len)?;
-        let len = u64::from_ne_bytes(len);
-        if len > self.0.limit() {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+impl Columns {
+    fn column<T: Pod>(&mut self) -> io::Result<Column<T>> {
+        let len = self.take(ALIGNMENT)?.get_u64_ne() as usize;
+        let column = self.take(len)?;
+        self.take(len.wrapping_neg() % ALIGNMENT)?;
+        Column::borrowing(column).ok_or_else(|| io::ErrorKind::InvalidData.into())
+    }
+
+    fn take(&mut self, len: usize) -> io::Result<Bytes> {
+        match len <= self.0.len() {
+            true => Ok(self.0.split_to(len)),
+            false => Err(io::ErrorKind::UnexpectedEof.into()),
         }
-        let mut column = pages::zeroed(len as usize / size_of::<T>());
-        self.0.read_exact(cast_slice_mut(&mut column))?;
-        Ok(column)
     }
 
     fn adjacency(&mut self) -> io::Result<Adjacency> {
