@@ -1,0 +1,247 @@
+//! A child process, and the thread of the front that supervises it.
+//!
+//! The supervisor spawns the child, enforces its limit on memory, collects its standard error, and
+//! reaps it. The kernel sends the parent-death signal when the *thread* that spawned a child ends,
+//! so that thread must be one that lives exactly as long as the child.
+//!
+//! The limit is on resident memory, because a guest and its shadow map gigabytes that they never
+//! touch. Only cgroups let the kernel enforce that, so the supervisor looks for itself, and sleeps
+//! for no longer than the child would need to reach the limit at the greatest possible speed.
+
+use std::{
+    ffi::OsString,
+    io::{self, Read},
+    os::{
+        fd::OwnedFd,
+        unix::{
+            net::UnixStream,
+            process::{CommandExt, ExitStatusExt},
+        },
+    },
+    path::Path,
+    process::{Child, ChildStderr, Command, ExitStatus, Stdio},
+    sync::{Arc, Mutex, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::{
+    event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
+    io::retry_on_intr,
+    process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
+};
+
+use crate::{Exit, Usage, lock, usage::Meter};
+
+/// Twice the rate at which one thread fills huge pages, and more than eight fill small ones. Only a
+/// replay, which has one thread, asks for huge pages.
+const FASTEST_BYTES_A_SECOND: f64 = 24e9;
+/// At the limit, looking this often takes a few percent of one core.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(200);
+const LONGEST_SLEEP: Duration = Duration::from_millis(50);
+/// A child that has used no CPU for this long is waiting for the front, which tells the supervisor
+/// before it sends anything. Until then, the longest sleep is enough.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// How much of the end of standard error is kept as the reason for a crash.
+const REASON_BYTES_MAX: usize = 2048;
+/// What Rust writes before it aborts for want of memory.
+const ALLOCATION_FAILED: &str = "memory allocation of ";
+
+#[derive(Debug)]
+pub(crate) struct Process {
+    id: Pid,
+    state: Mutex<State>,
+    /// An eventfd that wakes the supervisor.
+    alarm: OwnedFd,
+}
+
+#[derive(Debug)]
+struct State {
+    /// `None` once the process has ended. Its ID may then be given to another.
+    meter: Option<Meter>,
+    limit_bytes: u64,
+    cpu: Duration,
+    last_active: Instant,
+}
+
+impl Process {
+    /// `report` is called once the process has been reaped.
+    pub(crate) fn spawn(
+        program: &Path,
+        arguments: &[OsString],
+        socket: UnixStream,
+        report: impl FnOnce(Exit) + Send + 'static,
+    ) -> io::Result<Arc<Process>> {
+        // With no `pre_exec` this is a `posix_spawn`, which copies none of the front's page tables.
+        // The terminal signals only its foreground process group.
+        let mut command = Command::new(program);
+        command.arg0("contrail-executor").args(arguments).env_clear().process_group(0);
+        command.stdin(OwnedFd::from(socket)).stdout(Stdio::null()).stderr(Stdio::piped());
+        let (started, start) = mpsc::channel();
+        let supervisor = move || match Process::start(command) {
+            Ok((process, child)) => {
+                _ = started.send(Ok(Arc::clone(&process)));
+                report(process.supervise(child));
+            }
+            Err(error) => _ = started.send(Err(error)),
+        };
+        thread::Builder::new().name("supervisor".into()).spawn(supervisor)?;
+        start.recv().map_err(io::Error::other)?
+    }
+
+    fn start(mut command: Command) -> io::Result<(Arc<Process>, Child)> {
+        let alarm = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let mut child = command.spawn()?;
+        let id = Pid::from_child(&child);
+        let meter = Meter::new(id).inspect_err(|_| {
+            _ = child.kill();
+            _ = child.wait();
+        })?;
+        let state = State {
+            meter: Some(meter),
+            limit_bytes: u64::MAX,
+            cpu: Duration::ZERO,
+            last_active: Instant::now(),
+        };
+        Ok((Arc::new(Process { id, state: Mutex::new(state), alarm }), child))
+    }
+
+    pub(crate) fn id(&self) -> u32 {
+        self.id.as_raw_pid().unsigned_abs()
+    }
+
+    pub(crate) fn suspend(&self) {
+        self.signal(Signal::STOP);
+    }
+
+    pub(crate) fn resume(&self) {
+        self.expect_activity();
+        self.signal(Signal::CONT);
+    }
+
+    pub(crate) fn kill(&self) {
+        self.signal(Signal::KILL);
+    }
+
+    pub(crate) fn set_memory_limit(&self, bytes: u64) {
+        lock(&self.state).limit_bytes = bytes;
+        self.wake_supervisor();
+    }
+
+    pub(crate) fn usage(&self) -> Usage {
+        lock(&self.state).measure()
+    }
+
+    pub(crate) fn expect_activity(&self) {
+        let last_active = std::mem::replace(&mut lock(&self.state).last_active, Instant::now());
+        if last_active.elapsed() >= IDLE_AFTER {
+            self.wake_supervisor();
+        }
+    }
+
+    fn wake_supervisor(&self) {
+        _ = rustix::io::write(&self.alarm, &1_u64.to_ne_bytes());
+    }
+
+    fn signal(&self, signal: Signal) {
+        let state = lock(&self.state);
+        if state.meter.is_some() {
+            _ = kill_process(self.id, signal);
+        }
+    }
+
+    fn supervise(&self, mut child: Child) -> Exit {
+        wake_promptly();
+        let mut stderr = child.stderr.take().expect("it is piped");
+        let mut last_words = Vec::new();
+        let has_passed_limit = loop {
+            let Some(sleep) = lock(&self.state).next_sleep() else { break true };
+            if self.sleep(sleep, &stderr) && !keep_tail(&mut stderr, &mut last_words) {
+                break false;
+            }
+        };
+        // This changes nothing for a process that is already ending.
+        self.kill();
+        let ended = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        _ = retry_on_intr(|| waitid(WaitId::Pid(self.id), ended));
+        lock(&self.state).forget_process();
+        match child.wait() {
+            _ if has_passed_limit => Exit::OutOfMemory,
+            Ok(status) => classify(status, String::from_utf8_lossy(&last_words).trim()),
+            Err(error) => Exit::Crashed(error.to_string()),
+        }
+    }
+
+    /// Returns whether `stderr` can be read.
+    fn sleep(&self, longest: Duration, stderr: &ChildStderr) -> bool {
+        let timeout = Timespec::try_from(longest).expect("the sleep is short");
+        let mut awaited =
+            [PollFd::new(stderr, PollFlags::IN), PollFd::new(&self.alarm, PollFlags::IN)];
+        _ = poll(&mut awaited, Some(&timeout));
+        let [is_readable, was_woken] = awaited.map(|awaited| !awaited.revents().is_empty());
+        if was_woken {
+            _ = rustix::io::read(&self.alarm, &mut [0; 8]);
+        }
+        is_readable
+    }
+}
+
+impl State {
+    fn measure(&mut self) -> Usage {
+        let usage = self.meter.as_ref().map_or_else(Usage::default, Meter::read);
+        if usage.cpu > self.cpu {
+            (self.cpu, self.last_active) = (usage.cpu, Instant::now());
+        }
+        Usage { cpu: self.cpu, ..usage }
+    }
+
+    /// `None` if the process has passed its limit.
+    fn next_sleep(&mut self) -> Option<Duration> {
+        let resident_bytes = self.measure().resident_bytes;
+        let headroom = self.limit_bytes.checked_sub(resident_bytes)?;
+        let to_limit = Duration::from_secs_f64(headroom as f64 / FASTEST_BYTES_A_SECOND);
+        let is_idle = self.last_active.elapsed() >= IDLE_AFTER;
+        Some(if is_idle { LONGEST_SLEEP } else { to_limit.clamp(SHORTEST_SLEEP, LONGEST_SLEEP) })
+    }
+
+    fn forget_process(&mut self) {
+        self.measure();
+        self.meter = None;
+    }
+}
+
+/// Returns false at the end of the stream.
+fn keep_tail(stream: &mut impl Read, tail: &mut Vec<u8>) -> bool {
+    let mut buffer = [0; 4096];
+    let len = stream.read(&mut buffer).unwrap_or(0);
+    tail.extend(&buffer[..len]);
+    tail.drain(..tail.len().saturating_sub(REASON_BYTES_MAX));
+    len > 0
+}
+
+fn classify(status: ExitStatus, last_words: &str) -> Exit {
+    match status.signal() {
+        Some(libc::SIGKILL | libc::SIGTERM | libc::SIGINT | libc::SIGHUP) => Exit::Killed,
+        Some(libc::SIGABRT) if last_words.contains(ALLOCATION_FAILED) => Exit::OutOfMemory,
+        _ if last_words.is_empty() => Exit::Crashed(status.to_string()),
+        _ => Exit::Crashed(format!("{status}: {last_words}")),
+    }
+}
+
+/// Asks for the shortest time slice. Since Linux 6.12 such a thread preempts others when it wakes,
+/// with no greater share of the CPU and no privilege. Older kernels ignore the request.
+#[expect(unsafe_code, reason = "no crate that we use wraps this system call")]
+fn wake_promptly() {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: 100_000,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads the attributes, whose size they state.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}

@@ -1,0 +1,209 @@
+//! Real executors, which run `probe/probe.rs`.
+
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader, Write},
+    os::unix::fs::FileExt,
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use contrail_executor::{Channel, Executor, Exit, Frame, Launcher, is_resident, map};
+use tokio::time::{sleep, timeout};
+
+const PROBE: &str = env!("CARGO_BIN_EXE_executor-probe");
+const MIB: u64 = 1 << 20;
+
+fn probe() -> Executor {
+    let arguments = vec![std::process::id().to_string().into()];
+    Launcher::Process { program: PROBE.into(), arguments }.spawn().unwrap()
+}
+
+fn echo(channel: Channel) {
+    while let Some(frame) = channel.receive() {
+        assert_ne!(frame.bytes, "panic", "as ordered");
+        _ = channel.send(frame);
+    }
+}
+
+async fn order(executor: &Executor, command: &str, file: Option<&File>) {
+    let file = file.map(|file| file.try_clone().unwrap());
+    executor.send(Frame { bytes: command.to_owned().into(), file }).await.unwrap();
+}
+
+async fn ask(executor: &Executor, command: &str, file: Option<&File>) -> Result<Bytes, Exit> {
+    order(executor, command, file).await;
+    match executor.receive().await {
+        Some(reply) => Ok(reply.bytes),
+        None => Err(executor.exit().await),
+    }
+}
+
+async fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait).await.expect(what);
+}
+
+/// The fields of `/proc/ID/stat` from the state on, or none if the process has gone.
+fn status(id: impl std::fmt::Display) -> Vec<String> {
+    let line = fs::read_to_string(format!("/proc/{id}/stat")).unwrap_or_default();
+    line.split_whitespace().skip(2).map(str::to_owned).collect()
+}
+
+#[tokio::test]
+async fn frames_of_any_size_arrive_in_order_with_their_files_though_receiving_is_cancelled() {
+    let frame = |len: usize| {
+        let bytes = b"echo ".iter().copied().chain((0..len).map(|index| (index % 251) as u8));
+        let file = (len % 2 == 1).then(|| tempfile::tempfile().unwrap());
+        file.iter().for_each(|file| file.set_len(len as u64).unwrap());
+        Frame { bytes: bytes.collect(), file }
+    };
+    let lens = [0, 1, 2, 3, 5, 300_000, 7, 20_000_001, 8, 9];
+    for executor in [probe(), Launcher::Thread(echo).spawn().unwrap()] {
+        let send = async {
+            for len in lens {
+                executor.send(frame(len)).await.unwrap();
+            }
+        };
+        let receive = async {
+            for expected in lens.map(frame) {
+                let received = loop {
+                    tokio::select! {
+                        received = executor.receive() => break received.unwrap(),
+                        () = tokio::task::yield_now() => {}
+                    }
+                };
+                assert!(received.bytes == expected.bytes);
+                let len = |frame: Frame| frame.file.map(|file| file.metadata().unwrap().len());
+                assert_eq!(len(received), len(expected));
+            }
+        };
+        tokio::join!(send, receive);
+    }
+}
+
+#[tokio::test]
+async fn an_executor_has_no_keys_no_network_and_no_files_but_can_work() {
+    assert_eq!(contrail_executor::sandbox_status(), Ok(()));
+    let (executor, file) = (probe(), tempfile::tempfile().unwrap());
+    assert_eq!(ask(&executor, "escape", None).await, Ok("".into()));
+    assert_eq!(ask(&executor, "environment", None).await, Ok("0".into()));
+    assert_eq!(ask(&executor, "work", Some(&file)).await, Ok("done".into()));
+    assert_eq!(map(&file).unwrap(), "written");
+}
+
+#[tokio::test]
+async fn an_executor_yields_to_the_front_and_is_out_of_the_terminals_reach() {
+    let executor = probe();
+    ask(&executor, "echo", None).await.unwrap();
+    let id = executor.process_id().unwrap();
+    assert_eq!(fs::read_to_string(format!("/proc/{id}/oom_score_adj")).unwrap(), "1000\n");
+    let (group, niceness) = (2, 16);
+    assert_eq!(status(id)[group], id.to_string());
+    let [own, its] = [status("self"), status(id)].map(|all| all[niceness].parse::<i32>().unwrap());
+    assert!(its > own || its == 19, "{its} against {own}");
+}
+
+#[tokio::test]
+async fn each_way_of_ending_is_told_apart() {
+    for (command, reason) in [("panic", "as ordered"), ("fault", "SIGSEGV")] {
+        let exit = ask(&probe(), command, None).await.unwrap_err();
+        assert!(matches!(&exit, Exit::Crashed(text) if text.contains(reason)), "{exit:?}");
+    }
+    assert_eq!(ask(&probe(), "reserve 1000000000000", None).await, Err(Exit::OutOfMemory));
+    let exit = ask(&Launcher::Thread(echo).spawn().unwrap(), "panic", None).await.unwrap_err();
+    assert!(matches!(&exit, Exit::Crashed(text) if text.contains("as ordered")), "{exit:?}");
+    for executor in [probe(), Launcher::Thread(echo).spawn().unwrap()] {
+        executor.kill();
+        assert!(executor.receive().await.is_none());
+        assert_eq!(executor.exit().await, Exit::Killed);
+        assert!(executor.send(Frame::default()).await.is_err());
+    }
+    assert!(Launcher::Process { program: "/absent".into(), arguments: vec![] }.spawn().is_err());
+}
+
+#[tokio::test]
+async fn a_suspended_executor_uses_no_cpu_and_a_dropped_one_is_reaped() {
+    let executor = probe();
+    let id = executor.process_id().unwrap();
+    order(&executor, "spin", None).await;
+    eventually("it runs", || executor.usage().cpu > Duration::from_millis(20)).await;
+    executor.suspend();
+    eventually("it stops", || status(id)[0] == "T").await;
+    sleep(Duration::from_millis(20)).await;
+    let cpu = executor.usage().cpu;
+    sleep(Duration::from_millis(50)).await;
+    assert_eq!(executor.usage().cpu, cpu);
+    executor.resume();
+    eventually("it goes on", || executor.usage().cpu > cpu).await;
+    executor.suspend();
+    drop(executor);
+    eventually("it is reaped", || status(id).is_empty()).await;
+}
+
+#[tokio::test]
+async fn an_executor_starts_from_a_deleted_program_inherits_nothing_and_dies_with_the_front() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = folder.path().join("front");
+    fs::hard_link(PROBE, &program).unwrap();
+    let mut front = Command::new(program).arg("front").stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(front.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let (id, descriptors) = line.split_once(' ').unwrap();
+    let is_alive = || status(id).first().is_some_and(|state| state != "Z");
+    let was_alive = is_alive();
+    front.kill().unwrap();
+    front.wait().unwrap();
+    assert!(was_alive);
+    assert_eq!(descriptors, "4", "the standard three, and the channel");
+    eventually("the executor dies", || !is_alive()).await;
+}
+
+#[tokio::test]
+async fn only_private_memory_that_is_touched_counts_against_the_limit() {
+    let (executor, file) = (probe(), tempfile::tempfile().unwrap());
+    file.set_len(128 * MIB).unwrap();
+    executor.set_memory_limit(64 * MIB);
+    for command in ["tune 64", "reserve 1000", "read", "hold 56", "release", "hold 56"] {
+        assert_eq!(ask(&executor, command, Some(&file)).await, Ok("done".into()), "{command}");
+    }
+    executor.set_memory_limit(128 * MIB);
+    ask(&executor, "hold 56", None).await.unwrap();
+    assert!((100 * MIB..128 * MIB).contains(&executor.usage().resident_bytes));
+    ask(&executor, "release", None).await.unwrap();
+    assert!(executor.usage().resident_bytes < 16 * MIB);
+    ask(&executor, "hold 56", None).await.unwrap();
+    executor.set_memory_limit(32 * MIB);
+    assert_eq!(executor.exit().await, Exit::OutOfMemory);
+    assert!(executor.usage().cpu > Duration::ZERO);
+}
+
+/// The overshoot depends on the machine's load, so it is printed and only loosely bounded.
+#[tokio::test]
+async fn an_executor_that_floods_its_memory_is_stopped_near_the_limit() {
+    const LIMIT_MIB: u64 = 256;
+    for command in ["flood 1 small", "flood 1 huge", "flood 8 small"] {
+        let (executor, file) = (probe(), tempfile::tempfile().unwrap());
+        executor.set_memory_limit(LIMIT_MIB * MIB);
+        assert_eq!(ask(&executor, command, Some(&file)).await, Err(Exit::OutOfMemory));
+        let counts = map(&file).unwrap();
+        let touched: u64 = counts.as_chunks().0.iter().copied().map(u64::from_ne_bytes).sum();
+        println!("{command}: {} MiB over", touched as i64 - LIMIT_MIB as i64);
+        assert!((LIMIT_MIB * 3 / 4..LIMIT_MIB * 8).contains(&touched), "{command}: {touched} MiB");
+    }
+}
+
+#[test]
+fn a_mapping_is_resident_only_while_all_its_pages_are_cached() {
+    let mut file = tempfile::tempfile().unwrap();
+    assert!(is_resident(&map(&file).unwrap()));
+    file.write_all(&[1; 10_000]).unwrap();
+    file.write_all_at(&[1], 64 * MIB).unwrap();
+    let bytes = map(&file).unwrap();
+    assert!(is_resident(&bytes.slice(100..10_000)));
+    assert!(!is_resident(&bytes), "the hole has never been read");
+}
