@@ -21,6 +21,18 @@ sets soon become equal in short rows and stay different in long ones. GCC's unro
 loop added two moves to every cell; a loop over two cells needs none. A plain mark-and-sweep count
 (`crates/app/workload/tests/hard_cases.rs`) finds 0.332 live unions an instruction.
 
+**Compactor, learner and mixer.** Guests written by others showed that the first five were too kind: `skew` sends almost
+none of its unions, and no guest moved its whole heap. Three choices keep the new guests hard for a clever engine too.
+
+- The compactor hashes every word that it moves. Hashing only each record's checksum would leave one union for a record in place of about 150.
+  Its store grows with the square root of the run, because every checkpoint holds all of it: 63,000 keys at 1e11.
+- The learner has one model, not one for each tenant, so every weight soon depends on most ratings. Only one request in 64
+  is a prediction, since each would add a run to every later set: all-to-all is still quadratic, but can be written out at 5e9.
+- The mixer's rounds spread a word only to its neighbours. A sponge or a full butterfly makes all sets equal after a round or
+  three, and merging equal sets would then fold the phase away.
+
+At 2e9 instructions, one cold query took 10 core-seconds on `routing`, 33 on `blowup` and 66 on `learner`.
+
 **The routing server's heap.** Guest memory in use was 65 MB after 1e10 instructions, 189 MB after
 5e10 and 216 MB after 1e11; a run of 4e11 ended with 227 MB. The traffic keeps at most 900,000
 parcels, which levels it off. No run of 3e12 has been made; at 81 instructions a byte it would read 37 GB.

@@ -25,7 +25,7 @@ fn build_all() -> Result<(), String> {
     println!("cargo::rerun-if-changed=../../../guests");
     println!("cargo::rerun-if-changed={DUKTAPE_FOLDER}");
 
-    for name in ["routing", "skew", "blowup", "chains"] {
+    for name in ["routing", "skew", "blowup", "chains", "compactor", "learner", "mixer"] {
         build(&guests, name, &out, &["-Wall", "-Wextra", "common/text.c"])?;
     }
     let duktape = format!("{DUKTAPE_FOLDER}/duktape.c");

@@ -11,6 +11,9 @@ pub enum Guest {
     Blowup,
     Chains,
     Duktape,
+    Compactor,
+    Learner,
+    Mixer,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -18,8 +21,16 @@ pub enum Guest {
 pub struct UnknownGuest(String);
 
 impl Guest {
-    pub const ALL: [Guest; 5] =
-        [Guest::Routing, Guest::Skew, Guest::Blowup, Guest::Chains, Guest::Duktape];
+    pub const ALL: [Guest; 8] = [
+        Guest::Routing,
+        Guest::Skew,
+        Guest::Blowup,
+        Guest::Chains,
+        Guest::Duktape,
+        Guest::Compactor,
+        Guest::Learner,
+        Guest::Mixer,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -28,6 +39,9 @@ impl Guest {
             Guest::Blowup => "blowup",
             Guest::Chains => "chains",
             Guest::Duktape => "duktape",
+            Guest::Compactor => "compactor",
+            Guest::Learner => "learner",
+            Guest::Mixer => "mixer",
         }
     }
 
@@ -38,6 +52,9 @@ impl Guest {
             Guest::Blowup => "a congestion model whose dependency graph stays live and huge",
             Guest::Chains => "a ledger whose dependencies cross every epoch boundary",
             Guest::Duktape => "the Duktape JavaScript engine, pricing parcels",
+            Guest::Compactor => "a store that keeps moving its records, under a running hash",
+            Guest::Learner => "a recommender trained online, whose weights all stay live",
+            Guest::Mixer => "a mail server with a short phase of heavy mixing",
         }
     }
 
@@ -54,13 +71,16 @@ impl Guest {
             Guest::Blowup => built!("blowup.elf"),
             Guest::Chains => built!("chains.elf"),
             Guest::Duktape => built!("duktape.elf"),
+            Guest::Compactor => built!("compactor.elf"),
+            Guest::Learner => built!("learner.elf"),
+            Guest::Mixer => built!("mixer.elf"),
         }
     }
 
     /// Below this, starting up and single requests are too large a part of the run.
     pub fn fewest_instructions(self) -> InstructionCount {
         match self {
-            Guest::Duktape => InstructionCount(10_000_000),
+            Guest::Duktape | Guest::Learner | Guest::Mixer => InstructionCount(10_000_000),
             _ => InstructionCount(1_000_000),
         }
     }

@@ -112,3 +112,23 @@ fn the_skew_guest_has_one_phase_dense_in_unions() {
     let (dense, _) = unions_per_instruction(Guest::Skew, 50_000_000, 26_100_000, 1_000_000);
     assert!(dense > 1.8 && dense > 100.0 * usual, "{dense} against {usual}");
 }
+
+#[test]
+fn the_compactors_hash_keeps_its_moves_alive() {
+    let (_, live) = unions_per_instruction(Guest::Compactor, 50_000_000, 30_000_000, 2_000_000);
+    assert!((0.2..0.5).contains(&live), "{live}");
+}
+
+#[test]
+fn nearly_half_of_the_learners_instructions_leave_a_live_union() {
+    let (_, live) = unions_per_instruction(Guest::Learner, 20_000_000, 10_000_000, 2_000_000);
+    assert!((0.38..0.55).contains(&live), "{live}");
+}
+
+#[test]
+fn the_mixer_has_one_phase_in_which_most_instructions_leave_a_live_union() {
+    // By the load of the day, 10:00 comes after 66.2% of the instructions.
+    let (usual, _) = unions_per_instruction(Guest::Mixer, 50_000_000, 20_000_000, 1_000_000);
+    let (_, live) = unions_per_instruction(Guest::Mixer, 50_000_000, 33_200_000, 1_000_000);
+    assert!(live > 0.5 && usual < 0.01, "{live} against {usual}");
+}

@@ -3,7 +3,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use contrail_machine::{End, InstructionCount};
-use contrail_query::{Grain, Policy, Query, Selector, canonical_text};
+use contrail_query::{Grain, Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::TrafficReader;
 use contrail_workload::{Generated, Guest, Workload};
 use object_store::memory::InMemory;
@@ -76,8 +76,9 @@ fn a_small_run_has_enough_checkpoints_to_share_out() {
 
 #[test]
 fn the_oracle_finds_exactly_the_planted_incidents() {
-    for (guest, planted) in [(Guest::Routing, 4), (Guest::Chains, 1)] {
-        for (seed, instructions) in [(1, 1_000_000), (2, 20_000_000)] {
+    use Guest::*;
+    for (guest, planted) in [(Routing, 4), (Chains, 1), (Compactor, 2), (Learner, 1), (Mixer, 2)] {
+        for (seed, instructions) in [(1, guest.fewest_instructions().0), (2, 20_000_000)] {
             let (Generated { incidents, .. }, run) = generate(workload(guest, instructions, seed));
             assert_eq!(incidents.len(), planted);
             for incident in incidents {
@@ -96,7 +97,9 @@ fn every_guest_has_flows_under_data_and_those_that_copy_under_copy() {
     for guest in Guest::ALL {
         let run = generate(workload(guest, 2 * guest.fewest_instructions().0, 1)).1;
         let tainted_bytes = |policy| {
-            let (sources, sinks) = (Selector::everything(), Selector::everything());
+            // Every byte of the learner's export would keep the oracle busy for half a minute.
+            let starts = Term { bytes: Range { first: 6, last: 11 }, ..Term::EVERYTHING };
+            let (sources, sinks) = (Selector::everything(), Selector { terms: vec![starts] });
             let query = Query { sources, sinks, policy, grain: Grain::Byte };
             contrail_oracle::rows(&query, |pass| _ = run.run(pass)).len()
         };

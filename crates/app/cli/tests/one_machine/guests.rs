@@ -13,7 +13,9 @@ const INSTRUCTIONS: InstructionCount = InstructionCount(30_000_000);
 
 fn check(guest: Guest) {
     let folder = Folder::new();
-    let workload = Workload::new(guest, INSTRUCTIONS, 7).unwrap();
+    // The oracle is slow on the learner's huge sets.
+    let size = if guest == Guest::Learner { guest.fewest_instructions() } else { INSTRUCTIONS };
+    let workload = Workload::new(guest, size, 7).unwrap();
     let store = create_folder(&folder.path("rec")).unwrap();
     let Generated { recording, incidents } = workload
         .record(store, &workload.options(), None, &mut |_| ControlFlow::Continue(()))
@@ -79,4 +81,19 @@ fn chains() {
 #[test]
 fn duktape() {
     check(Guest::Duktape);
+}
+
+#[test]
+fn compactor() {
+    check(Guest::Compactor);
+}
+
+#[test]
+fn learner() {
+    check(Guest::Learner);
+}
+
+#[test]
+fn mixer() {
+    check(Guest::Mixer);
 }

@@ -11,7 +11,10 @@ macro_rules! say {
 
 mod blowup;
 mod chains;
+mod compactor;
 mod duktape;
+mod learner;
+mod mixer;
 mod outbox;
 mod routing;
 mod skew;
@@ -44,6 +47,9 @@ pub(crate) fn of(workload: Workload) -> Box<dyn Clients> {
         Guest::Blowup => Box::new(blowup::Sensors::new(instructions, seed)),
         Guest::Chains => Box::new(chains::Clerks::new(instructions, seed)),
         Guest::Duktape => Box::new(duktape::Shippers::new(seed)),
+        Guest::Compactor => Box::new(compactor::Customers::new(instructions, seed)),
+        Guest::Learner => Box::new(learner::Reviewers::new(instructions, seed)),
+        Guest::Mixer => Box::new(mixer::Correspondents::new(instructions, seed)),
     }
 }
 
