@@ -1,5 +1,6 @@
 //! One pass's work at one summary.
 
+mod bytes;
 mod transfer;
 
 use std::fmt;
@@ -15,7 +16,7 @@ use crate::{
     cover::Cover,
     helpers::map,
     id_set::IdSet,
-    labels::Label,
+    labels::{Label, Labels},
     marks::Vertices,
     shard::Shard,
     side::Side,
@@ -176,6 +177,18 @@ impl<'a> Hop<'a> {
             leg.write(harvest);
             return Ok(());
         }
+        let (found, mut labels) = self.find(arrivals)?;
+        match self.pass.is_forward() {
+            true => harvest.add_sinks(&found, &mut labels, self.should_stop),
+            false => harvest.add_sources(&found, &mut labels, self.should_stop),
+        }
+    }
+
+    /// The summary's selected sinks, going forward, or else its sources, each with its label.
+    pub(crate) fn find(
+        &self,
+        arrivals: &Arrivals,
+    ) -> Result<(Vec<(Range, Label)>, Labels), Interrupted> {
         let (side, toward) = match self.pass.is_forward() {
             true => (self.sinks(), Reach::TO_OUTPUT),
             false => (self.sources(), Reach::FROM_INPUT),
@@ -185,11 +198,7 @@ impl<'a> Hop<'a> {
         sweep.add_shards(&arrivals.united(&InTurn { parts: 1 }).shards, self.near_side());
         let reached = sweep.run_to(side.ports, |ports| side.sift(ports), |_, _| {})?;
         let found = side.selected(&reached, &mut sweep.labels, &sweep.lookout)?;
-        drop(reached);
-        match self.pass.is_forward() {
-            true => harvest.add_sinks(&found, &mut sweep.labels, self.should_stop),
-            false => harvest.add_sources(&found, &mut sweep.labels, self.should_stop),
-        }
+        Ok((found, sweep.labels))
     }
 
     fn cross(

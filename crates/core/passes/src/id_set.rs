@@ -123,6 +123,27 @@ impl IdSet {
         }
     }
 
+    /// Visits the members in ascending order, as runs that may touch.
+    pub(crate) fn for_each_run(&self, visit: &mut impl FnMut(Range)) {
+        match *self {
+            IdSet::Empty => {}
+            IdSet::Full { start, level } => {
+                visit(Range { first: start, last: start + (1 << level) - 1 })
+            }
+            IdSet::Bits { start, mut bits } => {
+                while bits != 0 {
+                    let low = bits.trailing_zeros();
+                    let high = low + (bits >> low).trailing_ones() - 1;
+                    visit(Range { first: start + u64::from(low), last: start + u64::from(high) });
+                    bits &= u64::MAX << high << 1;
+                }
+            }
+            IdSet::Branch { ref halves, .. } => {
+                halves.iter().for_each(|half| half.for_each_run(visit))
+            }
+        }
+    }
+
     fn window(&self) -> (u64, u8) {
         match *self {
             IdSet::Empty => (0, 0),

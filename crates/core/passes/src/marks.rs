@@ -24,7 +24,7 @@ pub(crate) struct Marks {
 
 /// A set of one summary's vertices, with a word for each block.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Vertices(Vec<u64>);
+pub(crate) struct Vertices(pub(crate) Vec<u64>);
 
 /// The vertices that some part of a sweep with one label has taken on, so that others can leave them
 /// alone. Two may take on the same vertex at once, which does no harm.

@@ -72,9 +72,14 @@ impl Leg {
     }
 
     pub(crate) fn write(self, harvest: &mut Harvest) {
+        let (sink, fields) = self.to_row();
+        harvest.writer.add_list(sink, &fields);
+    }
+
+    pub(crate) fn to_row(self) -> (Range, Vec<Range>) {
         let [from, to] = [self.from, self.to].map(|place| place.unwrap_or(NOWHERE).into());
         let fields = [from, to, self.rests.into(), self.span.end.0].into_iter().zip(0..);
         let sources = fields.map(|(field, index)| Range::only(field + index * FIELD_SPACING));
-        harvest.writer.add_list(Range::only(self.span.start.0), &sources.collect::<Vec<_>>());
+        (Range::only(self.span.start.0), sources.collect())
     }
 }
