@@ -57,7 +57,7 @@ test("an empty answer points to the policy that finds the flow", async ({ page }
   await button(page, "output 1").click();
   await button(page, /Where did this output come from/).click();
   await expect(page.getByText("A table look-up hides a flow from data")).toBeVisible();
-  await button(page, "Ask again under index").click();
+  await button(page, "Ask again under table").click();
   await expectSpelled(region(page, "inputs"), "marked", "looked up");
 });
 

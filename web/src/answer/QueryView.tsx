@@ -127,9 +127,14 @@ const WHY_EMPTY = {
       "Under copy a byte must arrive unchanged, so even a number that was parsed and printed again leaves no trace. The policy data follows arithmetic too.",
   },
   data: {
-    looser: "index",
+    looser: "table",
     reason:
-      "A table look-up hides a flow from data: the input picks an entry, but none of its bytes are in that entry. The policy index follows it. The bytes may also be the program's own constants.",
+      "A table look-up hides a flow from data: the input picks an entry, but none of its bytes are in that entry. The policy table follows it. The bytes may also be the program's own constants.",
+  },
+  table: {
+    looser: undefined,
+    reason:
+      "Branches were not followed, nor look-ups in anything but constants. An input that only decides what happens leaves no trace. The bytes may also be the program's own constants.",
   },
   index: {
     looser: undefined,

@@ -3,7 +3,7 @@
 import { channelName, moment, span } from "../words";
 import type { Excerpt, QueryStatus, Side } from "./client";
 
-export const POLICIES = ["copy", "data", "index"] as const;
+export const POLICIES = ["copy", "data", "table", "index"] as const;
 export type Policy = (typeof POLICIES)[number];
 
 type Bounds = [first: string, last: string];

@@ -29,7 +29,8 @@ export function Choice<T extends string>({ label, options, value, hints, onChang
 export const POLICY_HINTS: Record<Policy, string> = {
   copy: "Follows only bytes that were moved unchanged.",
   data: "Follows copies and arithmetic.",
-  index: "Also follows table look-ups. It is slower, and finds far more.",
+  table: "Also follows look-ups in constant tables, as when a number is printed.",
+  index: "Also follows every address. It is slower, and often blames nearly every input.",
 };
 
 export const PolicyChoice = (props: Pick<Props<Policy>, "value" | "onChange">) => (

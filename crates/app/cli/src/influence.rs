@@ -28,7 +28,8 @@ pub(crate) struct Options {
     #[arg(long, value_name = "TEXT", conflicts_with = "bytes", allow_hyphen_values = true)]
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     text: Option<String>,
-    /// What carries influence: copy (only moves), data (arithmetic too), or index (addresses too)
+    /// What carries influence: copy (only moves), data (arithmetic too), table (look-ups in
+    /// constant tables too), or index (all addresses too)
     #[arg(long, value_parser = values::policy, default_value_t)]
     policy: Policy,
     #[command(flatten)]
@@ -73,7 +74,7 @@ pub(crate) async fn run(
         Side::Outputs => [filter.term()?, asked],
     }
     .map(|term| Selector { terms: vec![term] });
-    let query = Query { sources, sinks, policy, grain: Grain::Byte };
+    let query = Query { sources, sinks, policy, grain: Grain::Byte, ..Query::default() };
 
     let (mut sources, mut sinks) = (RunSet::default(), RunSet::default());
     let mut gather = |rows: &[Row]| {

@@ -72,7 +72,7 @@ pub(crate) fn path_or_nothing() -> impl TypedValueParser<Value = PathBuf> {
 
 pub(crate) fn policy(text: &str) -> Result<Policy, String> {
     let named = Policy::ALL.into_iter().find(|policy| policy.name() == text);
-    named.ok_or_else(|| "expected copy, data or index".into())
+    named.ok_or_else(|| "expected copy, data, table or index".into())
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! The rules of `docs/spec/machine.md`, section 2, read backward: which bytes does a byte of an
 //! instruction's result come from?
 
-use contrail_machine::{Instruction, Op};
+use contrail_machine::{Address, Instruction, Op, Program};
 use contrail_query::Policy;
 
 /// A set of an instruction's operand bytes. Bits 0 to 3 are the lanes of `rs1`, 4 to 7 those of
@@ -35,7 +35,16 @@ pub(crate) fn store_width(op: Op) -> u32 {
     }
 }
 
-/// `lane` is a lane of `rd`, or a byte that is stored.
+/// The policy whose rule `table` applies to one access: `index` for a look-up, and otherwise `data`.
+pub(crate) fn policy_at(policy: Policy, op: Op, address: Address, program: &Program) -> Policy {
+    match policy {
+        Policy::Table if load_width(op) > 0 && program.is_read_only(address) => Policy::Index,
+        Policy::Table => Policy::Data,
+        other => other,
+    }
+}
+
+/// `lane` is a lane of `rd`, or a byte that is stored. `policy` comes from [`policy_at`].
 pub(crate) fn operands(instruction: &Instruction, policy: Policy, lane: u32) -> Operands {
     use Op::*;
     let Instruction { op, rs1, rs2, immediate, .. } = *instruction;

@@ -14,7 +14,7 @@ use contrail_query::Policy;
 
 use crate::{
     path::{Move, Role},
-    rules::{load_width, operands, store_width},
+    rules::{load_width, operands, policy_at, store_width},
     shadow::{CLEAN, Location, Shadow, Tag},
 };
 
@@ -208,10 +208,11 @@ impl Tracer {
             tags[index as usize] = self.shadow.get(operand(index));
             tagged |= u16::from(tags[index as usize] != CLEAN) << index;
         }
+        let policy = policy_at(self.policy, op, address, &self.program);
         // Lanes that have the same operands share one move.
         let (mut last_choices, mut tag) = (0, CLEAN);
         for lane in 0..if stored == 0 { 4 } else { stored } {
-            let choices = operands(instruction, self.policy, lane) & tagged;
+            let choices = operands(instruction, policy, lane) & tagged;
             if std::mem::replace(&mut last_choices, choices) != choices {
                 tag = self.choose(choices, &tags).map_or(CLEAN, |index| {
                     let is_address = index < 4 && stored + load_width(op) > 0;

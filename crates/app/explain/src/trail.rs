@@ -47,7 +47,8 @@ async fn trail(
         let (events, bytes) = (Range::only(event.number.0), Range::only(offset.into()));
         Selector { terms: vec![Term { events, bytes, ..Term::EVERYTHING }] }
     });
-    let query = Query { sources, sinks, policy: subject.policy, grain: Grain::Byte };
+    let query =
+        Query { sources, sinks, policy: subject.policy, grain: Grain::Byte, ..Query::default() };
     let id = QueryId(rand::random());
     let mut run = engine.admit_trail(id, subject.recording.id(), query).await?;
     let (mut legs, mut progress) = (Vec::new(), run.progress());

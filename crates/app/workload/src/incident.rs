@@ -151,7 +151,7 @@ impl Planting {
                 (Selector { terms }, Selector::everything())
             }
         };
-        let query = Query { sources, sinks, policy, grain: Grain::Byte };
+        let query = Query { sources, sinks, policy, grain: Grain::Byte, ..Query::default() };
         Incident { name, story, query, answer }
     }
 

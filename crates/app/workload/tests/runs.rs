@@ -100,7 +100,7 @@ fn every_guest_has_flows_under_data_and_those_that_copy_under_copy() {
             // Every byte of the learner's export would keep the oracle busy for half a minute.
             let starts = Term { bytes: Range { first: 6, last: 11 }, ..Term::EVERYTHING };
             let (sources, sinks) = (Selector::everything(), Selector { terms: vec![starts] });
-            let query = Query { sources, sinks, policy, grain: Grain::Byte };
+            let query = Query { sources, sinks, policy, grain: Grain::Byte, ..Query::default() };
             contrail_oracle::rows(&query, |pass| _ = run.run(pass)).len()
         };
         let (copied, computed) = (tainted_bytes(Policy::Copy), tainted_bytes(Policy::Data));

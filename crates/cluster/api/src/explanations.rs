@@ -11,7 +11,7 @@ use crate::Big;
 pub struct ExplanationRequest {
     pub input_position: Big,
     pub output_position: Big,
-    /// `copy`, `data` (the default) or `index`.
+    /// `copy`, `data` (the default), `table` or `index`.
     #[serde(default)]
     #[param(value_type = Option<String>)]
     pub policy: contrail_query::Policy,
@@ -58,7 +58,8 @@ pub enum StepKind {
     /// From one register to another, unchanged.
     Copy,
     Arithmetic,
-    /// The value was part of the address of a load or a store. Only `index` follows that.
+    /// The value was part of the address of a load or a store. `index` follows that, and `table`
+    /// does for a load of a constant.
     Address,
     Loop,
     Output,

@@ -1,9 +1,12 @@
 //! Which registers' taint matters at each instruction, and what is known of them.
 //!
 //! Most arithmetic only feeds branches and addresses, and its taint goes nowhere. A register is
-//! *live* if some path from here takes its taint to memory or to an indirect jump. Since that holds
+//! *live* if some path from here takes its taint to memory, to an indirect jump or to a call. Since that holds
 //! for every path that a guest could take, a dead register may be given any term, in this epoch
 //! and across a cut, and no answer changes. Nothing is assumed about calling conventions.
+//!
+//! Calls count so that every register is exact at moments that a recording lists. A question about
+//! the state or about branches starts from one of those, in code for which every register is live.
 //!
 //! In the same way, many live registers only ever feed arithmetic or addresses, which take all
 //! four lanes together. Such a register is given that union in every lane, which logs nothing.
@@ -21,6 +24,16 @@ use crate::{
     listing::Listing,
     run::Kept,
 };
+
+/// Which of a program's analyses is meant.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Variant {
+    pub(crate) policy: Policy,
+    /// If not, every block begins with no shape assumed.
+    pub(crate) shaped: bool,
+    /// Whether every register is live everywhere.
+    pub(crate) every_register: bool,
+}
 
 #[derive(Debug)]
 pub(crate) struct Analysis {
@@ -54,15 +67,17 @@ struct Sorted {
 const MOST_PASSES: usize = 100;
 
 impl Analysis {
-    /// Unless `shaped`, every block begins with no shape assumed.
-    pub(crate) fn new(listing: &Listing, policy: Policy, shaped: bool) -> Analysis {
+    pub(crate) fn new(listing: &Listing, variant: Variant) -> Analysis {
+        let Variant { policy, shaped, every_register } = variant;
         let nothing = State { live: 0, by_lane: 0, shapes: [Shape::CLEAN; 32], ..State::ANY };
         let exact: Vec<Flow> =
             listing.instructions.iter().map(|one| Flow::of(one, policy)).collect();
         let mut analysis =
             Analysis { policy, flows: exact.clone(), states: vec![nothing; listing.len()] };
         let mut seen = vec![None; listing.len()];
-        if (0..MOST_PASSES).all(|_| analysis.spread_liveness(listing, &exact, &mut seen)) {
+        if every_register
+            || (0..MOST_PASSES).all(|_| analysis.spread_liveness(listing, &exact, &mut seen))
+        {
             analysis.states.fill(State { shapes: nothing.shapes, ..State::ANY });
             analysis.flows = exact;
         }
@@ -92,7 +107,8 @@ impl Analysis {
 
     /// The registers that are live once an instruction has run, and those that are so by lane.
     pub(crate) fn live_after(&self, listing: &Listing, index: usize) -> [u32; 2] {
-        let Some(successors) = listing.successors(index) else {
+        let is_call = listing.instructions[index].op == Op::Ecall;
+        let Some(successors) = listing.successors(index).filter(|_| !is_call) else {
             return [State::ANY.live, State::ANY.by_lane];
         };
         successors.fold([0; 2], |[live, by_lane], address| {

@@ -14,22 +14,30 @@ pub(crate) enum Flow {
     Lanewise([Register; 2]),
     /// These lanes of `rd` get all the lanes of both registers.
     Mix([Register; 2], u8),
-    /// These lanes of `rd` get a loaded byte, or else the highest one, and all of `address`.
+    /// These lanes of `rd` get a loaded byte, or else the highest one, and what `address` carries.
     Load {
         width: u8,
         lanes: u8,
-        address: Register,
+        address: LoadAddress,
     },
-    /// Every lane of `rd` gets all the loaded bytes, and all of `address`.
+    /// Every lane of `rd` gets all the loaded bytes, and what `address` carries.
     LoadWhole {
         width: u8,
-        address: Register,
+        address: LoadAddress,
     },
     Store {
         width: u8,
         value: Register,
         address: Register,
     },
+}
+
+/// When a load's bytes also carry all the lanes of its base register.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LoadAddress {
+    Always(Register),
+    /// If the first byte lies in a read-only page.
+    IfReadOnly(Register),
 }
 
 /// What is known of a register's lanes before the program runs. Leaving some lanes clean takes a
@@ -58,6 +66,10 @@ impl Flow {
         let address = if policy == Policy::Index { rs1 } else { Register::ZERO };
         let load = |width: u8, extends: bool| {
             let lanes = if extends && !copy { Moves::ALL_LANES } else { (1 << width) - 1 };
+            let address = match policy {
+                Policy::Table => LoadAddress::IfReadOnly(rs1),
+                _ => LoadAddress::Always(address),
+            };
             Flow::Load { width, lanes, address }
         };
         let store = |width| Flow::Store { width, value: rs2, address };
@@ -133,7 +145,10 @@ impl Flow {
             Flow::Nothing | Flow::Pick(_, Moves::NONE) => return 0,
             Flow::Pick(from, _) => [from; 2],
             Flow::Lanewise(registers) | Flow::Mix(registers, _) => registers,
-            Flow::Load { address, .. } | Flow::LoadWhole { address, .. } => [address; 2],
+            Flow::Load { address, .. } | Flow::LoadWhole { address, .. } => {
+                let (LoadAddress::Always(base) | LoadAddress::IfReadOnly(base)) = address;
+                [base; 2]
+            }
             Flow::Store { value, address, .. } => [value, address],
         };
         (1 << registers[0].index() | 1 << registers[1].index()) & !1

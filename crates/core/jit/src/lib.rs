@@ -24,7 +24,7 @@ use contrail_query::Policy;
 use contrail_summary::Logger;
 
 use crate::{
-    analysis::Analysis,
+    analysis::{Analysis, Variant},
     listing::Listing,
     x64::{Code, Misaligned},
 };
@@ -49,8 +49,8 @@ struct Compilations {
     likely_bytes: usize,
     listing: OnceLock<Option<Listing>>,
     plain: OnceLock<Option<Code>>,
-    /// By policy: what assumes shapes for registers, then what assumes none.
-    logging: [[LoggingCompilations; 2]; 3],
+    /// By the three fields of a [`Variant`].
+    logging: [[[LoggingCompilations; 2]; 2]; Policy::ALL.len()],
 }
 
 #[derive(Debug, Default)]
@@ -162,13 +162,12 @@ impl Native {
     fn logging_code(
         &self,
         listing: &Listing,
-        policy: Policy,
-        shaped: bool,
+        variant: Variant,
         misaligned: Misaligned,
     ) -> Option<&Code> {
-        let LoggingCompilations { analysis, codes } =
-            &self.0.logging[policy as usize][usize::from(!shaped)];
-        let analysis = analysis.get_or_init(|| Arc::new(Analysis::new(listing, policy, shaped)));
+        let LoggingCompilations { analysis, codes } = &self.0.logging[variant.policy as usize]
+            [usize::from(variant.shaped)][usize::from(variant.every_register)];
+        let analysis = analysis.get_or_init(|| Arc::new(Analysis::new(listing, variant)));
         let compile = || Code::compile(listing, Some((analysis.clone(), misaligned)));
         codes[misaligned as usize].get_or_init(compile).as_ref()
     }
@@ -233,11 +232,16 @@ impl Observer for Logging<'_> {
     /// An epoch that begins inside a loop has registers of no known shape, and may keep them for
     /// as long as the loop lasts. That is what the second compilation is for.
     fn run_ahead(&mut self, cpu: &mut Cpu, memory: &mut Memory, until: InstructionCount) -> u64 {
+        let limit = self.1.native_limit(cpu.instructions);
+        if limit <= cpu.instructions {
+            return self.1.run_ahead(cpu, memory, until);
+        }
+        let (until, every_register) = (until.min(limit), self.1.needs_every_register());
         let (native, mut tracker, misaligned) = (self.0, self.1.raw(), &mut self.2);
-        native.run_ahead(cpu, |listing, index, cpu| {
+        let turn = native.run_ahead(cpu, |listing, index, cpu| {
             for shaped in [true, false] {
-                if let Some(code) =
-                    native.logging_code(listing, tracker.policy(), shaped, *misaligned)
+                let variant = Variant { policy: tracker.policy(), shaped, every_register };
+                if let Some(code) = native.logging_code(listing, variant, *misaligned)
                     && let Some(exit) =
                         run::logging(code, listing, index, cpu, memory, until, &mut tracker)
                 {
@@ -248,7 +252,9 @@ impl Observer for Logging<'_> {
                 }
             }
             run::Exit::Stopped
-        })
+        });
+        self.1.interpret_from(cpu.instructions);
+        turn
     }
 }
 

@@ -11,6 +11,8 @@ use contrail_machine::{Instruction, Op, Program, decode};
 #[derive(Debug)]
 pub(crate) struct Listing {
     pub(crate) start: u32,
+    /// No address from this one on is read-only.
+    pub(crate) read_only_end: u32,
     pub(crate) instructions: Vec<Instruction>,
     marks: Vec<Mark>,
     /// For each instruction, the index just past its block.
@@ -66,7 +68,9 @@ impl Listing {
             instructions.extend_from_slice(code);
         }
         let marks = vec![Mark::Inside; instructions.len()];
-        let mut listing = Listing { start, instructions, marks, block_ends: Vec::new() };
+        let read_only_end = program.read_only_end().0;
+        let mut listing =
+            Listing { start, read_only_end, instructions, marks, block_ends: Vec::new() };
         listing.mark_blocks(program);
         Some(listing)
     }

@@ -12,7 +12,7 @@ use contrail_summary::Moves;
 
 use crate::{
     analysis::State,
-    flow::{Flow, Shape},
+    flow::{Flow, LoadAddress, Shape},
 };
 
 #[derive(Default)]
@@ -85,13 +85,21 @@ impl Overlap {
             }
             Flow::Mix([a, b], lanes) => within(lanes, [self.all(a) | self.all(b); 4]),
             Flow::Load { lanes, address, .. } => {
-                let address = self.all(address);
+                let address = self.surely_carried(address);
                 within(lanes, self.fresh().map(|byte| byte | address))
             }
             Flow::LoadWhole { address, .. } => {
-                within(Moves::ALL_LANES, [united(self.fresh()) | self.all(address); 4])
+                within(Moves::ALL_LANES, [united(self.fresh()) | self.surely_carried(address); 4])
             }
         })
+    }
+
+    /// What a load only may carry counts as part of the unknowns of its bytes.
+    fn surely_carried(&mut self, address: LoadAddress) -> Unknowns {
+        match address {
+            LoadAddress::Always(base) => self.all(base),
+            LoadAddress::IfReadOnly(_) => 0,
+        }
     }
 
     fn all(&mut self, register: Register) -> Unknowns {

@@ -1,13 +1,17 @@
 //! Native code leaves the machine as the interpreter does, and its summaries give the oracle's
 //! answers, with wild jumps and with cuts inside blocks. `CONTRAIL_SEEDS` asks for a longer hunt.
 
+use std::collections::HashSet;
+
 use contrail_jit::Native;
-use contrail_machine::{Address, Instruction, InstructionCount, Machine, Observer, Op, Span};
+use contrail_machine::{
+    Address, Event, Instruction, InstructionCount, Machine, Observer, Op, Span,
+};
 use contrail_passes::{Allowance, Cursor, Frontier, Harvest, Hop, InTurn, Pass};
-use contrail_query::{Grain, Policy, Query, Row, Selector};
+use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector, canonical_text};
 use contrail_summary::Logger;
-use contrail_testkit::{Guest, padded_echo_elf};
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use contrail_testkit::{Guest, conformance, padded_echo_elf};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const INSTRUCTIONS: u64 = 6000;
 
@@ -41,7 +45,7 @@ fn a_guest_that_strays_faults_where_the_interpreter_does() {
         let outcomes = [0, 1, 2].map(|way| {
             let (mut machine, mut world) = guest.start();
             let native = Native::of(machine.program());
-            logger.begin(&machine, Policy::Data, 1 << 30);
+            logger.begin(&machine, Policy::Data, &Observed::Outputs, 1 << 30);
             let Ok(end) = match way {
                 0 => machine.run(forever, &mut world, &mut ()),
                 1 => machine.run(forever, &mut world, &mut native.plain(&mut ())),
@@ -69,7 +73,9 @@ fn check_states(mut logger: Option<Logger>) {
         let [(mut expected, mut expected_world), (mut machine, mut world)] =
             [guest.start(), guest.start()];
         let native = Native::of(machine.program());
-        logger.iter_mut().for_each(|logger| logger.begin(&machine, Policy::Data, 1 << 30));
+        logger
+            .iter_mut()
+            .for_each(|logger| logger.begin(&machine, Policy::Data, &Observed::Outputs, 1 << 30));
         for cut in cuts(seed) {
             let Ok(expected_end) = expected.run(cut, &mut expected_world, &mut ());
             let Ok(end) = match &mut logger {
@@ -85,10 +91,11 @@ fn check_states(mut logger: Option<Logger>) {
     }
 }
 
-/// One forward pass over summaries logged by native code, or else by the interpreter alone.
+/// One forward pass over summaries logged by native code, or else by the interpreter alone. Each is
+/// logged under the least that the query needs of it.
 fn answer(
     guest: &Guest,
-    seed: u64,
+    cuts: impl Iterator<Item = InstructionCount>,
     query: &Query,
     logger: &mut Logger,
     natively: bool,
@@ -96,13 +103,20 @@ fn answer(
     let (mut machine, mut world) = guest.start();
     let native = Native::of(machine.program());
     let (mut frontier, mut rows) = (Frontier::default(), Vec::new());
-    for cut in cuts(seed) {
-        logger.begin(&machine, query.policy, 1 << 30);
-        let Ok(end) = match natively {
-            true => machine.run(cut, &mut world, &mut native.logging(logger)),
-            false => machine.run(cut, &mut world, logger),
-        };
-        let (summary, seeds) = (&logger.seal(machine.cpu.instructions), Span::new(0, INSTRUCTIONS));
+    let last = query.observed.span().map_or(InstructionCount(u64::MAX), |sinks| sinks.end);
+    for cut in cuts.map(|cut| cut.min(last)) {
+        let observed = query.observed.within(Span { start: machine.cpu.instructions, end: cut });
+        logger.begin(&machine, query.policy, &observed, 1 << 30);
+        let mut end = None;
+        while end.is_none() && machine.cpu.instructions < cut {
+            let until = cut.min(InstructionCount(machine.cpu.instructions.0 + Logger::STRIDE));
+            Ok(end) = match natively {
+                true => machine.run(until, &mut world, &mut native.logging(logger)),
+                false => machine.run(until, &mut world, logger),
+            };
+            logger.tidy().unwrap();
+        }
+        let (summary, seeds) = (&logger.seal(machine.cpu.instructions), Span::new(0, u64::MAX));
         let hop = Hop {
             summary,
             query,
@@ -117,24 +131,28 @@ fn answer(
         hop.harvest(&arrivals, &mut harvest).unwrap();
         rows.extend(harvest.into_rows());
         frontier = next;
-        if end.is_some() {
+        if end.is_some() || cut == last {
             break;
         }
     }
     rows
 }
 
+fn expected(guest: &Guest, query: &Query) -> Vec<Row> {
+    contrail_oracle::rows(query, |pass| {
+        let (mut machine, mut world) = guest.start();
+        _ = machine.run(InstructionCount(INSTRUCTIONS), &mut world, pass);
+    })
+}
+
 fn check_logging(policy: Policy) {
     let (sources, sinks) = (Selector::everything(), Selector::everything());
-    let query = Query { sources, sinks, policy, grain: Grain::Byte };
+    let query = Query { sources, sinks, policy, grain: Grain::Byte, ..Query::default() };
     let (mut logger, mut guests_with_flows) = (Logger::new(), 0);
     for (seed, guest) in guests() {
-        let expected = contrail_oracle::rows(&query, |pass| {
-            let (mut machine, mut world) = guest.start();
-            _ = machine.run(InstructionCount(INSTRUCTIONS), &mut world, pass);
-        });
+        let expected = expected(&guest, &query);
         for natively in [true, false] {
-            let rows = answer(&guest, seed, &query, &mut logger, natively);
+            let rows = answer(&guest, cuts(seed), &query, &mut logger, natively);
             assert!(rows == expected, "seed {seed}, natively: {natively}");
         }
         guests_with_flows += usize::from(expected.len() > 100);
@@ -156,8 +174,118 @@ fn logging_under_data() {
 }
 
 #[test]
+fn logging_under_table() {
+    check_logging(Policy::Table);
+}
+
+/// Otherwise the test above could pass with no look-up followed, or with every address.
+#[test]
+fn table_lies_between_data_and_index_and_often_differs_from_both() {
+    let mut differing = 0;
+    for seed in 0..100 {
+        let guest = Guest::soup(seed);
+        let pairs = |policy| {
+            let rows = expected(&guest, &Query { policy, ..Query::default() });
+            let sources = |row: Row| row.sources.into_iter().map(move |run| (row.sink, run));
+            let each = |(sink, run): (u64, Range)| (run.first..=run.last).map(move |at| (sink, at));
+            rows.into_iter().flat_map(sources).flat_map(each).collect::<HashSet<_>>()
+        };
+        let [data, table, index] = [Policy::Data, Policy::Table, Policy::Index].map(pairs);
+        assert!(data.is_subset(&table) && table.is_subset(&index), "seed {seed}");
+        differing += usize::from(data != table && table != index);
+    }
+    assert!(differing > 15, "only {differing} of 100 differed");
+}
+
+#[test]
 fn logging_under_index() {
     check_logging(Policy::Index);
+}
+
+/// As a recording fits it to a run of so many `instructions`, with the shortest lead-in.
+fn fitted(query: &Query, instructions: InstructionCount, calls: &[InstructionCount]) -> Query {
+    let mut observed = query.observed.clipped(instructions);
+    if let Some(sinks) = observed.span() {
+        let lead_in = calls.iter().copied().filter(|&call| call <= sinks.start).max();
+        observed = observed.with_lead_in(lead_in.unwrap_or_default());
+    }
+    Query { observed, ..query.clone() }
+}
+
+#[derive(Default)]
+struct Calls(Vec<InstructionCount>);
+
+impl Observer for Calls {
+    fn input(&mut self, event: &Event, _buffer: Address, _bytes: &[u8]) {
+        self.0.push(event.instruction);
+    }
+
+    fn output(&mut self, event: &Event, _buffer: Address, _bytes: &[u8]) {
+        self.0.push(event.instruction);
+    }
+}
+
+/// `observe` is given a moment, which is often the start, the end, or just after a call.
+fn check_observing(observe: impl Fn(&mut StdRng, u64) -> Observed) {
+    let (mut logger, mut answered) = (Logger::new(), 0);
+    for (seed, guest) in guests() {
+        let ((mut machine, mut world), mut calls) = (guest.start(), Calls::default());
+        _ = machine.run(InstructionCount(INSTRUCTIONS), &mut world, &mut calls);
+        let (end, random) = (machine.cpu.instructions, &mut StdRng::seed_from_u64(seed));
+        let moment = match random.random_range(0..10) {
+            0 => 0,
+            1 => end.0,
+            2 => u64::MAX,
+            3..6 => calls.0.choose(random).map_or(0, |call| call.0 + random.random_range(0..9)),
+            _ => random.random_range(0..=end.0),
+        };
+        let query = Query {
+            observed: observe(random, moment),
+            policy: *Policy::ALL.choose(random).unwrap(),
+            grain: *[Grain::Byte, Grain::Event].choose(random).unwrap(),
+            ..Query::default()
+        };
+        let expected = expected(&guest, &query);
+        for natively in [true, false] {
+            let query = fitted(&query, end, &calls.0);
+            let rows = answer(&guest, cuts(seed), &query, &mut logger, natively);
+            assert!(rows == expected, "seed {seed}, natively: {natively}");
+        }
+        answered += usize::from(!expected.is_empty());
+    }
+    assert!(answered > guests().count() / 4, "only {answered} had an answer");
+}
+
+#[test]
+fn the_state_is_the_oracles_at_any_moment() {
+    check_observing(|random, at| {
+        let first = [0, 0x1_FFF0, 0xFF_FFF0][random.random_range(0..3)];
+        let last = [first + 40, u64::MAX][random.random_range(0..2)];
+        Observed::state(InstructionCount(at), &[Range::ALL], &[Range { first, last }])
+    });
+}
+
+#[test]
+fn branches_are_the_oracles_in_any_range() {
+    check_observing(|random, first| {
+        let len = [50, 500, u64::MAX][random.random_range(0..3)];
+        Observed::branches(Range { first, last: first.saturating_add(len) })
+    });
+}
+
+#[test]
+fn summaries_give_the_known_answers_to_the_further_questions() {
+    let mut logger = Logger::new();
+    for case in conformance::question_cases() {
+        let mut calls = Calls::default();
+        let (end, _) = case.guest.run(&mut calls);
+        for question in &case.questions {
+            let query = fitted(&question.query, end, &calls.0);
+            let cuts = (1..).map(|epoch| InstructionCount(epoch * end.0.div_ceil(7)));
+            let rows = answer(&case.guest, cuts, &query, &mut logger, true);
+            assert!(canonical_text(&rows) == question.answer, "{}", question.file.display());
+        }
+    }
 }
 
 /// Counts what is left to the interpreter.
@@ -191,7 +319,7 @@ fn most_instructions_run_natively() {
                 !cfg!(target_arch = "x86_64") || std::env::var_os("CONTRAIL_INTERPRET").is_some()
             );
         }
-        logger.begin(&machine, Policy::Data, 1 << 30);
+        logger.begin(&machine, Policy::Data, &Observed::Outputs, 1 << 30);
         let mut counted = Counted(native.logging(&mut logger), 0);
         _ = machine.run(InstructionCount(u64::MAX), &mut world, &mut counted);
         (all, interpreted) = (all + machine.cpu.instructions.0, interpreted + counted.1);

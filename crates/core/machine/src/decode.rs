@@ -26,6 +26,15 @@ pub enum Op {
     Illegal,
 }
 
+impl Op {
+    /// Whether it is a conditional branch or a `jalr`: what comes next depends on its operands.
+    #[inline(always)]
+    pub fn is_decision(self) -> bool {
+        use Op::*;
+        matches!(self, Beq | Bne | Blt | Bge | Bltu | Bgeu | Jalr)
+    }
+}
+
 /// One of `x0` to `x31`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Register(u8);

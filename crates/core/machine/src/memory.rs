@@ -145,6 +145,12 @@ impl Memory {
         self.used.len() > self.page_limit
     }
 
+    /// The addresses of each run of read-only pages, in ascending order. Runs may share a page.
+    pub fn read_only(&self) -> impl Iterator<Item = Range<u32>> {
+        let address = |page: usize| (page * PAGE_SIZE) as u32;
+        self.protected.iter().map(move |run| address(run.start)..address(run.end))
+    }
+
     pub fn raw(&mut self) -> RawMemory {
         RawMemory { bytes: self.bytes.as_mut_ptr(), states: self.states.as_ptr().cast() }
     }

@@ -168,6 +168,13 @@ impl Program {
             .any(|segment| segment.executable)
     }
 
+    /// No address from this one on is read-only.
+    pub fn read_only_end(&self) -> Address {
+        let last = self.segments.iter().rfind(|segment| segment.executable);
+        let end = last.map_or(0, |segment| segment.address + segment.size);
+        Address(end.next_multiple_of(PAGE_SIZE as u32))
+    }
+
     /// Leaves `memory` as it is before the first instruction, with no page counted as changed.
     pub(crate) fn install(&self, memory: &mut Memory) {
         memory.clear();

@@ -19,7 +19,7 @@ fn summaries(guest: &Guest, policy: Policy, mut stride: impl FnMut() -> u64) -> 
     let mut summaries = Vec::new();
     loop {
         let cut = InstructionCount(machine.cpu.instructions.0 + stride());
-        logger.begin(&machine, policy, 1 << 30);
+        logger.begin(&machine, policy, &contrail_query::Observed::Outputs, 1 << 30);
         let Ok(end) = machine.run(cut, &mut world, &mut logger);
         summaries.push(logger.seal(machine.cpu.instructions));
         if end.is_some() {

@@ -1,15 +1,16 @@
-//! The JSON that users write: `docs/spec/machine.md`, section 3.
+//! The JSON that users write: `docs/spec/machine.md`, section 3, and `docs/spec/questions.md`.
 //!
 //! To put a query inside a larger document, use `#[serde(with = "contrail_query::json")]`.
 
 use std::{fmt, marker::PhantomData};
 
+use contrail_machine::InstructionCount;
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{self, IgnoredAny, IntoDeserializer, value::MapAccessDeserializer},
 };
 
-use crate::{Grain, Policy, Query, Range, Selector, Term};
+use crate::{Grain, Observed, Policy, Query, Range, RunSet, Selector, Term};
 
 /// Says what is wrong, and at which line and column.
 #[derive(Debug, thiserror::Error)]
@@ -35,22 +36,51 @@ pub fn serialize<S: Serializer>(query: &Query, serializer: S) -> Result<S::Ok, S
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Query, D::Error> {
-    let Object(WrittenQuery { sources, sinks, policy, grain }) = Object::deserialize(deserializer)?;
-    let selector = |terms: Vec<Object<WrittenTerm>>| Selector {
-        terms: terms.into_iter().map(|Object(term)| term.into()).collect(),
+    let Object(WrittenQuery { sources, sinks, state, branches, policy, grain }) =
+        Object::deserialize(deserializer)?;
+    let selector = |terms: Option<Vec<Object<WrittenTerm>>>| match terms {
+        Some(terms) => {
+            Selector { terms: terms.into_iter().map(|Object(term)| term.into()).collect() }
+        }
+        None => Selector::everything(),
     };
-    Ok(Query { sources: selector(sources), sinks: selector(sinks), policy, grain })
+    let observed = match (&sinks, state, branches) {
+        (_, None, None) => Observed::Outputs,
+        (None, Some(Object(state)), None) => state.into(),
+        (None, None, Some(Pair(range))) => Observed::branches(range),
+        _ => {
+            return Err(de::Error::custom(
+                "a query may have only one of `sinks`, `state` and `branches`",
+            ));
+        }
+    };
+    Ok(Query { sources: selector(sources), sinks: selector(sinks), observed, policy, grain })
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct WrittenQuery {
-    sources: Vec<Object<WrittenTerm>>,
-    sinks: Vec<Object<WrittenTerm>>,
+    #[serde(deserialize_with = "present")]
+    sources: Option<Vec<Object<WrittenTerm>>>,
+    #[serde(deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    sinks: Option<Vec<Object<WrittenTerm>>>,
+    #[serde(deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    state: Option<Object<WrittenState>>,
+    #[serde(deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    branches: Option<Pair>,
     #[serde(deserialize_with = "word")]
     policy: Policy,
     #[serde(deserialize_with = "word")]
     grain: Grain,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct WrittenState {
+    #[serde(deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    at: Option<Bound>,
+    registers: Vec<Pair>,
+    memory: Vec<Pair>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -70,6 +100,8 @@ struct WrittenTerm {
 struct Pair(Range);
 
 /// One end of a range, with a plainer complaint than "expected u64".
+#[derive(Serialize)]
+#[serde(transparent)]
 struct Bound(u64);
 
 /// Accepts only an object, where a derived struct would also take an array of its fields.
@@ -77,24 +109,40 @@ struct Bound(u64);
 #[serde(transparent)]
 struct Object<T>(T);
 
-impl Default for WrittenQuery {
-    fn default() -> WrittenQuery {
-        WrittenQuery::from(&Query::default())
-    }
-}
-
 impl From<&Query> for WrittenQuery {
     fn from(query: &Query) -> WrittenQuery {
         let terms = |selector: &Selector| {
-            selector.terms.iter().map(|&term| Object(WrittenTerm::from(term))).collect()
+            Some(selector.terms.iter().map(|&term| Object(WrittenTerm::from(term))).collect())
         };
-        let Query { sources, sinks, policy, grain } = query;
-        WrittenQuery {
-            sources: terms(sources),
-            sinks: terms(sinks),
-            policy: *policy,
-            grain: *grain,
+        let (policy, grain) = (query.policy, query.grain);
+        let mut written =
+            WrittenQuery { sources: terms(&query.sources), policy, grain, ..Default::default() };
+        match &query.observed {
+            Observed::Outputs => written.sinks = terms(&query.sinks),
+            Observed::State { at, registers, memory, .. } => {
+                let numbers = (0..32).filter(|number| registers >> number & 1 == 1);
+                let mut runs = RunSet::default();
+                numbers.for_each(|number| runs.add(&[Range::only(number)]));
+                written.state = Some(Object(WrittenState {
+                    at: (at.0 != u64::MAX).then_some(Bound(at.0)),
+                    registers: runs.into_runs().into_iter().map(Pair).collect(),
+                    memory: memory.iter().copied().map(Pair).collect(),
+                }));
+            }
+            Observed::Branches { first, last, .. } => {
+                written.branches = Some(Pair(Range { first: first.0, last: last.0 }));
+            }
+            Observed::LeadIn | Observed::Nothing => written.sinks = Some(Vec::new()),
         }
+        written
+    }
+}
+
+impl From<WrittenState> for Observed {
+    fn from(WrittenState { at, registers, memory }: WrittenState) -> Observed {
+        let [registers, memory]: [Vec<Range>; 2] =
+            [registers, memory].map(|pairs| pairs.into_iter().map(|Pair(range)| range).collect());
+        Observed::state(InstructionCount(at.map_or(u64::MAX, |Bound(at)| at)), &registers, &memory)
     }
 }
 
@@ -110,6 +158,13 @@ impl From<WrittenTerm> for Term {
     fn from(WrittenTerm { events, channels, time, bytes }: WrittenTerm) -> Term {
         Term { events: events.0, channels: channels.0, time: time.0, bytes: bytes.0 }
     }
+}
+
+/// For a key that may be left out, where a derived `Option` would also take `null`.
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 /// Accepts only a string, where a derived enum would also take `{"data": null}`.
@@ -220,6 +275,35 @@ mod tests {
     }
 
     #[test]
+    fn the_state_and_branches_are_read_back_in_their_simplest_form() {
+        for (given, simplest) in [
+            (r#""state":{}"#, r#""state":{"registers":[],"memory":[]}"#),
+            (
+                r#""state":{"at":7,"registers":[[30,99],[1,2],[2,3]],"memory":[[0,65536],[65537,65540]]}"#,
+                r#""state":{"at":7,"registers":[[1,3],[30,31]],"memory":[[65536,65540]]}"#,
+            ),
+            (r#""branches":[5,9]"#, r#""branches":[5,9]"#),
+        ] {
+            let query = Query::from_json(format!("{{{given}}}").as_bytes()).unwrap();
+            let text = format!(r#"{{"sources":[{{}}],{simplest},"policy":"data","grain":"byte"}}"#);
+            assert_eq!(query.to_json(), text);
+            assert_eq!(Query::from_json(text.as_bytes()).unwrap(), query);
+        }
+    }
+
+    #[test]
+    fn a_query_has_one_kind_of_sink() {
+        for keys in [
+            r#""sinks":[{}],"state":{}"#,
+            r#""sinks":[],"branches":[1,2]"#,
+            r#""state":{},"branches":[1,2]"#,
+        ] {
+            let error = Query::from_json(format!("{{{keys}}}").as_bytes()).unwrap_err();
+            assert!(error.to_string().contains("only one of"), "{error}");
+        }
+    }
+
+    #[test]
     fn a_mistake_is_named_with_its_place() {
         for (text, complaint) in [
             ("", "EOF"),
@@ -240,7 +324,11 @@ mod tests {
             (r#"{"sinks": [{"time": [1.0, 2]}]}"#, "expected an integer"),
             (r#"{"sinks": [{"time": [-1, 2]}]}"#, "expected an integer"),
             (r#"{"sinks": [{"time": [0, 18446744073709551616]}]}"#, "expected an integer"),
-            (r#"{"policy": "Data"}"#, "expected one of `copy`, `data`, `index`"),
+            (r#"{"state": null}"#, "expected an object"),
+            (r#"{"state": {"at": null}}"#, "expected an integer"),
+            (r#"{"state": {"register": []}}"#, "unknown field `register`"),
+            (r#"{"branches": [[1, 2]]}"#, "expected an integer"),
+            (r#"{"policy": "Data"}"#, "expected one of `copy`, `data`, `table`, `index`"),
             (r#"{"policy": {"data": null}}"#, "expected a string"),
             (r#"{"grain": "bit"}"#, "expected `byte` or `event`"),
         ] {

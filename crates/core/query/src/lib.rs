@@ -1,7 +1,8 @@
-//! Queries and answers: `docs/spec/machine.md`, sections 3 and 4.
+//! Queries and answers: `docs/spec/machine.md`, sections 3 and 4, and `docs/spec/questions.md`.
 
 mod answer;
 pub mod json;
+mod observed;
 mod run_set;
 mod selector;
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use answer::{Lines, Row, RowError, canonical_text, write_runs};
 pub use json::QueryError;
+pub use observed::{Observed, TooManySinks};
 pub use run_set::RunSet;
 pub use selector::{Range, Selector, Term};
 
@@ -19,7 +21,9 @@ pub use selector::{Range, Selector, Term};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     pub sources: Selector,
+    /// Selects everything unless outputs are what is `observed`.
     pub sinks: Selector,
+    pub observed: Observed,
     pub policy: Policy,
     pub grain: Grain,
 }
@@ -32,6 +36,8 @@ pub enum Policy {
     Copy,
     #[default]
     Data,
+    /// `Data`, and look-ups in constant tables: `docs/spec/questions.md`, section 1.
+    Table,
     Index,
 }
 
@@ -45,13 +51,15 @@ pub enum Grain {
 }
 
 impl Policy {
-    pub const ALL: [Policy; 3] = [Policy::Copy, Policy::Data, Policy::Index];
+    /// Each follows all that the one before it does.
+    pub const ALL: [Policy; 4] = [Policy::Copy, Policy::Data, Policy::Table, Policy::Index];
 
     /// As a query spells it.
     pub fn name(self) -> &'static str {
         match self {
             Policy::Copy => "copy",
             Policy::Data => "data",
+            Policy::Table => "table",
             Policy::Index => "index",
         }
     }

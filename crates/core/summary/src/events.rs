@@ -8,11 +8,16 @@ use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, 
 use crate::Column;
 
 /// Within an epoch, the bytes of its events are named by 32-bit offsets from the first.
+///
+/// The sinks of a question about the state or about branches are outputs of one byte. The number
+/// and the position of each are the sink itself, so they ascend, but with gaps.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Events {
     pub(crate) first_number: EventNumber,
     pub(crate) first_position: Position,
     pub(crate) entries: Column<Entry>,
+    /// The sink of each entry. Empty for real events.
+    pub(crate) sinks: Column<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -34,8 +39,9 @@ impl Events {
     pub fn get(&self, index: usize) -> (Event, Range<u32>) {
         let Entry { end, channel, time, instruction } = self.entries[index];
         let start = index.checked_sub(1).map_or(0, |before| self.entries[before].end);
+        let number = self.sinks.get(index).copied().unwrap_or(self.first_number.0 + index as u64);
         let event = Event {
-            number: EventNumber(self.first_number.0 + index as u64),
+            number: EventNumber(number),
             position: self.position(start),
             len: end - start,
             channel: Channel(channel),
@@ -56,11 +62,12 @@ impl Events {
     }
 
     pub fn position(&self, offset: u32) -> Position {
-        Position(self.first_position.0 + u64::from(offset))
+        let sink = self.sinks.get(offset as usize).copied();
+        Position(sink.unwrap_or(self.first_position.0 + u64::from(offset)))
     }
 
     pub(crate) fn starting_at(first_number: EventNumber, first_position: Position) -> Events {
-        Events { first_number, first_position, entries: Column::default() }
+        Events { first_number, first_position, ..Events::default() }
     }
 
     /// Returns the offset of the event's first byte.
@@ -77,11 +84,26 @@ impl Events {
         start
     }
 
+    /// Returns the sink's offset. `instruction` is the one that the sink belongs to.
+    pub(crate) fn push_sink(&mut self, sink: u64, instruction: InstructionCount) -> u32 {
+        let offset = self.end();
+        assert!(self.sinks.len() == offset as usize && self.sinks.last() < Some(&sink));
+        self.sinks.edit(|sinks| sinks.push(sink));
+        let entry = Entry { end: offset + 1, channel: 0, time: 0, instruction: instruction.0 };
+        self.entries.edit(|entries| entries.push(entry));
+        offset
+    }
+
+    pub(crate) fn shrink_to_fit(&mut self) {
+        self.entries.edit(Vec::shrink_to_fit);
+        self.sinks.edit(Vec::shrink_to_fit);
+    }
+
     pub(crate) fn end(&self) -> u32 {
         self.entries.last().map_or(0, |entry| entry.end)
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        size_of_val(&self.entries[..])
+        size_of_val(&self.entries[..]) + size_of_val(&self.sinks[..])
     }
 }

@@ -69,8 +69,9 @@ impl Summary {
         }
         columns.push(cast_slice(&self.reach.0));
         columns.push(cast_slice(&self.written));
-        columns.push(cast_slice(&self.input_events.entries));
-        columns.push(cast_slice(&self.output_events.entries));
+        for events in [&self.input_events, &self.output_events] {
+            columns.extend([cast_slice(&events.entries), cast_slice(&events.sinks)]);
+        }
         columns
     }
 }
@@ -103,6 +104,6 @@ impl Columns {
 
     fn events(&mut self, [number, position]: [u64; 2]) -> io::Result<Events> {
         let (first_number, first_position) = (EventNumber(number), Position(position));
-        Ok(Events { first_number, first_position, entries: self.column()? })
+        Ok(Events { first_number, first_position, entries: self.column()?, sinks: self.column()? })
     }
 }

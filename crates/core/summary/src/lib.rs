@@ -2,8 +2,9 @@
 //! [`Summary`].
 //!
 //! An epoch knows nothing of earlier taint, nor of any query. Every location starts as "whatever
-//! was here", so a summary is a pure function of the recording, the policy and the span, and is
-//! exact for every register and byte at its end, wherever it was cut.
+//! was here", so a summary is a pure function of the recording, the policy, the span and
+//! what is observed. Wherever it was cut, it is exact for every byte at its end, and for every
+//! register that can still reach memory. `contrail_query::Observed` says when the others are too.
 
 mod adjacency;
 mod bits;
@@ -12,6 +13,7 @@ mod events;
 mod file;
 mod live;
 mod logger;
+mod observation;
 mod pages;
 mod port_list;
 mod ports;

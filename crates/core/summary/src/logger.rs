@@ -3,14 +3,15 @@
 use std::{error, fmt};
 
 use contrail_machine::{
-    Address, Cpu, Event, Instruction, InstructionCount, Machine, Memory, Observer, Op, Register,
-    Span,
+    Address, Cpu, Event, EventNumber, Instruction, InstructionCount, Machine, Memory, Observer, Op,
+    Register, Span,
 };
-use contrail_query::Policy;
+use contrail_query::{Observed, Policy};
 
 use crate::{
     Events, RawTracker, Summary, Term,
     live::{Alive, Collector, Lowering, Tracker},
+    observation::Observation,
     seal::{Graph, Sealer},
 };
 
@@ -28,7 +29,8 @@ pub struct Logger {
     budget_bytes: usize,
     inputs: Events,
     outputs: Events,
-    ledger: Ledger,
+    observation: Observation,
+    size: GraphSize,
     refused: Option<EventTooLarge>,
     /// The most that sealing has been thought to take. Its arrays are kept, but the next graph may
     /// fill others, so only half of this is counted on.
@@ -37,7 +39,7 @@ pub struct Logger {
 
 /// What is known of the graph's size, and when it is next collected.
 #[derive(Default)]
-struct Ledger {
+struct GraphSize {
     /// The changed words when they were last estimated, and how many more there may be by now.
     changed_words: usize,
     unseen_words: usize,
@@ -64,11 +66,19 @@ struct Tally {
     weight: usize,
 }
 
-/// One event cannot be cut in two, so it must fit in the budget by itself.
+/// One event cannot be cut in two, so it must fit in the budget by itself. So must the state that
+/// a query asks about.
 #[derive(Clone, Copy, Debug)]
 pub struct EventTooLarge {
-    side: &'static str,
-    event: Event,
+    what: Indivisible,
+    bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Indivisible {
+    Input(EventNumber),
+    Output(EventNumber),
+    State,
 }
 
 /// Collecting this many costs more than starting to, and they still fit in the processor's cache.
@@ -92,6 +102,8 @@ const LARGEST_EVENT: u32 = 4 * (Term::NODES - MOST_NODES as u32 - (1 << 22));
 const ALWAYS_ALLOWED_EVENT: u32 = 1 << 20;
 /// Each byte of an event may become a vertex, with its tag, its ports and its places in the edges.
 const BYTES_PER_EVENT_BYTE: u64 = 24;
+/// Each byte of the state is also an event of its own (32), in vectors that grow by doubling.
+const BYTES_PER_STATE_BYTE: u64 = BYTES_PER_EVENT_BYTE + 64;
 /// Beside its node (8 bytes), sealing holds two edges for each union, as uses (16), in the order of
 /// their children (8) and packed in both directions (about 19 at worst), and a cursor and a reach.
 const BYTES_PER_SEALED_UNION: usize = 56;
@@ -123,14 +135,22 @@ impl Logger {
             budget_bytes: 0,
             inputs: Events::default(),
             outputs: Events::default(),
-            ledger: Ledger::default(),
+            observation: Observation::default(),
+            size: GraphSize::default(),
             refused: None,
             most_sealing_bytes: 0,
         }
     }
 
-    /// Starts an epoch where `machine` stands. The budget covers logging and sealing.
-    pub fn begin(&mut self, machine: &Machine, policy: Policy, budget_bytes: usize) {
+    /// Starts an epoch where `machine` stands. The budget covers logging and sealing. What is
+    /// `observed` becomes the summary's outputs.
+    pub fn begin(
+        &mut self,
+        machine: &Machine,
+        policy: Policy,
+        observed: &Observed,
+        budget_bytes: usize,
+    ) {
         let generous_bytes = match budget_bytes {
             ..LEAST_GENEROUS_BUDGET => LEAST_GENEROUS_BYTES.min(budget_bytes / 4),
             _ => MOST_GENEROUS_BYTES.min(budget_bytes / 2),
@@ -140,28 +160,28 @@ impl Logger {
         self.budget_bytes = budget_bytes;
         self.inputs = Events::starting_at(machine.cpu.next_input, machine.cpu.input_position);
         self.outputs = Events::starting_at(machine.cpu.next_output, machine.cpu.output_position);
-        self.ledger = Ledger::default();
+        self.observation = Observation::new(observed, machine);
+        self.size = GraphSize::default();
         self.refused = None;
     }
 
     /// Collects the log if that is due. Returns whether there is room for the epoch to go on.
     pub fn tidy(&mut self) -> Result<bool, EventTooLarge> {
+        self.accepts(Indivisible::State, self.observation.most_state_bytes(&self.tracker));
         if let Some(refused) = self.refused {
             return Err(refused);
         }
         self.weigh();
-        self.ledger.unseen_words += Logger::STRIDE as usize;
-        if self.ledger.unseen_words > self.ledger.changed_words.max(self.room().min(MOST_NODES) / 2)
-        {
-            (self.ledger.changed_words, self.ledger.deferred_unions) =
-                self.tracker.estimate_changes();
-            self.ledger.unseen_words = 0;
+        self.size.unseen_words += Logger::STRIDE as usize;
+        if self.size.unseen_words > self.size.changed_words.max(self.room().min(MOST_NODES) / 2) {
+            (self.size.changed_words, self.size.deferred_unions) = self.tracker.estimate_changes();
+            self.size.unseen_words = 0;
         }
 
-        let Ledger { weighed, old, old_mixed_words, kept_most, is_dense, .. } = self.ledger;
+        let GraphSize { weighed, old, old_mixed_words, kept_most, is_dense, .. } = self.size;
         let young = weighed.nodes - old.nodes + self.young_mixed_words();
         let roots = self.tracker.shadow.written_words() / SCANNED_WORDS_PER_NODE
-            + 2 * (self.ledger.changed_words + 4 * old_mixed_words);
+            + 2 * (self.size.changed_words + 4 * old_mixed_words);
         if weighed.weight >= self.room() {
             if young < roots / MOST_ROOTS_PER_YOUNG_NODE {
                 return Ok(false);
@@ -171,11 +191,11 @@ impl Logger {
                 // Nodes that outlived a collection have died since, as in a table that is rebuilt.
                 self.collect_from(Tally::default());
             } else {
-                self.ledger.marked_nodes = Some(weighed.nodes);
+                self.size.marked_nodes = Some(weighed.nodes);
                 return Ok(false);
             }
             // Going on with less room than this would mean collecting all the time.
-            return Ok(self.ledger.weighed.weight < self.room() / 4 * 3 && !self.wants_pause());
+            return Ok(self.size.weighed.weight < self.room() / 4 * 3 && !self.wants_pause());
         }
         // A collection costs as much as the roots, so waiting for as much garbage bounds its share.
         let least = if kept_most { LEAST_DENSE_NODES } else { LEAST_GARBAGE };
@@ -187,7 +207,7 @@ impl Logger {
 
     /// About how many sealing would have to keep, if the epoch ended now.
     pub fn surviving_unions(&self) -> u32 {
-        let Ledger { weighed, old, kept_most, .. } = self.ledger;
+        let GraphSize { weighed, old, kept_most, .. } = self.size;
         (if kept_most { weighed.weight } else { old.weight }) as u32
     }
 
@@ -197,27 +217,44 @@ impl Logger {
         (bytes - bytes.min(self.most_sealing_bytes) / 2) as u64
     }
 
+    /// Whether native code must track even the registers that cannot reach memory.
+    pub fn needs_every_register(&self) -> bool {
+        self.observation.observed.needs_every_register()
+    }
+
+    /// Native code may run from `now` up to this moment, which may have passed. Once it has run,
+    /// it must say where it stopped with [`Logger::interpret_from`].
+    pub fn native_limit(&self, now: InstructionCount) -> InstructionCount {
+        self.observation.native_limit(now)
+    }
+
+    pub fn interpret_from(&mut self, now: InstructionCount) {
+        self.observation.now = now;
+    }
+
     pub fn raw(&mut self) -> RawTracker<'_> {
         RawTracker(&mut self.tracker)
     }
 
     pub fn seal(&mut self, end: InstructionCount) -> Summary {
         assert!(self.refused.is_none(), "an epoch that refused an event has no true summary");
+        let span = Span { start: self.start, end };
+        self.observation.end(span, &mut self.tracker, &mut self.outputs);
         self.most_sealing_bytes = self.most_sealing_bytes.max(self.sealing_bytes());
         let events = [&mut self.inputs, &mut self.outputs].map(std::mem::take);
         let alive = match self.tracker.log.len() {
-            nodes if self.ledger.marked_nodes == Some(nodes) => Alive::Marked,
-            nodes if self.ledger.is_dense => Alive::Before(nodes),
-            _ => Alive::Before(self.ledger.old.nodes),
+            nodes if self.size.marked_nodes == Some(nodes) => Alive::Marked,
+            nodes if self.size.is_dense => Alive::Before(nodes),
+            _ => Alive::Before(self.size.old.nodes),
         };
         self.lowering.lower(&mut self.tracker, alive, &mut self.graph);
-        self.sealer.seal(Span { start: self.start, end }, &mut self.graph, events)
+        self.sealer.seal(span, &mut self.graph, events)
     }
 
     /// Whether the event can be logged. If not, the epoch is lost.
-    fn accepts(&mut self, side: &'static str, event: &Event) -> bool {
-        let refusal = EventTooLarge { side, event: *event };
-        let fits = event.len <= ALWAYS_ALLOWED_EVENT
+    fn accepts(&mut self, what: Indivisible, bytes: u64) -> bool {
+        let refusal = EventTooLarge { what, bytes };
+        let fits = bytes <= ALWAYS_ALLOWED_EVENT.into()
             || refusal.budget_needed().is_some_and(|needed| needed <= self.budget_bytes as u64);
         if !fits {
             self.refused = Some(refusal);
@@ -226,7 +263,7 @@ impl Logger {
     }
 
     fn weigh(&mut self) {
-        let Tally { nodes, weight } = &mut self.ledger.weighed;
+        let Tally { nodes, weight } = &mut self.size.weighed;
         *weight += self.tracker.log.weight_from(*nodes);
         *nodes = self.tracker.log.len();
         self.tracker.sent.weigh(&self.tracker.log);
@@ -234,55 +271,55 @@ impl Logger {
 
     /// Old nodes die too, so all are looked at again once they take much of the room.
     fn collect(&mut self) {
-        let Ledger { weighed: before, old, settled_weight, .. } = self.ledger;
+        let GraphSize { weighed: before, old, settled_weight, .. } = self.size;
         let is_full = old.weight > settled_weight.max(self.room() / 2);
         self.collect_from(if is_full { Tally::default() } else { old });
         if is_full {
-            let after = self.ledger.old.weight;
+            let after = self.size.old.weight;
             let has_paid = after < before.weight / 2;
-            self.ledger.settled_weight = if has_paid { 2 * after } else { usize::MAX };
+            self.size.settled_weight = if has_paid { 2 * after } else { usize::MAX };
         }
     }
 
     fn collect_from(&mut self, kept: Tally) {
-        let young = self.ledger.weighed.nodes - kept.nodes + self.young_mixed_words();
+        let young = self.size.weighed.nodes - kept.nodes + self.young_mixed_words();
         self.collector.collect(&mut self.tracker, kept.nodes);
-        (self.ledger.weighed, self.ledger.marked_nodes) = (kept, None);
+        (self.size.weighed, self.size.marked_nodes) = (kept, None);
         self.weigh();
 
-        let ledger = &mut self.ledger;
-        (ledger.old, ledger.old_mixed_words) = (ledger.weighed, self.tracker.shadow.mixed_words());
-        let survivors = ledger.old.nodes - kept.nodes;
-        ledger.kept_most = survivors > young.max(LEAST_GARBAGE) / 8 * MOST_EIGHTHS_KEPT;
-        ledger.is_dense = survivors > young.max(LEAST_DENSE_NODES) / 8 * MOST_EIGHTHS_KEPT;
+        let size = &mut self.size;
+        (size.old, size.old_mixed_words) = (size.weighed, self.tracker.shadow.mixed_words());
+        let survivors = size.old.nodes - kept.nodes;
+        size.kept_most = survivors > young.max(LEAST_GARBAGE) / 8 * MOST_EIGHTHS_KEPT;
+        size.is_dense = survivors > young.max(LEAST_DENSE_NODES) / 8 * MOST_EIGHTHS_KEPT;
     }
 
     fn young_mixed_words(&self) -> usize {
-        self.tracker.shadow.mixed_words() - self.ledger.old_mixed_words
+        self.tracker.shadow.mixed_words() - self.size.old_mixed_words
     }
 
     /// The weight of the nodes that the budget has room for.
     fn room(&self) -> usize {
         let left = self.budget_bytes.saturating_sub(self.bytes_apart_from_nodes());
         // A node weighs at least one.
-        let Tally { nodes, weight } = self.ledger.weighed;
+        let Tally { nodes, weight } = self.size.weighed;
         (left / BYTES_PER_SEALED_UNION).min(MOST_WEIGHT).min(weight - nodes + MOST_NODES)
     }
 
     fn sealing_bytes(&self) -> usize {
-        self.ledger.weighed.weight * FRESH_BYTES_PER_UNION + self.bytes_apart_from_nodes()
+        self.size.weighed.weight * FRESH_BYTES_PER_UNION + self.bytes_apart_from_nodes()
             - self.tracker.shadow.backed_bytes()
     }
 
     fn deferred_unions(&self) -> usize {
-        self.ledger.deferred_unions + self.tracker.sent.deferred_unions()
+        self.size.deferred_unions + self.tracker.sent.deferred_unions()
     }
 
     /// What is held now, and what sealing will make of it.
     fn bytes_apart_from_nodes(&self) -> usize {
         let events = self.inputs.memory_bytes() + self.outputs.memory_bytes();
         self.tracker.shadow.backed_bytes()
-            + self.ledger.changed_words * BYTES_PER_CHANGED_WORD
+            + self.size.changed_words * BYTES_PER_CHANGED_WORD
             + self.tracker.shadow.mixed_words() * BYTES_PER_MIXED_WORD
             + 4 * self.tracker.sent.bytes()
             + self.deferred_unions() * BYTES_PER_SEALED_UNION
@@ -293,18 +330,21 @@ impl Logger {
 impl Observer for Logger {
     #[inline(always)]
     fn instruction(&mut self, op: Op, instruction: &Instruction, address: Address) {
+        self.observation.instruction(op, instruction, &mut self.tracker, &mut self.outputs);
         self.tracker.apply(op, instruction, address);
     }
 
     fn input(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
-        if self.accepts("input", event) {
+        if self.accepts(Indivisible::Input(event.number), event.len.into()) {
             self.tracker.receive(buffer, event.len, self.inputs.push(event));
-            self.ledger.unseen_words += event.len as usize / 4;
+            self.size.unseen_words += event.len as usize / 4;
         }
     }
 
     fn output(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
-        if self.accepts("output", event) {
+        if self.observation.observed == Observed::Outputs
+            && self.accepts(Indivisible::Output(event.number), event.len.into())
+        {
             self.tracker.send(buffer, event.len, self.outputs.push(event));
         }
     }
@@ -313,16 +353,16 @@ impl Observer for Logger {
         self.tracker.clean(register);
     }
 
-    fn run_ahead(&mut self, _: &mut Cpu, _: &mut Memory, _: InstructionCount) -> u64 {
+    fn run_ahead(&mut self, cpu: &mut Cpu, _: &mut Memory, _: InstructionCount) -> u64 {
+        self.interpret_from(cpu.instructions);
         INTERPRETED_TURN
     }
 
     fn wants_pause(&self) -> bool {
-        let unweighed = self.tracker.log.len() - self.ledger.weighed.nodes;
+        let unweighed = self.tracker.log.len() - self.size.weighed.nodes;
         self.refused.is_some()
             || self.inputs.end().max(self.outputs.end()) >= MOST_EVENT_BYTES
-            || self.ledger.changed_words.max(self.tracker.shadow.mixed_words())
-                >= MOST_CHANGED_WORDS
+            || self.size.changed_words.max(self.tracker.shadow.mixed_words()) >= MOST_CHANGED_WORDS
             || self.deferred_unions() >= MOST_DEFERRED_UNIONS
             || self.bytes_apart_from_nodes() >= self.budget_bytes
             || unweighed > 8 * Logger::STRIDE as usize
@@ -344,14 +384,22 @@ impl fmt::Debug for Logger {
 impl EventTooLarge {
     /// The least budget that takes the event, or `None` if none does.
     pub fn budget_needed(&self) -> Option<u64> {
-        (self.event.len <= LARGEST_EVENT).then(|| u64::from(self.event.len) * BYTES_PER_EVENT_BYTE)
+        let each = match self.what {
+            Indivisible::State => BYTES_PER_STATE_BYTE,
+            Indivisible::Input(_) | Indivisible::Output(_) => BYTES_PER_EVENT_BYTE,
+        };
+        (self.bytes <= LARGEST_EVENT.into()).then(|| self.bytes * each)
     }
 }
 
 impl fmt::Display for EventTooLarge {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let EventTooLarge { side, event: Event { number, len, .. } } = self;
-        write!(formatter, "{side} {number} has {len} bytes, ")?;
+        match self.what {
+            Indivisible::Input(number) => write!(formatter, "input {number} has"),
+            Indivisible::Output(number) => write!(formatter, "output {number} has"),
+            Indivisible::State => write!(formatter, "the memory that is asked about has up to"),
+        }?;
+        write!(formatter, " {} bytes, ", self.bytes)?;
         match self.budget_needed() {
             Some(bytes) => {
                 write!(formatter, "and tracking them takes {} MiB", bytes.div_ceil(1 << 20))
@@ -365,7 +413,7 @@ impl error::Error for EventTooLarge {}
 
 #[cfg(test)]
 mod tests {
-    use contrail_machine::{Channel, EventNumber, Position, Time, decode};
+    use contrail_machine::{Channel, Position, Time, decode};
     use contrail_testkit::Guest;
 
     use super::*;
@@ -385,7 +433,7 @@ mod tests {
 
     fn assert_unions_fit_the_budget(mut take_turn: impl FnMut(&mut Logger, u32)) {
         let mut logger = Logger::new();
-        logger.begin(&Guest::random(1, 100).start().0, Policy::Index, BUDGET);
+        logger.begin(&Guest::random(1, 100).start().0, Policy::Index, &Observed::Outputs, BUDGET);
         for turn in 0.. {
             take_turn(&mut logger, turn);
             if !logger.tidy().unwrap() {
@@ -403,7 +451,12 @@ mod tests {
         let [first, next, add, store] =
             [0x0003_2283, 0x0003_2383, 0x0072_82B3, 0x0053_2023].map(decode);
         let mut logger = Logger::new();
-        logger.begin(&Guest::random(1, 100).start().0, Policy::Data, 16 * BUDGET);
+        logger.begin(
+            &Guest::random(1, 100).start().0,
+            Policy::Data,
+            &Observed::Outputs,
+            16 * BUDGET,
+        );
         let mut was_dense = false;
         let turns = (0..most_turns).take_while(|turn| {
             for word in 0..TURN_BYTES / 64 {
@@ -417,12 +470,33 @@ mod tests {
                 }
                 run(&store, 3 * TABLE + turn % results * TURN_BYTES / 16);
             }
-            was_dense |= logger.ledger.is_dense;
+            was_dense |= logger.size.is_dense;
             logger.tidy().unwrap()
         });
         let turns = turns.count() as u32;
         assert!(was_dense);
         turns
+    }
+
+    #[test]
+    fn a_state_that_does_not_fit_the_budget_is_refused() {
+        let mut machine = Guest::random(1, 100).start().0;
+        let everything = Observed::state(InstructionCount(1), &[], &[contrail_query::Range::ALL]);
+        let mut logger = Logger::new();
+        logger.begin(&machine, Policy::Data, &everything, BUDGET);
+        assert!(logger.tidy().is_ok());
+
+        machine.memory.write(Address(2 * TABLE), 2 << 20).unwrap();
+        logger.begin(&machine, Policy::Data, &everything, BUDGET);
+        let refusal = logger.tidy().unwrap_err();
+        assert!(refusal.to_string().starts_with("the memory that is asked about"), "{refusal}");
+        logger.begin(
+            &machine,
+            Policy::Data,
+            &everything,
+            refusal.budget_needed().unwrap() as usize,
+        );
+        assert!(logger.tidy().is_ok());
     }
 
     #[test]

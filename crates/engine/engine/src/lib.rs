@@ -189,6 +189,10 @@ impl Engine {
         if query.sources.terms.len() + query.sinks.terms.len() > MOST_TERMS {
             return Err(Failure::OverBudget(format!("it has more than {MOST_TERMS} terms")));
         }
+        if query.observed != contrail_query::Observed::Outputs {
+            let refusal = "only --sequential answers about the state or about branches";
+            return Err(Failure::Recording(refusal.into()));
+        }
         let recording = self.open(id).await?;
         let (sources, sinks) = tokio::try_join!(
             recording.extent(Side::Inputs, &query.sources),

@@ -164,7 +164,12 @@ impl Workshop {
         while !build.control.ends_at(replay.machine().cpu.instructions) {
             let pressure = await_room(build, || self.ceiling.make_room(self, 0))?;
             let _graph = self.ceiling.count_graph();
-            logger.begin(replay.machine(), build.series.policy, graph_bytes);
+            logger.begin(
+                replay.machine(),
+                build.series.policy,
+                &contrail_query::Observed::Outputs,
+                graph_bytes,
+            );
             let may_grow = |sealing_bytes| self.ceiling.may_grow(self, pressure, sealing_bytes);
             let end = self.meter.time("log", || log(replay, logger, build, loan, may_grow))?;
 

@@ -22,6 +22,8 @@ pub fn rows(query: &Query, run: impl FnOnce(&mut Pass<'_>)) -> Vec<Row> {
         rows.push(row);
         std::ops::ControlFlow::Continue(())
     };
-    run(&mut Pass::new(query, u64::MAX, &mut keep));
+    let mut pass = Pass::new(query, u64::MAX, &mut keep);
+    run(&mut pass);
+    pass.finish().expect("a test's run fits in the largest budget");
     rows
 }

@@ -2,8 +2,10 @@
 
 use std::{fmt, ops::ControlFlow};
 
-use contrail_machine::{Address, Event, Instruction, Observer, Op, Register};
-use contrail_query::{Grain, Query, Range, Row, Selector};
+use contrail_machine::{
+    Address, Cpu, Event, Instruction, InstructionCount, Memory, Observer, Op, PAGE_SIZE, Register,
+};
+use contrail_query::{Grain, Observed, Query, Range, Row, Selector};
 
 use crate::{
     rules::Taint,
@@ -29,6 +31,8 @@ pub struct Pass<'a> {
     budget_bytes: u64,
     collect_at_bytes: u64,
     list_at_bytes: u64,
+    /// How many instructions have completed.
+    now: InstructionCount,
     stop: Option<Stop>,
 }
 
@@ -39,6 +43,7 @@ pub struct OverBudget;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stop {
     Asked,
+    StateReported,
     OverBudget,
 }
 
@@ -54,21 +59,33 @@ impl<'a> Pass<'a> {
             sets: Sets::new(),
             registers: [[Set::EMPTY; 4]; 32],
             memory: Shadow::new(),
+            read_only: Vec::new(),
         };
         let budget_bytes = budget_bytes.min(Sets::USED_BYTES_MAX);
         let collect_at_bytes = GARBAGE_BYTES_MIN.min(budget_bytes);
-        Pass { query, taint, report, budget_bytes, collect_at_bytes, list_at_bytes: 0, stop: None }
+        Pass {
+            query,
+            taint,
+            report,
+            budget_bytes,
+            collect_at_bytes,
+            list_at_bytes: 0,
+            now: InstructionCount(0),
+            stop: None,
+        }
     }
 
     pub fn has_stopped(&self) -> bool {
         self.stop.is_some()
     }
 
-    /// Fails if rows are missing for want of memory.
-    pub fn finish(self) -> Result<(), OverBudget> {
+    /// For a run that has ended, or has passed every sink. Fails if rows are missing for want of
+    /// memory.
+    pub fn finish(mut self) -> Result<(), OverBudget> {
+        self.report_state();
         match self.stop {
             Some(Stop::OverBudget) => Err(OverBudget),
-            Some(Stop::Asked) | None => Ok(()),
+            Some(Stop::Asked | Stop::StateReported) | None => Ok(()),
         }
     }
 
@@ -108,6 +125,42 @@ impl<'a> Pass<'a> {
         }
     }
 
+    /// Does nothing unless the query is about the state, and then only once.
+    fn report_state(&mut self) {
+        let Observed::State { registers, memory, .. } = &self.query.observed else { return };
+        let lanes = (0..).zip(self.taint.registers.as_flattened().iter().copied());
+        let lanes: Vec<_> = lanes.filter(|(lane, _)| registers >> (lane / 4) & 1 == 1).collect();
+        self.report_all(&lanes);
+        for page in self.taint.memory.page_addresses() {
+            let addresses =
+                Range { first: page.into(), last: u64::from(page) + PAGE_SIZE as u64 - 1 };
+            let selected = addresses.clip(memory).flat_map(|run| run.first..=run.last);
+            let bytes: Vec<_> =
+                selected.map(|address| (address, self.taint.memory.get(address as u32))).collect();
+            self.report_all(&bytes);
+        }
+        self.stop.get_or_insert(Stop::StateReported);
+    }
+
+    fn report_all(&mut self, sinks: &[(u64, Set)]) {
+        for some in sinks.chunks(Members::SETS_MAX) {
+            if !self.has_stopped() {
+                self.report(some.iter().copied());
+            }
+        }
+    }
+
+    /// Before the instruction executes. A `jalr` is decoded with `x0` for its `rs2`.
+    #[inline(never)]
+    fn report_branch(&mut self, instruction: &Instruction) {
+        let [a, b] =
+            [instruction.rs1, instruction.rs2].map(|one| self.taint.registers[one.index()]);
+        let set = self.taint.all_of_both(a, b);
+        if set != Set::EMPTY {
+            self.report([(self.now.0, set)].into_iter());
+        }
+    }
+
     /// Each sink comes with its set, and there are at most `Members::SETS_MAX`.
     fn report(&mut self, sinks: impl Iterator<Item = (u64, Set)>) {
         let (sinks, sets): (Vec<_>, Vec<_>) = sinks.filter(|&(_, set)| set != Set::EMPTY).unzip();
@@ -124,9 +177,17 @@ impl<'a> Pass<'a> {
 impl Observer for Pass<'_> {
     #[inline(always)]
     fn instruction(&mut self, op: Op, instruction: &Instruction, address: Address) {
+        use Op::*;
         if self.may_go_on() {
+            if matches!(op, Beq | Bne | Blt | Bge | Bltu | Bgeu | Jalr)
+                && let Observed::Branches { first, last, .. } = self.query.observed
+                && (first..=last).contains(&self.now)
+            {
+                self.report_branch(instruction);
+            }
             self.taint.apply(op, instruction, address);
         }
+        self.now.0 += 1;
     }
 
     fn input(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
@@ -152,6 +213,9 @@ impl Observer for Pass<'_> {
     }
 
     fn output(&mut self, event: &Event, buffer: Address, _bytes: &[u8]) {
+        if self.query.observed != Observed::Outputs {
+            return;
+        }
         let is_sink = selected_offsets(&self.query.sinks, event);
         let mut offsets = (0..event.len).filter(|&offset| is_sink(offset)).peekable();
         while offsets.peek().is_some() && self.may_go_on() {
@@ -172,6 +236,19 @@ impl Observer for Pass<'_> {
 
     fn call_result(&mut self, register: Register) {
         self.taint.clear(register);
+    }
+
+    /// It runs nothing: this is the pass's look at the machine, at the start and after each call.
+    fn run_ahead(&mut self, cpu: &mut Cpu, memory: &mut Memory, _: InstructionCount) -> u64 {
+        if self.taint.read_only.is_empty() {
+            self.taint.read_only = memory.read_only().collect();
+        }
+        self.now = cpu.instructions;
+        match self.query.observed {
+            Observed::State { at, .. } if at > self.now => return at.0 - self.now.0,
+            _ => self.report_state(),
+        }
+        u64::MAX
     }
 
     fn wants_pause(&self) -> bool {

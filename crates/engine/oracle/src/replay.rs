@@ -3,7 +3,7 @@
 use std::{cell::RefCell, io, ops::ControlFlow};
 
 use contrail_machine::{InstructionCount, Memory, Span};
-use contrail_query::{Query, Row};
+use contrail_query::{Observed, Query, Row};
 use contrail_recording::{Recording, Side};
 
 use crate::{OverBudget, Pass};
@@ -34,10 +34,18 @@ pub enum Error {
 impl<'a> Plan<'a> {
     pub async fn new(recording: &'a Recording, query: &'a Query) -> Result<Plan<'a>, Error> {
         let sources = recording.extent(Side::Inputs, &query.sources).await?;
-        let sinks = recording.extent(Side::Outputs, &query.sinks).await?;
-        let span = sources.zip(sinks).map_or(Span::new(0, 0), |(sources, sinks)| Span {
+        let instructions = recording.facts().instructions;
+        let end = match query.observed {
+            Observed::Outputs => {
+                recording.extent(Side::Outputs, &query.sinks).await?.map(|sinks| sinks.span.end)
+            }
+            Observed::State { at, .. } => Some(at),
+            Observed::Branches { last, .. } => Some(InstructionCount(last.0.saturating_add(1))),
+            Observed::LeadIn | Observed::Nothing => None,
+        };
+        let span = sources.zip(end).map_or(Span::new(0, 0), |(sources, end)| Span {
             start: sources.span.start,
-            end: sinks.span.end,
+            end: end.min(instructions),
         });
         Ok(Plan { recording, query, span })
     }
@@ -57,7 +65,8 @@ impl<'a> Plan<'a> {
         }
         let budget_bytes =
             memory_bytes.checked_sub(self.recording.memory_needed()).ok_or(OverBudget)?;
-        let batch = RefCell::new(Batch { rows: Vec::new(), runs: 0, done: 0, report });
+        let batch =
+            RefCell::new(Batch { rows: Vec::new(), runs: 0, done: 0, is_closed: false, report });
         let mut add = |row| batch.borrow_mut().add(row);
         let mut pass = Pass::new(self.query, budget_bytes, &mut add);
         let mut replay = self.recording.replay_from(start, Memory::new()?)?;
@@ -66,11 +75,16 @@ impl<'a> Plan<'a> {
             replay.run(end.min(InstructionCount(now.0 + SLICE_INSTRUCTIONS)), &mut pass)?;
             now = replay.machine().cpu.instructions;
             batch.borrow_mut().done = now.0 - start.0;
-            if pass.has_stopped() || batch.borrow_mut().flush().is_break() {
+            if pass.has_stopped() {
                 break;
             }
+            if batch.borrow_mut().flush().is_break() {
+                return Ok(());
+            }
         }
-        Ok(pass.finish()?)
+        pass.finish()?;
+        _ = batch.borrow_mut().flush();
+        Ok(())
     }
 }
 
@@ -81,6 +95,8 @@ struct Batch<'a> {
     rows: Vec<Row>,
     runs: usize,
     done: u64,
+    /// Whether `report` has broken, after which it is not called again.
+    is_closed: bool,
     report: Report<'a>,
 }
 
@@ -93,6 +109,8 @@ impl Batch<'_> {
 
     fn flush(&mut self) -> ControlFlow<()> {
         self.runs = 0;
-        (self.report)(&std::mem::take(&mut self.rows), self.done)
+        self.is_closed =
+            self.is_closed || (self.report)(&std::mem::take(&mut self.rows), self.done).is_break();
+        if self.is_closed { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 }

@@ -1,6 +1,6 @@
 //! The rule table, row by row and in the specification's order.
 
-use std::array::from_fn;
+use std::{array::from_fn, ops::Range};
 
 use contrail_machine::{Address, Instruction, Op, Register};
 use contrail_query::Policy;
@@ -21,6 +21,8 @@ pub(crate) struct Taint {
     pub(crate) sets: Sets,
     pub(crate) registers: [Lanes; 32],
     pub(crate) memory: Shadow,
+    /// The addresses of the read-only pages.
+    pub(crate) read_only: Vec<Range<u32>>,
 }
 
 impl Taint {
@@ -81,7 +83,9 @@ impl Taint {
     /// The loaded bytes, with empty lanes above the width.
     #[inline(always)]
     fn load(&mut self, address: Address, width: usize, base: Lanes) -> Lanes {
-        let carried = self.carried_by_address(base);
+        let is_look_up = self.policy == Policy::Table
+            && self.read_only.iter().any(|pages| pages.contains(&address.0));
+        let carried = if is_look_up { self.all(base) } else { self.carried_by_address(base) };
         let mut lanes = CLEAN;
         for (lane, address) in lanes[..width].iter_mut().zip(address.0..) {
             *lane = self.sets.union(self.memory.get(address), carried);
@@ -118,7 +122,7 @@ impl Taint {
     }
 
     #[inline(always)]
-    fn all_of_both(&mut self, a: Lanes, b: Lanes) -> Set {
+    pub(crate) fn all_of_both(&mut self, a: Lanes, b: Lanes) -> Set {
         let (a, b) = (self.all(a), self.all(b));
         self.sets.union(a, b)
     }

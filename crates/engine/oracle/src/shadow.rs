@@ -36,6 +36,12 @@ impl Shadow {
         self.pages.iter().flatten().flat_map(|page| page.iter().copied())
     }
 
+    /// In ascending order. Every byte of any other page has the empty set.
+    pub(crate) fn page_addresses(&self) -> Vec<u32> {
+        let pages = (0..MEMORY_END).step_by(PAGE_SIZE).zip(&self.pages);
+        pages.filter(|(_, page)| page.is_some()).map(|(address, _)| address).collect()
+    }
+
     pub(crate) fn size_bytes(&self) -> u64 {
         (self.page_count * size_of::<Page>()) as u64
     }

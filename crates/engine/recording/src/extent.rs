@@ -1,7 +1,7 @@
 //! Where in a run a selector's bytes lie, and about how many they are.
 
-use contrail_machine::Span;
-use contrail_query::Selector;
+use contrail_machine::{Event, InstructionCount, Span};
+use contrail_query::{Observed, Selector};
 
 use crate::{
     Error, Recording, Side,
@@ -55,26 +55,79 @@ impl Recording {
         Ok(parts.into_iter().chain(selected).reduce(Extent::join))
     }
 
-    async fn measure(&self, block: Block, selector: &Selector) -> Result<Option<Extent>, Error> {
+    /// Fits a question about the state or about branches to this run: nothing in it lies past the
+    /// end, and its lead-in is as short as can be. The extent counts its sinks at their most.
+    /// `None` if it has no sinks here.
+    pub async fn fit(&self, observed: &Observed) -> Result<Option<(Observed, Extent)>, Error> {
+        let observed = observed.clipped(self.facts().instructions);
+        let Some(span) = observed.span() else { return Ok(None) };
+        let sinks = match &observed {
+            Observed::State { registers, memory, .. } => {
+                let bytes: u64 = memory.iter().map(|run| run.last - run.first + 1).sum();
+                4 * u64::from(registers.count_ones()) + bytes
+            }
+            _ => span.len(),
+        };
+        if sinks == 0 {
+            return Ok(None);
+        }
+        let (input, output) = futures::try_join!(
+            self.last_event_by(Side::Inputs, span.start),
+            self.last_event_by(Side::Outputs, span.start)
+        )?;
+        let calls = [input, output].into_iter().flatten().map(|event| event.instruction);
+        let observed = observed.with_lead_in(calls.max().unwrap_or_default());
+        Ok(Some((observed, Extent { span, events: sinks, bytes: sinks })))
+    }
+
+    /// The last event whose call is no later than `moment`.
+    pub async fn last_event_by(
+        &self,
+        side: Side,
+        moment: InstructionCount,
+    ) -> Result<Option<Event>, Error> {
+        let index = &self.contents().log(side).index;
+        let later = index.partition_point(|block| block.summary.instructions.first <= moment.0);
+        let Some(&block) = index[..later].last() else { return Ok(None) };
+        let keep_last = move |last, event: Event| {
+            if event.instruction <= moment { Some(event) } else { last }
+        };
+        self.fold_block(block, None, keep_last).await
+    }
+
+    async fn fold_block<T: Send + 'static>(
+        &self,
+        block: Block,
+        mut folded: T,
+        mut add: impl FnMut(T, Event) -> T + Send + 'static,
+    ) -> Result<T, Error> {
         let stored = self.storage().fetch(block.piece.chunk).join().await?;
-        let terms = selector.terms.iter().copied().filter(|term| block.summary.may_fit(term));
-        let selector = Selector { terms: terms.collect() };
         let work = move || {
-            let (mut content, mut offsets, mut extent) = (Vec::new(), Vec::new(), None);
+            let mut content = Vec::new();
             block.piece.chunk.unpack(&stored, block.piece.len, &mut content)?;
             let mut decoder = BlockDecoder::new(block, content);
             while let Some(event) = decoder.next()? {
-                selector.select(&event, &mut offsets);
-                if !offsets.is_empty() {
-                    let span = Span::new(event.instruction.0, event.instruction.0 + 1);
-                    let bytes = offsets.iter().map(|part| part.len() as u64).sum();
-                    let part = Extent { span, events: 1, bytes };
-                    extent = Some(extent.map_or(part, |before| part.join(before)));
-                }
+                folded = add(folded, event);
             }
-            Ok(extent)
+            Ok(folded)
         };
         self.storage().compute(work).join().await
+    }
+
+    async fn measure(&self, block: Block, selector: &Selector) -> Result<Option<Extent>, Error> {
+        let terms = selector.terms.iter().copied().filter(|term| block.summary.may_fit(term));
+        let (selector, mut offsets) = (Selector { terms: terms.collect() }, Vec::new());
+        let add = move |extent: Option<Extent>, event: Event| {
+            selector.select(&event, &mut offsets);
+            if offsets.is_empty() {
+                return extent;
+            }
+            let span = Span::new(event.instruction.0, event.instruction.0 + 1);
+            let bytes = offsets.iter().map(|part| part.len() as u64).sum();
+            let part = Extent { span, events: 1, bytes };
+            Some(extent.map_or(part, |before| part.join(before)))
+        };
+        self.fold_block(block, None, add).await
     }
 }
 

@@ -97,7 +97,8 @@ impl Subject {
         let (output, grain) = (dice.pick(choices), narrow_grain(slot.policy));
         let sources =
             few_if_index(slot, &self.early_inputs[self.early_inputs.len() / 2], Term::EVERYTHING);
-        let query = Query { sources, sinks: only(&output), policy: slot.policy, grain };
+        let query =
+            Query { sources, sinks: only(&output), policy: slot.policy, grain, ..Query::default() };
         Question { slot, topic, query }
     }
 
@@ -131,7 +132,8 @@ impl Subject {
             }
             _ => (everything(), everything()),
         };
-        let query = Query { sources, sinks, policy: slot.policy, grain: Grain::Event };
+        let query =
+            Query { sources, sinks, policy: slot.policy, grain: Grain::Event, ..Query::default() };
         Ok(Question { slot, topic: "", query })
     }
 }
@@ -156,7 +158,13 @@ pub(crate) fn ask(dice: &mut Dice, slots: &[Slot], subjects: &[Subject]) -> Resu
 
 fn forward(slot: Slot, topic: &'static str, input: &Event) -> Question {
     let (policy, grain) = (slot.policy, narrow_grain(slot.policy));
-    let query = Query { sources: only(input), sinks: Selector::everything(), policy, grain };
+    let query = Query {
+        sources: only(input),
+        sinks: Selector::everything(),
+        policy,
+        grain,
+        ..Query::default()
+    };
     Question { slot, topic, query }
 }
 

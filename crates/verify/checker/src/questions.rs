@@ -36,7 +36,7 @@ pub(crate) fn draw(random: &mut StdRng, recording: &Recording) -> Result<Query> 
             (everything(), everything())
         }
     };
-    Ok(Query { sources, sinks, policy, grain })
+    Ok(Query { sources, sinks, policy, grain, ..Query::default() })
 }
 
 /// Several early inputs against the last outputs, under `index`.
@@ -48,6 +48,7 @@ pub(crate) fn draw_under_index(random: &mut StdRng, recording: &Recording) -> Qu
         sinks: events(outputs - 1 - outputs / 10, outputs),
         policy: Policy::Index,
         grain: Grain::Event,
+        ..Query::default()
     }
 }
 

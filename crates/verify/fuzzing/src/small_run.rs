@@ -11,7 +11,7 @@ use contrail_machine::{
     RANDOM_CHANNEL, Received, Span, Time, World,
 };
 use contrail_passes::{Allowance, Arrivals, Cursor, Frontier, Harvest, Hop, InTurn, Pass};
-use contrail_query::{Policy, Query};
+use contrail_query::{Observed, Policy, Query};
 use contrail_summary::{Logger, Summary};
 
 pub(crate) struct SmallRun(pub(crate) Arc<Program>);
@@ -62,7 +62,7 @@ impl SmallRun {
         self.with_machine(|machine| {
             LOGGER.with_borrow_mut(|logger| {
                 [end.0 / 2, end.0].map(|until| {
-                    logger.begin(machine, policy, usize::MAX);
+                    logger.begin(machine, policy, &Observed::Outputs, usize::MAX);
                     let end = advance(machine, until, &mut native.logging(logger));
                     logger.seal(end)
                 })

@@ -108,7 +108,7 @@ fn questions(random: &mut StdRng) -> Vec<Question> {
             Subject::new(random, instructions, fixed_epochs)
         })
         .collect();
-    let mut policies = Policy::ALL;
+    let mut policies = [Policy::Copy, Policy::Data, Policy::Index];
     policies.shuffle(random);
     let policies = &policies[..random.random_range(1..=policies.len())];
     (0..random.random_range(2..=8))

@@ -48,7 +48,7 @@ impl Stored {
         let mut summaries = Vec::new();
         LOGGER.with_borrow_mut(|logger| {
             while machine.cpu.instructions < span.end {
-                logger.begin(&machine, series.policy, budget);
+                logger.begin(&machine, series.policy, &contrail_query::Observed::Outputs, budget);
                 while machine.cpu.instructions < span.end {
                     let now = machine.cpu.instructions.0;
                     let until = InstructionCount(now + slice.min(Logger::STRIDE)).min(span.end);

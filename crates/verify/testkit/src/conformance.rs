@@ -26,10 +26,21 @@ pub struct Question {
     pub answer: String,
 }
 
-/// Every case, in order of name.
+/// The cases of `docs/spec/machine.md`, in order of name.
 pub fn cases() -> Vec<Case> {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/conformance");
-    let cases: Vec<Case> = entries(&root).filter(|path| path.is_dir()).map(case).collect();
+    cases_in("")
+}
+
+/// The cases of `docs/spec/questions.md`, in order of name.
+pub fn question_cases() -> Vec<Case> {
+    cases_in("questions")
+}
+
+fn cases_in(folder: &str) -> Vec<Case> {
+    let root =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/conformance").join(folder);
+    let is_case = |path: &PathBuf| path.join("facts.json").exists();
+    let cases: Vec<Case> = entries(&root).filter(is_case).map(case).collect();
     assert!(!cases.is_empty(), "no cases in {}", root.display());
     cases
 }

@@ -14,6 +14,7 @@ pub fn random_query(seed: u64, history: &History) -> Query {
         sinks: selector(random, &history.outputs),
         policy: Policy::ALL[random.random_range(0..Policy::ALL.len())],
         grain: if random.random_ratio(1, 3) { Grain::Event } else { Grain::Byte },
+        ..Query::default()
     }
 }
 

@@ -14,10 +14,14 @@ const BODY_WORDS: usize = 128;
 /// Just below a page, so that accesses span lines and pages.
 const DATA_START: u32 = 0x2_0000 - 40;
 const DATA_BYTES: i32 = 80;
+/// Just below the end of the read-only page.
+const TABLE_START: u32 = CODE_START + 0x1000 - 16;
 
 const BUFFER: Register = 10;
 const LENGTH: Register = 11;
 const CALL: Register = 17;
+const TABLE: Register = 23;
+const ENTRY: Register = 24;
 const DATA_OFFSET: Register = 25;
 const POINTER: Register = 26;
 const CODE_OFFSET: Register = 27;
@@ -27,7 +31,7 @@ const BODY: Register = 30;
 const DATA: Register = 31;
 
 pub(crate) fn generate(random: &mut StdRng) -> Vec<u8> {
-    let free = (0..DATA_OFFSET).filter(|register| ![BUFFER, LENGTH, CALL].contains(register));
+    let free = (0..TABLE).filter(|register| ![BUFFER, LENGTH, CALL].contains(register));
     let count = random.random_range(3..20);
     let work: Vec<Register> =
         free.collect::<Vec<_>>().choose_multiple(random, count).copied().collect();
@@ -41,6 +45,8 @@ pub(crate) fn generate(random: &mut StdRng) -> Vec<u8> {
         (DESTINATION, body),
         (DATA, DATA_START),
         (POINTER, DATA_START),
+        (TABLE, TABLE_START),
+        (ENTRY, TABLE_START),
         (BUFFER, DATA_START),
         (LENGTH, 80),
         (CALL, 4),
@@ -54,7 +60,12 @@ pub(crate) fn generate(random: &mut StdRng) -> Vec<u8> {
     }
     words.extend([immediate(ADD, 0, 0, 0); 8]);
     words.extend(wild_jump(0));
-    elf(CODE_START, &[Segment { address: CODE_START, words: &words, executable: true }])
+    // With the second, the writable data lies between read-only pages.
+    let segments = [
+        Segment { address: CODE_START, words: &words, executable: true },
+        Segment { address: 0x100_0000, words: &[0], executable: true },
+    ];
+    elf(CODE_START, &segments[..random.random_range(1..=2)])
 }
 
 /// Straight code whose accesses, several from each base, stray over the ends of memory, into the
@@ -121,7 +132,15 @@ fn phrase(random: &mut StdRng, work: &[Register], is_aligned: bool) -> Vec<u32> 
         22..34 => vec![immediate(with_value, rd, a, value)],
         34..44 => vec![immediate(shift, rd, a, distance)],
         44..47 => vec![lui(rd, 0x8000_0000)],
-        47..65 => vec![load(loaded, rd, base, offset_for(loaded))],
+        47..61 => vec![load(loaded, rd, base, offset_for(loaded))],
+        // A look-up in the code's page, or across its end, or in the writable page after it.
+        61..65 => vec![
+            load(4, a, DATA, (offset + 7) % DATA_BYTES),
+            immediate(AND, DATA_OFFSET, a, steps),
+            registers(ADD, ENTRY, TABLE, DATA_OFFSET),
+            load(loaded, rd, ENTRY, offset_for(loaded) % 16),
+            store(stored, rd, base, offset_for(stored)),
+        ],
         65..79 => vec![store(stored, a, base, offset_for(stored))],
         79..80 => vec![immediate(ADD, POINTER, base, 8 - step)],
         80..82 => {

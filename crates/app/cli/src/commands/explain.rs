@@ -41,7 +41,8 @@ pub(crate) struct Arguments {
     /// The output byte, by its position among the bytes of all outputs
     #[arg(long, value_name = "Q", value_parser = values::count)]
     output_position: Option<u64>,
-    /// What carries influence: copy (only moves), data (arithmetic too), or index (addresses too)
+    /// What carries influence: copy (only moves), data (arithmetic too), table (look-ups in
+    /// constant tables too), or index (all addresses too)
     #[arg(long, value_parser = values::policy, default_value_t)]
     policy: Policy,
     /// Print one JSON object
@@ -95,7 +96,10 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "No flow under policy copy. --policy data follows arithmetic too.".into()
         }
         (false, Policy::Data) => {
-            "No flow under policy data. --policy index follows table look-ups too.".into()
+            "No flow under policy data. --policy table follows look-ups in constants too.".into()
+        }
+        (false, Policy::Table) => {
+            "No flow under policy table, which follows no branch and no other address.".into()
         }
         (false, Policy::Index) => {
             "No flow under any policy. None follows a value that only decides a branch.".into()
@@ -150,7 +154,7 @@ impl Venue {
                 let term = Term { events: Range::only(event.number.0), bytes, ..Term::EVERYTHING };
                 Selector { terms: vec![term] }
             });
-            let query = Query { sources, sinks, policy, grain: Grain::Byte };
+            let query = Query { sources, sinks, policy, grain: Grain::Byte, ..Query::default() };
             let Some(row) = self.first_row(recording, &query).await? else { return Ok(None) };
             for (end, position) in ends.iter_mut().zip([row.sources[0].first, row.sink]) {
                 end.marked = vec![Range::only(position - end.event.position.0)];

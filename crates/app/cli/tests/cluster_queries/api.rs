@@ -205,7 +205,8 @@ async fn a_full_cluster_is_busy(site: &Site) {
         let spec = format!(r#"{{"sources": [{{"events": [9, 99]}}], "policy": "{policy}"}}"#);
         site.run(&format!("submit {recording} --spec -"), &spec).await
     };
-    let offers = recordings.iter().flat_map(|id| Policy::ALL.map(|policy| offer(id, policy)));
+    let policies = [Policy::Copy, Policy::Data, Policy::Index];
+    let offers = recordings.iter().flat_map(|id| policies.map(|policy| offer(id, policy)));
     let (accepted, refused): (Vec<_>, Vec<_>) =
         join_all(offers).await.into_iter().partition(|output| output.status.success());
     assert!(!accepted.is_empty() && !refused.is_empty(), "{} were accepted", accepted.len());

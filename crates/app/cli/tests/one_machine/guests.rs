@@ -55,7 +55,7 @@ fn queries(facts: &Facts, policy: Policy) -> [Query; 3] {
         (events(inputs / 20, 4), all(), Grain::Byte),
         (events(inputs / 4, inputs / 4), events(outputs / 3, outputs / 2), Grain::Event),
     ]
-    .map(|(sources, sinks, grain)| Query { sources, sinks, policy, grain })
+    .map(|(sources, sinks, grain)| Query { sources, sinks, policy, grain, ..Query::default() })
 }
 
 #[test]

@@ -8,9 +8,9 @@ use contrail_api::{Big, Explanation, ExplanationRequest, Place, StepKind};
 use contrail_engine::{Config, Engine};
 use contrail_explain::{Error, Explainer, Helper, Limits};
 use contrail_machine::Event;
-use contrail_query::{Policy, Query};
+use contrail_query::{Policy, Query, Row};
 use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
-use contrail_testkit::{Guest, History};
+use contrail_testkit::{Guest, History, conformance};
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::runtime::Runtime;
@@ -180,6 +180,30 @@ proptest! {
 #[test]
 fn a_trail_may_cross_a_cut_in_a_lane_that_does_not_hold_the_value() {
     check(16_438_877_741_412_504_658, 300, 2, Policy::Data, limits());
+}
+
+/// These guests look values up in their own code.
+#[test]
+fn a_flow_that_only_table_finds_goes_through_a_look_up() {
+    let (cases, mut checked) = (conformance::question_cases(), 0);
+    for conformance::Case { guest, .. } in
+        cases.iter().filter(|case| case.name.starts_with("random"))
+    {
+        let [data, table] = [Policy::Data, Policy::Table].map(|policy| {
+            contrail_oracle::rows(&Query { policy, ..Query::default() }, |pass| _ = guest.run(pass))
+        });
+        let is_new = |row: &&Row| data.binary_search_by_key(&row.sink, |old| old.sink).is_err();
+        let (bench, run) = (Bench::new(guest, 500, limits()), witness::run(guest, Policy::Table));
+        for row in table.iter().filter(is_new).take(3) {
+            let ends = [row.sources[0].first, row.sink];
+            let explanation = bench.explain(ends[0], ends[1], Policy::Table).unwrap();
+            validate(&explanation, (&run, &guest.history()), ends, 500);
+            let kinds = [StepKind::Address, StepKind::Loop];
+            assert!(explanation.steps.iter().any(|step| kinds.contains(&step.kind)));
+            checked += 1;
+        }
+    }
+    assert!(checked >= 6, "only {checked} flows were found");
 }
 
 #[test]

@@ -39,7 +39,11 @@ pub(crate) fn run(guest: &Guest, policy: Policy) -> Vec<Executed> {
             results.chain(memory).map(|byte| (byte, Vec::new())).collect()
         } else {
             let base = before.registers[instruction.rs1.index()];
-            writes(&instruction, base.wrapping_add(instruction.immediate), policy)
+            let address = base.wrapping_add(instruction.immediate);
+            // A store that completes is never to a read-only page.
+            let is_look_up =
+                policy == Policy::Table && !machine.memory.is_writable(Address(address), 1);
+            writes(&instruction, address, if is_look_up { Policy::Index } else { policy })
         };
         let value = |byte| match byte {
             Byte::Lane(register, lane) => (machine.cpu.registers[register] >> (8 * lane)) as u8,

@@ -3,7 +3,7 @@
 //! A term is worked on in `eax`. Inline code handles only the cases that log nothing, which are
 //! most; the rest call the routines.
 
-use contrail_machine::{Instruction, Register};
+use contrail_machine::{Instruction, PAGE_SIZE, RawMemory, Register};
 use contrail_summary::{Moves, Term};
 use dynasmrt::{DynasmApi, DynasmLabelApi};
 
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     analysis::{State, shapes_after},
-    flow::{Flow, Shape, Shapes},
+    flow::{Flow, LoadAddress, Shape, Shapes},
     run::Kept,
 };
 
@@ -43,7 +43,7 @@ impl Compiler<'_> {
             Flow::Mix(registers, _) => self.track_mix(registers.map(operand)),
             Flow::Load { width, address, .. } => {
                 self.load_term(instruction, width);
-                self.add_whole(operand(address), width == 1);
+                self.add_address(instruction, address, shapes, width == 1);
                 Outcome::InRax
             }
             Flow::LoadWhole { width, address } => {
@@ -51,7 +51,7 @@ impl Compiler<'_> {
                 if width > 1 {
                     self.take_whole(RAX);
                 }
-                self.add_whole(operand(address), true);
+                self.add_address(instruction, address, shapes, true);
                 Outcome::InRax
             }
         };
@@ -198,6 +198,38 @@ impl Compiler<'_> {
         } else {
             emit!(self; test eax, eax; jnz =>needed; =>done);
         }
+    }
+
+    /// Adds to the loaded term in `eax` whatever the load's address carries.
+    fn add_address(
+        &mut self,
+        instruction: &Instruction,
+        address: LoadAddress,
+        shapes: &Shapes,
+        is_uniform: bool,
+    ) {
+        let base = match address {
+            LoadAddress::Always(base) => {
+                return self.add_whole(Operand::of(base.index(), shapes), is_uniform);
+            }
+            LoadAddress::IfReadOnly(base) => Operand::of(base.index(), shapes),
+        };
+        if base.shape == Shape::CLEAN {
+            return;
+        }
+        // Constants usually lie below all data, so one comparison settles most loads.
+        let [is_low, done] = self.detour(move |this| {
+            emit!(this
+                ; shr ecx, PAGE_SIZE.ilog2() as i8
+                ; add rcx, [rbp + field!(memory.states)]
+                ; cmp BYTE [rcx], RawMemory::READ_ONLY as i8
+                ; jne >writable
+            );
+            this.add_whole(base, is_uniform);
+            emit!(this; writable:);
+        });
+        self.address_into(RCX, instruction.rs1, instruction.immediate as i32);
+        emit!(self; cmp ecx, self.listing.read_only_end as i32; jb =>is_low; =>done);
     }
 
     /// Each lane of `eax` gets its union with all of a register's.

@@ -67,7 +67,8 @@ impl Tracker {
             }
             Lb | Lh | Lw | Lbu | Lhu => {
                 let loaded = self.load(at, width(op));
-                let loaded = self.log.unite(loaded, address);
+                let is_look_up = self.policy == Policy::Table && self.shadow.is_read_only(at);
+                let loaded = self.log.unite(loaded, if is_look_up { a.whole() } else { address });
                 let extends = matches!(op, Lb | Lh) && !copy;
                 let lanes = if extends { Moves::ALL_LANES } else { (1 << width(op)) - 1 };
                 self.log.pick(loaded, Moves::keeping(lanes))
@@ -117,6 +118,16 @@ impl Tracker {
 
     pub(crate) fn send(&mut self, Address(buffer): Address, len: u32, first_offset: u32) {
         self.sent.add(&self.shadow, buffer, len, first_offset);
+    }
+
+    pub(crate) fn lanes(&self, register: Register) -> [Term; 4] {
+        self.registers[register.index()].lanes()
+    }
+
+    /// The union of all the lanes of `rs1` and `rs2`.
+    pub(crate) fn all_of_operands(&mut self, instruction: &Instruction) -> Term {
+        let [a, b] = [instruction.rs1, instruction.rs2].map(|one| self.registers[one.index()]);
+        self.log.unite(a.whole(), b.whole())
     }
 
     pub(crate) fn clean(&mut self, register: Register) {

@@ -71,8 +71,9 @@ impl Sent {
         }
     }
 
+    /// Each of the bytes holds the uniform term `first`.
     #[inline(always)]
-    fn add_alike(&mut self, place: u32, first: Term, len: u16) {
+    pub(crate) fn add_alike(&mut self, place: u32, first: Term, len: u16) {
         match self.runs.last_mut() {
             _ if first == Term::CLEAN => {}
             Some(last) if last.first == first && last.goes_on(place, len) && !last.steps => {

@@ -7,7 +7,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use contrail_machine::{Era, MEMORY_END, Machine, PAGE_SIZE, Page, Program};
+use contrail_machine::{Address, Era, MEMORY_END, Machine, PAGE_SIZE, Page, Program};
 use memmap2::{MmapMut, MmapOptions};
 
 use super::{RawShadow, Term};
@@ -99,8 +99,17 @@ impl Shadow {
         }
     }
 
+    pub(super) fn is_read_only(&self, address: u32) -> bool {
+        self.program.as_ref().is_some_and(|program| program.is_read_only(Address(address)))
+    }
+
     pub(crate) fn mixed_words(&self) -> usize {
         self.mixed.len()
+    }
+
+    /// By number, in no particular order.
+    pub(crate) fn written_pages(&self) -> &[u32] {
+        &self.written
     }
 
     pub(crate) fn written_words(&self) -> usize {
@@ -135,7 +144,7 @@ impl Shadow {
     }
 
     #[inline(always)]
-    pub(super) fn byte(&self, address: u32) -> Term {
+    pub(crate) fn byte(&self, address: u32) -> Term {
         let lane = address % 4;
         self.word(address).map_or_else(|lanes| lanes[lane as usize], |term| term.lane(lane))
     }
@@ -258,7 +267,7 @@ impl Shadow {
         }
     }
 
-    /// If it is not too late for that, nor too dear.
+    /// If it is not too late for that, nor too expensive.
     fn back_with_huge_page(&mut self, region: usize) {
         let bytes = self.backed_host_pages * PAGE_SIZE + HUGE_PAGE_BYTES;
         if self.backed[region] == 0 && bytes < self.generous_bytes {

@@ -13,7 +13,7 @@ use crate::{
 /// Until the leaves have been counted, a vertex goes by its *rank*: 1 for the newest, and so on
 /// back. A *user* is a rank, with the kinds of port that the vertex leads to in the bits above.
 #[derive(Default)]
-pub(super) struct Folder {
+pub(super) struct UnionFolder {
     /// For a union that the sweep has not reached, the last user seen or else 0, and perhaps
     /// [`SHARED`]. For one that has become a vertex, its own rank.
     pub(super) users: Vec<u32>,
@@ -34,7 +34,7 @@ const RECENT_EDGES: usize = 2048;
 /// Most unions are garbage and take no time, so the sweep looks further ahead than other loops.
 const UNIONS_AHEAD: usize = 512;
 
-impl Folder {
+impl UnionFolder {
     pub(super) fn reset(&mut self, unions: usize) {
         pages::refill(&mut self.users, unions);
         pages::empty_with_room(&mut self.parent_counts, unions + unions / 64 + 2 * BLOCK as usize);

@@ -1,7 +1,7 @@
 //! Turns the filed edges into lists of parents and of children, and finds what each vertex reaches.
 
 use super::{
-    fold::{Folder, leads_to, rank},
+    fold::{UnionFolder, leads_to, rank},
     leaves::Numbered,
     uses::{Buckets, Use},
 };
@@ -36,16 +36,16 @@ const SOURCES: [Reach; 2] = [Reach::FROM_ENTRY, Reach::FROM_INPUT];
 pub(super) const SINKS: [Reach; 2] = [Reach::TO_EXIT, Reach::TO_OUTPUT];
 
 /// Returns the parents and the children. `reach` comes with the kinds of each vertex's own ports.
-/// The folder is used up.
+/// The union_folder is used up.
 pub(super) fn link(
     Filed { uses, edges, buckets }: Filed<'_>,
-    folder: &mut Folder,
+    union_folder: &mut UnionFolder,
     reach: &mut Reaches,
     sorter: &mut Sorter,
 ) -> [Adjacency; 2] {
     let count = reach.vertex_count();
-    let first_union = count as u32 - folder.ranks();
-    let Folder { users: items, parent_counts: cursors, .. } = folder;
+    let first_union = count as u32 - union_folder.ranks();
+    let UnionFolder { users: items, parent_counts: cursors, .. } = union_folder;
     cursors[1..].reverse();
     let len = start_cursors(cursors);
     assert!(len <= NUMBER as usize, "the log has a limit");

@@ -16,7 +16,7 @@ use contrail_machine::Span;
 
 pub(crate) use self::{changes::Changes, uses::BUCKET_TAGS};
 use self::{
-    fold::Folder,
+    fold::UnionFolder,
     leaves::{Leaves, Numbered},
     link::{Filed, SINKS, link},
     uses::{Buckets, Store, Use},
@@ -39,7 +39,7 @@ pub(crate) struct Graph {
 
 /// Working space, kept from one summary to the next because fresh memory costs more than the work.
 pub(crate) struct Sealer {
-    folder: Folder,
+    union_folder: UnionFolder,
     edges: Buckets,
     /// The exits and the outputs that are tied to leaves. In place of a user, each has the
     /// number of its tags.
@@ -71,7 +71,7 @@ impl Graph {
 impl Sealer {
     pub(crate) fn new() -> Sealer {
         Sealer {
-            folder: Folder::default(),
+            union_folder: UnionFolder::default(),
             edges: Buckets::new(),
             roots: [Buckets::new(), Buckets::new()],
             leaves: Leaves::new(),
@@ -94,13 +94,13 @@ impl Sealer {
         reach.0.edit(Vec::shrink_to_fit);
 
         let filed = Filed { uses: log, edges: &self.edges, buckets: &buckets };
-        let [parents, children] = link(filed, &mut self.folder, &mut reach, &mut self.sorter);
+        let [parents, children] = link(filed, &mut self.union_folder, &mut reach, &mut self.sorter);
         let ([entries, inputs], [exits, outputs]) = (&self.sources, roots);
         let [entries, inputs, exits, outputs] = [entries, inputs, exits, outputs]
             .map(|ports| Ports::index(ports, reach.vertex_count(), &mut self.sorter));
         let [mut input_events, mut output_events] = events;
-        input_events.entries.edit(Vec::shrink_to_fit);
-        output_events.entries.edit(Vec::shrink_to_fit);
+        input_events.shrink_to_fit();
+        output_events.shrink_to_fit();
         Summary {
             span,
             parents,
@@ -118,20 +118,20 @@ impl Sealer {
 
     /// Replaces the log by the uses of tags.
     fn file(&mut self, log: &mut Vec<Use>, roots: &Roots<'_>) {
-        self.folder.reset(log.len());
+        self.union_folder.reset(log.len());
         let mut store = Store::new(log);
         for ((ports, filed), kind) in roots.iter().zip(&mut self.roots).zip(SINKS) {
             filed.reset();
             for (port, later) in with_later(ports) {
-                prefetch(&self.folder.users, later.tag().as_union().unwrap_or(0));
+                prefetch(&self.union_folder.users, later.tag().as_union().unwrap_or(0));
                 match port.tag().as_union() {
-                    Some(root) => self.folder.keep(root, kind),
+                    Some(root) => self.union_folder.keep(root, kind),
                     None => filed.file(&mut store, port.tag(), port.vertices().len() as u32),
                 }
             }
         }
         self.edges.reset();
-        self.folder.fold(&mut store, &mut self.edges);
+        self.union_folder.fold(&mut store, &mut self.edges);
     }
 
     /// Replaces the tag of each use of a leaf by its vertex.
@@ -175,8 +175,8 @@ impl Sealer {
 
     /// Replaces the tag of each use of a union by its vertex.
     fn number_unions(&mut self, uses: &mut [Use], vertices: &mut Vertices) {
-        let Folder { users: ranks, ranks_taken, .. } = &self.folder;
-        let count = vertices.reach.vertex_count() as u32 + self.folder.ranks();
+        let UnionFolder { users: ranks, ranks_taken, .. } = &self.union_folder;
+        let count = vertices.reach.vertex_count() as u32 + self.union_folder.ranks();
         vertices.reach.grow(count, Reach(0));
 
         let starts = ranks_taken.iter().rev().map(|taken| count - taken);
@@ -199,7 +199,7 @@ impl Sealer {
 
     /// Replaces the tag of each root by its vertex.
     fn resolve(&mut self, uses: &[Use], roots: &mut Roots<'_>, vertices: &mut Vertices) {
-        let (ranks, Vertices { reach, cuts, .. }) = (&self.folder.users, vertices);
+        let (ranks, Vertices { reach, cuts, .. }) = (&self.union_folder.users, vertices);
         let count = reach.vertex_count() as u32;
         for (side, ports) in roots.iter_mut().enumerate() {
             let filed = &mut self.roots[side];

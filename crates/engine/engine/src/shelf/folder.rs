@@ -75,7 +75,6 @@ pub(super) struct Found {
 const DRAFT_PREFIX: &str = "contrail-scratch-";
 /// The edition follows. What another edition saved may mean something else, and is never read.
 const SAVED_PREFIX: &str = "contrail-summaries-";
-const POLICIES: [Policy; 3] = [Policy::Copy, Policy::Data, Policy::Index];
 
 impl Folder {
     pub(super) fn open(cache: Option<&Path>, reserve: Reserve) -> io::Result<Folder> {
@@ -248,7 +247,7 @@ impl Label {
         };
         let series = Series {
             recording: recording.parse::<RecordingId>().ok()?.0,
-            policy: *POLICIES.get(policy.parse::<usize>().ok()?)?,
+            policy: *Policy::ALL.get(policy.parse::<usize>().ok()?)?,
         };
         let span = Span::new(start.parse().ok()?, end.parse().ok()?);
         let count = count.parse().ok().filter(|&count| count > 0)?;

@@ -12,7 +12,12 @@ const SLOTS: usize = 20;
 fn summary() -> Summary {
     let program = Arc::new(Program::load(&Guest::random(1, 100).elf).unwrap());
     let mut logger = Logger::new();
-    logger.begin(&Machine::new(program, Memory::new().unwrap()), Policy::Data, 1 << 20);
+    logger.begin(
+        &Machine::new(program, Memory::new().unwrap()),
+        Policy::Data,
+        &contrail_query::Observed::Outputs,
+        1 << 20,
+    );
     logger.seal(InstructionCount(0))
 }
 

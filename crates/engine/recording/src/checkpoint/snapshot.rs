@@ -90,10 +90,12 @@ impl Part {
         self.delta_size = 0;
         for &page in changed {
             let now = lines(memory, page);
-            let earlier = earlier[(page.number() - changed[0].number()) as usize]
-                .get_or_insert_with(|| Box::new([[0; LINE_SIZE]; _]));
+            let earlier = &mut earlier[(page.number() - changed[0].number()) as usize];
+            let is_first_use = earlier.is_none();
+            let earlier = earlier.get_or_insert_with(|| Box::new([[0; LINE_SIZE]; _]));
             let mask = differing_lines(now, earlier);
-            if mask == 0 {
+            // A restored machine must know every page that was written, since zeros carry taint too.
+            if mask == 0 && !is_first_use {
                 continue;
             }
             self.hashes.push((page, PageHash::of(page, memory)));

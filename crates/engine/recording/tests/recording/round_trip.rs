@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use contrail_machine::{Address, Event, InstructionCount, Machine, Memory, Observer};
-use contrail_query::Selector;
+use contrail_query::{Observed, Range, Selector};
 use contrail_recording::{
     Error, Facts, MAX_CHUNK_BYTES, Options, Recording, RecordingId, Side, TrafficReader,
     record_in_memory,
@@ -103,6 +103,38 @@ fn a_replay_from_anywhere_has_the_state_and_the_events_of_the_original_run() {
         }
         assert_eq!(replayed, original, "seed {seed}");
         memory = replay.into_memory();
+    }
+}
+
+/// Its zeros may be tainted, and a question about all of memory looks only at the pages in use.
+#[test]
+fn a_page_that_was_written_with_zeros_is_still_in_use_after_a_restore() {
+    let mut traffic = b"TRAFFIC1".to_vec();
+    traffic.extend([&[0; 12][..], &8_u32.to_le_bytes(), &[0; 8]].concat());
+    let guest = Guest { elf: echo_elf(8), traffic };
+    let recording = record_guest(&guest, 1);
+    let last = *recording.checkpoints().last().unwrap();
+    let (mut machine, mut world) = guest.start();
+    let Ok(_) = machine.run(last, &mut world, &mut ());
+    let replay = recording.replay_from(last, Memory::new().unwrap()).unwrap();
+    assert_eq!(replay.machine().memory.used_pages(), machine.memory.used_pages());
+}
+
+#[test]
+fn a_question_about_the_state_is_fitted_to_the_run_and_led_in_from_the_last_call() {
+    for seed in 0..40 {
+        let guest = Guest::random(seed, 3000);
+        let (recording, history) = (record_guest(&guest, 500), guest.history());
+        let at = InstructionCount(StdRng::seed_from_u64(seed).random_range(1..4000));
+        let ask = |at| Observed::state(at, &[Range::only(5)], &[]);
+        let (fitted, extent) =
+            futures::executor::block_on(recording.fit(&ask(at))).unwrap().unwrap();
+
+        let at = at.min(history.instructions);
+        let calls = history.inputs.iter().chain(&history.outputs).map(|event| event.instruction);
+        let lead_in = calls.filter(|&call| call < at).max().unwrap_or_default();
+        assert_eq!(fitted, ask(at).with_lead_in(lead_in), "seed {seed}");
+        assert_eq!((extent.span.end, extent.bytes), (at, 4), "seed {seed}");
     }
 }
 

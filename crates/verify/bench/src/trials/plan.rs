@@ -268,7 +268,7 @@ fn following(first: u64, count: u64) -> Selector {
 }
 
 fn by_byte(sources: Selector, sinks: Selector) -> Query {
-    Query { sources, sinks, policy: Policy::Data, grain: Grain::Byte }
+    Query { sources, sinks, policy: Policy::Data, grain: Grain::Byte, ..Query::default() }
 }
 
 fn by_event(sources: Selector, sinks: Selector) -> Query {
