@@ -24,8 +24,8 @@ bubblewrap. A misspelt field, a misspelt key in a unit, and a share mounted read
 
 ## The manager's two jobs
 
-With no manager, old maps were never trimmed, and placement groups never split. Both end in a command to the monitors, and the keepers
-could already tell when every group is clean. So the leading monitor's keeper sets `mon_osd_force_trim_to`, and steps
+With no manager, old maps were never trimmed, and placement groups never split. Both end in a command to the monitors, and the supervisors
+could already tell when every group is clean. So the leading monitor's supervisor sets `mon_osd_force_trim_to`, and steps
 `pg_num_actual` and `pgp_num_actual`. Bundling Python for the real manager was not tried. The test grows a store from four hosts to six,
 sees 32 groups become 64 and the first maps go, and then refills a wiped daemon. Its store is nearly empty, so the cost of a
 split under load is not known.

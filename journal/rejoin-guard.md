@@ -54,9 +54,9 @@ old would mean declaring it lost, and three hosts that booted with their disks u
 - **A full disk looked like a damaged one for ever.** The machine's disk filled up during a long run, Ceph's tool could not open two
   monitors' stores, and the guards asked for an operator. They now read a lost store again every five seconds.
 - **A paused etcd died of SIGHUP** in one long run, at the moment when the shell that had started the test ended. Two `sleep` processes showed the
-  same. Keepers now start a session of their own.
+  same. Supervisors now start a session of their own.
 - **librados ignored its own timeout.** In round 27 of seed 2, the test's writer hung for minutes in `rados_mon_command` while the monitors had a healthy
-  quorum. Keepers make the same call, so one could have hung too. Every call now has a deadline of ours.
+  quorum. Supervisors make the same call, so one could have hung too. Every call now has a deadline of ours.
 - Found by reading, not by a failure: a monitor reports its election before it has caught up, so it too must commit a write first; and a disk that is
   swapped while its guard waits would have led with the old disk's position, so the leader reads it again.
 

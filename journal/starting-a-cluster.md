@@ -8,8 +8,8 @@ one 32-core machine that was busy with other work (load 30 to 130), one run each
 A local cluster is a cluster file whose hosts are loopback addresses, so every test exercises what production runs. Each cluster draws a
 block of `127.x.y.*`. Picking free ports was the other option, but a killed process's port is then free for another cluster to take.
 
-Each process has its own keeper, rather than one agent for the cluster, because a guard has to sit on its member's side of a partition. A daemon
-dies with its keeper, and a lock tells whether a keeper lives, so no stale file can pass for a process.
+Each process has its own supervisor, rather than one agent for the cluster, because a guard has to sit on its member's side of a partition. A daemon
+dies with its supervisor, and a lock tells whether a supervisor lives, so no stale file can pass for a process.
 
 | | time |
 |---|---|
@@ -19,11 +19,11 @@ dies with its keeper, and a lock tells whether a keeper lives, so no stale file 
 | the bundle on 8 hosts (namespaces; empty root folders; not root; by name) | 7 s |
 | the same after killing everything at once and wiping two hosts | 20 s |
 
-An idle cluster takes about 0.7 GB of memory in daemons and 0.4 GB in keepers, and 0.5 GB of disk.
+An idle cluster takes about 0.7 GB of memory in daemons and 0.4 GB in supervisors, and 0.5 GB of disk.
 
 ## No Python
 
-Ceph's `ceph` tool and its manager need Python, which the bundle would have to carry. Keepers call librados instead, and the bundle is about 200 MB. The loss
+Ceph's `ceph` tool and its manager need Python, which the bundle would have to carry. Supervisors call librados instead, and the bundle is about 200 MB. The loss
 is Ceph's summary of health. I guessed that the monitors' `min_last_epoch_clean` would say when all copies are in place, but without a manager it
 stayed 0. So `check-copies` asks each placement group.
 

@@ -45,7 +45,7 @@ def usage(pid):
 
 
 class Crowd:
-    """Its nodes are copies of the cluster's one, with ports of their own, and with no keepers."""
+    """Its nodes are copies of the cluster's one, with ports of their own, and with no supervisors."""
 
     def __init__(self, program, folder):
         self.program, self.folder, self.nodes = program, folder, []
@@ -120,7 +120,7 @@ class Crowd:
     def start(self, index):
         command = [self.program, "node", "--settings", self.folder / f"crowd-{index}.toml"]
         with open(self.folder / f"crowd-{index}.log", "a") as log:
-            # The kernel shares the cores among sessions, and a keeper's node has its own too.
+            # The kernel shares the cores among sessions, and a supervisor's node has its own too.
             return subprocess.Popen(command, env=ENVIRONMENT, stderr=log, start_new_session=True)
 
     def restart(self, index):

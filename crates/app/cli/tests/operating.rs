@@ -35,7 +35,7 @@ impl Folder {
         self.processes().iter().find(|process| process["name"] == name).unwrap()["pid"].as_u64()
     }
 
-    fn supervise(&self) -> Child {
+    fn run(&self) -> Child {
         self.command("run").stderr(Stdio::null()).spawn().unwrap()
     }
 }
@@ -127,43 +127,43 @@ fn many_hosts_restart_what_ends_survive_a_power_cut_and_take_a_new_node() {
     let core = "etcd monitor storage";
     let mut roles = vec![core, core, core, "storage gateway node", "gateway node"];
     assert!(init(&scratch, &hosts(0, &roles)).status.success());
-    let share = |index: usize| Folder(cluster.join(format!("hosts/h{index}")));
-    let shares = Vec::from_iter((0..roles.len()).map(share));
+    let host = |index: usize| Folder(cluster.join(format!("hosts/h{index}")));
+    let configs = Vec::from_iter((0..roles.len()).map(host));
     let start_all = || {
-        let supervisors = Vec::from_iter(shares.iter().map(Folder::supervise));
-        shares.iter().for_each(|share| drop(share.must("status --wait")));
-        supervisors
+        let runners = Vec::from_iter(configs.iter().map(Folder::run));
+        configs.iter().for_each(|host| drop(host.must("status --wait")));
+        runners
     };
-    let supervisors = start_all();
+    let runners = start_all();
     let recording = upload(&cluster);
 
-    let first = shares[0].pid("etcd-h0").unwrap();
+    let first = configs[0].pid("etcd-h0").unwrap();
     kill(first);
-    eventually("a restart", || shares[0].pid("etcd-h0").is_some_and(|pid| pid != first));
+    eventually("a restart", || configs[0].pid("etcd-h0").is_some_and(|pid| pid != first));
 
-    for mut supervisor in supervisors {
-        supervisor.kill().unwrap();
-        supervisor.wait().unwrap();
+    for mut runner in runners {
+        runner.kill().unwrap();
+        runner.wait().unwrap();
     }
-    let is_off = |share: &Folder| share.processes().iter().all(|each| each["state"] == "down");
-    eventually("everything end with its supervisor", || shares.iter().all(is_off));
-    fs::remove_dir_all(shares[1].0.join("data")).unwrap();
-    let supervisors = start_all();
+    let is_off = |host: &Folder| host.processes().iter().all(|each| each["state"] == "down");
+    eventually("everything end with its `cluster run`", || configs.iter().all(is_off));
+    fs::remove_dir_all(configs[1].0.join("data")).unwrap();
+    let runners = start_all();
     as_user(&cluster, &format!("replay {recording}"));
 
     roles.push("node");
     assert!(init(&scratch, &hosts(0, &roles)).status.success());
-    let newcomer = share(5);
-    let mut supervisor = newcomer.supervise();
+    let newcomer = host(5);
+    let mut runner = newcomer.run();
     eventually("the new node", || as_user(&cluster, "nodes").contains("node-h5"));
     newcomer.must("down");
-    assert!(supervisor.wait().unwrap().success());
+    assert!(runner.wait().unwrap().success());
     eventually("the node leave", || !as_user(&cluster, "nodes").contains("node-h5"));
 
     roles.push("etcd");
     assert_eq!(init(&scratch, &hosts(0, &roles)).status.code(), Some(2));
-    drop(shares);
-    supervisors.into_iter().for_each(|mut each| assert!(each.wait().unwrap().success()));
+    drop(configs);
+    runners.into_iter().for_each(|mut each| assert!(each.wait().unwrap().success()));
 }
 
 #[test]
@@ -236,7 +236,7 @@ fn a_storage_host_hands_over_its_copies_and_leaves() {
 }
 
 #[test]
-fn a_share_holds_only_the_secrets_of_its_roles() {
+fn a_host_config_holds_only_the_secrets_of_its_roles() {
     let scratch = tempfile::tempdir().unwrap();
     let core = "etcd monitor storage";
     let file = hosts(2, &[core, core, core, "storage gateway", "gateway", "node"]);
@@ -259,7 +259,7 @@ fn a_share_holds_only_the_secrets_of_its_roles() {
 }
 
 #[test]
-fn a_share_does_not_grow_with_the_cluster_and_a_client_gets_a_sample_of_it() {
+fn a_host_config_does_not_grow_with_the_cluster_and_a_client_gets_a_sample_of_it() {
     let scratch = tempfile::tempdir().unwrap();
     let core = "etcd monitor storage gateway";
     let roles = [vec![core; 4], vec!["gateway node"; 100], vec!["node"; 100]].concat();
@@ -303,7 +303,7 @@ fn a_store_that_grows_gets_more_placement_groups_and_sheds_old_maps() {
 
     // A daemon that comes after the trimming has no history to read, and must be filled anyway.
     kill(cluster.pid("storage-h3").unwrap());
-    eventually("its keeper end", || cluster.pid("storage-h3").is_none());
+    eventually("its supervisor end", || cluster.pid("storage-h3").is_none());
     fs::remove_dir_all(cluster.0.join("hosts/h3/data/storage-h3")).unwrap();
     cluster.must("up");
     let is_whole = || cluster.command("check-copies").output().unwrap().status.success();

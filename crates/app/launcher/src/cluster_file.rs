@@ -11,7 +11,7 @@ use contrail_settings::{
 };
 use serde::{Deserialize, Serialize};
 
-/// The name under which a copy lies in a cluster's folder and in each share.
+/// The name under which a copy lies in a cluster's folder and in each host config.
 pub(crate) const FILE_NAME: &str = "cluster.toml";
 /// Every pool keeps this many copies, each on its own host.
 pub(crate) const COPIES_KEPT: usize = 4;
@@ -48,7 +48,7 @@ pub(crate) struct Host {
     /// A DNS name or an IPv4 address, if `name` is not one.
     pub address: Option<String>,
     pub roles: BTreeSet<Role>,
-    /// Makes this a pool: any number of nodes with one share, each named by one label before
+    /// Makes this a pool: any number of nodes with one host config, each named by one label before
     /// `address`. Clients are told of this many, from `NAME-0` on.
     pub pool: Option<u32>,
     /// The name by which clients reach it, if that is another, such as a load balancer's.
@@ -59,7 +59,7 @@ pub(crate) struct Host {
     pub resources: Resources,
 }
 
-/// What a host may use. Relative folders start from the host's share.
+/// What a host may use. Relative folders start from the host's config.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Resources {

@@ -10,11 +10,11 @@ use serde_json::json;
 
 use crate::ceph;
 use crate::cluster_file::{ClusterFile, FILE_NAME, Role};
-use crate::keeper::{Guarding, Keeper};
+use crate::host_config::{self, CLIENT_FILE, HOSTS_FOLDER, IDENTITY_FILE};
 use crate::local::{self, Shape};
 use crate::process::{Order, Process, State};
-use crate::share::{self, CLIENT_FILE, HOSTS_FOLDER, IDENTITY_FILE};
 use crate::site::{self, Misuse, Site};
+use crate::supervisor::{Guarding, Supervisor};
 
 /// Far more than a start takes, even on two busy cores.
 const READY_LIMIT: Duration = Duration::from_secs(300);
@@ -30,7 +30,7 @@ const GUARDING: Guarding = match option_env!("CONTRAIL_BUILD_WITHOUT_REJOIN_GUAR
 /// Start, inspect and stop a cluster.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// The cluster's folder, or on one of many machines that host's share of it.
+    /// The cluster's folder, or on one of many machines that host's config.
     #[arg(long, global = true, default_value = "cluster")]
     dir: PathBuf,
     #[command(subcommand)]
@@ -58,11 +58,11 @@ enum Action {
     Start { name: String },
     /// Stop every process. The data stays.
     Down,
-    /// For many machines: make the secrets, and a share for each host of a cluster file.
+    /// For many machines: make the secrets, and a config for each host of a cluster file.
     ///
     /// Run it again after adding hosts to the file. The secrets are kept.
     Init { file: PathBuf },
-    /// Run one host's share in the foreground, and restart whatever ends.
+    /// Run one host's config in the foreground, and restart whatever ends.
     Run,
     /// Let etcd or the monitors go on without the members whose disks are gone for good.
     ///
@@ -79,9 +79,9 @@ enum Action {
         /// NAME=VALUE, as in Ceph's reference of monitor commands.
         arguments: Vec<String>,
     },
-    /// Be the keeper of one process.
+    /// Be the supervisor of one process.
     #[command(hide = true)]
-    Keep { name: String },
+    Supervise { name: String },
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -96,9 +96,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Action::Down => down(folder),
         Action::Init { file } => init(&file, folder),
         Action::Run => {
-            let problem = format!("--dir must be one host's share, from {HOSTS_FOLDER}/");
+            let problem = format!("--dir must be one host's config, from {HOSTS_FOLDER}/");
             ensure!(folder.join(IDENTITY_FILE).exists(), Misuse(problem));
-            Site::open(folder)?.supervise()
+            Site::open(folder)?.run()
         }
         Action::AcceptLoss { name } => accept_loss(Site::open(folder)?.find(&name)?),
         Action::CheckCopies => {
@@ -109,11 +109,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let answer = ceph::operator_command(&Site::open(folder)?, &command, &arguments)?;
             Ok(writeln!(std::io::stdout(), "{}", answer.trim_end())?)
         }
-        Action::Keep { name } => {
+        Action::Supervise { name } => {
             // The end of the terminal or shell that started it must not reach its daemon.
             rustix::process::setsid()?;
-            let keeper = Keeper::new(Site::open(folder)?.find(&name)?.clone())?;
-            keeper.run(&site::this_program()?, GUARDING);
+            let supervisor = Supervisor::new(Site::open(folder)?.find(&name)?.clone())?;
+            supervisor.run(&site::this_program()?, GUARDING);
             Ok(())
         }
     }
@@ -132,7 +132,7 @@ fn up(folder: &Path, shape: &Shape) -> Result<()> {
         local::create(folder, shape)?;
     }
     let site = Site::open(folder)?;
-    let was_down = !site.processes.iter().any(Process::has_keeper);
+    let was_down = !site.processes.iter().any(Process::has_supervisor);
     // Nodes go last, so that their logs do not open with failures to reach the rest.
     let (nodes, rest): (Vec<_>, Vec<_>) =
         site.processes.iter().cloned().partition(|process| process.role == Role::Node);
@@ -159,7 +159,7 @@ fn down(folder: &Path) -> Result<()> {
 fn start(process: &Process) -> Result<()> {
     site::start_detached(slice::from_ref(process))?;
     // Whoever stopped several starts them one by one, so we cannot wait here for the others.
-    let is_settled = || process.status().state == State::Ready || !process.has_keeper();
+    let is_settled = || process.status().state == State::Ready || !process.has_supervisor();
     if site::holds_within(WAITING_LIMIT, is_settled) {
         return site::wait_until_ready(slice::from_ref(process), Duration::ZERO);
     }
@@ -193,12 +193,12 @@ fn status(site: &Site, json: bool, patience: Option<Duration>) -> Result<()> {
 
 fn init(file: &Path, folder: &Path) -> Result<()> {
     let cluster = ClusterFile::load(file)?;
-    share::generate(&cluster, folder)?;
-    let shares = folder.join(HOSTS_FOLDER);
+    host_config::generate(&cluster, folder)?;
+    let configs = folder.join(HOSTS_FOLDER);
     eprintln!(
-        "Copy each of the {} shares in {} to its host.",
+        "Copy each of the {} configs in {} to its host.",
         cluster.hosts.len(),
-        shares.display()
+        configs.display()
     );
     eprintln!("There, run: contrail cluster run --dir SHARE");
     if cluster.hosts.iter().any(|host| host.pool.is_some()) {

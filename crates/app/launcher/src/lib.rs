@@ -1,8 +1,8 @@
 //! Starts and guards etcd, Ceph and Contrail's nodes, on one machine or on many.
 //!
-//! A *cluster file* names hosts and their roles. From it we make a *share* for each host: a folder
+//! A *cluster file* names hosts and their roles. From it we make a *host config* for each host: a folder
 //! with the secrets that the host needs. Each role on a host is one *process*, and each process
-//! has a *keeper*, which prepares it, starts its *daemon* and watches it. The keepers of etcd
+//! has a *supervisor*, which prepares it, starts its *daemon* and watches it. The supervisors of etcd
 //! members and Ceph monitors run the rejoin guard. A cluster on one machine is no different: it
 //! has a cluster file whose hosts are loopback addresses or network namespaces.
 
@@ -11,12 +11,12 @@ mod cluster_file;
 pub mod command;
 mod etcd;
 mod guard;
-mod keeper;
+mod host_config;
 mod local;
 mod node;
 mod process;
-mod share;
 mod site;
+mod supervisor;
 pub mod testing;
 mod tls;
 

@@ -15,8 +15,8 @@ use contrail_settings::ByteSize;
 use crate::cluster_file::{
     ClusterFile, DEFAULT_FIRST_PORT, FILE_NAME, Host, PORTS_PER_HOST, Resources, Role,
 };
+use crate::host_config;
 use crate::node::{machine_cores, machine_memory};
-use crate::share;
 
 /// A block has 254 addresses; the bridge and the other roles take 14.
 pub(crate) const NODES_MAX: u8 = 240;
@@ -58,7 +58,7 @@ pub fn host_names(nodes: usize) -> impl Iterator<Item = (Role, String)> {
         .flat_map(|(role, count)| (0..count).map(move |index| (role, format!("{role}-{index}"))))
 }
 
-/// Writes the cluster file, secrets and shares of a new local cluster.
+/// Writes the cluster file, secrets and host configs of a new local cluster.
 pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
     let (block, first_port) = free_block(shape)?;
     // The first address of the block is the bridge's.
@@ -89,10 +89,10 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
     };
     let cluster = ClusterFile { defaults, hosts: hosts.collect(), ..ClusterFile::default() };
     // Going through the file applies the checks that a hand-written one gets.
-    share::create_private_folder(folder)?;
+    host_config::create_private_folder(folder)?;
     let draft = tempfile::NamedTempFile::new_in(folder)?;
     contrail_settings::write(draft.path(), &cluster)?;
-    share::generate(&ClusterFile::load(draft.path())?, folder)
+    host_config::generate(&ClusterFile::load(draft.path())?, folder)
 }
 
 /// Draws a block of addresses, and finds ports on which no other program listens for all.

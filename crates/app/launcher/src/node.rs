@@ -10,9 +10,9 @@ use contrail_settings::{
 };
 
 use crate::cluster_file::{Port, Role};
-use crate::keeper::{Ended, Keeper};
+use crate::host_config::{self, HostConfig};
 use crate::process::Process;
-use crate::share::{self, Share};
+use crate::supervisor::{Ended, Supervisor};
 use crate::{ceph, tls};
 
 const SETTINGS_FILE: &str = "node.toml";
@@ -20,14 +20,14 @@ const DEFAULT_SUMMARY_CACHE: ByteSize = ByteSize::gib(8);
 const DEFAULT_CHUNK_CACHE: ByteSize = ByteSize::gib(4);
 const READY_PROBE_LIMIT: Duration = Duration::from_secs(3);
 
-pub(crate) fn keep(keeper: &Keeper, contrail: &Path) -> Ended {
-    let process = &keeper.process;
+pub(crate) fn supervise(supervisor: &Supervisor, contrail: &Path) -> Ended {
+    let process = &supervisor.process;
     let path = process.run_folder().join(SETTINGS_FILE);
     contrail_settings::write(&path, &settings(process))?;
-    let client = tls::https_client(&process.share.tls_files(), READY_PROBE_LIMIT)?;
+    let client = tls::https_client(&process.config.tls_files(), READY_PROBE_LIMIT)?;
     let mut command = Command::new(contrail);
     command.arg("node").arg("--settings").arg(path);
-    let mut daemon = keeper.spawn(command)?;
+    let mut daemon = supervisor.spawn(command)?;
     daemon.wait_until(|| {
         let status = client.get(process.host().url(Port::Api) + "/readyz").send()?.status();
         ensure!(status.is_success(), "its readiness check answers {status}");
@@ -37,7 +37,7 @@ pub(crate) fn keep(keeper: &Keeper, contrail: &Path) -> Ended {
 }
 
 pub(crate) fn settings(process: &Process) -> NodeSettings {
-    let (share, host) = (&process.share, process.host());
+    let (config, host) = (&process.config, process.host());
     let endpoint = |port| Endpoint { listen: host.listen(port), advertise: host.endpoint(port) };
     let resources = &host.resources;
     // The rest is left to the system's file cache, and to the host's other roles.
@@ -49,46 +49,46 @@ pub(crate) fn settings(process: &Process) -> NodeSettings {
         memory: resources.memory.unwrap_or(ByteSize(machine_memory().0 / 4 * quarters)),
         summary_cache: resources.summary_cache.unwrap_or(DEFAULT_SUMMARY_CACHE),
         chunk_cache: resources.chunk_cache.unwrap_or(DEFAULT_CHUNK_CACHE),
-        administrator_token_hash: share.identity.administrator_token_hash.clone(),
+        administrator_token_hash: config.identity.administrator_token_hash.clone(),
         api: endpoint(Port::Api),
         peer: endpoint(Port::Peer),
-        tls: share.tls_files(),
-        etcd: etcd_settings(share),
-        store: store_settings(share),
-        limits: share.cluster.limits.clone(),
+        tls: config.tls_files(),
+        etcd: etcd_settings(config),
+        store: store_settings(config),
+        limits: config.cluster.limits.clone(),
     }
 }
 
-/// A pool's nodes have no keepers. They all start from one file, which lies in their share.
-pub(crate) fn write_pool_settings(share: Share) -> anyhow::Result<()> {
-    let path = share.folder.join(SETTINGS_FILE);
-    let process = Process { share: share.into(), role: Role::Node, name: POOL_MARK.into() };
+/// A pool's nodes have no supervisors. They all start from one file, which lies in their host config.
+pub(crate) fn write_pool_settings(config: HostConfig) -> anyhow::Result<()> {
+    let path = config.folder.join(SETTINGS_FILE);
+    let process = Process { config: config.into(), role: Role::Node, name: POOL_MARK.into() };
     let mut settings = settings(&process);
-    // The share will be somewhere else.
-    settings.tls = share::tls_files(Path::new(""));
-    if process.share.cluster.store.is_none() {
+    // The host config will be somewhere else.
+    settings.tls = host_config::tls_files(Path::new(""));
+    if process.config.cluster.store.is_none() {
         settings.store.ca = Some(settings.tls.ca.clone());
     }
     Ok(contrail_settings::write(&path, &settings)?)
 }
 
-pub(crate) fn etcd_settings(share: &Share) -> EtcdSettings {
-    let members = share.cluster.hosts_with(Role::Etcd);
+pub(crate) fn etcd_settings(config: &HostConfig) -> EtcdSettings {
+    let members = config.cluster.hosts_with(Role::Etcd);
     let endpoints = members.map(|host| host.url(Port::EtcdClient)).collect();
-    share.cluster.etcd.clone().unwrap_or(EtcdSettings { endpoints, tls: None })
+    config.cluster.etcd.clone().unwrap_or(EtcdSettings { endpoints, tls: None })
 }
 
-fn store_settings(share: &Share) -> StoreSettings {
-    if let Some(store) = &share.cluster.store {
+fn store_settings(config: &HostConfig) -> StoreSettings {
+    if let Some(store) = &config.cluster.store {
         return store.clone();
     }
     StoreSettings {
-        endpoints: share.identity.gateways.clone(),
+        endpoints: config.identity.gateways.clone(),
         bucket: ceph::BUCKET.to_owned(),
         region: ceph::REGION.to_owned(),
         access_key: ceph::STORE_USER.to_owned(),
-        secret_key: share.identity.store_key.clone(),
-        ca: Some(share.tls_files().ca),
+        secret_key: config.identity.store_key.clone(),
+        ca: Some(config.tls_files().ca),
         durability: Durability::Checked,
     }
 }

@@ -1,6 +1,6 @@
 //! One role on one host, as seen from outside: its folders, and how it is doing.
 //!
-//! A keeper holds a lock on a file for as long as it lives, and writes its progress beside it.
+//! A supervisor holds a lock on a file for as long as it lives, and writes its progress beside it.
 //! So nothing that a crash or a power loss leaves behind can be taken for a running process.
 
 use std::fs::{self, File};
@@ -11,11 +11,11 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_file::{Host, Role};
-use crate::share::Share;
+use crate::host_config::HostConfig;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Process {
-    pub share: Arc<Share>,
+    pub config: Arc<HostConfig>,
     pub role: Role,
     pub name: String,
 }
@@ -46,16 +46,17 @@ pub enum State {
     Ready,
 }
 
-/// What a keeper writes down.
+/// What a supervisor writes down.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Progress {
-    pub keeper: u32,
+    #[serde(alias = "keeper")]
+    pub supervisor: u32,
     pub daemon: Option<u32>,
     pub state: State,
     pub detail: String,
 }
 
-/// A request to a keeper, left as an empty file.
+/// A request to a supervisor, left as an empty file.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Order {
     Stop,
@@ -64,15 +65,15 @@ pub(crate) enum Order {
 }
 
 impl Process {
-    pub(crate) fn all_in(share: Share) -> Vec<Process> {
-        let share = Arc::new(share);
+    pub(crate) fn all_in(config: HostConfig) -> Vec<Process> {
+        let config = Arc::new(config);
         let process =
-            |&role| Process { share: share.clone(), role, name: share.host.process_name(role) };
-        share.host.roles.iter().map(process).collect()
+            |&role| Process { config: config.clone(), role, name: config.host.process_name(role) };
+        config.host.roles.iter().map(process).collect()
     }
 
     pub(crate) fn host(&self) -> &Host {
-        &self.share.host
+        &self.config.host
     }
 
     pub(crate) fn data(&self) -> PathBuf {
@@ -87,11 +88,11 @@ impl Process {
 
     /// Holds locks, sockets and generated settings. It is apart from the data, which may be lost.
     pub(crate) fn run_folder(&self) -> PathBuf {
-        self.share.folder.join("run").join(&self.name)
+        self.config.folder.join("run").join(&self.name)
     }
 
     fn folder(&self, chosen: Option<&PathBuf>, default: &str) -> PathBuf {
-        let path = self.share.folder.join(chosen.map_or(Path::new(default), PathBuf::as_path));
+        let path = self.config.folder.join(chosen.map_or(Path::new(default), PathBuf::as_path));
         path.canonicalize().unwrap_or(path)
     }
 
@@ -106,7 +107,7 @@ impl Process {
         self.run_folder().join("lock")
     }
 
-    pub(crate) fn has_keeper(&self) -> bool {
+    pub(crate) fn has_supervisor(&self) -> bool {
         File::open(self.lock_path()).is_ok_and(|file| file.try_lock_shared().is_err())
     }
 
@@ -123,7 +124,7 @@ impl Process {
 
     pub(crate) fn status(&self) -> Status {
         let progress = self.progress();
-        let is_up = self.has_keeper() && progress.daemon.is_none_or(is_alive);
+        let is_up = self.has_supervisor() && progress.daemon.is_none_or(is_alive);
         let state = if is_up { progress.state } else { State::Down };
         Status {
             name: self.name.clone(),

@@ -1,4 +1,4 @@
-//! The processes that one folder stands for on this machine: a host's share, or a whole cluster.
+//! The processes that one folder stands for on this machine: a host's config, or a whole cluster.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -9,13 +9,13 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal};
 
 use crate::cluster_file::{ClusterFile, FILE_NAME};
-use crate::keeper::{self, POLL};
+use crate::host_config::{HOSTS_FOLDER, HostConfig, IDENTITY_FILE};
 use crate::process::{Order, Process, State};
-use crate::share::{HOSTS_FOLDER, IDENTITY_FILE, Share};
+use crate::supervisor::{self, POLL};
 
-/// How long a keeper may take to end, once its daemon is dead or it has been told to stop.
-const KEEPER_END_LIMIT: Duration = Duration::from_secs(20);
-/// A supervised process that keeps ending is started again after a pause that doubles up to this.
+/// How long a supervisor may take to end, once its daemon is dead or it has been told to stop.
+const SUPERVISOR_END_LIMIT: Duration = Duration::from_secs(20);
+/// A process that keeps ending is started again after a pause that doubles up to this.
 const RESTART_PAUSE_MAX: Duration = Duration::from_secs(16);
 
 #[derive(Debug)]
@@ -31,18 +31,18 @@ pub(crate) struct Misuse(pub String);
 impl Site {
     pub(crate) fn open(folder: &Path) -> Result<Site> {
         if folder.join(IDENTITY_FILE).exists() {
-            let share = Share::open(folder)?;
+            let config = HostConfig::open(folder)?;
             let problem =
-                "a pool has no keepers: run `contrail node --settings node.toml --name NAME`";
-            ensure!(share.host.pool.is_none(), Misuse(problem.into()));
-            return Ok(Site { processes: Process::all_in(share) });
+                "a pool has no supervisors: run `contrail node --settings node.toml --name NAME`";
+            ensure!(config.host.pool.is_none(), Misuse(problem.into()));
+            return Ok(Site { processes: Process::all_in(config) });
         }
         let file = folder.join(FILE_NAME);
         ensure!(file.exists(), Misuse(format!("{} holds no cluster", folder.display())));
         let mut processes = Vec::new();
         for host in ClusterFile::load(&file)?.hosts.into_iter().filter(|host| host.pool.is_none()) {
-            let share = Share::open(&folder.join(HOSTS_FOLDER).join(host.name))?;
-            processes.extend(Process::all_in(share));
+            let config = HostConfig::open(&folder.join(HOSTS_FOLDER).join(host.name))?;
+            processes.extend(Process::all_in(config));
         }
         Ok(Site { processes })
     }
@@ -60,38 +60,41 @@ impl Site {
             process.give(Order::Stop)?;
         }
         for process in &self.processes {
-            if !holds_within(KEEPER_END_LIMIT, || !process.has_keeper()) {
-                // The lock proves that the number is still the keeper's. Its daemon dies with it.
-                let keeper = process.progress().keeper;
-                ensure!(keeper != std::process::id(), "{} does not stop", process.name);
-                signal(keeper, Signal::KILL)?;
+            if !holds_within(SUPERVISOR_END_LIMIT, || !process.has_supervisor()) {
+                // The lock proves that the number is still the supervisor's. Its daemon dies with it.
+                let supervisor = process.progress().supervisor;
+                ensure!(supervisor != std::process::id(), "{} does not stop", process.name);
+                signal(supervisor, Signal::KILL)?;
             }
         }
         Ok(())
     }
 
     /// Runs every process, and starts again any that ends, until told to stop.
-    pub(crate) fn supervise(&self) -> Result<()> {
+    pub(crate) fn run(&self) -> Result<()> {
         for process in &self.processes {
-            ensure!(!process.has_keeper(), Misuse(format!("{} is running already", process.name)));
+            ensure!(
+                !process.has_supervisor(),
+                Misuse(format!("{} is running already", process.name))
+            );
             process.withdraw(Order::Stop);
         }
         thread::scope(|scope| {
             for process in &self.processes {
-                scope.spawn(|| supervise(process));
+                scope.spawn(|| restart_until_stopped(process));
             }
         });
         Ok(())
     }
 }
 
-fn supervise(process: &Process) {
+fn restart_until_stopped(process: &Process) {
     let mut pause = POLL;
     while !holds_within(pause, || process.has(Order::Stop)) {
         let started = Instant::now();
         eprintln!("starting {}; its log is {}", process.name, process.log().display());
-        let ended = keeper_command(process)
-            .and_then(|mut command| Ok(keeper::die_with_this_thread(&mut command).status()?));
+        let ended = supervisor_command(process)
+            .and_then(|mut command| Ok(supervisor::die_with_this_thread(&mut command).status()?));
         let reason = ended.map_or_else(|error| format!("{error:#}"), |_| process.status().detail);
         eprintln!("{} is down: {reason}", process.name);
         let ran_well = started.elapsed() > RESTART_PAUSE_MAX;
@@ -99,13 +102,13 @@ fn supervise(process: &Process) {
     }
 }
 
-/// Makes way for a new keeper. Returns false if the process is up, and so needs none.
-pub(crate) fn needs_keeper(process: &Process) -> Result<bool> {
-    // A keeper whose daemon has just died may not have noticed yet.
+/// Makes way for a new supervisor. Returns false if the process is up, and so needs none.
+pub(crate) fn needs_supervisor(process: &Process) -> Result<bool> {
+    // A supervisor whose daemon has just died may not have noticed yet.
     let is_up = || matches!(process.status().state, State::Waiting | State::Ready);
     let is_starting = || process.status().pid.is_some();
-    holds_within(KEEPER_END_LIMIT, || !process.has_keeper() || is_up() || is_starting());
-    if process.has_keeper() {
+    holds_within(SUPERVISOR_END_LIMIT, || !process.has_supervisor() || is_up() || is_starting());
+    if process.has_supervisor() {
         ensure!(process.status().state != State::Down, "{} does not end", process.name);
         return Ok(false);
     }
@@ -113,23 +116,23 @@ pub(crate) fn needs_keeper(process: &Process) -> Result<bool> {
     Ok(true)
 }
 
-/// Starts keepers that outlive this program, for those of the processes that are down.
+/// Starts supervisors that outlive this program, for those of the processes that are down.
 pub(crate) fn start_detached(processes: &[Process]) -> Result<()> {
     let mut started = Vec::new();
     for process in processes {
-        if needs_keeper(process)? {
-            started.push((process, keeper_command(process)?.spawn()?));
+        if needs_supervisor(process)? {
+            started.push((process, supervisor_command(process)?.spawn()?));
         }
     }
     for (process, mut child) in started {
-        while process.progress().keeper != child.id() && child.try_wait()?.is_none() {
+        while process.progress().supervisor != child.id() && child.try_wait()?.is_none() {
             thread::sleep(POLL / 10);
         }
     }
     Ok(())
 }
 
-fn keeper_command(process: &Process) -> Result<Command> {
+fn supervisor_command(process: &Process) -> Result<Command> {
     let mut command = match &process.host().namespace {
         Some(namespace) => {
             let mut command = Command::new("ip");
@@ -138,13 +141,13 @@ fn keeper_command(process: &Process) -> Result<Command> {
         }
         None => Command::new(this_program()?),
     };
-    command.args(["cluster", "keep", "--dir"]).arg(&process.share.folder).arg(&process.name);
+    command.args(["cluster", "supervise", "--dir"]).arg(&process.config.folder).arg(&process.name);
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(process.open_log()?);
     Ok(command)
 }
 
 pub(crate) fn this_program() -> Result<PathBuf> {
-    match keeper::bundle() {
+    match supervisor::bundle() {
         Some(bundle) => Ok(bundle.join("bin/contrail")),
         None => Ok(std::env::current_exe()?),
     }
@@ -155,13 +158,13 @@ pub(crate) fn wait_until_ready(processes: &[Process], limit: Duration) -> Result
     let deadline = Instant::now() + limit;
     loop {
         let unready = processes.iter().filter(|process| process.status().state != State::Ready);
-        let Some(process) = unready.min_by_key(|process| process.has_keeper()) else {
+        let Some(process) = unready.min_by_key(|process| process.has_supervisor()) else {
             return Ok(());
         };
-        // A keeper that is still there tries again, even if its daemon has just crashed.
-        let (has_keeper, status) = (process.has_keeper(), process.status());
+        // A supervisor that is still there tries again, even if its daemon has just crashed.
+        let (has_supervisor, status) = (process.has_supervisor(), process.status());
         let (name, detail, log) = (status.name, status.detail, status.log.display());
-        ensure!(has_keeper, "{name} is down: {detail}; see {log}");
+        ensure!(has_supervisor, "{name} is down: {detail}; see {log}");
         ensure!(Instant::now() < deadline, "{name} is not ready in {limit:?}: {detail}; see {log}");
         thread::sleep(POLL);
     }

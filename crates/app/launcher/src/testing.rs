@@ -1,6 +1,6 @@
 //! A real cluster for tests, with no `contrail` program needed for etcd and the store.
 //!
-//! Its keepers are threads of the test, so even a test that is killed leaves no daemon behind.
+//! Its supervisors are threads of the test, so even a test that is killed leaves no daemon behind.
 //! All calls block; an asynchronous test may make them as long as nothing else of its must run.
 
 use std::path::{Path, PathBuf};
@@ -12,11 +12,11 @@ use contrail_settings::{ClientSettings, NodeSettings};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-use crate::keeper::{Guarding, Keeper};
 use crate::local::{self, Shape};
 use crate::process::{Order, Process};
 use crate::site::{self, Site};
-use crate::{Role, Status, ceph, etcd, node, share};
+use crate::supervisor::{Guarding, Supervisor};
+use crate::{Role, Status, ceph, etcd, host_config, node};
 
 const READY_LIMIT: Duration = Duration::from_secs(300);
 const CORES_PER_NODE: u32 = 2;
@@ -74,7 +74,7 @@ impl TestCluster {
     pub fn start_roles(&self, roles: &[Role]) -> Result<()> {
         let processes = self.site.processes.iter().filter(|each| roles.contains(&each.role));
         let processes: Vec<_> = processes.cloned().collect();
-        processes.iter().try_for_each(|process| self.spawn_keeper(process, Guarding::On))?;
+        processes.iter().try_for_each(|process| self.spawn_supervisor(process, Guarding::On))?;
         site::wait_until_ready(&processes, READY_LIMIT)
     }
 
@@ -85,7 +85,7 @@ impl TestCluster {
 
     /// The path of `client.toml`, which holds the administrator's token.
     pub fn client_file(&self) -> PathBuf {
-        self.folder.path().join(share::CLIENT_FILE)
+        self.folder.path().join(host_config::CLIENT_FILE)
     }
 
     pub fn client_settings(&self) -> Result<ClientSettings> {
@@ -123,12 +123,12 @@ impl TestCluster {
 
     /// Starts a process without waiting, for one that needs others that are down too.
     pub fn begin_start(&self, name: &str) -> Result<()> {
-        self.spawn_keeper(self.site.find(name)?, Guarding::On)
+        self.spawn_supervisor(self.site.find(name)?, Guarding::On)
     }
 
     /// Starts an etcd member or a monitor as it would start by itself, on whatever disk it has.
     pub fn begin_start_without_guard(&self, name: &str) -> Result<()> {
-        self.spawn_keeper(self.site.find(name)?, Guarding::Off)
+        self.spawn_supervisor(self.site.find(name)?, Guarding::Off)
     }
 
     pub fn wait_until_ready(&self, name: &str) -> Result<()> {
@@ -158,7 +158,7 @@ impl TestCluster {
         if let Some(client) = self.etcd.get() {
             return Ok(client);
         }
-        let client = etcd::Client::for_cluster(&self.site.find("etcd-0")?.share)?;
+        let client = etcd::Client::for_cluster(&self.site.find("etcd-0")?.config)?;
         Ok(self.etcd.get_or_init(|| client))
     }
 
@@ -166,10 +166,10 @@ impl TestCluster {
         site::signal(self.status(name)?.pid.with_context(|| format!("{name} is down"))?, signal)
     }
 
-    fn spawn_keeper(&self, process: &Process, guarding: Guarding) -> Result<()> {
-        if site::needs_keeper(process)? {
-            let (keeper, contrail) = (Keeper::new(process.clone())?, self.contrail.clone());
-            std::thread::spawn(move || keeper.run(&contrail, guarding));
+    fn spawn_supervisor(&self, process: &Process, guarding: Guarding) -> Result<()> {
+        if site::needs_supervisor(process)? {
+            let (supervisor, contrail) = (Supervisor::new(process.clone())?, self.contrail.clone());
+            std::thread::spawn(move || supervisor.run(&contrail, guarding));
         }
         Ok(())
     }

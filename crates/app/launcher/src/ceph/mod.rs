@@ -19,15 +19,15 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use contrail_settings::{Secret, write_private};
 use serde_json::{Value, json};
 
-pub(crate) use self::gateway::keep as keep_gateway;
-pub(crate) use self::monitor::keep as keep_monitor;
+pub(crate) use self::gateway::supervise as supervise_gateway;
+pub(crate) use self::monitor::supervise as supervise_monitor;
 use self::rados::Session;
-pub(crate) use self::storage::keep as keep_storage;
+pub(crate) use self::storage::supervise as supervise_storage;
 use crate::cluster_file::{Port, Role};
-use crate::keeper;
+use crate::host_config::create_private_folder;
 use crate::process::Process;
-use crate::share::create_private_folder;
 use crate::site::{Misuse, Site};
+use crate::supervisor;
 
 pub(crate) const BUCKET: &str = "contrail";
 pub(crate) const REGION: &str = "default";
@@ -48,29 +48,29 @@ struct Setup {
 
 impl Setup {
     fn write(process: &Process) -> Result<Setup> {
-        let (share, folder) = (&process.share, process.run_folder());
+        let (config, folder) = (&process.config, process.run_folder());
         create_private_folder(&folder)?;
-        let monitors = share.cluster.hosts_with(Role::Monitor);
+        let monitors = config.cluster.hosts_with(Role::Monitor);
         let monitors = monitors.map(|host| Ok(format!("[v2:{}]", host.resolve(Port::Monitor)?)));
         let mut options = vec![
-            ("fsid", share.identity.cluster_id.clone()),
+            ("fsid", config.identity.cluster_id.clone()),
             ("mon_host", monitors.collect::<Result<Vec<_>>>()?.join(",")),
             ("keyring", folder.join("keyring").display().to_string()),
             ("run_dir", folder.display().to_string()),
             ("crash_dir", folder.join("crashes").display().to_string()),
             ("admin_socket", String::new()),
         ];
-        if let Some(bundle) = keeper::bundle() {
+        if let Some(bundle) = supervisor::bundle() {
             let inside = |path| bundle.join(path).display().to_string();
             options.push(("plugin_dir", inside("lib/ceph")));
             options.push(("osd_class_dir", inside("lib/rados-classes")));
         }
-        options.extend(share.cluster.ceph.iter().map(|(name, value)| (&name[..], value.clone())));
+        options.extend(config.cluster.ceph.iter().map(|(name, value)| (&name[..], value.clone())));
         let options = options.iter().map(|(name, value)| format!("{name} = \"{value}\"\n"));
         let text =
             format!("[global]\n{}\n{}", include_str!("ceph.conf"), String::from_iter(options));
 
-        let identity = &share.identity;
+        let identity = &config.identity;
         let keys = [
             ("mon.", &identity.monitor_key),
             (ADMINISTRATOR, &identity.ceph_administrator_key),
@@ -89,7 +89,7 @@ impl Setup {
 
     /// One of Ceph's programs. Our file holds all options, so it need not ask the monitors.
     fn program(&self, name: &str) -> Command {
-        let mut command = keeper::program(name);
+        let mut command = supervisor::program(name);
         command.arg("--conf").arg(&self.file).arg("--no-mon-config");
         command
     }
@@ -131,7 +131,8 @@ fn keyring(name: &str, key: &Secret, permissions: &[(&str, &str)]) -> String {
 }
 
 fn needed(key: &Option<Secret>) -> Result<&Secret> {
-    key.as_ref().context("this share lacks a key for its roles: run `contrail cluster init` again")
+    key.as_ref()
+        .context("this host config lacks a key for its roles: run `contrail cluster init` again")
 }
 
 /// Succeeds if every object in the store has all its copies.
@@ -158,9 +159,9 @@ pub(crate) fn operator_command(site: &Site, command: &str, arguments: &[String])
 fn connect_as_operator(site: &Site) -> Result<Session> {
     let has_key = |process: &&Process| matches!(process.role, Role::Monitor | Role::Storage);
     let process = site.processes.iter().find(has_key).with_context(|| {
-        Misuse("only the share of a monitor or storage host can command Ceph".to_owned())
+        Misuse("only the host config of a monitor or storage host can command Ceph".to_owned())
     })?;
-    // A running keeper's files must stay as it wrote them.
+    // A running supervisor's files must stay as it wrote them.
     match process.run_folder().join(OPTIONS_FILE) {
         file if file.exists() => Session::open(&file, ADMINISTRATOR),
         _ => Setup::write(process)?.connect(ADMINISTRATOR),

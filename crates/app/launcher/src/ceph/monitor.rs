@@ -15,49 +15,54 @@ use serde_json::json;
 use super::{ADMINISTRATOR, Setup, keyring, needed, pools};
 use crate::cluster_file::{Port, Role};
 use crate::guard::{self, Position, Reports, Voter};
-use crate::keeper::{self, Ended, Guarding, Keeper};
+use crate::supervisor::{self, Ended, Guarding, Supervisor};
 
 /// The monitor's own data, inside a store.
 const DATA_FOLDER: &str = "monitor";
 
 struct Monitor<'a> {
-    keeper: &'a Keeper,
+    supervisor: &'a Supervisor,
     setup: &'a Setup,
 }
 
-pub(crate) fn keep(keeper: &Keeper, guarding: Guarding) -> Ended {
-    let setup = &keeper.wait_for("the monitors' addresses", || Setup::write(&keeper.process))?;
+pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
+    let setup =
+        &supervisor.wait_for("the monitors' addresses", || Setup::write(&supervisor.process))?;
     std::thread::scope(|scope| {
         let (_running, ended) = mpsc::channel();
-        scope.spawn(move || pools::tend(keeper, setup, &ended));
-        guard::keep(keeper, &Monitor { keeper, setup }, guarding)
+        scope.spawn(move || pools::tend(supervisor, setup, &ended));
+        guard::supervise(supervisor, &Monitor { supervisor, setup }, guarding)
     })
 }
 
 impl Monitor<'_> {
     fn with_store(&self, mut command: Command, store: &Path) -> Command {
-        command.args(["--id", &self.keeper.process.name]);
+        command.args(["--id", &self.supervisor.process.name]);
         command.arg("--mon-data").arg(store.join(DATA_FOLDER));
         command
     }
 
     fn start_empty(&self, store: &Path) -> Result<Command> {
-        let share = &self.keeper.process.share;
+        let config = &self.supervisor.process.config;
         let (map, keys) = (store.join("first-map"), store.join("first-keys"));
-        let mut write_map = keeper::program("monmaptool");
-        write_map.args(["--create", "--fsid", &share.identity.cluster_id]).arg(&map);
-        for host in share.cluster.hosts_with(Role::Monitor) {
+        let mut write_map = supervisor::program("monmaptool");
+        write_map.args(["--create", "--fsid", &config.identity.cluster_id]).arg(&map);
+        for host in config.cluster.hosts_with(Role::Monitor) {
             let address = format!("[v2:{}]", host.resolve(Port::Monitor)?);
             write_map.args(["--addv", &host.process_name(Role::Monitor), &address]);
         }
-        self.keeper.run_tool(write_map)?;
+        self.supervisor.run_tool(write_map)?;
         let everything = [("mon", "allow *"), ("osd", "allow *"), ("mgr", "allow *")];
-        let text = keyring("mon.", needed(&share.identity.monitor_key)?, &everything[..1])
-            + &keyring(ADMINISTRATOR, needed(&share.identity.ceph_administrator_key)?, &everything);
+        let text = keyring("mon.", needed(&config.identity.monitor_key)?, &everything[..1])
+            + &keyring(
+                ADMINISTRATOR,
+                needed(&config.identity.ceph_administrator_key)?,
+                &everything,
+            );
         contrail_settings::write_private(&keys, text.as_bytes())?;
         let mut format = self.with_store(self.setup.program("ceph-mon"), store);
         format.arg("--mkfs").arg("--monmap").arg(map).arg("--keyring").arg(keys);
-        self.keeper.run_tool(format)?;
+        self.supervisor.run_tool(format)?;
         self.resume(store)
     }
 
@@ -65,7 +70,7 @@ impl Monitor<'_> {
     fn commit_something(&self) -> bool {
         let request = json!({
             "prefix": "config-key set",
-            "key": format!("contrail/rejoin/{}", self.keeper.process.name),
+            "key": format!("contrail/rejoin/{}", self.supervisor.process.name),
             "val": uuid::Uuid::new_v4().to_string(),
         });
         self.setup.connect(ADMINISTRATOR).and_then(|session| session.command(&request, "")).is_ok()
@@ -73,12 +78,12 @@ impl Monitor<'_> {
 
     /// One of the numbers in which Paxos keeps its state.
     fn read_number(&self, store: &Path, key: &str) -> Result<u64> {
-        let output = self.keeper.process.run_folder().join("number");
-        let mut read = keeper::program("ceph-kvstore-tool");
+        let output = self.supervisor.process.run_folder().join("number");
+        let mut read = supervisor::program("ceph-kvstore-tool");
         read.env("CEPH_CONF", &self.setup.file).arg("rocksdb");
         read.arg(store.join(DATA_FOLDER).join("store.db"));
         read.args(["get", "paxos", key, "out"]).arg(&output);
-        self.keeper.run_tool(read)?;
+        self.supervisor.run_tool(read)?;
         let bytes = std::fs::read(output)?.try_into().ok();
         Ok(u64::from_le_bytes(bytes.with_context(|| format!("`{key}` is not a number"))?))
     }
@@ -119,7 +124,7 @@ impl Voter for Monitor<'_> {
 
     fn electorate(&self, _: &Path) -> Result<Vec<String>> {
         self.has_quorum()?;
-        let monitors = self.keeper.process.share.cluster.hosts_with(Role::Monitor);
+        let monitors = self.supervisor.process.config.cluster.hosts_with(Role::Monitor);
         Ok(monitors.map(|host| host.process_name(Role::Monitor)).collect())
     }
 

@@ -1,4 +1,4 @@
-//! What the monitors' keepers do beside guarding: they prepare the pools and the S3 user once,
+//! What the monitors' supervisors do beside guarding: they prepare the pools and the S3 user once,
 //! and keep telling the nodes how many copies an acknowledgement stands for.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -13,8 +13,8 @@ use super::upkeep::Upkeep;
 use super::{ADMINISTRATOR, GATEWAY, STORE_USER, Session, Setup, keyring, needed};
 use crate::cluster_file::{COPIES_KEPT, Role};
 use crate::etcd;
-use crate::keeper::{Keeper, POLL};
 use crate::process::State;
+use crate::supervisor::{POLL, Supervisor};
 
 const DATA_POOL: &str = "default.rgw.buckets.data";
 const INDEX_POOL: &str = "default.rgw.buckets.index";
@@ -74,27 +74,27 @@ struct RuleStep {
 }
 
 /// Runs until the other end of `ended` is dropped.
-pub(super) fn tend(keeper: &Keeper, setup: &Setup, ended: &Receiver<()>) {
+pub(super) fn tend(supervisor: &Supervisor, setup: &Setup, ended: &Receiver<()>) {
     // One monitor prepares, because two that both made the gateways' zone would make two.
-    let first = keeper.process.share.cluster.hosts_with(Role::Monitor).next();
-    let mut must_prepare = first.is_some_and(|host| host.name == keeper.process.host().name);
+    let first = supervisor.process.config.cluster.hosts_with(Role::Monitor).next();
+    let mut must_prepare = first.is_some_and(|host| host.name == supervisor.process.host().name);
     let (mut pause, mut last_outcome) = (POLL, String::new());
     let mut upkeep = Upkeep::default();
     while ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-        if keeper.process.progress().state != State::Ready {
+        if supervisor.process.progress().state != State::Ready {
             continue;
         }
         let attested = setup.connect(ADMINISTRATOR).and_then(|session| {
             if must_prepare {
-                create_pools(keeper, &session)?;
+                create_pools(supervisor, &session)?;
             }
-            let attested = attest(keeper, &session);
+            let attested = attest(supervisor, &session);
             if must_prepare {
-                admit_gateways(keeper, setup, &session)?;
+                admit_gateways(supervisor, setup, &session)?;
                 must_prepare = false;
             }
-            if let Err(error) = upkeep.step(keeper, setup, &session) {
-                keeper.note(&format!("the store's upkeep must wait: {error:#}"));
+            if let Err(error) = upkeep.step(supervisor, setup, &session) {
+                supervisor.note(&format!("the store's upkeep must wait: {error:#}"));
             }
             attested
         });
@@ -104,7 +104,7 @@ pub(super) fn tend(keeper: &Keeper, setup: &Setup, ended: &Receiver<()>) {
             Err(error) => format!("cannot vouch for the store yet: {error:#}"),
         };
         if outcome != last_outcome {
-            keeper.note(&outcome);
+            supervisor.note(&outcome);
             last_outcome = outcome;
         }
     }
@@ -133,11 +133,11 @@ pub(super) fn groups_for(pool: &str, daemons: usize) -> u32 {
     groups.next_power_of_two() as u32
 }
 
-fn create_pools(keeper: &Keeper, session: &Session) -> Result<()> {
+fn create_pools(supervisor: &Supervisor, session: &Session) -> Result<()> {
     // Groups that are made on few daemons would have to move as soon as the rest appear.
     let up = daemons_up(session)?;
     ensure!(up >= COPIES_KEPT, "fewer than {COPIES_KEPT} storage daemons are up");
-    let daemons = keeper.process.share.cluster.hosts_with(Role::Storage).count();
+    let daemons = supervisor.process.config.cluster.hosts_with(Role::Storage).count();
     for pool in SMALL_POOLS.into_iter().chain([DATA_POOL]) {
         let groups = groups_for(pool, daemons);
         let request = json!({ "prefix": "osd pool create", "pool": pool, "pg_num": groups });
@@ -147,28 +147,28 @@ fn create_pools(keeper: &Keeper, session: &Session) -> Result<()> {
 }
 
 /// Makes the S3 user, and with it the zone. The gateways' key comes last: they wait for it.
-fn admit_gateways(keeper: &Keeper, setup: &Setup, session: &Session) -> Result<()> {
+fn admit_gateways(supervisor: &Supervisor, setup: &Setup, session: &Session) -> Result<()> {
     if session.command(&json!({ "prefix": "auth get", "entity": GATEWAY }), "").is_ok() {
         return Ok(());
     }
-    let identity = &keeper.process.share.identity;
+    let identity = &supervisor.process.config.identity;
     let mut create = setup.program("radosgw-admin");
     create.args(["user", "create", "--uid", STORE_USER, "--display-name", STORE_USER]);
     create.args(["--access-key", STORE_USER, "--secret-key", identity.store_key.reveal()]);
     // An earlier attempt may have been cut short right after it had made the user.
     let mut find = setup.program("radosgw-admin");
     find.args(["user", "info", "--uid", STORE_USER]);
-    keeper.run_tool(create).or_else(|_| keeper.run_tool(find))?;
+    supervisor.run_tool(create).or_else(|_| supervisor.run_tool(find))?;
     let permissions = [("mon", "allow r"), ("osd", "allow rwx")];
     let entry = keyring(GATEWAY, needed(&identity.gateway_key)?, &permissions);
     session.command(&json!({ "prefix": "auth import" }), &entry).map(drop)
 }
 
-fn attest(keeper: &Keeper, session: &Session) -> Result<u32> {
+fn attest(supervisor: &Supervisor, session: &Session) -> Result<u32> {
     let map: Map = session.query("osd dump")?;
     ensure!(!map.pools.is_empty(), "there are no pools");
     let copies = guaranteed_copies(&map.pools, &session.query::<Vec<_>>("osd crush rule dump")?);
-    etcd::Client::for_cluster(&keeper.process.share)?.on_any(|member| {
+    etcd::Client::for_cluster(&supervisor.process.config)?.on_any(|member| {
         member.put(ATTESTED_COPIES_KEY, &copies.to_string(), Some(ATTESTATION_LIFETIME))
     })?;
     Ok(copies)

@@ -17,9 +17,9 @@ use serde_json::json;
 
 use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, pools};
 use crate::cluster_file::{PORTS_PER_HOST, Port};
-use crate::keeper::{Crashed, Daemon, Ended, Keeper};
+use crate::host_config::create_private_folder;
 use crate::process::State;
-use crate::share::create_private_folder;
+use crate::supervisor::{Crashed, Daemon, Ended, Supervisor};
 
 const DEFAULT_SIZE: ByteSize = ByteSize::gib(100);
 /// A store on which the daemon crashes this often before it is ready counts as damaged.
@@ -56,9 +56,10 @@ struct TreeNode {
     children: Vec<i64>,
 }
 
-pub(crate) fn keep(keeper: &Keeper) -> Ended {
-    let setup = keeper.wait_for("the monitors' addresses", || Setup::write(&keeper.process))?;
-    let store = keeper.process.data().join(STORE_FOLDER);
+pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
+    let setup =
+        supervisor.wait_for("the monitors' addresses", || Setup::write(&supervisor.process))?;
+    let store = supervisor.process.data().join(STORE_FOLDER);
     let mut crashes = 0;
     loop {
         let found = contrail_settings::read::<Identity>(&store.join(IDENTITY_FILE)).ok();
@@ -66,14 +67,14 @@ pub(crate) fn keep(keeper: &Keeper) -> Ended {
             Some(identity) => identity,
             None => {
                 if store.exists() {
-                    check_disk_is_to_blame(keeper, &setup)?;
+                    check_disk_is_to_blame(supervisor, &setup)?;
                 }
                 crashes = 0;
-                create(keeper, &setup, &store)?
+                create(supervisor, &setup, &store)?
             }
         };
-        let is_known = keeper.wait_for("the monitors", || {
-            take_place(keeper, &setup.connect(ADMINISTRATOR)?, &identity)
+        let is_known = supervisor.wait_for("the monitors", || {
+            take_place(supervisor, &setup.connect(ADMINISTRATOR)?, &identity)
         })?;
         // Monitors that have forgotten a daemon may have lost everything, and then its disk is
         // all that is left.
@@ -81,9 +82,9 @@ pub(crate) fn keep(keeper: &Keeper) -> Ended {
             is_known,
             "the monitors do not know this disk. If its data is not needed, empty {} and start \
              again",
-            keeper.process.data().display()
+            supervisor.process.data().display()
         );
-        let mut daemon = keeper.spawn(daemon_command(&setup, &store, &identity)?)?;
+        let mut daemon = supervisor.spawn(daemon_command(&setup, &store, &identity)?)?;
         let started = daemon.wait_until(|| {
             ensure!(setup.ask_daemon("status")?["state"] == "active", "joining the cluster");
             Ok(())
@@ -92,7 +93,7 @@ pub(crate) fn keep(keeper: &Keeper) -> Ended {
             Ok(()) => {
                 // On a full disk the mark stays, which only makes the next start more careful.
                 let _ = fs::remove_file(store.join(UNTRIED_MARK));
-                return serve(keeper, &setup, daemon);
+                return serve(supervisor, &setup, daemon);
             }
             // A crash on a store that has never worked would only repeat on another new one.
             Err(error) if error.is::<Crashed>() && !store.join(UNTRIED_MARK).exists() => {
@@ -104,8 +105,8 @@ pub(crate) fn keep(keeper: &Keeper) -> Ended {
 }
 
 /// Reports the daemon as ready at once, and as filling until every object has all its copies.
-fn serve(keeper: &Keeper, setup: &Setup, mut daemon: Daemon<'_>) -> Ended {
-    keeper.report(State::Ready, "filling: some objects may still lack a copy");
+fn serve(supervisor: &Supervisor, setup: &Setup, mut daemon: Daemon<'_>) -> Ended {
+    supervisor.report(State::Ready, "filling: some objects may still lack a copy");
     let is_filled = || pools::check_copies(&setup.connect(ADMINISTRATOR)?);
     let mut checked = Instant::now();
     loop {
@@ -120,21 +121,21 @@ fn serve(keeper: &Keeper, setup: &Setup, mut daemon: Daemon<'_>) -> Ended {
 }
 
 /// Where hardly any daemon starts, the cause is likelier a setting than every disk at once.
-fn check_disk_is_to_blame(keeper: &Keeper, setup: &Setup) -> Result<()> {
-    let up =
-        keeper.wait_for("the monitors", || pools::daemons_up(&setup.connect(ADMINISTRATOR)?))?;
+fn check_disk_is_to_blame(supervisor: &Supervisor, setup: &Setup) -> Result<()> {
+    let up = supervisor
+        .wait_for("the monitors", || pools::daemons_up(&setup.connect(ADMINISTRATOR)?))?;
     ensure!(up >= WITNESSES, "it cannot start on its store, which is kept while so few others run");
     Ok(())
 }
 
-fn create(keeper: &Keeper, setup: &Setup, store: &Path) -> Result<Identity> {
+fn create(supervisor: &Supervisor, setup: &Setup, store: &Path) -> Result<Identity> {
     let (uuid, key) = (uuid::Uuid::new_v4().to_string(), generate_key());
-    let id = keeper.wait_for("the monitors", || {
+    let id = supervisor.wait_for("the monitors", || {
         let secrets = json!({ "cephx_secret": key.reveal() }).to_string();
         let request = json!({ "prefix": "osd new", "uuid": uuid });
         Ok(setup.connect(ADMINISTRATOR)?.command(&request, &secrets)?.trim().parse()?)
     })?;
-    keeper.report(State::Starting, "making a new store");
+    supervisor.report(State::Starting, "making a new store");
     let identity = Identity { id, uuid };
     // Only a store that could be made displaces the one that is there.
     let draft = store.with_extension("draft");
@@ -144,31 +145,31 @@ fn create(keeper: &Keeper, setup: &Setup, store: &Path) -> Result<Identity> {
     create_private_folder(&draft)?;
     let entry = keyring(&format!("osd.{id}"), &key, &[]);
     contrail_settings::write_private(&draft.join("keyring"), entry.as_bytes())?;
-    let size = keeper.process.host().resources.storage_size.unwrap_or(DEFAULT_SIZE);
+    let size = supervisor.process.host().resources.storage_size.unwrap_or(DEFAULT_SIZE);
     let mut format = with_store(setup.program("ceph-osd"), &draft, &identity);
     format.args(["--mkfs", "--osd-uuid", &identity.uuid]);
     format.arg(format!("--bluestore-block-size={}", size.as_u64()));
-    keeper.run_tool(format)?;
+    supervisor.run_tool(format)?;
     fs::write(draft.join(UNTRIED_MARK), "")?;
     contrail_settings::write(&draft.join(IDENTITY_FILE), &identity)?;
     if store.exists() {
         let aside = store.with_file_name(format!("damaged-before-{id}"));
         fs::rename(store, &aside)?;
-        keeper.note(&format!("the damaged store is kept in {}", aside.display()));
+        supervisor.note(&format!("the damaged store is kept in {}", aside.display()));
     }
     fs::rename(draft, store)?;
-    fs::File::open(keeper.process.data())?.sync_all()?;
+    fs::File::open(supervisor.process.data())?.sync_all()?;
     Ok(identity)
 }
 
 /// Takes the host's earlier daemons out of the placement. Returns false, having done nothing, if
 /// the monitors do not know this one.
-fn take_place(keeper: &Keeper, session: &Session, identity: &Identity) -> Result<bool> {
+fn take_place(supervisor: &Supervisor, session: &Session, identity: &Identity) -> Result<bool> {
     if !session.query::<Map>("osd dump")?.osds.contains(identity) {
         return Ok(false);
     }
     let tree: Tree = session.query("osd tree")?;
-    let here = tree.nodes.iter().filter(|node| node.name == keeper.process.name);
+    let here = tree.nodes.iter().filter(|node| node.name == supervisor.process.name);
     for id in here.flat_map(|host| &host.children).filter(|&&id| id != identity.id) {
         let name = format!("osd.{id}");
         session.command(&json!({ "prefix": "osd down", "ids": [name] }), "")?;

@@ -1,4 +1,4 @@
-//! Two of a Ceph manager's jobs, which the leading monitor's keeper does in its place: trimming
+//! Two of a Ceph manager's jobs, which the leading monitor's supervisor does in its place: trimming
 //! old maps, and splitting placement groups as the store grows.
 //!
 //! Neither takes a step unless every object has all its copies, so neither adds to a recovery.
@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::pools::{self, Map, Pool};
 use super::{Session, Setup};
-use crate::keeper::Keeper;
+use crate::supervisor::Supervisor;
 
 /// Asking every placement group is dear, so trimming waits for this many new maps.
 const MAPS_BETWEEN_TRIMS: u64 = 20;
@@ -28,7 +28,12 @@ struct Status {
 }
 
 impl Upkeep {
-    pub(super) fn step(&mut self, keeper: &Keeper, setup: &Setup, session: &Session) -> Result<()> {
+    pub(super) fn step(
+        &mut self,
+        supervisor: &Supervisor,
+        setup: &Setup,
+        session: &Session,
+    ) -> Result<()> {
         if Status::deserialize(setup.ask_daemon("mon_status")?)?.state != "leader" {
             return Ok(());
         }
@@ -48,7 +53,7 @@ impl Upkeep {
         }
         if let Some((Pool { pool_name: pool, .. }, (setting, value))) = growth {
             let value = value.to_string();
-            keeper.note(&format!("setting {setting} of {pool} to {value}"));
+            supervisor.note(&format!("setting {setting} of {pool} to {value}"));
             let request =
                 json!({ "prefix": "osd pool set", "pool": pool, "var": setting, "val": value });
             session.command(&request, "")?;

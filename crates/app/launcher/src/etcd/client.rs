@@ -1,4 +1,4 @@
-//! The few calls to etcd that keepers make, through its JSON interface.
+//! The few calls to etcd that supervisors make, through its JSON interface.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::share::Share;
+use crate::host_config::HostConfig;
 use crate::{node, tls};
 
 const CALL_LIMIT: Duration = Duration::from_secs(3);
@@ -48,9 +48,9 @@ pub(super) struct MemberStatus {
 
 impl Client {
     /// For the etcd that the cluster's nodes use, be it ours or the user's own.
-    pub(crate) fn for_cluster(share: &Share) -> Result<Client> {
-        let settings = node::etcd_settings(share);
-        let http = tls::https_client(&settings.tls.unwrap_or(share.tls_files()), CALL_LIMIT)?;
+    pub(crate) fn for_cluster(config: &HostConfig) -> Result<Client> {
+        let settings = node::etcd_settings(config);
+        let http = tls::https_client(&settings.tls.unwrap_or(config.tls_files()), CALL_LIMIT)?;
         Ok(Client { http, endpoints: settings.endpoints, last_answered: 0.into() })
     }
 

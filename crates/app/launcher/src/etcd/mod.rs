@@ -12,8 +12,8 @@ pub(crate) use self::client::Client;
 use self::client::{Connection, Listed};
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
 use crate::guard::{Phase, Position, Reports, Voter};
-use crate::keeper;
 use crate::process::Process;
+use crate::supervisor;
 
 /// The file in a store that says on which port its incarnation hears from its peers.
 const PEER_PORT_FILE: &str = "peer-port";
@@ -48,11 +48,11 @@ pub(crate) struct Member {
 
 impl Member {
     pub(crate) fn new(process: &Process) -> Result<Member> {
-        Ok(Member { process: process.clone(), client: Client::for_cluster(&process.share)? })
+        Ok(Member { process: process.clone(), client: Client::for_cluster(&process.config)? })
     }
 
     fn hosts(&self) -> impl Iterator<Item = &Host> {
-        self.process.share.cluster.hosts_with(Role::Etcd)
+        self.process.config.cluster.hosts_with(Role::Etcd)
     }
 
     fn connect(&self, host: &Host) -> Connection<'_> {
@@ -91,14 +91,14 @@ impl Member {
         }
         let mut command = self.command(store)?;
         command.args(["--initial-cluster", &cluster.join(","), "--initial-cluster-state", state]);
-        command.args(["--initial-cluster-token", &self.process.share.identity.cluster_id]);
+        command.args(["--initial-cluster-token", &self.process.config.identity.cluster_id]);
         Ok(command)
     }
 
     fn command(&self, store: &Path) -> Result<Command> {
-        let (host, tls) = (self.process.host(), self.process.share.tls_files());
+        let (host, tls) = (self.process.host(), self.process.config.tls_files());
         let (listen, port) = (host.listen(Port::EtcdClient), peer_port(store)?);
-        let mut command = keeper::program("etcd");
+        let mut command = supervisor::program("etcd");
         command.args(FIXED_FLAGS).args(["--name", &self.process.name]);
         command.arg("--data-dir").arg(store.join(DATA_FOLDER));
         command.args(["--listen-client-urls", &format!("https://{listen}")]);

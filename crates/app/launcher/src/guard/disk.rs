@@ -7,8 +7,8 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::report::{Holding, Position};
+use crate::host_config::create_private_folder;
 use crate::process::Process;
-use crate::share::create_private_folder;
 
 const NOTE_FILE: &str = "current.toml";
 const STORE_PREFIX: &str = "store-";

@@ -30,8 +30,8 @@ use self::disk::Disk;
 use self::report::{Exchange, Holding};
 pub(crate) use self::report::{Phase, Position, Reports};
 use self::rules::Step;
-use crate::keeper::{Crashed, Daemon, Ended, Guarding, Keeper, POLL, Stopped};
 use crate::process::{Order, State};
+use crate::supervisor::{Crashed, Daemon, Ended, Guarding, POLL, Stopped, Supervisor};
 
 /// How long the first attempt to start may take. Running out doubles it, for large stores.
 const PATIENCE_FIRST: Duration = Duration::from_secs(20);
@@ -68,7 +68,7 @@ pub(crate) trait Voter {
 }
 
 struct Guard<'a, V> {
-    keeper: &'a Keeper,
+    supervisor: &'a Supervisor,
     voter: &'a V,
     disk: Disk,
     exchange: Exchange,
@@ -76,14 +76,15 @@ struct Guard<'a, V> {
     crashes: u32,
 }
 
-pub(crate) fn keep(keeper: &Keeper, voter: &impl Voter, guarding: Guarding) -> Ended {
-    let (disk, exchange) = (Disk::new(&keeper.process), Exchange::open(&keeper.process)?);
-    let mut guard = Guard { keeper, voter, disk, exchange, patience: PATIENCE_FIRST, crashes: 0 };
-    keeper.process.withdraw(Order::AcceptLoss);
+pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: Guarding) -> Ended {
+    let (disk, exchange) = (Disk::new(&supervisor.process), Exchange::open(&supervisor.process)?);
+    let mut guard =
+        Guard { supervisor, voter, disk, exchange, patience: PATIENCE_FIRST, crashes: 0 };
+    supervisor.process.withdraw(Order::AcceptLoss);
     // A member with no store cannot start by itself, so even then the guard must make one.
     if let Some(store) = guard.disk.current().filter(|_| guarding == Guarding::Off) {
-        keeper.note("THE REJOIN GUARD IS OFF: acknowledged writes can be lost");
-        let mut daemon = keeper.spawn(voter.resume(&store.folder)?)?;
+        supervisor.note("THE REJOIN GUARD IS OFF: acknowledged writes can be lost");
+        let mut daemon = supervisor.spawn(voter.resume(&store.folder)?)?;
         guard.exchange.publish(Phase::Serving { generation: store.generation });
         daemon.wait_until(|| voter.has_quorum()?.then_some(()).context("no quorum"))?;
         return daemon.serve();
@@ -94,7 +95,7 @@ pub(crate) fn keep(keeper: &Keeper, voter: &impl Voter, guarding: Guarding) -> E
             Ok(daemon) => guard.serve(daemon).map(|()| Duration::ZERO)?,
             Err(error) if error.is::<Stopped>() => return Err(error),
             Err(error) => {
-                keeper.report(State::Waiting, &format!("to try again: {error:#}"));
+                supervisor.report(State::Waiting, &format!("to try again: {error:#}"));
                 (pause * 2).clamp(POLL, RETRY_PAUSE_MAX)
             }
         };
@@ -103,15 +104,15 @@ pub(crate) fn keep(keeper: &Keeper, voter: &impl Voter, guarding: Guarding) -> E
 
 impl<'a, V: Voter> Guard<'a, V> {
     fn wait_and_start(&mut self, pause: Duration) -> Result<Daemon<'a>> {
-        let (process, voter) = (&self.keeper.process, self.voter);
+        let (process, voter) = (&self.supervisor.process, self.voter);
         let (mut holding, mut read) = (self.holding(), Instant::now());
-        self.keeper.note(&format!("the disk holds: {holding:?}"));
+        self.supervisor.note(&format!("the disk holds: {holding:?}"));
         let not_before = Instant::now() + pause;
         loop {
             let accepts_loss = process.has(Order::AcceptLoss);
             self.exchange.publish(Phase::Waiting { holding: holding.clone(), accepts_loss });
             if Instant::now() < not_before {
-                self.keeper.pause()?;
+                self.supervisor.pause()?;
                 continue;
             }
             let reports = self.exchange.gather();
@@ -133,7 +134,7 @@ impl<'a, V: Voter> Guard<'a, V> {
                 }
                 (holding, read) = (self.holding(), Instant::now());
             }
-            self.keeper.pause()?;
+            self.supervisor.pause()?;
         }
     }
 
@@ -145,16 +146,16 @@ impl<'a, V: Voter> Guard<'a, V> {
     }
 
     fn explain(&self, obstacle: &rules::Obstacle) {
-        let process = &self.keeper.process;
+        let process = &self.supervisor.process;
         let mut detail = obstacle.to_string();
         if obstacle.operator_can_overrule() {
-            let (folder, name) = (process.share.folder.display(), &process.name);
+            let (folder, name) = (process.config.folder.display(), &process.name);
             detail += &format!(
                 ". If that cannot be mended, and you accept that the latest acknowledged writes \
                  may be lost: contrail cluster accept-loss --dir {folder} {name}"
             );
         }
-        self.keeper.report(State::Waiting, &detail);
+        self.supervisor.report(State::Waiting, &detail);
     }
 
     fn join(
@@ -164,8 +165,8 @@ impl<'a, V: Voter> Guard<'a, V> {
     ) -> Result<Daemon<'a>> {
         self.exchange.publish(Phase::Joining);
         let store = self.disk.create_empty(generation)?;
-        let mut daemon = self.keeper.spawn(prepare(&store.folder)?)?;
-        self.keeper.report(State::Starting, "catching up with the others");
+        let mut daemon = self.supervisor.spawn(prepare(&store.folder)?)?;
+        self.supervisor.report(State::Starting, "catching up with the others");
         self.await_quorum(&mut daemon)?;
         self.disk.adopt(&store)?;
         self.exchange.publish(Phase::Serving { generation });
@@ -174,7 +175,7 @@ impl<'a, V: Voter> Guard<'a, V> {
 
     fn lead(&mut self, generation: u32, shown: &Holding, seen: &Reports) -> Result<Daemon<'a>> {
         // Of two that both think themselves furthest, at least one sees the other's claim.
-        let name = &self.keeper.process.name;
+        let name = &self.supervisor.process.name;
         self.exchange.publish(Phase::Leading { seconds: Vec::new(), generation });
         let unchanged = |(other, phase)| other == name || seen.get(other) == Some(phase);
         ensure!(self.exchange.gather().iter().all(unchanged), "another member has moved");
@@ -191,8 +192,8 @@ impl<'a, V: Voter> Guard<'a, V> {
             let command = self.voter.resume(&store.folder)?;
             (disk::Store { generation, ..store }, command)
         };
-        let mut daemon = self.keeper.spawn(command)?;
-        self.keeper.report(State::Starting, "leading, since no member has a later log");
+        let mut daemon = self.supervisor.spawn(command)?;
+        self.supervisor.report(State::Starting, "leading, since no member has a later log");
         let led =
             self.choose_seconds(&mut daemon, &store.folder, seen, is_new).and_then(|seconds| {
                 self.exchange.publish(Phase::Leading { seconds, generation });
@@ -222,12 +223,14 @@ impl<'a, V: Voter> Guard<'a, V> {
             let current = self.voter.electorate(store).unwrap_or_default();
             if current != electorate {
                 (electorate, since) = (current, Instant::now());
-            } else if electorate.contains(&self.keeper.process.name) && since.elapsed() > settling {
+            } else if electorate.contains(&self.supervisor.process.name)
+                && since.elapsed() > settling
+            {
                 break;
             }
         }
         let is_present = |name: &&String| seen.get(*name).is_some_and(Option::is_some);
-        let others = electorate.iter().filter(|name| **name != self.keeper.process.name);
+        let others = electorate.iter().filter(|name| **name != self.supervisor.process.name);
         let mut seconds: Vec<_> = others.filter(is_present).cloned().collect();
         let needed = electorate.len() / 2;
         ensure!(
@@ -263,8 +266,8 @@ impl<'a, V: Voter> Guard<'a, V> {
 
     /// Returns, with the daemon stopped, once the members must compare their logs.
     fn serve(&self, mut daemon: Daemon<'_>) -> Result<()> {
-        self.keeper.process.withdraw(Order::AcceptLoss);
-        self.keeper.report(State::Ready, "");
+        self.supervisor.process.withdraw(Order::AcceptLoss);
+        self.supervisor.report(State::Ready, "");
         let (mut checked, mut had_quorum) = (Instant::now(), Instant::now());
         loop {
             daemon.watch()?;
@@ -273,14 +276,15 @@ impl<'a, V: Voter> Guard<'a, V> {
             }
             match self.voter.has_quorum() {
                 Ok(false) => {
-                    self.keeper.report(State::Waiting, "for a quorum");
+                    self.supervisor.report(State::Waiting, "for a quorum");
                     if rules::must_stop(&self.exchange.gather(), had_quorum.elapsed()) {
-                        self.keeper.note("stopping, so that all members can compare their logs");
+                        self.supervisor
+                            .note("stopping, so that all members can compare their logs");
                         return daemon.check();
                     }
                 }
                 Ok(true) => {
-                    self.keeper.report(State::Ready, "");
+                    self.supervisor.report(State::Ready, "");
                     had_quorum = Instant::now();
                 }
                 // A daemon that is frozen may yet wake and restore the quorum.

@@ -14,8 +14,8 @@ use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection, Str
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_file::{Host, Port, Role};
-use crate::keeper::POLL;
 use crate::process::Process;
+use crate::supervisor::POLL;
 use crate::tls;
 
 const SILENCE_LIMIT: Duration = Duration::from_secs(2);
@@ -79,7 +79,7 @@ struct Shared {
 impl Exchange {
     pub(super) fn open(process: &Process) -> Result<Exchange> {
         let port = if process.role == Role::Etcd { Port::EtcdGuard } else { Port::MonitorGuard };
-        let (server, client) = tls::mutual(&process.share.tls_files())?;
+        let (server, client) = tls::mutual(&process.config.tls_files())?;
         let address = process.host().listen(port);
         let listener =
             TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -98,7 +98,7 @@ impl Exchange {
         let role = self.process.role;
         thread::scope(|scope| {
             let ask = |host| (host, scope.spawn(move || self.ask(host).ok().flatten()));
-            let asked: Vec<_> = self.process.share.cluster.hosts_with(role).map(ask).collect();
+            let asked: Vec<_> = self.process.config.cluster.hosts_with(role).map(ask).collect();
             let answers = asked.into_iter();
             answers
                 .map(|(host, asked)| (host.process_name(role), asked.join().ok().flatten()))
@@ -121,7 +121,7 @@ impl Exchange {
 impl Drop for Exchange {
     fn drop(&mut self) {
         self.shared.closed.store(true, Ordering::Relaxed);
-        // The next keeper needs the port, whichever way the thread ended.
+        // The next supervisor needs the port, whichever way the thread ended.
         let _ = self.server.take().map(JoinHandle::join);
     }
 }

@@ -17,7 +17,7 @@ impl Snapshot {
     pub(crate) fn take(cluster: &TestCluster, name: &str) -> Snapshot {
         let snapshot = Snapshot(tempfile::tempdir().unwrap());
         cluster.pause(name).unwrap();
-        // The keeper runs on, and may remove an earlier store in the middle of the copy.
+        // The supervisor runs on, and may remove an earlier store in the middle of the copy.
         eventually("copying", || copy(&cluster.status(name).unwrap().data, snapshot.0.path()));
         cluster.resume(name).unwrap();
         snapshot

@@ -20,7 +20,7 @@ fn eventually<T, E: std::fmt::Debug>(what: &str, mut attempt: impl FnMut() -> Re
     }
 }
 
-/// Waits until the keeper of `name` says something that contains `words`.
+/// Waits until the supervisor of `name` says something that contains `words`.
 fn await_detail(cluster: &contrail_launcher::testing::TestCluster, name: &str, words: &str) {
     eventually(words, || {
         let status = cluster.status(name).unwrap();

@@ -116,7 +116,7 @@ impl Lab {
         self.machines.iter().filter(|machine| machine.role == role).collect()
     }
 
-    /// The machine's daemon, then the keeper that is its parent; or none, if it is down.
+    /// The machine's daemon, then the supervisor that is its parent; or none, if it is down.
     pub(crate) fn pids(&self, machine: &Machine) -> Result<Vec<Pid>> {
         let process = self.processes()?.into_iter().find(|process| process.name == machine.name);
         let Some(daemon) = process.and_then(|process| process.pid) else { return Ok(Vec::new()) };
@@ -124,11 +124,15 @@ impl Lab {
         let parent =
             status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok());
         // An orphan's parent is not ours to signal.
-        let is_keeper = |pid: &i32| {
+        let is_supervisor = |pid: &i32| {
             let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
             command.contains(&*self.folder.to_string_lossy())
         };
-        Ok([daemon].into_iter().chain(parent.filter(is_keeper)).filter_map(Pid::from_raw).collect())
+        Ok([daemon]
+            .into_iter()
+            .chain(parent.filter(is_supervisor))
+            .filter_map(Pid::from_raw)
+            .collect())
     }
 
     /// Kills the machines together, and returns when they are gone.

@@ -1,4 +1,4 @@
-//! The keeper of one process: it prepares the daemon, starts it, and lives as long as it does.
+//! The supervisor of one process: it prepares the daemon, starts it, and lives as long as it does.
 
 use std::fs::File;
 use std::io::{Seek, Write};
@@ -13,22 +13,22 @@ use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 
 use crate::cluster_file::Role;
+use crate::host_config::create_private_folder;
 use crate::process::{Order, Process, Progress, State};
-use crate::share::create_private_folder;
 use crate::{ceph, etcd, guard, node};
 
 /// How often anything that waits looks again.
 pub(crate) const POLL: Duration = Duration::from_millis(100);
 /// How long a daemon has to end by itself before it is killed.
 const STOP_GRACE: Duration = Duration::from_secs(3);
-/// A `status` holds the lock for an instant, so a new keeper may have to try again.
+/// A `status` holds the lock for an instant, so a new supervisor may have to try again.
 const LOCK_TRIES: u32 = 10;
 /// A log that passes this size is moved to `NAME.log.old`.
 const LOG_BYTES_MAX: u64 = 64 << 20;
 const TOOL_LIMIT: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
-pub(crate) struct Keeper {
+pub(crate) struct Supervisor {
     pub process: Process,
     progress: Mutex<Progress>,
     log: File,
@@ -42,7 +42,7 @@ pub(crate) enum Guarding {
     Off,
 }
 
-/// Why a keeper must not try again: someone wants the process down.
+/// Why a supervisor must not try again: someone wants the process down.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct Stopped(&'static str);
@@ -55,12 +55,12 @@ pub(crate) struct Crashed(ExitStatus);
 /// A running daemon. Dropping it kills it.
 #[derive(Debug)]
 pub(crate) struct Daemon<'a> {
-    keeper: &'a Keeper,
+    supervisor: &'a Supervisor,
     child: Child,
 }
 
-impl Keeper {
-    pub(crate) fn new(process: Process) -> Result<Keeper> {
+impl Supervisor {
+    pub(crate) fn new(process: Process) -> Result<Supervisor> {
         create_private_folder(&process.run_folder())?;
         let lock = File::create(process.lock_path())?;
         if !(0..LOCK_TRIES).any(|_| lock.try_lock().inspect_err(|_| thread::sleep(POLL)).is_ok()) {
@@ -69,28 +69,28 @@ impl Keeper {
         // Daemons inherit this. The usual soft limit is less than a large cluster has nodes.
         let files = rustix::process::getrlimit(Resource::Nofile);
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-        let progress = Progress { keeper: std::process::id(), ..Progress::default() };
+        let progress = Progress { supervisor: std::process::id(), ..Progress::default() };
         let log = process.open_log()?;
-        let keeper = Keeper { process, progress: Mutex::new(progress), log, _lock: lock };
-        keeper.report(State::Starting, "");
-        Ok(keeper)
+        let supervisor = Supervisor { process, progress: Mutex::new(progress), log, _lock: lock };
+        supervisor.report(State::Starting, "");
+        Ok(supervisor)
     }
 
     /// Returns when the daemon is gone. `contrail` is the program that serves as a node.
     pub(crate) fn run(self, contrail: &Path, guarding: Guarding) {
-        let Err(reason) = self.keep(contrail, guarding);
+        let Err(reason) = self.supervise(contrail, guarding);
         self.report(State::Down, &format!("{reason:#}"));
     }
 
-    fn keep(&self, contrail: &Path, guarding: Guarding) -> Ended {
+    fn supervise(&self, contrail: &Path, guarding: Guarding) -> Ended {
         check_installed(self.process.role)?;
         create_private_folder(&self.process.data())?;
         match self.process.role {
-            Role::Etcd => guard::keep(self, &etcd::Member::new(&self.process)?, guarding),
-            Role::Monitor => ceph::keep_monitor(self, guarding),
-            Role::Storage => ceph::keep_storage(self),
-            Role::Gateway => ceph::keep_gateway(self),
-            Role::Node => node::keep(self, contrail),
+            Role::Etcd => guard::supervise(self, &etcd::Member::new(&self.process)?, guarding),
+            Role::Monitor => ceph::supervise_monitor(self, guarding),
+            Role::Storage => ceph::supervise_storage(self),
+            Role::Gateway => ceph::supervise_gateway(self),
+            Role::Node => node::supervise(self, contrail),
         }
     }
 
@@ -102,8 +102,8 @@ impl Keeper {
     }
 
     pub(crate) fn note(&self, message: &str) {
-        let line = format!("{} keeper: {message}\n", time::UtcDateTime::now());
-        // A full disk must not end the keeper.
+        let line = format!("{} supervisor: {message}\n", time::UtcDateTime::now());
+        // A full disk must not end the supervisor.
         let _ = (&self.log).write_all(line.as_bytes());
     }
 
@@ -118,7 +118,7 @@ impl Keeper {
         changed
     }
 
-    /// Sleeps for one poll, and fails if the keeper has been told to stop.
+    /// Sleeps for one poll, and fails if the supervisor has been told to stop.
     pub(crate) fn pause(&self) -> Result<()> {
         thread::sleep(POLL);
         if self.process.has(Order::Stop) {
@@ -141,7 +141,7 @@ impl Keeper {
     pub(crate) fn spawn(&self, command: Command) -> Result<Daemon<'_>> {
         let child = self.spawn_with_output(command, self.log.try_clone()?)?;
         self.update(|progress| progress.daemon = Some(child.id()));
-        Ok(Daemon { keeper: self, child })
+        Ok(Daemon { supervisor: self, child })
     }
 
     /// Runs a short-lived program to its end, and returns what it printed.
@@ -184,12 +184,12 @@ impl Keeper {
 impl Daemon<'_> {
     /// Sleeps for one poll, and fails if the daemon has ended or must end.
     pub(crate) fn watch(&mut self) -> Result<()> {
-        if let Err(stopped) = self.keeper.pause() {
+        if let Err(stopped) = self.supervisor.pause() {
             self.ask_to_end()?;
             return Err(stopped);
         }
-        if let Err(error) = self.keeper.rotate_log() {
-            self.keeper.note(&format!("cannot keep the old log: {error}"));
+        if let Err(error) = self.supervisor.rotate_log() {
+            self.supervisor.note(&format!("cannot keep the old log: {error}"));
         }
         self.check()
     }
@@ -207,7 +207,7 @@ impl Daemon<'_> {
     pub(crate) fn wait_until(&mut self, mut probe: impl FnMut() -> Result<()>) -> Result<()> {
         while let Err(error) = probe() {
             self.check()?;
-            self.keeper.report(State::Starting, &format!("{error:#}"));
+            self.supervisor.report(State::Starting, &format!("{error:#}"));
             self.watch()?;
         }
         Ok(())
@@ -215,7 +215,7 @@ impl Daemon<'_> {
 
     /// Reports the daemon as ready, and watches it for the rest of its life.
     pub(crate) fn serve(mut self) -> Ended {
-        self.keeper.report(State::Ready, "");
+        self.supervisor.report(State::Ready, "");
         loop {
             self.watch()?;
         }
@@ -223,7 +223,7 @@ impl Daemon<'_> {
 
     fn ask_to_end(&mut self) -> Result<()> {
         // Etcd and Ceph lose nothing when killed. A node hands its work over if it is asked.
-        if self.keeper.process.role == Role::Node && self.child.try_wait()?.is_none() {
+        if self.supervisor.process.role == Role::Node && self.child.try_wait()?.is_none() {
             rustix::process::kill_process(Pid::from_child(&self.child), Signal::TERM)?;
             let deadline = Instant::now() + STOP_GRACE;
             while self.child.try_wait()?.is_none() && Instant::now() < deadline {
@@ -239,14 +239,15 @@ impl Drop for Daemon<'_> {
         // Either call fails only if the daemon is gone already.
         let _ = self.child.kill();
         let _ = self.child.wait();
-        self.keeper.update(|progress| (progress.daemon, progress.state) = (None, State::Starting));
+        self.supervisor
+            .update(|progress| (progress.daemon, progress.state) = (None, State::Starting));
     }
 }
 
-/// What keeping a process returns: nothing but the reason why it ended.
+/// What supervising a process returns: nothing but the reason why it ended.
 pub(crate) type Ended = Result<std::convert::Infallible>;
 
-/// No daemon may outlive its keeper, or it would vote beside its own replacement.
+/// No daemon may outlive its supervisor, or it would vote beside its own replacement.
 #[expect(unsafe_code, reason = "the standard library has no safe way to set this")]
 pub(crate) fn die_with_this_thread(command: &mut Command) -> &mut Command {
     let parent = rustix::process::getpid();
@@ -266,7 +267,7 @@ pub(crate) fn bundle() -> Option<PathBuf> {
     std::env::var_os("CONTRAIL_BUNDLE").map(PathBuf::from)
 }
 
-/// A missing program must end the keeper, rather than pass for a fault that waiting may mend.
+/// A missing program must end the supervisor, rather than pass for a fault that waiting may mend.
 fn check_installed(role: Role) -> Result<()> {
     let needed: &[&str] = match role {
         Role::Etcd => &["etcd"],

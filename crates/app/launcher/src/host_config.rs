@@ -1,4 +1,4 @@
-//! A host's share: the folder that is copied to it, with the secrets that its roles need.
+//! A host's config: the folder that is copied to it, with the secrets that its roles need.
 
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
@@ -20,14 +20,14 @@ const SECRETS_FILE: &str = "secrets.toml";
 const CLIENT_NODES_MAX: usize = 32;
 
 #[derive(Debug)]
-pub(crate) struct Share {
+pub(crate) struct HostConfig {
     pub folder: PathBuf,
     pub cluster: ClusterFile,
     pub host: Host,
     pub identity: Identity,
 }
 
-/// Which host a share is for, and the secrets that it is trusted with.
+/// Which host a host config is for, and the secrets that it is trusted with.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Identity {
@@ -54,15 +54,15 @@ struct Secrets {
     gateway_key: Secret,
 }
 
-impl Share {
-    pub(crate) fn open(folder: &Path) -> Result<Share> {
+impl HostConfig {
+    pub(crate) fn open(folder: &Path) -> Result<HostConfig> {
         let identity: Identity = contrail_settings::read(&folder.join(IDENTITY_FILE))?;
         let cluster = ClusterFile::load(&folder.join(FILE_NAME))?;
         let host = cluster.hosts.iter().find(|host| host.name == identity.host).cloned();
         let host = host.with_context(|| {
             format!("{} has no host `{}`", folder.join(FILE_NAME).display(), identity.host)
         })?;
-        Ok(Share { folder: folder.canonicalize()?, cluster, host, identity })
+        Ok(HostConfig { folder: folder.canonicalize()?, cluster, host, identity })
     }
 
     pub(crate) fn tls_files(&self) -> TlsFiles {
@@ -70,15 +70,15 @@ impl Share {
     }
 }
 
-pub(crate) fn tls_files(share: &Path) -> TlsFiles {
+pub(crate) fn tls_files(config: &Path) -> TlsFiles {
     TlsFiles {
-        ca: share.join("ca.pem"),
-        certificate: share.join("certificate.pem"),
-        key: share.join("key.pem"),
+        ca: config.join("ca.pem"),
+        certificate: config.join("certificate.pem"),
+        key: config.join("key.pem"),
     }
 }
 
-/// Writes `client.toml` and every host's share into `folder`. Secrets that are there already are
+/// Writes `client.toml` and every host's config into `folder`. Secrets that are there already are
 /// kept, so running it again with more hosts grows the same cluster.
 pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
     create_private_folder(folder)?;
@@ -92,17 +92,17 @@ pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
     write(&folder.join(FILE_NAME), cluster)?;
     write(&secrets_path, &secrets)?;
     for host in &cluster.hosts {
-        let share = folder.join(HOSTS_FOLDER).join(&host.name);
-        create_private_folder(&share)?;
-        write(&share.join(FILE_NAME), &cluster.seen_from(host))?;
+        let config = folder.join(HOSTS_FOLDER).join(&host.name);
+        create_private_folder(&config)?;
+        write(&config.join(FILE_NAME), &cluster.seen_from(host))?;
         let (certificate, key) = secrets.authority.issue(host)?;
-        let files = tls_files(&share);
+        let files = tls_files(&config);
         write_private(&files.ca, secrets.authority.certificate.as_bytes())?;
         write_private(&files.certificate, certificate.as_bytes())?;
         write_private(&files.key, key.reveal().as_bytes())?;
-        write(&share.join(IDENTITY_FILE), &secrets.identity(cluster, host))?;
+        write(&config.join(IDENTITY_FILE), &secrets.identity(cluster, host))?;
         if host.pool.is_some() {
-            node::write_pool_settings(Share::open(&share)?)?;
+            node::write_pool_settings(HostConfig::open(&config)?)?;
         }
     }
     let mut nodes = Vec::from_iter(cluster.hosts_with(Role::Node).flat_map(Host::client_urls));
