@@ -46,6 +46,7 @@ old would mean declaring it lost, and three hosts that booted with their disks u
 
 ## What went wrong
 
+- **The guard itself deleted acknowledged writes on a slow machine:** see [starved-guard.md](starved-guard.md).
 - **A promoted member woke as a learner,** and the cluster never came back. The promotion was in its log, but etcd writes a commit
   index only with the next entry. It had the only good disk, and a learner cannot campaign. A member now writes once before its new store counts.
 - **I expected seconds to join a new cluster as `existing`.** etcd refuses that until a first leader has decided the cluster's version.

@@ -19,6 +19,7 @@ use crate::{ceph, etcd, guard, node};
 
 /// How often anything that waits looks again.
 pub(crate) const POLL: Duration = Duration::from_millis(100);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
 /// How long a daemon has to end by itself before it is killed.
 const STOP_GRACE: Duration = Duration::from_secs(3);
 /// A `status` holds the lock for an instant, so a new supervisor may have to try again.
@@ -35,10 +36,12 @@ pub(crate) struct Supervisor {
     _lock: File,
 }
 
-/// Whether etcd members and monitors start through the rejoin guard. Only a test turns it off.
+/// Whether etcd members and monitors start through the rejoin guard. Only tests change it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Guarding {
     On,
+    /// The guard never notices that its daemon has joined a quorum, as if it got no processor.
+    Lagging,
     Off,
 }
 
@@ -86,7 +89,7 @@ impl Supervisor {
         check_installed(self.process.role)?;
         create_private_folder(&self.process.data())?;
         match self.process.role {
-            Role::Etcd => guard::supervise(self, &etcd::Member::new(&self.process)?, guarding),
+            Role::Etcd => guard::supervise(self, &etcd::Member::new(self)?, guarding),
             Role::Monitor => ceph::supervise_monitor(self, guarding),
             Role::Storage => ceph::supervise_storage(self),
             Role::Gateway => ceph::supervise_gateway(self),
@@ -121,6 +124,10 @@ impl Supervisor {
     /// Sleeps for one poll, and fails if the supervisor has been told to stop.
     pub(crate) fn pause(&self) -> Result<()> {
         thread::sleep(POLL);
+        self.check_not_stopped()
+    }
+
+    pub(crate) fn check_not_stopped(&self) -> Result<()> {
         if self.process.has(Order::Stop) {
             bail!(Stopped("stopped"));
         }
@@ -129,12 +136,18 @@ impl Supervisor {
 
     /// Repeats a step that needs other processes until it succeeds.
     pub(crate) fn wait_for<T>(&self, what: &str, mut step: impl FnMut() -> Result<T>) -> Result<T> {
+        let started = Instant::now();
         loop {
             match step() {
                 Ok(value) => return Ok(value),
                 Err(error) => self.report(State::Waiting, &format!("for {what}: {error:#}")),
             }
+            // A step can be costly, and on a slow machine would starve what it waits for.
+            let next = Instant::now() + (started.elapsed() / 10).min(RETRY_PAUSE_MAX);
             self.pause()?;
+            while Instant::now() < next {
+                self.pause()?;
+            }
         }
     }
 
@@ -164,6 +177,8 @@ impl Supervisor {
 
     fn spawn_with_output(&self, mut command: Command, output: File) -> Result<Child> {
         command.current_dir(self.process.run_folder());
+        // When a test's shell ends, Linux hangs up on its whole group if one member is paused.
+        command.process_group(0);
         command.stdin(Stdio::null()).stdout(output).stderr(self.log.try_clone()?);
         let child = die_with_this_thread(&mut command).spawn();
         child.with_context(|| format!("cannot run {}", command.get_program().display()))

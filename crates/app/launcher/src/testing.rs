@@ -3,6 +3,7 @@
 //! Its supervisors are threads of the test, so even a test that is killed leaves no daemon behind.
 //! All calls block; an asynchronous test may make them as long as nothing else of its must run.
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -15,11 +16,12 @@ use tempfile::TempDir;
 use crate::local::{self, Shape};
 use crate::process::{Order, Process};
 use crate::site::{self, Site};
-use crate::supervisor::{Guarding, Supervisor};
+use crate::supervisor::{Guarding, POLL, Supervisor};
 use crate::{Role, Status, ceph, etcd, host_config, node};
 
 const READY_LIMIT: Duration = Duration::from_secs(300);
 const CORES_PER_NODE: u32 = 2;
+const CORES_PER_START: u32 = 6;
 
 /// Processes are named `etcd-0` to `etcd-2`, `monitor-0` to `monitor-2`, `storage-0` to
 /// `storage-4`, `gateway-0`, `gateway-1`, and `node-0` onwards. Dropping it stops them all.
@@ -29,6 +31,36 @@ pub struct TestCluster {
     contrail: PathBuf,
     etcd: OnceLock<etcd::Client>,
     folder: TempDir,
+}
+
+/// Leave to start one cluster, until it is dropped.
+///
+/// A start takes far more processor time than a test's use of the cluster, and a test program would
+/// begin one for each core at once. The slots are locks on files, so all test programs on the
+/// machine share them, and so do the web page's tests (`web/tests/harness.ts`). A slot is held only
+/// during the start, so a test that needs two clusters cannot wait for itself.
+#[derive(Debug)]
+pub struct StartSlot {
+    _lock: File,
+}
+
+impl StartSlot {
+    pub fn wait() -> Result<StartSlot> {
+        let slots = (node::machine_cores() / CORES_PER_START).max(1);
+        let user = rustix::process::getuid().as_raw();
+        loop {
+            for slot in 0..slots {
+                let name = format!("contrail-start-slot-{user}-{slot}");
+                let lock = File::create(std::env::temp_dir().join(name))?;
+                match lock.try_lock() {
+                    Ok(()) => return Ok(StartSlot { _lock: lock }),
+                    Err(TryLockError::WouldBlock) => {}
+                    Err(TryLockError::Error(error)) => return Err(error.into()),
+                }
+            }
+            std::thread::sleep(POLL);
+        }
+    }
 }
 
 impl TestCluster {
@@ -63,6 +95,8 @@ impl TestCluster {
         let site = Site::open(folder.path())?;
         let mut cluster =
             TestCluster { site, contrail: "contrail".into(), etcd: OnceLock::new(), folder };
+        // Etcd alone is cheap.
+        let _slot = roles.contains(&Role::Monitor).then(StartSlot::wait).transpose()?;
         if let Err(error) = cluster.start_roles(roles) {
             cluster.keep_logs();
             return Err(error);
@@ -129,6 +163,11 @@ impl TestCluster {
     /// Starts an etcd member or a monitor as it would start by itself, on whatever disk it has.
     pub fn begin_start_without_guard(&self, name: &str) -> Result<()> {
         self.spawn_supervisor(self.site.find(name)?, Guarding::Off)
+    }
+
+    /// Starts an etcd member or a monitor that votes, while its guard takes it to be catching up.
+    pub fn begin_start_with_lagging_guard(&self, name: &str) -> Result<()> {
+        self.spawn_supervisor(self.site.find(name)?, Guarding::Lagging)
     }
 
     pub fn wait_until_ready(&self, name: &str) -> Result<()> {

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::mpsc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::json;
 
 use super::{ADMINISTRATOR, Setup, keyring, needed, pools};
@@ -76,12 +76,17 @@ impl Monitor<'_> {
         self.setup.connect(ADMINISTRATOR).and_then(|session| session.command(&request, "")).is_ok()
     }
 
+    fn inspect(&self, store: &Path) -> Command {
+        let mut command = supervisor::program("ceph-kvstore-tool");
+        command.env("CEPH_CONF", &self.setup.file).arg("rocksdb");
+        command.arg(store.join(DATA_FOLDER).join("store.db"));
+        command
+    }
+
     /// One of the numbers in which Paxos keeps its state.
     fn read_number(&self, store: &Path, key: &str) -> Result<u64> {
         let output = self.supervisor.process.run_folder().join("number");
-        let mut read = supervisor::program("ceph-kvstore-tool");
-        read.env("CEPH_CONF", &self.setup.file).arg("rocksdb");
-        read.arg(store.join(DATA_FOLDER).join("store.db"));
+        let mut read = self.inspect(store);
         read.args(["get", "paxos", key, "out"]).arg(&output);
         self.supervisor.run_tool(read)?;
         let bytes = std::fs::read(output)?.try_into().ok();
@@ -90,16 +95,23 @@ impl Monitor<'_> {
 }
 
 impl Voter for Monitor<'_> {
-    fn position(&self, store: &Path) -> Result<Position> {
+    fn position(&self, store: &Path) -> Result<Option<Position>> {
+        // Reading a key fails alike whether the key is missing or the tool has failed.
+        let mut list = self.inspect(store);
+        list.arg("list");
+        let keys = self.supervisor.run_tool(list)?;
+        let has = |key: &str| keys.lines().any(|line| line == key);
+        // A monitor does not vote while it copies a peer's store.
+        if has("mon_sync\tin_sync") || !has("paxos\tlast_committed") {
+            return Ok(None);
+        }
         let committed = self.read_number(store, "last_committed")?;
-        ensure!(committed > 0, "the store is empty");
         // A value that was accepted here may have been committed on a disk that is now lost. A
         // monitor that has only copied its store has accepted none, and lacks these keys.
-        let accepted = match self.read_number(store, "pending_v") {
-            Ok(version) if version > committed => self.read_number(store, "pending_pn")?,
-            _ => 0,
-        };
-        Ok(Position(committed, accepted))
+        let is_pending =
+            has("paxos\tpending_v") && self.read_number(store, "pending_v")? > committed;
+        let accepted = if is_pending { self.read_number(store, "pending_pn")? } else { 0 };
+        Ok((committed > 0).then_some(Position(committed, accepted)))
     }
 
     fn others_have_quorum(&self, _: &Reports) -> bool {

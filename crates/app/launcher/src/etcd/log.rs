@@ -2,19 +2,28 @@
 //! member without a quorum does not answer.
 //!
 //! A log file is a series of frames: eight bytes of length and padding, then a record. Each
-//! record carries a checksum that runs on from the one before.
+//! record carries a checksum that runs on from the one before. The messages below are those of
+//! etcd 3.4, with only the fields that we need.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use prost::Message;
 
 use crate::guard::Position;
 
+const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
 const HARD_STATE: i64 = 3;
 const CHECKSUM_SEED: i64 = 4;
 const SNAPSHOT: i64 = 5;
+/// The kind of an entry that holds a [`MembershipChange`].
+const MEMBERSHIP_CHANGE: i32 = 1;
+const ADD_VOTER: i32 = 0;
+const ADD_LEARNER: i32 = 3;
 
 #[derive(Message)]
 struct Record {
@@ -27,15 +36,37 @@ struct Record {
 }
 
 #[derive(Message)]
+struct Metadata {
+    #[prost(uint64, tag = "1")]
+    member: u64,
+}
+
+#[derive(Message)]
 struct Entry {
+    #[prost(int32, tag = "1")]
+    kind: i32,
     #[prost(uint64, tag = "2")]
     term: u64,
     #[prost(uint64, tag = "3")]
     index: u64,
+    #[prost(bytes, tag = "4")]
+    data: Vec<u8>,
 }
 
 #[derive(Message)]
+struct MembershipChange {
+    #[prost(int32, tag = "2")]
+    kind: i32,
+    #[prost(uint64, tag = "3")]
+    member: u64,
+}
+
+#[derive(Clone, Message)]
 struct HardState {
+    #[prost(uint64, tag = "1")]
+    term: u64,
+    #[prost(uint64, tag = "2")]
+    vote: u64,
     #[prost(uint64, tag = "3")]
     commit: u64,
 }
@@ -48,43 +79,204 @@ struct Snapshot {
     term: u64,
 }
 
-/// The term and index of the last entry. A torn or damaged record ends the log.
-pub(super) fn position(folder: &Path) -> Result<Position> {
-    let listing = std::fs::read_dir(folder).context("the log is missing")?;
-    let mut files = listing.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    files.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
-    files.sort();
-    let (mut last_entry, mut commit, mut snapshots) = (None, 0, Vec::new());
-    for path in files {
-        for record in records(&std::fs::read(path)?) {
-            match record.kind {
-                ENTRY => {
-                    let entry = Entry::decode(&record.data[..])?;
-                    last_entry = Some(Position(entry.term, entry.index));
-                }
-                HARD_STATE => commit = HardState::decode(&record.data[..])?.commit,
-                SNAPSHOT => snapshots.push(Snapshot::decode(&record.data[..])?),
-                _ => {}
-            }
-        }
-    }
-    // Etcd ignores a snapshot whose receipt was cut short before the commit index reached it.
-    let installed = snapshots.iter().filter(|snapshot| (1..=commit).contains(&snapshot.index));
-    let installed = installed.map(|snapshot| Position(snapshot.term, snapshot.index));
-    installed.chain(last_entry).max().context("the log is empty")
+/// A snapshot file, and the snapshot inside it, which in turn holds the [`SnapshotMetadata`].
+#[derive(Message)]
+struct Wrapper {
+    #[prost(bytes, tag = "2")]
+    inner: Vec<u8>,
 }
 
-fn records(mut bytes: &[u8]) -> impl Iterator<Item = Record> {
-    let mut checksum = 0;
-    std::iter::from_fn(move || {
-        let (header, rest) = bytes.split_first_chunk::<8>()?;
-        let length = usize::try_from(u64::from_le_bytes(*header) << 8 >> 8).ok()?;
-        let record = Record::decode(rest.get(..length).filter(|body| !body.is_empty())?).ok()?;
-        bytes = rest.get(length + usize::from(header[7] & 7)..)?;
-        checksum = match record.kind {
-            CHECKSUM_SEED => record.checksum,
-            _ => crc32c::crc32c_append(checksum, &record.data),
+#[derive(Message)]
+struct SnapshotMetadata {
+    #[prost(message, required, tag = "1")]
+    membership: Membership,
+}
+
+#[derive(Message)]
+struct Membership {
+    #[prost(uint64, repeated, tag = "2")]
+    learners: Vec<u64>,
+}
+
+/// A log, up to its first torn or damaged record.
+#[derive(Debug, Default)]
+pub(super) struct Log {
+    member: u64,
+    last_entry: Option<Position>,
+    state: HardState,
+    /// By index, the entries and snapshots that say whether this member votes.
+    votes: BTreeMap<u64, bool>,
+    end: End,
+}
+
+/// Where the next record would go.
+#[derive(Debug, Default)]
+struct End {
+    file: PathBuf,
+    offset: usize,
+    checksum: u32,
+}
+
+impl Log {
+    /// `data` is etcd's data folder.
+    pub(super) fn read(data: &Path) -> Result<Log> {
+        let (mut log, mut snapshots) = (Log::default(), Vec::new());
+        for file in files(&data.join("member/wal"))? {
+            let bytes = fs::read(&file)?;
+            log.end = End { file, ..End::default() };
+            while let Some(record) = log.end.next_record(&bytes) {
+                let data = &record.data[..];
+                match record.kind {
+                    METADATA => log.member = Metadata::decode(data)?.member,
+                    ENTRY => log.add_entry(&Entry::decode(data)?)?,
+                    HARD_STATE => log.state = HardState::decode(data)?,
+                    SNAPSHOT => snapshots.push(Snapshot::decode(data)?),
+                    _ => {}
+                }
+            }
+        }
+        // Etcd ignores a snapshot whose receipt was cut short before the commit index reached it.
+        snapshots.retain(|snapshot| (1..=log.state.commit).contains(&snapshot.index));
+        if let Some(Snapshot { index, term }) = snapshots.pop() {
+            let file = data.join(format!("member/snap/{term:016x}-{index:016x}.snap"));
+            let learners = learners_in(&file).context("the last snapshot is damaged")?;
+            log.votes.insert(index, !learners.contains(&log.member));
+            log.last_entry = log.last_entry.max(Some(Position(term, index)));
+        }
+        Ok(log)
+    }
+
+    fn add_entry(&mut self, entry: &Entry) -> Result<()> {
+        self.last_entry = Some(Position(entry.term, entry.index));
+        // An entry replaces all from its index on.
+        self.votes.split_off(&entry.index);
+        if entry.kind == MEMBERSHIP_CHANGE {
+            let change = MembershipChange::decode(&entry.data[..])?;
+            if change.member == self.member && matches!(change.kind, ADD_VOTER | ADD_LEARNER) {
+                self.votes.insert(entry.index, change.kind == ADD_VOTER);
+            }
+        }
+        Ok(())
+    }
+
+    /// The term and index of the last entry. It is None unless the log gives this member a vote:
+    /// until then no write was acknowledged on the strength of this log, and it could not lead.
+    pub(super) fn position(&self) -> Option<Position> {
+        self.last_entry.filter(|_| self.promotion().is_some())
+    }
+
+    pub(super) fn has_commit(&self) -> bool {
+        self.state.commit > 0
+    }
+
+    fn promotion(&self) -> Option<u64> {
+        self.votes.last_key_value().filter(|(_, votes)| **votes).map(|(index, _)| *index)
+    }
+
+    /// Lets the member campaign, if it stopped after it had received its promotion and before it
+    /// heard that the promotion was committed. Only for the furthest log, which will prevail whole.
+    pub(super) fn commit_promotion(&self) -> Result<()> {
+        let Some(commit) = self.promotion().filter(|&index| index > self.state.commit) else {
+            return Ok(());
         };
-        (checksum == record.checksum).then_some(record)
-    })
+        let data = HardState { commit, ..self.state.clone() }.encode_to_vec();
+        let checksum = crc32c::crc32c_append(self.end.checksum, &data);
+        let mut record = Record { kind: HARD_STATE, checksum, data }.encode_to_vec();
+        let (length, padding) = (record.len() as u64, record.len().wrapping_neg() % 8);
+        let header = if padding == 0 { length } else { length | (0x80 | padding as u64) << 56 };
+        record.resize(record.len() + padding, 0);
+        let file = fs::File::options().write(true).open(&self.end.file)?;
+        file.set_len(self.end.offset as u64)?;
+        file.write_all_at(&[&header.to_le_bytes()[..], &record].concat(), self.end.offset as u64)?;
+        Ok(file.sync_all()?)
+    }
+}
+
+impl End {
+    fn next_record(&mut self, file: &[u8]) -> Option<Record> {
+        let (header, rest) = file.get(self.offset..)?.split_first_chunk::<8>()?;
+        let length = usize::try_from(u64::from_le_bytes(*header) << 8 >> 8).ok()?;
+        let frame = rest.get(..length + usize::from(header[7] & 7)).filter(|_| length > 0)?;
+        let record = Record::decode(&frame[..length]).ok()?;
+        let expected = crc32c::crc32c_append(self.checksum, &record.data);
+        if record.kind != CHECKSUM_SEED && record.checksum != expected {
+            return None;
+        }
+        (self.offset, self.checksum) = (self.offset + header.len() + frame.len(), record.checksum);
+        Some(record)
+    }
+}
+
+/// Etcd makes the folder by a rename, once the first file is in it.
+fn files(folder: &Path) -> Result<Vec<PathBuf>> {
+    if !folder.try_exists()? {
+        return Ok(Vec::new());
+    }
+    let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
+    let mut files = paths.collect::<Result<Vec<_>>>()?;
+    files.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
+    files.sort();
+    Ok(files)
+}
+
+fn learners_in(snapshot: &Path) -> Result<Vec<u64>> {
+    let file = Wrapper::decode(&fs::read(snapshot)?[..])?;
+    let snapshot = Wrapper::decode(&file.inner[..])?;
+    Ok(SnapshotMetadata::decode(&snapshot.inner[..])?.membership.learners)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Role;
+    use crate::site::holds_within;
+    use crate::testing::TestCluster;
+
+    const PATIENCE: std::time::Duration = std::time::Duration::from_secs(240);
+
+    /// Cuts the log of the member's one store at the entry that promotes it.
+    fn cut_at_promotion(cluster: &TestCluster, name: &str, keeps_promotion: bool) -> PathBuf {
+        let stores = fs::read_dir(cluster.status(name).unwrap().data).unwrap();
+        let mut stores = stores.map(|entry| entry.unwrap().path().join("etcd"));
+        let data = stores.find(|path| path.exists()).unwrap();
+        let log = Log::read(&data).unwrap();
+        let (bytes, mut end) = (fs::read(&log.end.file).unwrap(), End::default());
+        let length = loop {
+            let (before, record) = (end.offset, end.next_record(&bytes).unwrap());
+            let index = || Entry::decode(&record.data[..]).unwrap().index;
+            if record.kind == ENTRY && Some(index()) == log.promotion() {
+                break if keeps_promotion { end.offset } else { before };
+            }
+        };
+        fs::write(&log.end.file, &bytes[..length]).unwrap();
+        // The database is ahead of the shortened log. Etcd builds it again from the log.
+        fs::remove_file(data.join("member/snap/db")).unwrap();
+        data
+    }
+
+    #[test]
+    fn a_log_counts_and_can_lead_from_the_entry_that_promotes_its_member() {
+        let cluster = TestCluster::etcd(0).unwrap();
+        assert!(holds_within(PATIENCE, || cluster.etcd_put("key", "saved").is_ok()));
+        for name in ["etcd-1", "etcd-2"] {
+            cluster.kill(name).unwrap();
+            cluster.start(name).unwrap();
+        }
+        cluster.kill_all().unwrap();
+        fs::remove_dir_all(cluster.status("etcd-0").unwrap().data).unwrap();
+        let learner = cut_at_promotion(&cluster, "etcd-1", false);
+        assert_eq!(Log::read(&learner).unwrap().position(), None);
+        let promoted = Log::read(&cut_at_promotion(&cluster, "etcd-2", true)).unwrap();
+        assert!(promoted.promotion() > Some(promoted.state.commit));
+
+        for name in ["etcd-0", "etcd-1", "etcd-2"] {
+            cluster.begin_start(name).unwrap();
+        }
+        let asks = || cluster.status("etcd-2").unwrap().detail.contains("for an operator");
+        assert!(holds_within(PATIENCE, asks));
+        cluster.accept_loss("etcd-2").unwrap();
+        cluster.start_roles(&[Role::Etcd]).unwrap();
+        let is_saved = || cluster.etcd_get("key").is_ok_and(|value| value.unwrap() == "saved");
+        assert!(holds_within(PATIENCE, is_saved));
+    }
 }

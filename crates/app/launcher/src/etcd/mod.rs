@@ -3,17 +3,19 @@
 mod client;
 mod log;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
 pub(crate) use self::client::Client;
 use self::client::{Connection, Listed};
+use self::log::Log;
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
 use crate::guard::{Phase, Position, Reports, Voter};
 use crate::process::Process;
-use crate::supervisor;
+use crate::supervisor::{self, Supervisor};
+use crate::tls;
 
 /// The file in a store that says on which port its incarnation hears from its peers.
 const PEER_PORT_FILE: &str = "peer-port";
@@ -41,14 +43,16 @@ const FIXED_FLAGS: &[&str] = &[
 ];
 
 #[derive(Debug)]
-pub(crate) struct Member {
-    process: Process,
+pub(crate) struct Member<'a> {
+    supervisor: &'a Supervisor,
+    process: &'a Process,
     client: Client,
 }
 
-impl Member {
-    pub(crate) fn new(process: &Process) -> Result<Member> {
-        Ok(Member { process: process.clone(), client: Client::for_cluster(&process.config)? })
+impl Member<'_> {
+    pub(crate) fn new(supervisor: &Supervisor) -> Result<Member<'_>> {
+        let process = &supervisor.process;
+        Ok(Member { supervisor, process, client: Client::for_cluster(&process.config)? })
     }
 
     fn hosts(&self) -> impl Iterator<Item = &Host> {
@@ -116,10 +120,10 @@ impl Member {
     }
 }
 
-impl Voter for Member {
-    fn position(&self, store: &Path) -> Result<Position> {
+impl Voter for Member<'_> {
+    fn position(&self, store: &Path) -> Result<Option<Position>> {
         peer_port(store)?;
-        log::position(&store.join(DATA_FOLDER).join("member/wal"))
+        Ok(Log::read(&store.join(DATA_FOLDER))?.position())
     }
 
     fn others_have_quorum(&self, reports: &Reports) -> bool {
@@ -135,6 +139,7 @@ impl Voter for Member {
     }
 
     fn resume(&self, store: &Path) -> Result<Command> {
+        Log::read(&store.join(DATA_FOLDER))?.commit_promotion()?;
         let mut command = self.command(store)?;
         command.arg("--initial-cluster-state=existing");
         Ok(command)
@@ -147,8 +152,20 @@ impl Voter for Member {
             .map(|port| peer_url(host, port))
             .find_map(|url| Some((url.clone(), self.client.members_from_peer(&url).ok()?)))
             .with_context(|| format!("{leader} does not list its members"))?;
-        let state = if self.client.has_had_leader(&url)? { "existing" } else { "new" };
-        self.start_empty(store, &members, state)
+        if self.client.has_had_leader(&url)? {
+            return self.start_empty(store, &members, "existing");
+        }
+        // The leader's log may list this member as started, although no version was ever decided.
+        // Etcd then refuses to start as `existing`, and also as `new` if it can ask the leader. So
+        // it writes its first entries while it trusts no peer, and then starts on those.
+        let mut isolated = self.start_empty(store, &members, "new")?;
+        isolated.arg("--peer-trusted-ca-file").arg(write_foreign_authority(store)?);
+        let mut daemon = self.supervisor.spawn(isolated)?;
+        while !Log::read(&store.join(DATA_FOLDER))?.has_commit() {
+            daemon.watch()?;
+        }
+        drop(daemon);
+        self.resume(store)
     }
 
     fn rejoin(&self, store: &Path, reports: &Reports) -> Result<Command> {
@@ -200,8 +217,15 @@ impl Voter for Member {
     }
 
     fn has_quorum(&self) -> Result<bool> {
-        Ok(self.connect(self.process.host()).status()?.has_leader)
+        let status = self.connect(self.process.host()).status()?;
+        Ok(status.has_leader && !status.is_learner)
     }
+}
+
+fn write_foreign_authority(store: &Path) -> Result<PathBuf> {
+    let path = store.join("foreign-authority.pem");
+    std::fs::write(&path, tls::Authority::generate()?.certificate)?;
+    Ok(path)
 }
 
 fn peer_ports(host: &Host) -> std::ops::Range<u16> {

@@ -1,4 +1,8 @@
-//! A member's data folder: one or two stores, and a note that says which of them counts.
+//! A member's data folder, and the stores in it.
+//!
+//! A daemon may vote, and acknowledge writes, long before its guard notices. So a store counts
+//! from before its daemon first starts, and the member reports the furthest log of all its stores.
+//! Once a store has committed a write in a quorum it is *established*, and the others are deleted.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -6,11 +10,14 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::report::{Holding, Position};
+use super::report::{Holding, Log, Position};
 use crate::host_config::create_private_folder;
 use crate::process::Process;
 
-const NOTE_FILE: &str = "current.toml";
+/// Names the established store.
+const ESTABLISHED_FILE: &str = "current.toml";
+/// Inside each store on which a daemon may have run.
+const STARTED_FILE: &str = "started.toml";
 const STORE_PREFIX: &str = "store-";
 
 #[derive(Debug)]
@@ -20,7 +27,7 @@ pub(super) struct Disk {
     served_mark: PathBuf,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Store {
     pub folder: PathBuf,
     /// How often an operator has accepted a loss. A later generation outranks any earlier log, so
@@ -28,51 +35,96 @@ pub(super) struct Store {
     pub generation: u32,
 }
 
+#[derive(Debug)]
+pub(super) struct Contents {
+    pub holding: Holding,
+    /// The store whose log `holding` describes.
+    pub furthest: Option<Store>,
+}
+
 impl Disk {
     pub(super) fn new(process: &Process) -> Disk {
         Disk { folder: process.data(), served_mark: process.run_folder().join("has-served") }
     }
 
-    /// The last store that was part of a quorum.
-    pub(super) fn current(&self) -> Option<Store> {
-        let note: Store = contrail_settings::read(&self.folder.join(NOTE_FILE)).ok()?;
-        Some(Store { folder: self.folder.join(note.folder), ..note })
+    pub(super) fn established(&self) -> Option<Store> {
+        self.read_note(&self.folder.join(ESTABLISHED_FILE))
     }
 
-    pub(super) fn holding(&self, position: impl FnOnce(&Path) -> Result<Position>) -> Holding {
-        match self.current() {
-            Some(Store { folder, generation }) => match position(&folder) {
-                Ok(position) => Holding::Log { generation, position },
-                Err(error) => Holding::Lost { reason: format!("{error:#}") },
-            },
-            None if self.served_mark.exists() => Holding::Lost { reason: "no store".to_owned() },
-            None => Holding::New,
+    pub(super) fn read(&self, position: impl Fn(&Path) -> Result<Option<Position>>) -> Contents {
+        let established = self.established();
+        let is_established =
+            |store: &Store| established.as_ref().is_some_and(|it| it.folder == store.folder);
+        let started = self.folders().filter_map(|store| self.read_note(&store.join(STARTED_FILE)));
+        let mut stores = Vec::from_iter(started);
+        if !stores.iter().any(is_established) {
+            stores.extend(established.clone());
+        }
+        let has_served = established.is_some() || self.served_mark.exists();
+        let mut damage = has_served.then(|| "no store holds a log".to_owned());
+        let mut logs = Vec::new();
+        for store in stores {
+            let (generation, is_established) = (store.generation, is_established(&store));
+            match position(&store.folder) {
+                Ok(Some(position)) => {
+                    logs.push((Log { generation, position, is_established }, store));
+                }
+                Ok(None) => {}
+                Err(error) => damage = Some(format!("{error:#}")),
+            }
+        }
+        match (logs.into_iter().max_by_key(|(log, _)| *log), damage) {
+            (Some((log, store)), _) => {
+                Contents { holding: Holding::Log(log), furthest: Some(store) }
+            }
+            (None, Some(reason)) => Contents { holding: Holding::Lost { reason }, furthest: None },
+            (None, None) => Contents { holding: Holding::New, furthest: None },
         }
     }
 
-    pub(super) fn create_empty(&self, generation: u32) -> Result<Store> {
+    /// Makes a store, and deletes those that are neither established nor the furthest.
+    pub(super) fn create_empty(&self, generation: u32, contents: &Contents) -> Result<Store> {
         create_private_folder(&self.folder)?;
-        self.remove_all_but(self.current().as_ref())?;
+        let kept = Vec::from_iter(contents.furthest.iter().cloned().chain(self.established()));
+        self.remove_all_but(&kept)?;
         let folder = self.folder.join(format!("{STORE_PREFIX}{:08x}", rand::random::<u32>()));
         create_private_folder(&folder)?;
         Ok(Store { folder, generation })
     }
 
-    /// Makes `store` the one that counts.
-    pub(super) fn adopt(&self, store: &Store) -> Result<()> {
-        let note = Store { folder: store.folder.strip_prefix(&self.folder)?.into(), ..*store };
-        contrail_settings::write(&self.folder.join(NOTE_FILE), &note)?;
-        contrail_settings::write_private(&self.served_mark, b"")?;
-        self.remove_all_but(Some(store))
+    /// Must return before a daemon runs on `store`.
+    pub(super) fn mark_started(&self, store: &Store) -> Result<()> {
+        self.write_note(&store.folder.join(STARTED_FILE), store)
     }
 
-    fn remove_all_but(&self, kept: Option<&Store>) -> Result<()> {
-        for entry in fs::read_dir(&self.folder)? {
-            let entry = entry?;
-            let is_store = entry.file_name().to_string_lossy().starts_with(STORE_PREFIX);
-            if is_store && kept.is_none_or(|kept| kept.folder != entry.path()) {
-                fs::remove_dir_all(entry.path())?;
-            }
+    pub(super) fn establish(&self, store: &Store) -> Result<()> {
+        self.write_note(&self.folder.join(ESTABLISHED_FILE), store)?;
+        contrail_settings::write_private(&self.served_mark, b"")?;
+        self.remove_all_but(std::slice::from_ref(store))
+    }
+
+    fn read_note(&self, path: &Path) -> Option<Store> {
+        let note: Store = contrail_settings::read(path).ok()?;
+        Some(Store { folder: self.folder.join(note.folder), ..note })
+    }
+
+    fn write_note(&self, path: &Path, store: &Store) -> Result<()> {
+        let note = Store { folder: store.folder.strip_prefix(&self.folder)?.into(), ..*store };
+        Ok(contrail_settings::write(path, &note)?)
+    }
+
+    fn folders(&self) -> impl Iterator<Item = PathBuf> {
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let stores =
+            entries.filter(|it| it.file_name().to_string_lossy().starts_with(STORE_PREFIX));
+        stores.map(|entry| entry.path())
+    }
+
+    fn remove_all_but(&self, kept: &[Store]) -> Result<()> {
+        for folder in self.folders().filter(|folder| kept.iter().all(|it| it.folder != *folder)) {
+            // A store that is half deleted must not count. Some stores were never started.
+            let _ = fs::remove_file(folder.join(STARTED_FILE));
+            fs::remove_dir_all(folder)?;
         }
         Ok(())
     }

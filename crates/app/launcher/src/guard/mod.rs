@@ -12,8 +12,11 @@
 //!   it. They start on empty stores. Being a minority, they can elect nobody without it.
 //!
 //! Agreement itself is left to etcd and Ceph. The guards only tell each other where they stand
-//! ([`report`]), and each decides for itself ([`rules`]). A member's earlier store is kept, and
-//! speaks for it, until the new one is part of a quorum ([`disk`]).
+//! ([`report`]), and each decides for itself ([`rules`]). A member that stops reports the furthest
+//! log on its disk, even if the guard never saw that log's daemon join a quorum ([`disk`]).
+//!
+//! A start is abandoned on evidence: the daemon has ended, or the members that it needs have
+//! started over. Being slow is no such evidence.
 
 mod disk;
 mod report;
@@ -26,29 +29,31 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rand::seq::SliceRandom;
 
-use self::disk::Disk;
-use self::report::{Exchange, Holding};
+use self::disk::{Contents, Disk, Store};
+use self::report::{Exchange, Holding, Seconds, Ticket};
 pub(crate) use self::report::{Phase, Position, Reports};
 use self::rules::Step;
 use crate::process::{Order, State};
 use crate::supervisor::{Crashed, Daemon, Ended, Guarding, POLL, Stopped, Supervisor};
 
-/// How long the first attempt to start may take. Running out doubles it, for large stores.
-const PATIENCE_FIRST: Duration = Duration::from_secs(20);
-const PATIENCE_MAX: Duration = Duration::from_secs(1280);
+/// The last resort against a hang that no report explains: how long a daemon that was just started
+/// may be without a quorum. Running out doubles it, for large stores and slow machines.
+const PATIENCE_FIRST: Duration = Duration::from_secs(120);
+const PATIENCE_MAX: Duration = Duration::from_secs(7680);
 /// The pause after a failed attempt doubles up to this, since each attempt disturbs the others.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(4);
 /// A store on which the daemon crashes this often counts as damaged.
 const CRASHES_MAX: u32 = 2;
 const LOST_REREAD_PERIOD: Duration = Duration::from_secs(5);
-const ELECTORATE_SETTLING: Duration = Duration::from_millis(500);
+/// A resumed daemon must name the same voters for this part of the patience: at first 0.5 s.
+const ELECTORATE_SETTLING_DIVISOR: u32 = 240;
 /// How often a serving member looks whether it still has a quorum.
 const QUORUM_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// What the guard needs from etcd, or from Ceph's monitors.
 pub(crate) trait Voter {
-    /// How far the log of a stopped member goes.
-    fn position(&self, store: &Path) -> Result<Position>;
+    /// How far the log of a stopped member goes. It is None if the store can have acknowledged nothing.
+    fn position(&self, store: &Path) -> Result<Option<Position>>;
     /// Whether the other members can commit without this one.
     fn others_have_quorum(&self, reports: &Reports) -> bool;
     /// Prepares an empty store as the first of a new cluster.
@@ -63,7 +68,7 @@ pub(crate) trait Voter {
     /// Whether the daemon that was just started has caught up and votes. If it needs help to get
     /// there, this takes the next step.
     fn has_joined(&self) -> bool;
-    /// Whether the running daemon is part of a quorum. Fails if it does not answer.
+    /// Whether the running daemon votes in a quorum. Fails if it does not answer.
     fn has_quorum(&self) -> Result<bool>;
 }
 
@@ -74,15 +79,18 @@ struct Guard<'a, V> {
     exchange: Exchange,
     patience: Duration,
     crashes: u32,
+    ticket: Ticket,
+    guarding: Guarding,
 }
 
 pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: Guarding) -> Ended {
     let (disk, exchange) = (Disk::new(&supervisor.process), Exchange::open(&supervisor.process)?);
+    let (patience, ticket) = (PATIENCE_FIRST, rand::random());
     let mut guard =
-        Guard { supervisor, voter, disk, exchange, patience: PATIENCE_FIRST, crashes: 0 };
+        Guard { supervisor, voter, disk, exchange, patience, crashes: 0, ticket, guarding };
     supervisor.process.withdraw(Order::AcceptLoss);
     // A member with no store cannot start by itself, so even then the guard must make one.
-    if let Some(store) = guard.disk.current().filter(|_| guarding == Guarding::Off) {
+    if let Some(store) = guard.disk.established().filter(|_| guarding == Guarding::Off) {
         supervisor.note("THE REJOIN GUARD IS OFF: acknowledged writes can be lost");
         let mut daemon = supervisor.spawn(voter.resume(&store.folder)?)?;
         guard.exchange.publish(Phase::Serving { generation: store.generation });
@@ -105,44 +113,52 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
 impl<'a, V: Voter> Guard<'a, V> {
     fn wait_and_start(&mut self, pause: Duration) -> Result<Daemon<'a>> {
         let (process, voter) = (&self.supervisor.process, self.voter);
-        let (mut holding, mut read) = (self.holding(), Instant::now());
-        self.supervisor.note(&format!("the disk holds: {holding:?}"));
+        let (mut contents, mut read) = (self.read_disk()?, Instant::now());
+        self.supervisor.note(&format!("the disk holds: {:?}", contents.holding));
         let not_before = Instant::now() + pause;
         loop {
-            let accepts_loss = process.has(Order::AcceptLoss);
-            self.exchange.publish(Phase::Waiting { holding: holding.clone(), accepts_loss });
+            let (holding, accepts_loss) =
+                (contents.holding.clone(), process.has(Order::AcceptLoss));
+            self.exchange.publish(Phase::Waiting { holding, accepts_loss, ticket: self.ticket });
             if Instant::now() < not_before {
                 self.supervisor.pause()?;
                 continue;
             }
             let reports = self.exchange.gather();
-            match rules::next_step(&process.name, &reports) {
-                Step::Rejoin { generation } if self.voter.others_have_quorum(&reports) => {
-                    return self.join(generation, |store| voter.rejoin(store, &reports));
+            let step = rules::next_step(&process.name, self.ticket, &reports);
+            match &step {
+                Step::Rejoin { generation } if voter.others_have_quorum(&reports) => {
+                    let prepare = |store: &Path| voter.rejoin(store, &reports);
+                    return self.join(&step, *generation, &contents, prepare);
                 }
                 Step::Rejoin { .. } => self.explain(&rules::obstacle(&reports)),
                 Step::Second { leader, generation } => {
-                    return self.join(generation, |store| voter.second(store, &leader));
+                    let prepare = |store: &Path| voter.second(store, leader);
+                    return self.join(&step, *generation, &contents, prepare);
                 }
-                Step::Lead { generation } => return self.lead(generation, &holding, &reports),
-                Step::Wait(obstacle) => self.explain(&obstacle),
+                Step::Lead { generation } => return self.lead(*generation, &contents, &reports),
+                Step::Wait(obstacle) => self.explain(obstacle),
             }
             // A store that could not be read or run may only have been on a full disk.
-            if matches!(holding, Holding::Lost { .. }) && read.elapsed() > LOST_REREAD_PERIOD {
+            let is_lost = matches!(contents.holding, Holding::Lost { .. });
+            if is_lost && read.elapsed() > LOST_REREAD_PERIOD {
                 if matches!(rules::obstacle(&reports), rules::Obstacle::Lost(_)) {
                     self.crashes = 0;
                 }
-                (holding, read) = (self.holding(), Instant::now());
+                (contents, read) = (self.read_disk()?, Instant::now());
             }
             self.supervisor.pause()?;
         }
     }
 
-    fn holding(&self) -> Holding {
-        self.disk.holding(|store| {
+    fn read_disk(&self) -> Result<Contents> {
+        let contents = self.disk.read(|store| {
             ensure!(self.crashes < CRASHES_MAX, "the daemon keeps crashing on it");
             self.voter.position(store)
-        })
+        });
+        // An order to stop cuts the reading short, and a good store would then be reported as lost.
+        self.supervisor.check_not_stopped()?;
+        Ok(contents)
     }
 
     fn explain(&self, obstacle: &rules::Obstacle) {
@@ -160,107 +176,144 @@ impl<'a, V: Voter> Guard<'a, V> {
 
     fn join(
         &mut self,
+        step: &Step,
         generation: u32,
+        contents: &Contents,
         prepare: impl FnOnce(&Path) -> Result<Command>,
     ) -> Result<Daemon<'a>> {
+        // The reports that led here may be old. No new leader can arise once this is published.
         self.exchange.publish(Phase::Joining);
-        let store = self.disk.create_empty(generation)?;
-        let mut daemon = self.supervisor.spawn(prepare(&store.folder)?)?;
-        self.supervisor.report(State::Starting, "catching up with the others");
-        self.await_quorum(&mut daemon)?;
-        self.disk.adopt(&store)?;
-        self.exchange.publish(Phase::Serving { generation });
+        let name = &self.supervisor.process.name;
+        let still = rules::next_step(name, self.ticket, &self.exchange.gather());
+        ensure!(still == *step, "another member has moved");
+
+        let store = self.disk.create_empty(generation, contents)?;
+        let mut daemon = self.start(&store, prepare(&store.folder)?)?;
+        self.await_quorum(&mut daemon, "catching up with the others", rules::all_stopped)?;
+        self.establish(&store)?;
         Ok(daemon)
     }
 
-    fn lead(&mut self, generation: u32, shown: &Holding, seen: &Reports) -> Result<Daemon<'a>> {
+    fn lead(&mut self, generation: u32, shown: &Contents, seen: &Reports) -> Result<Daemon<'a>> {
+        const ACTIVITY: &str = "leading, since no member has a later log";
         // Of two that both think themselves furthest, at least one sees the other's claim.
         let name = &self.supervisor.process.name;
-        self.exchange.publish(Phase::Leading { seconds: Vec::new(), generation });
+        self.exchange.publish(Phase::Leading { seconds: Seconds::default(), generation });
         let unchanged = |(other, phase)| other == name || seen.get(other) == Some(phase);
         ensure!(self.exchange.gather().iter().all(unchanged), "another member has moved");
         // The wait may have been long, and an operator may have been at the disk meanwhile.
-        ensure!(self.holding() == *shown, "the disk has changed");
+        let contents = self.read_disk()?;
+        ensure!(contents.holding == shown.holding, "the disk has changed");
 
-        let is_new = !matches!(shown, Holding::Log { .. });
-        let (store, command) = if is_new {
-            let store = self.disk.create_empty(generation)?;
+        let (store, command) = if let Some(store) = &contents.furthest {
+            (Store { generation, ..store.clone() }, self.voter.resume(&store.folder)?)
+        } else {
+            let store = self.disk.create_empty(generation, &contents)?;
             let command = self.voter.found(&store.folder)?;
             (store, command)
-        } else {
-            let store = self.disk.current().context("the store has vanished")?;
-            let command = self.voter.resume(&store.folder)?;
-            (disk::Store { generation, ..store }, command)
         };
-        let mut daemon = self.supervisor.spawn(command)?;
-        self.supervisor.report(State::Starting, "leading, since no member has a later log");
+        let mut daemon = self.start(&store, command)?;
+        self.supervisor.report(State::Starting, ACTIVITY);
+        let is_new = contents.furthest.is_none();
         let led =
             self.choose_seconds(&mut daemon, &store.folder, seen, is_new).and_then(|seconds| {
-                self.exchange.publish(Phase::Leading { seconds, generation });
-                self.await_quorum(&mut daemon)
+                self.exchange.publish(Phase::Leading { seconds: seconds.clone(), generation });
+                let have_left = |reports: &Reports| rules::seconds_have_left(&seconds, reports);
+                self.await_quorum(&mut daemon, ACTIVITY, have_left)
             });
         self.crashes += u32::from(led.as_ref().is_err_and(|error| error.is::<Crashed>()));
         led?;
-        self.disk.adopt(&store)?;
-        self.exchange.publish(Phase::Serving { generation });
+        self.establish(&store)?;
         Ok(daemon)
     }
 
+    fn start(&mut self, store: &Store, command: Command) -> Result<Daemon<'a>> {
+        self.disk.mark_started(store)?;
+        self.ticket = rand::random();
+        self.supervisor.spawn(command)
+    }
+
+    fn establish(&mut self, store: &Store) -> Result<()> {
+        self.disk.establish(store)?;
+        (self.patience, self.crashes) = (PATIENCE_FIRST, 0);
+        self.exchange.publish(Phase::Serving { generation: store.generation });
+        Ok(())
+    }
+
     fn choose_seconds(
-        &self,
+        &mut self,
         daemon: &mut Daemon<'_>,
         store: &Path,
         seen: &Reports,
         is_new: bool,
-    ) -> Result<Vec<String>> {
+    ) -> Result<Seconds> {
+        let name = &self.supervisor.process.name;
         // A daemon passes through earlier configurations while it replays its log.
-        let settling = if is_new { Duration::ZERO } else { ELECTORATE_SETTLING };
-        let deadline = Instant::now() + self.patience;
-        let (mut electorate, mut since) = (Vec::new(), Instant::now());
+        let settling =
+            if is_new { Duration::ZERO } else { self.patience / ELECTORATE_SETTLING_DIVISOR };
+        let started = Instant::now();
+        let (mut electorate, mut since) = (Vec::new(), started);
         loop {
             daemon.watch()?;
-            ensure!(Instant::now() < deadline, "the daemon does not say who votes");
+            self.check_patience(started).context("the daemon does not say who votes")?;
             let current = self.voter.electorate(store).unwrap_or_default();
             if current != electorate {
                 (electorate, since) = (current, Instant::now());
-            } else if electorate.contains(&self.supervisor.process.name)
-                && since.elapsed() > settling
-            {
+            } else if electorate.contains(name) && since.elapsed() > settling {
                 break;
             }
         }
-        let is_present = |name: &&String| seen.get(*name).is_some_and(Option::is_some);
-        let others = electorate.iter().filter(|name| **name != self.supervisor.process.name);
-        let mut seconds: Vec<_> = others.filter(is_present).cloned().collect();
+        let with_ticket = |other: &String| match seen.get(other)? {
+            Some(Phase::Waiting { ticket, .. }) if other != name => Some((other.clone(), *ticket)),
+            _ => None,
+        };
+        let mut named = Vec::from_iter(electorate.iter().filter_map(with_ticket));
         let needed = electorate.len() / 2;
         ensure!(
-            seconds.len() >= needed,
+            named.len() >= needed,
             "a majority of {} must be present; an empty machine may take a lost one's name",
             electorate.join(", ")
         );
         // A new cluster has nothing to lose. Otherwise chance gets round a second that fails.
         if !is_new {
-            seconds.shuffle(&mut rand::rng());
-            seconds.truncate(needed);
+            named.shuffle(&mut rand::rng());
+            named.truncate(needed);
         }
-        Ok(seconds)
+        Ok(Seconds { named: named.into_iter().collect(), needed })
     }
 
-    fn await_quorum(&mut self, daemon: &mut Daemon<'_>) -> Result<()> {
-        let deadline = Instant::now() + self.patience;
-        let mut checked = Instant::now();
-        while !self.voter.has_joined() {
+    /// Returns once the daemon has committed a write. A daemon in a quorum is never stopped.
+    fn await_quorum(
+        &mut self,
+        daemon: &mut Daemon<'_>,
+        activity: &str,
+        is_hopeless: impl Fn(&Reports) -> bool,
+    ) -> Result<()> {
+        self.supervisor.report(State::Starting, activity);
+        let (mut checked, mut had_quorum) = (Instant::now(), Instant::now());
+        while !self.voter.has_joined() || self.guarding == Guarding::Lagging {
             daemon.watch()?;
-            if checked.elapsed() > QUORUM_CHECK_PERIOD {
-                ensure!(!rules::all_stopped(&self.exchange.gather()), "the others have stopped");
-                checked = Instant::now();
+            if checked.elapsed() < QUORUM_CHECK_PERIOD {
+                continue;
             }
-            if Instant::now() > deadline {
-                self.patience = (self.patience * 2).min(PATIENCE_MAX);
-                bail!("no quorum formed in time");
+            if self.voter.has_quorum().unwrap_or(false) {
+                self.supervisor.report(State::Starting, &format!("{activity}; in a quorum"));
+                had_quorum = Instant::now();
+            } else {
+                self.supervisor.report(State::Starting, activity);
+                ensure!(!is_hopeless(&self.exchange.gather()), "the others have stopped");
+                self.check_patience(had_quorum)?;
             }
+            checked = Instant::now();
         }
-        (self.patience, self.crashes) = (PATIENCE_FIRST, 0);
+        Ok(())
+    }
+
+    fn check_patience(&mut self, since: Instant) -> Result<()> {
+        if since.elapsed() > self.patience {
+            self.patience = (self.patience * 2).min(PATIENCE_MAX);
+            bail!("no quorum formed in time");
+        }
         Ok(())
     }
 

@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -31,9 +32,10 @@ pub(crate) enum Phase {
     Waiting {
         holding: Holding,
         accepts_loss: bool,
+        ticket: Ticket,
     },
     Leading {
-        seconds: Vec<String>,
+        seconds: Seconds,
         generation: u32,
     },
     /// On an empty store, to second or to rejoin.
@@ -45,15 +47,32 @@ pub(crate) enum Phase {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Holding {
-    /// The member has never been part of a quorum.
+    /// The member has no log, and has never served.
     New,
     Lost {
         reason: String,
     },
-    Log {
-        generation: u32,
-        position: Position,
-    },
+    Log(Log),
+}
+
+/// The greatest of all members' logs leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Log {
+    pub generation: u32,
+    pub position: Position,
+    /// Whether the guard has seen this store commit a write in a quorum.
+    pub is_established: bool,
+}
+
+/// A random number that a guard draws anew whenever its daemon may have voted. A leader names its
+/// seconds by ticket, so that no member votes for it on one empty store and then on another.
+pub(crate) type Ticket = u32;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Seconds {
+    pub named: BTreeMap<String, Ticket>,
+    /// How many of those named make a majority with the leader.
+    pub needed: usize,
 }
 
 /// How far a log goes, the weightier number first: Raft's last term and index, or the last version
@@ -86,7 +105,7 @@ impl Exchange {
         listener.set_nonblocking(true)?;
         let shared = Arc::<Shared>::default();
         let served = shared.clone();
-        let server = Some(thread::spawn(move || served.serve(&listener, &server)));
+        let server = Some(thread::spawn(move || served.serve(listener, &server)));
         Ok(Exchange { process: process.clone(), port, client, shared, server })
     }
 
@@ -131,7 +150,7 @@ impl Shared {
         self.phase.lock().expect("nothing panics while it holds the phase")
     }
 
-    fn serve(self: Arc<Self>, listener: &TcpListener, config: &Arc<ServerConfig>) {
+    fn serve(self: Arc<Self>, listener: TcpListener, config: &Arc<ServerConfig>) {
         while !self.closed.load(Ordering::Relaxed) {
             match listener.accept() {
                 // Each connection being answered holds one reference.
@@ -142,6 +161,8 @@ impl Shared {
                 _ => thread::sleep(POLL / 5),
             }
         }
+        // Closing would not free the port while a child that was just forked holds it too.
+        let _ = TcpStream::from(OwnedFd::from(listener)).shutdown(Shutdown::Both);
     }
 
     fn answer(&self, socket: TcpStream, config: Arc<ServerConfig>) -> Result<()> {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::fmt;
 use std::time::Duration;
 
-use super::report::{Holding, Phase, Reports};
+use super::report::{Holding, Phase, Reports, Seconds, Ticket};
 
 /// Far longer than an election takes.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
@@ -36,7 +36,7 @@ pub(super) enum Obstacle {
 }
 
 /// The step for the member `name`, which is waiting.
-pub(super) fn next_step(name: &str, reports: &Reports) -> Step {
+pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
     let answers = || reports.iter().filter_map(|(name, phase)| Some((name, phase.as_ref()?)));
     let serving = answers().filter_map(|(_, phase)| match phase {
         Phase::Serving { generation } => Some(*generation),
@@ -48,28 +48,28 @@ pub(super) fn next_step(name: &str, reports: &Reports) -> Step {
     let mut holdings = Vec::new();
     for (member, phase) in answers() {
         match phase {
-            Phase::Leading { seconds, generation } if seconds.iter().any(|each| each == name) => {
+            Phase::Leading { seconds, generation } if seconds.named.get(name) == Some(&ticket) => {
                 return Step::Second { leader: member.clone(), generation: *generation };
             }
             Phase::Waiting { holding, .. } => holdings.push((member, holding)),
             _ => {}
         }
     }
-    if holdings.len() < answers().count() {
-        return Step::Wait(Obstacle::Others);
-    }
     let obstacle = obstacle(reports);
+    if holdings.len() < answers().count() {
+        return Step::Wait(obstacle);
+    }
     let is_overruled = obstacle.operator_can_overrule();
     if is_overruled && !loss_is_accepted(reports) {
         return Step::Wait(obstacle);
     }
     let log = |holding: &Holding| match *holding {
-        Holding::Log { generation, position } => Some((generation, position)),
+        Holding::Log(log) => Some(log),
         _ => None,
     };
     match holdings.into_iter().max_by_key(|&(member, holding)| (log(holding), Reverse(member))) {
         Some((furthest, holding)) if furthest == name => {
-            let generation = log(holding).map_or(0, |(generation, _)| generation);
+            let generation = log(holding).map_or(0, |log| log.generation);
             Step::Lead { generation: generation + u32::from(is_overruled) }
         }
         _ => Step::Wait(Obstacle::Others),
@@ -82,15 +82,19 @@ pub(super) fn obstacle(reports: &Reports) -> Obstacle {
         reports.iter().filter(|(_, phase)| test(phase)).map(|(name, _)| name.clone()).collect()
     };
     let silent = those(Option::is_none);
-    let lost =
-        those(|phase| matches!(phase, Some(Phase::Waiting { holding: Holding::Lost { .. }, .. })));
-    let new = those(|phase| matches!(phase, Some(Phase::Waiting { holding: Holding::New, .. })));
+    let empty = those(|phase| {
+        matches!(phase, Some(Phase::Waiting { holding: Holding::New | Holding::Lost { .. }, .. }))
+    });
     // An empty machine in a lost one's place calls itself new, so the new count as lost too,
-    // unless the whole cluster is new.
-    let empty = if new.len() == reports.len() { Vec::new() } else { [lost, new].concat() };
+    // unless the cluster is still being founded.
+    let has_served = count(reports, |phase| match phase {
+        Phase::Waiting { holding: Holding::Log(log), .. } => log.is_established,
+        Phase::Waiting { holding, .. } => *holding != Holding::New,
+        _ => false,
+    }) > 0;
     if !silent.is_empty() {
         Obstacle::Silent(silent)
-    } else if empty.len() * 2 > reports.len() {
+    } else if has_served && empty.len() * 2 > reports.len() {
         Obstacle::Lost(empty)
     } else {
         Obstacle::Others
@@ -102,15 +106,30 @@ pub(super) fn obstacle(reports: &Reports) -> Obstacle {
 pub(super) fn must_stop(reports: &Reports, without_quorum: Duration) -> bool {
     let waiting = count(reports, |phase| matches!(phase, Phase::Waiting { .. }));
     let serving = count(reports, |phase| matches!(phase, Phase::Serving { .. }));
-    let can_compare = reports.values().all(Option::is_some) || loss_is_accepted(reports);
     let is_hopeless = serving * 2 <= reports.len() && waiting + serving == count(reports, |_| true);
-    waiting > 0 && can_compare && (is_hopeless || without_quorum > ELECTION_PATIENCE)
+    waiting > 0 && can_compare(reports) && (is_hopeless || without_quorum > ELECTION_PATIENCE)
 }
 
 /// Whether a member that is joining has lost all that it could catch up with.
 pub(super) fn all_stopped(reports: &Reports) -> bool {
     count(reports, |phase| matches!(phase, Phase::Leading { .. } | Phase::Serving { .. })) == 0
         && count(reports, |phase| matches!(phase, Phase::Waiting { .. })) > 0
+        && can_compare(reports)
+}
+
+/// Whether so many of a leader's seconds have started over that the rest make no majority.
+pub(super) fn seconds_have_left(seconds: &Seconds, reports: &Reports) -> bool {
+    let remains = |&(name, named): &(&String, &Ticket)| match &reports[name] {
+        Some(Phase::Waiting { ticket, .. }) => ticket == named,
+        Some(_) => true,
+        None => !loss_is_accepted(reports),
+    };
+    seconds.named.iter().filter(remains).count() < seconds.needed
+}
+
+/// A silent member may only be slow, and stopping for it would gain nothing.
+fn can_compare(reports: &Reports) -> bool {
+    reports.values().all(Option::is_some) || loss_is_accepted(reports)
 }
 
 fn loss_is_accepted(reports: &Reports) -> bool {
@@ -148,10 +167,17 @@ impl fmt::Display for Obstacle {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::guard::Position;
+    use crate::guard::report::{Log, Position};
+
+    const TICKET: Ticket = 1;
+
+    fn seconds(names: &str, ticket: Ticket) -> Seconds {
+        Seconds { named: names.chars().map(|name| (name.to_string(), ticket)).collect(), needed: 1 }
+    }
 
     /// Members `a`, `b` and so on, one word each: `-` is silent, `new` and `lost` hold no log,
-    /// `GENERATION.TERM.INDEX` holds one, and a final `!` accepts a loss.
+    /// `GENERATION.TERM.INDEX` holds one, `founding` holds one that is not established, and a final
+    /// `!` accepts a loss.
     fn reports(words: &str) -> Reports {
         let phase = |word: &str| {
             let holding = match word.trim_end_matches('!') {
@@ -159,17 +185,29 @@ mod tests {
                 "serving" => return Some(Phase::Serving { generation: 7 }),
                 "joining" => return Some(Phase::Joining),
                 "leads-b" => {
-                    return Some(Phase::Leading { seconds: vec!["b".to_owned()], generation: 7 });
+                    return Some(Phase::Leading { seconds: seconds("b", TICKET), generation: 7 });
                 }
+                "led-b" => {
+                    return Some(Phase::Leading { seconds: seconds("b", 0), generation: 7 });
+                }
+                "founding" => Holding::Log(Log {
+                    generation: 0,
+                    position: Position(1, 3),
+                    is_established: false,
+                }),
                 "new" => Holding::New,
                 "lost" => Holding::Lost { reason: String::new() },
                 log => {
                     let numbers: Vec<u64> = log.split('.').map(|n| n.parse().unwrap()).collect();
                     let position = Position(numbers[1], numbers[2]);
-                    Holding::Log { generation: numbers[0] as u32, position }
+                    Holding::Log(Log {
+                        generation: numbers[0] as u32,
+                        position,
+                        is_established: true,
+                    })
                 }
             };
-            Some(Phase::Waiting { holding, accepts_loss: word.ends_with('!') })
+            Some(Phase::Waiting { holding, accepts_loss: word.ends_with('!'), ticket: TICKET })
         };
         ('a'..).map(String::from).zip(words.split(' ').map(phase)).collect()
     }
@@ -179,6 +217,10 @@ mod tests {
         for (members, expected) in [
             ("new new new", "a leads 0"),
             ("new new -", ""),
+            ("new founding new", "b leads 0"),
+            ("new 0.1.3 new", ""),
+            ("founding 0.1.3 new", "b leads 0"),
+            ("led-b lost 0.2.9", ""),
             ("0.2.9 0.2.9 0.2.9", "a leads 0"),
             ("0.2.9 0.3.5 lost", "b leads 0"),
             ("0.9.9 1.2.5 1.2.6", "c leads 1"),
@@ -195,13 +237,30 @@ mod tests {
             let reports = reports(members);
             let waiting =
                 reports.iter().filter(|(_, is)| matches!(is, Some(Phase::Waiting { .. })));
-            let moves = waiting.filter_map(|(name, _)| match next_step(name, &reports) {
+            let moves = waiting.filter_map(|(name, _)| match next_step(name, TICKET, &reports) {
                 Step::Rejoin { generation } => Some(format!("{name} rejoins {generation}")),
                 Step::Second { leader, .. } => Some(format!("{name} seconds {leader}")),
                 Step::Lead { generation } => Some(format!("{name} leads {generation}")),
                 Step::Wait(_) => None,
             });
             assert_eq!(moves.collect::<Vec<_>>().join(", "), expected, "{members}");
+        }
+    }
+
+    #[test]
+    fn no_start_is_abandoned_for_a_member_that_is_only_slow() {
+        assert!(!all_stopped(&reports("- joining 0.2.9")));
+        assert!(all_stopped(&reports("- joining 0.2.9!")));
+        assert!(all_stopped(&reports("0.2.9 joining 0.2.9")));
+        for (members, names, ticket, expected) in [
+            ("leads-b - 0.2.9", "b", TICKET, false),
+            ("leads-b - 0.2.9!", "b", TICKET, true),
+            ("leads-b lost 0.2.9", "b", TICKET, false),
+            ("led-b lost 0.2.9", "b", 0, true),
+            ("led-b new joining", "bc", 0, false),
+        ] {
+            let have_left = seconds_have_left(&seconds(names, ticket), &reports(members));
+            assert_eq!(have_left, expected, "{members}");
         }
     }
 

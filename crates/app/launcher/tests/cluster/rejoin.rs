@@ -3,28 +3,32 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::sleep;
+use std::time::Duration;
 
 use contrail_launcher::testing::TestCluster;
 use contrail_launcher::{Role, State};
 use rand::prelude::*;
 
 use crate::disks::{Snapshot, damage, wipe};
-use crate::{await_detail, eventually};
+use crate::{PATIENCE, await_detail, eventually};
 
 const WRITES: usize = 100;
+const FEW_WRITES: usize = 5;
 
 macro_rules! for_both {
-    ($($scenario:ident),* $(,)?) => {
+    ($($prepare:ident: $($scenario:ident),*;)*) => {
         mod etcd {
-            $(#[test] fn $scenario() { super::$scenario(&super::Trio::start(super::Role::Etcd)) })*
+            $($(#[test] fn $scenario() { super::$scenario(&super::Trio::$prepare(super::Role::Etcd)) })*)*
         }
         mod monitors {
-            $(#[test] fn $scenario() { super::$scenario(&super::Trio::start(super::Role::Monitor)) })*
+            $($(#[test] fn $scenario() { super::$scenario(&super::Trio::$prepare(super::Role::Monitor)) })*)*
         }
     };
 }
 
 for_both!(
+    start:
     without_the_guard_an_old_disk_loses_acknowledged_writes,
     an_old_disk_waits_for_the_member_that_has_the_writes,
     an_empty_disk_waits_for_the_member_that_has_the_writes,
@@ -33,7 +37,14 @@ for_both!(
     only_an_operator_gives_up_a_member,
     only_an_operator_goes_on_after_most_disks_are_lost,
     disks_that_turn_up_again_need_no_decision,
-    nothing_acknowledged_is_lost_under_load_and_random_faults,
+    a_rejoiner_keeps_what_it_acknowledged_before_its_guard_noticed,
+    a_second_keeps_what_it_acknowledged_before_its_guard_noticed,
+    nothing_acknowledged_is_lost_under_load_and_random_faults;
+
+    unfounded:
+    a_founder_keeps_what_it_acknowledged_before_its_guard_noticed,
+    founding_goes_on_after_a_kill_at_any_moment,
+    starved_members_found_a_cluster_and_lose_nothing;
 );
 
 /// Three members, and a way to write numbered keys through them.
@@ -45,7 +56,13 @@ struct Trio {
 
 impl Trio {
     fn start(role: Role) -> Trio {
-        let cluster = TestCluster::with_roles(0, &[role]).unwrap();
+        let trio = Trio::unfounded(role);
+        trio.start_all();
+        trio
+    }
+
+    fn unfounded(role: Role) -> Trio {
+        let cluster = TestCluster::with_roles(0, &[]).unwrap();
         Trio { cluster, role, names: [0, 1, 2].map(|index| format!("{role}-{index}")) }
     }
 
@@ -77,6 +94,30 @@ impl Trio {
 
     fn start_all(&self) {
         self.cluster.start_roles(&[self.role]).unwrap();
+    }
+
+    fn begin_start_with_lagging_guards(&self) {
+        let begin = |name: &String| self.cluster.begin_start_with_lagging_guard(name).unwrap();
+        self.names.iter().for_each(begin);
+    }
+
+    /// Writes without pause during `faults`, and checks afterwards that no write was lost.
+    fn check_writes_during(&self, faults: impl FnOnce(&AtomicUsize)) {
+        let (acknowledged, done) = (AtomicUsize::new(0), AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !done.load(Ordering::SeqCst) {
+                    let written = self.try_write(acknowledged.load(Ordering::SeqCst)).is_ok();
+                    acknowledged.fetch_add(written.into(), Ordering::SeqCst);
+                    sleep(Duration::from_millis(10));
+                }
+            });
+            let _stop_writing = SetOnDrop(&done);
+            faults(&acknowledged);
+        });
+        let acknowledged = acknowledged.into_inner();
+        println!("{acknowledged} writes were acknowledged");
+        assert_eq!(self.count(0..acknowledged), acknowledged);
     }
 
     /// The first two members acknowledge writes while the third is down, and then both die.
@@ -200,13 +241,80 @@ fn disks_that_turn_up_again_need_no_decision(trio: &Trio) {
     assert_eq!(trio.count(0..1), 1);
 }
 
+fn a_founder_keeps_what_it_acknowledged_before_its_guard_noticed(trio: &Trio) {
+    trio.begin_start_with_lagging_guards();
+    trio.write(0..FEW_WRITES);
+    trio.cluster.kill_all().unwrap();
+    trio.start_all();
+    assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
+}
+
+fn a_rejoiner_keeps_what_it_acknowledged_before_its_guard_noticed(trio: &Trio) {
+    let [first, rejoiner, third] = &trio.names;
+    trio.cluster.kill(rejoiner).unwrap();
+    trio.cluster.begin_start_with_lagging_guard(rejoiner).unwrap();
+    await_detail(&trio.cluster, rejoiner, "in a quorum");
+    trio.cluster.kill(third).unwrap();
+    trio.write(0..FEW_WRITES);
+    trio.cluster.kill_all().unwrap();
+    wipe(&trio.cluster, first);
+    trio.start_all();
+    assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
+}
+
+fn a_second_keeps_what_it_acknowledged_before_its_guard_noticed(trio: &Trio) {
+    trio.cluster.kill_all().unwrap();
+    trio.begin_start_with_lagging_guards();
+    trio.write(0..FEW_WRITES);
+    let leads = |name: &&String| trio.cluster.status(name).unwrap().detail.contains("leading");
+    let leader = trio.names.iter().find(leads).unwrap();
+    trio.cluster.kill_all().unwrap();
+    wipe(&trio.cluster, leader);
+    trio.start_all();
+    assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
+}
+
+/// Each attempt lasts a little longer than the one before, until a write is acknowledged.
+fn founding_goes_on_after_a_kill_at_any_moment(trio: &Trio) {
+    trio.check_writes_during(|acknowledged| {
+        let mut lifetime = Duration::from_millis(100);
+        while acknowledged.load(Ordering::SeqCst) == 0 {
+            assert!(lifetime < PATIENCE, "no cluster was founded");
+            trio.names.iter().for_each(|name| trio.cluster.begin_start(name).unwrap());
+            sleep(lifetime);
+            trio.cluster.kill_all().unwrap();
+            lifetime = lifetime.mul_f64(1.3);
+        }
+        trio.start_all();
+    });
+}
+
+/// The daemons run for a fiftieth of the time, and stand still for longer than etcd's elections last.
+fn starved_members_found_a_cluster_and_lose_nothing(trio: &Trio) {
+    let done = AtomicBool::new(false);
+    trio.check_writes_during(|_| {
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !done.load(Ordering::SeqCst) {
+                    // A member that runs no daemon just now cannot be signalled.
+                    trio.names.iter().for_each(|name| drop(trio.cluster.pause(name)));
+                    sleep(Duration::from_millis(900));
+                    trio.names.iter().for_each(|name| drop(trio.cluster.resume(name)));
+                    sleep(Duration::from_millis(20));
+                }
+            });
+            let _stop_starving = SetOnDrop(&done);
+            trio.start_all();
+        });
+    });
+}
+
 /// Each round kills one, two or all members at once, and spoils the disk of one of them. Half of
 /// the rounds strike again in the middle of the recovery.
 fn nothing_acknowledged_is_lost_under_load_and_random_faults(trio: &Trio) {
     let setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let mut random = StdRng::seed_from_u64(setting("CONTRAIL_SEED").unwrap_or(0));
     let oldest = trio.names.each_ref().map(|name| Snapshot::take(&trio.cluster, name));
-    let (acknowledged, done) = (AtomicUsize::new(0), AtomicBool::new(false));
     let kill_at_once = |victims: &[usize]| {
         std::thread::scope(|scope| {
             for &victim in victims {
@@ -214,7 +322,7 @@ fn nothing_acknowledged_is_lost_under_load_and_random_faults(trio: &Trio) {
             }
         });
     };
-    let mut strike = |round: u64| {
+    let mut strike = |round: u64, acknowledged: &AtomicUsize| {
         let mut members = [0, 1, 2];
         members.shuffle(&mut random);
         let (victims, spoiled) = (&members[..=(round % 3) as usize], &trio.names[members[0]]);
@@ -231,28 +339,17 @@ fn nothing_acknowledged_is_lost_under_load_and_random_faults(trio: &Trio) {
         }
         if random.random() {
             trio.names.iter().for_each(|name| trio.cluster.begin_start(name).unwrap());
-            std::thread::sleep(std::time::Duration::from_millis(random.random_range(0..3000)));
+            sleep(Duration::from_millis(random.random_range(0..3000)));
             kill_at_once(&members[random.random_range(0..3)..]);
         }
         trio.start_all();
     };
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !done.load(Ordering::SeqCst) {
-                let written = trio.try_write(acknowledged.load(Ordering::SeqCst)).is_ok();
-                acknowledged.fetch_add(written.into(), Ordering::SeqCst);
-                std::thread::sleep(std::time::Duration::from_millis(10));
-            }
-        });
-        let _stop_writing = SetOnDrop(&done);
-        (0..setting("CONTRAIL_ROUNDS").unwrap_or(6)).for_each(&mut strike);
+    trio.check_writes_during(|acknowledged| {
+        (0..setting("CONTRAIL_ROUNDS").unwrap_or(6)).for_each(|round| strike(round, acknowledged));
     });
-    let acknowledged = acknowledged.into_inner();
-    println!("{acknowledged} writes were acknowledged");
-    assert_eq!(trio.count(0..acknowledged), acknowledged);
 }
 
-/// Ends the writer even if the test fails.
+/// Ends a helping thread even if the test fails.
 struct SetOnDrop<'a>(&'a AtomicBool);
 
 impl Drop for SetOnDrop<'_> {
