@@ -3,13 +3,15 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
-import { tmpdir } from "node:os";
+import { tmpdir, userInfo } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import { test as base, expect, type Locator, type Page } from "@playwright/test";
 
 const PROGRAM = process.env.CONTRAIL ?? resolve("../target/debug/contrail");
+/** The first of the locks that bound how many clusters start at once: see `StartSlot` in Rust. */
+const START_SLOT = join(tmpdir(), `contrail-start-slot-${userInfo().uid}-0`);
 
 export const HOSTILE =
   '<img src=x onerror="document.title=1"></span><script>alert(1)</script>\u202e\0';
@@ -75,7 +77,18 @@ export const test = base.extend<object, Servers>({
         }
       };
       try {
-        await operate("up", "--nodes", "3", "--cores-per-node", "2");
+        const shape = ["--nodes", "3", "--cores-per-node", "2"];
+        await run(
+          "flock",
+          "--close",
+          START_SLOT,
+          PROGRAM,
+          "cluster",
+          "up",
+          ...shape,
+          "--dir",
+          home,
+        );
         const administer = (...words: string[]) => run(PROGRAM, ...words, "--cluster", settings);
         const urls = (await readFile(settings, "utf8")).match(/https:[^"]+/g) ?? [];
         await use({

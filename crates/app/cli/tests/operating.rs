@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use contrail_launcher::testing::TestCluster;
+use contrail_launcher::testing::{StartSlot, TestCluster};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -23,6 +23,7 @@ impl Folder {
     }
 
     fn must(&self, words: &str) -> String {
+        let _slot = words.starts_with("up").then(|| StartSlot::wait().unwrap());
         succeed(&mut self.command(words))
     }
 
@@ -130,6 +131,7 @@ fn many_hosts_restart_what_ends_survive_a_power_cut_and_take_a_new_node() {
     let host = |index: usize| Folder(cluster.join(format!("hosts/h{index}")));
     let configs = Vec::from_iter((0..roles.len()).map(host));
     let start_all = || {
+        let _slot = StartSlot::wait().unwrap();
         let runners = Vec::from_iter(configs.iter().map(Folder::run));
         configs.iter().for_each(|host| drop(host.must("status --wait")));
         runners

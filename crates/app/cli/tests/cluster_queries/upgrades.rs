@@ -93,8 +93,15 @@ impl Node {
     async fn upgrade(&mut self, site: &Site, index: u8) {
         self.leave.cancel();
         (&mut self.task).await.unwrap().unwrap();
+        // A child that another test has forked holds our listeners open until it runs its program.
+        let settings = site.cluster.node_settings(index).unwrap();
+        for address in [settings.api.listen, settings.peer.listen] {
+            eventually("its port is free", async || TcpStream::connect(address).await.is_err())
+                .await;
+        }
         *self = Node::start(&site.cluster, index, 1);
         let is_back = async || {
+            assert!(!self.task.is_finished(), "node {index} has ended");
             let nodes = site.client.cluster().await.unwrap().nodes;
             nodes.get(usize::from(index)).is_some_and(|node| node.edition.ends_with(".1"))
         };
