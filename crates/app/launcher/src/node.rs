@@ -2,38 +2,64 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Result, ensure};
 use contrail_settings::{
     ByteSize, Durability, Endpoint, EtcdSettings, NodeSettings, POOL_MARK, StoreSettings,
 };
 
 use crate::cluster_file::{Port, Role};
 use crate::host_config::{self, HostConfig};
-use crate::process::Process;
-use crate::supervisor::{Ended, Supervisor};
+use crate::process::{Process, State};
+use crate::supervisor::{Crashed, Daemon, Ended, Supervisor};
 use crate::{ceph, tls};
 
 const SETTINGS_FILE: &str = "node.toml";
 const DEFAULT_SUMMARY_CACHE: ByteSize = ByteSize::gib(8);
 const DEFAULT_CHUNK_CACHE: ByteSize = ByteSize::gib(4);
 const READY_PROBE_LIMIT: Duration = Duration::from_secs(3);
+const HEALTH_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A node that has been ready and then ends by itself, as one does that stops making progress, is
+/// started again. One that is killed stays down.
 pub(crate) fn supervise(supervisor: &Supervisor, contrail: &Path) -> Ended {
     let process = &supervisor.process;
     let path = process.run_folder().join(SETTINGS_FILE);
     contrail_settings::write(&path, &settings(process))?;
     let client = tls::https_client(&process.config.tls_files(), READY_PROBE_LIMIT)?;
-    let mut command = Command::new(contrail);
-    command.arg("node").arg("--settings").arg(path);
-    let mut daemon = supervisor.spawn(command)?;
-    daemon.wait_until(|| {
-        let status = client.get(process.host().url(Port::Api) + "/readyz").send()?.status();
-        ensure!(status.is_success(), "its readiness check answers {status}");
+    let probe = |route: &str| {
+        let status = client.get(process.host().url(Port::Api) + route).send()?.status();
+        ensure!(status.is_success(), "{route} answers {status}");
         Ok(())
-    })?;
-    daemon.serve()
+    };
+    loop {
+        let mut command = Command::new(contrail);
+        command.arg("node").arg("--settings").arg(&path);
+        let mut daemon = supervisor.spawn(command)?;
+        daemon.wait_until(|| probe("/readyz"))?;
+        let Err(reason) = watch_health(supervisor, &mut daemon, || probe("/healthz"));
+        let crash = reason.downcast::<Crashed>()?;
+        supervisor.report(State::Starting, &format!("again, since it {crash}"));
+    }
+}
+
+fn watch_health(
+    supervisor: &Supervisor,
+    daemon: &mut Daemon,
+    probe: impl Fn() -> Result<()>,
+) -> Ended {
+    supervisor.report(State::Ready, "");
+    loop {
+        let probed_at = Instant::now();
+        while probed_at.elapsed() < HEALTH_PROBE_INTERVAL {
+            daemon.watch()?;
+        }
+        match probe() {
+            Ok(()) => supervisor.report(State::Ready, ""),
+            Err(error) => supervisor.report(State::Stalled, &format!("{error:#}")),
+        }
+    }
 }
 
 pub(crate) fn settings(process: &Process) -> NodeSettings {

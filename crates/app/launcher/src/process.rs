@@ -44,6 +44,8 @@ pub enum State {
     /// Held back until other processes are there.
     Waiting,
     Ready,
+    /// A node that was ready, and now fails its health check.
+    Stalled,
 }
 
 /// What a supervisor writes down.

@@ -22,6 +22,10 @@ impl Cursor {
         self.last_sink
     }
 
+    pub fn unfinished_bytes(&self) -> usize {
+        self.unfinished.len()
+    }
+
     /// The new whole rows that `text` completes. There may be none.
     pub fn feed(&mut self, text: &[u8]) -> Bytes {
         let Some(last_newline) = memrchr(b'\n', text) else {

@@ -24,7 +24,7 @@ use tokio::sync::watch;
 pub use crate::compact::{Compactor, Expander, MalformedRow};
 pub use crate::cursor::Cursor;
 pub use crate::part_store::PartStore;
-pub use crate::reader::Reader;
+pub use crate::reader::{PartMemory, Reader, Reservation};
 pub use crate::writer::{SpareParts, Writer};
 
 /// Up to this size, an answer lies inside its index.

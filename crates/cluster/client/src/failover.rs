@@ -1,6 +1,8 @@
 //! Choosing a node, and choosing another.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode};
@@ -35,6 +37,9 @@ const SILENCE_BEFORE_RACE: Duration = Duration::from_millis(100);
 const FIRST_HEAD_START: Duration = Duration::from_millis(200);
 const HEAD_START_DOUBLINGS_MAX: u32 = 5;
 const RACE_ENTRANTS_MAX: usize = 16;
+/// A request is not taken to a further node while this many that it was sent to stay silent.
+/// It may be what stopped them.
+const SILENCED_NODES_MAX: usize = 2;
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
 
@@ -115,13 +120,22 @@ impl Client {
     ) -> Result<(T, usize), Error> {
         let deadline = Instant::now() + self.retry_timeout;
         let (mut pause, mut moves) = (RETRY_PAUSE_MIN, 0);
+        // The nodes that took the request and gave no answer, the latest last.
+        let mut silenced = Vec::new();
         loop {
-            let problem = match self.choose().await {
+            let chosen = match silenced.last_chunk::<SILENCED_NODES_MAX>() {
+                Some(latest) => self.choose_unless_stopped(latest).await,
+                None => self.choose().await,
+            };
+            let problem = match chosen {
                 Ok(index) => {
-                    let (attempt, moves_before) =
-                        (attempt(build(&self.nodes[index]), &read), moves);
-                    match self.unless_overtaken(index, &mut moves, attempt).await {
-                        // Finding a better node is no failure, so the first few do not count against the retry timeout.
+                    let (moves_before, was_answered) = (moves, AtomicBool::new(false));
+                    let attempt = attempt(build(&self.nodes[index]), &read, &was_answered);
+                    let outcome = self.unless_overtaken(index, &mut moves, attempt).await;
+                    silenced.retain(|&node| node != index);
+                    silenced.extend((!was_answered.into_inner()).then_some(index));
+                    match outcome {
+                        // Finding a better node is no failure, so the first few moves are free.
                         Err(_) if moves > moves_before && moves <= HEAD_START_DOUBLINGS_MAX => {
                             continue;
                         }
@@ -184,6 +198,21 @@ impl Client {
         }
     }
 
+    async fn choose_unless_stopped(&self, silenced: &[usize]) -> Result<usize, String> {
+        let check = |&index: &usize| {
+            let request = self.nodes[index].stream("/healthz").timeout(CONNECT_TIMEOUT);
+            async { request.send().await?.error_for_status() }.boxed()
+        };
+        if select_ok(silenced.iter().map(check)).await.is_ok() {
+            return self.choose().await;
+        }
+        let urls: Vec<&str> = silenced.iter().map(|&index| &*self.nodes[index].url).collect();
+        Err(format!(
+            "{} stopped answering while they had this request, so it is sent to no other node",
+            urls.join(" and ")
+        ))
+    }
+
     async fn choose(&self) -> Result<usize, String> {
         let mut chosen = self.chosen.lock().await;
         let first = match *chosen {
@@ -231,12 +260,16 @@ impl Node {
     }
 }
 
+/// A refused connection counts as an answer, since the request reached nobody.
 async fn attempt<T, F: Future<Output = reqwest::Result<T>>>(
     request: RequestBuilder,
     read: impl Fn(Response) -> F,
+    was_answered: &AtomicBool,
 ) -> Result<T, Error> {
     let unreachable = |error| Error::Unreachable(describe(error));
-    let response = request.send().await.map_err(unreachable)?;
+    let response = request.send().await;
+    was_answered.store(response.as_ref().err().is_none_or(reqwest::Error::is_connect), Relaxed);
+    let response = response.map_err(unreachable)?;
     let status = response.status();
     if status.is_success() {
         return read(response).await.map_err(unreachable);

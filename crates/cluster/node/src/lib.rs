@@ -7,11 +7,13 @@ mod http;
 mod local_server;
 mod metrics;
 mod queries;
+mod quota;
 mod service;
 mod storage;
 mod stored;
 mod tls;
 mod tokens;
+mod watchdog;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -32,8 +34,10 @@ use crate::health::Health;
 pub use crate::http::openapi;
 pub use crate::local_server::{LocalServer, Machine};
 use crate::queries::{Dependencies, Queries};
+use crate::quota::Quotas;
 use crate::storage::Storage;
 use crate::tokens::Tokens;
+use crate::watchdog::Watchdog;
 
 /// A quarter of the memory that the engine leaves to the rest of the node.
 const SPARE_PARTS_MEMORY_DIVISOR: u64 = 32;
@@ -48,28 +52,40 @@ struct Node {
     health: Arc<Health>,
     links: Links,
     queries: Arc<Queries>,
+    quotas: Arc<Quotas>,
     roster: Arc<Roster>,
     storage: Storage,
     tokens: Tokens,
+    watchdog: Arc<Watchdog>,
 }
 
 /// Runs a node until `leave` is cancelled, and then hands its queries over.
 pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Result<()> {
     let credentials = tls::read(&settings.tls)?;
-    let acceptor = tls::api_acceptor(&credentials)?;
+    let acceptor = contrail_listener::api_acceptor(&credentials)?;
     let api_listener = listen(settings.api.listen).await?;
     let peer_listener = listen(settings.peer.listen).await?;
     let node = Arc::new(Node::start(&settings, &credentials, &leave).await?);
     let Node { dialer, engine, etcd, health, queries, roster, .. } = &*node;
     let peers = contrail_peers::serve(peer_listener, &credentials, dialer.clone(), queries.clone());
+    let (router, client_timeout) = (http::router(node.clone()), node.quotas.client_timeout);
+    let abandoned_after = Duration::from_secs(settings.limits.abandoned_upload_seconds);
+    // Everything that must run for as long as the node does is here, so its panic ends the process.
     tokio::select! {
-        () = http::serve(api_listener, acceptor, http::router(node.clone()), leave) => {}
+        () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
+        () = node.watchdog.feed() => {}
+        () = node.storage.catalog.clone().keep_clean(abandoned_after) => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
         () = roster.attend(|| engine::bury_the_dead(engine, roster)) => {}
         () = queries.run_reaper() => {}
         () = health.watch(etcd, &node.storage.gateways, engine) => {}
     }
-    let leaving = async { tokio::join!(roster.leave(), queries.handed_over()).0 };
+    let leaving = async {
+        tokio::select! {
+            (outcome, ()) = async { tokio::join!(roster.leave(), queries.handed_over()) } => outcome,
+            () = node.watchdog.feed() => unreachable!("it never returns"),
+        }
+    };
     match tokio::time::timeout(LEAVE_TIMEOUT, leaving).await {
         Ok(Ok(())) => tracing::info!("left the cluster"),
         _ => tracing::warn!("left the cluster, but could not tell etcd"),
@@ -85,7 +101,7 @@ impl Node {
     ) -> anyhow::Result<Node> {
         let etcd_credentials = tls::read(settings.etcd_tls())?;
         let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&etcd_credentials)).await?;
-        let storage = Storage::start(settings, etcd.clone(), leave.clone())?;
+        let storage = Storage::open(settings, etcd.clone())?;
         let roster = Roster::new(etcd.clone(), introduce(settings));
         let dialer = Dialer::new(roster.clone(), credentials);
         let links = Links::new(dialer.clone());
@@ -97,6 +113,9 @@ impl Node {
             health.clone(),
             links.clone(),
         )?;
+        let stall_timeout = Duration::from_secs(settings.limits.stall_timeout_seconds);
+        let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
+        let quotas = Arc::new(Quotas::new(settings.memory.as_u64(), &settings.limits));
         let limits = Limits::beside_queries(settings.cores, settings.memory.as_u64());
         let parts = Dependencies {
             engine: engine.clone(),
@@ -107,11 +126,24 @@ impl Node {
             store: Arc::new(storage.gateways.clone()),
             spare_parts: SpareParts::new(settings.memory.as_u64() / SPARE_PARTS_MEMORY_DIVISOR),
             limits: settings.limits.clone(),
+            quotas: quotas.clone(),
             leave: leave.clone(),
         };
         let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
         let queries = Queries::new(etcd.clone(), parts);
-        Ok(Node { dialer, engine, etcd, health, links, queries, roster, storage, tokens })
+        Ok(Node {
+            dialer,
+            engine,
+            etcd,
+            health,
+            links,
+            queries,
+            quotas,
+            roster,
+            storage,
+            tokens,
+            watchdog,
+        })
     }
 }
 

@@ -28,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::http::recordings::run_facts;
 use crate::queries::{LocalQueries, load_of};
+use crate::quota::{Quotas, StreamMemory};
 use crate::service::{Pieces, Service};
 
 /// What the one user and the one node are called.
@@ -57,6 +58,7 @@ struct LocalService {
     node: NodeView,
     secret_hash: String,
     queries: LocalQueries,
+    quotas: Quotas,
 }
 
 impl LocalServer {
@@ -81,6 +83,7 @@ impl LocalServer {
             facts: run_facts(recording.facts().clone()),
         };
         let limits = Limits::beside_queries(config.cores, config.memory_bytes);
+        let quotas = Quotas::new(config.memory_bytes, &Default::default());
         let engine = Engine::alone(config, recording.clone()).context("cannot start the engine")?;
         let queries = LocalQueries::new(engine.clone(), NAME).context("cannot keep answers")?;
         let secret = Secret::generate();
@@ -93,6 +96,7 @@ impl LocalServer {
             node,
             secret_hash: secret.hash(),
             queries,
+            quotas,
         };
         Ok(LocalServer { listener, secret, service: Arc::new(service) })
     }
@@ -107,9 +111,8 @@ impl LocalServer {
     pub async fn serve(self, stop: CancellationToken) -> anyhow::Result<()> {
         let router =
             crate::http::shared_router(self.service.clone()).layer(middleware::from_fn(guard));
-        stop.run_until_cancelled(axum::serve(self.listener, router).into_future())
-            .await
-            .transpose()?;
+        let client_timeout = self.service.quotas.client_timeout;
+        crate::http::serve(self.listener, None, router, client_timeout, stop).await;
         self.service.engine.save().context("cannot save the summaries")
     }
 }
@@ -139,6 +142,10 @@ fn is_from_own_page(headers: &HeaderMap) -> bool {
 
 #[async_trait::async_trait]
 impl Service for LocalService {
+    fn quotas(&self) -> &Quotas {
+        &self.quotas
+    }
+
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError> {
         if secret.hash() != self.secret_hash {
             let reason = "the token is not that of the link which `contrail ui` printed last";
@@ -207,8 +214,13 @@ impl Service for LocalService {
         self.queries.cancel(id)
     }
 
-    async fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError> {
-        self.queries.results(id, after)
+    async fn results(
+        &self,
+        id: QueryId,
+        after: Option<u64>,
+        memory: StreamMemory,
+    ) -> Result<Pieces, ApiError> {
+        self.queries.results(id, after, memory)
     }
 }
 

@@ -7,7 +7,7 @@ use contrail_api::{Progress, QueryState};
 use contrail_engine::Statistics;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
@@ -21,6 +21,7 @@ pub(crate) struct QueryMetrics {
     pub(crate) accepted: Counter,
     pub(crate) refused: Counter,
     pub(crate) taken_over: Counter,
+    pub(crate) streams: Gauge,
     ended: Family<Label, Counter>,
     core_seconds: Counter<f64, AtomicU64>,
     answer_bytes: Counter,
@@ -38,7 +39,17 @@ impl Default for QueryMetrics {
         let seconds = Family::<_, _>::new_with_constructor(|| {
             Histogram::new(exponential_buckets(0.004, 2.0, 21))
         });
-        QueryMetrics { accepted, refused, taken_over, ended, core_seconds, answer_bytes, seconds }
+        let streams = Gauge::default();
+        QueryMetrics {
+            accepted,
+            refused,
+            taken_over,
+            streams,
+            ended,
+            core_seconds,
+            answer_bytes,
+            seconds,
+        }
     }
 }
 
@@ -72,7 +83,7 @@ pub(crate) fn render(node: &Node) -> String {
     let known = node.roster.with_known(|members| members.len());
     sheet.gauge("members_known", "Read for the queries coordinated here", known as u64);
     sheet.gauge("queries_coordinated", "Running here", node.queries.coordinated() as u64);
-    sheet.gauge("result_streams", "Open to clients", node.queries.streams() as u64);
+    sheet.gauge("result_streams", "Open to clients", node.queries.metrics.streams.get() as u64);
 
     let (traffic, read) = (node.links.traffic(), |count: &AtomicU64| count.load(Ordering::Relaxed));
     sheet.counter("peer_sent_bytes", "Sent to other engines", read(&traffic.sent_bytes));

@@ -14,9 +14,11 @@ use contrail_settings::Secret;
 use crate::Node;
 use crate::health::HealthCondition;
 use crate::http::recordings::{refusal, saved};
+use crate::quota::{Quotas, StreamMemory};
 
 #[async_trait::async_trait]
 pub(crate) trait Service: Send + Sync {
+    fn quotas(&self) -> &Quotas;
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError>;
     async fn cluster(&self) -> Result<ClusterView, ApiError>;
     async fn load(&self, after: Option<String>) -> Result<LoadPage, ApiError>;
@@ -43,7 +45,12 @@ pub(crate) trait Service: Send + Sync {
     async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError>;
     async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError>;
     /// The rows whose sinks are above `after`.
-    async fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError>;
+    async fn results(
+        &self,
+        id: QueryId,
+        after: Option<u64>,
+        memory: StreamMemory,
+    ) -> Result<Pieces, ApiError>;
 }
 
 pub(crate) type Pieces = Box<dyn PieceSource>;
@@ -56,7 +63,12 @@ pub(crate) trait PieceSource: Send {
 
 #[async_trait::async_trait]
 impl Service for Node {
+    fn quotas(&self) -> &Quotas {
+        &self.quotas
+    }
+
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError> {
+        self.watchdog.check()?;
         // Every request needs etcd, so this sends a client elsewhere long before a call would fail.
         tokio::select! {
             token = self.tokens.check(secret) => token,
@@ -127,8 +139,13 @@ impl Service for Node {
         self.queries.cancel(id, token).await
     }
 
-    async fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError> {
-        Ok(Box::new(self.queries.results(id, after).await?))
+    async fn results(
+        &self,
+        id: QueryId,
+        after: Option<u64>,
+        memory: StreamMemory,
+    ) -> Result<Pieces, ApiError> {
+        Ok(Box::new(self.queries.results(id, after, memory).await?))
     }
 }
 

@@ -1,14 +1,12 @@
 //! A node's way to the recordings.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use contrail_catalog::{Catalog, Shelf};
 use contrail_etcd::Etcd;
 use contrail_settings::NodeSettings;
 use contrail_store::{ChunkCache, Gateways};
-use tokio_util::sync::CancellationToken;
 
 /// Chunks in memory get this part of the node's memory, on top of what the engine uses. They need
 /// only last while neighbouring epochs start; the disk serves later readers.
@@ -21,12 +19,7 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    /// Also takes this node's turns at cleaning, until `leave` is cancelled.
-    pub(crate) fn start(
-        settings: &NodeSettings,
-        etcd: Etcd,
-        leave: CancellationToken,
-    ) -> anyhow::Result<Storage> {
+    pub(crate) fn open(settings: &NodeSettings, etcd: Etcd) -> anyhow::Result<Storage> {
         let gateways = Gateways::connect(&settings.store).context("the store's settings")?;
         let catalog = Catalog::new(etcd, Arc::new(gateways.clone()), settings.store.durability);
         let chunks = ChunkCache::open(
@@ -34,8 +27,6 @@ impl Storage {
             settings.chunk_cache.as_u64(),
             settings.memory.as_u64() / CHUNK_MEMORY_DIVISOR,
         );
-        let abandoned_after = Duration::from_secs(settings.limits.abandoned_upload_seconds);
-        tokio::spawn(leave.run_until_cancelled_owned(catalog.clone().keep_clean(abandoned_after)));
         let shelf = Shelf::new(catalog.clone(), chunks, settings.cores);
         Ok(Storage { gateways, shelf, catalog })
     }

@@ -2,9 +2,13 @@
 //!
 //! A revoked token leaves its entry behind, so that neither a late copy of the write that issued
 //! it nor the first administrator's hash in the settings can bring it back.
+//!
+//! Each node checks tokens against its own copy of the whole table. Every write also changes one
+//! version key, and a node reads that key one call at a time. So strangers cannot load etcd, however
+//! many tokens they try.
 
 use std::collections::HashMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use contrail_api::{ApiError, ErrorCode, IssuedToken, NewToken, Token};
@@ -15,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::stored::{decode, encode, unavailable};
 
 const PREFIX: &str = "/contrail/tokens/";
+const VERSION_KEY: &str = "/contrail/tokens-version";
 /// A token is named by this many hex digits of its hash.
 const ID_LENGTH: usize = 16;
 const USER_LENGTH_MAX: usize = 64;
@@ -25,8 +30,18 @@ const FIRST_ADMINISTRATOR: &str = "administrator";
 pub(crate) struct Tokens {
     etcd: Etcd,
     first: Entry,
-    /// By hash. Only valid tokens enter, so strangers cannot make it grow.
-    trusted: Mutex<HashMap<String, (Token, Instant)>>,
+    copy: Mutex<Option<TableCopy>>,
+    /// Held while the copy is brought up to date.
+    refreshing: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone)]
+struct TableCopy {
+    by_id: Arc<HashMap<String, Entry>>,
+    /// The revision of [`VERSION_KEY`].
+    version: i64,
+    /// The copy has every write that was acknowledged before this.
+    true_at: Instant,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,24 +53,24 @@ struct Entry {
 impl Tokens {
     pub(crate) fn new(etcd: Etcd, first_hash: &str) -> Tokens {
         let first = Entry::new(first_hash.to_lowercase(), FIRST_ADMINISTRATOR.into(), true);
-        Tokens { etcd, first, trusted: Mutex::default() }
+        Tokens { etcd, first, copy: Mutex::default(), refreshing: Default::default() }
     }
 
     pub(crate) async fn check(&self, secret: &Secret) -> Result<Token, ApiError> {
-        let hash = secret.hash();
-        if let Some((token, read_at)) = self.trusted.lock().unwrap().get(&hash)
-            && read_at.elapsed() < TRUST_FOR
+        let (hash, now) = (secret.hash(), Instant::now());
+        let find = |copy: TableCopy| {
+            let entry = copy.by_id.get(&hash[..ID_LENGTH])?;
+            (entry.hash == hash && !entry.token.revoked).then(|| entry.token.clone())
+        };
+        if let Some(token) =
+            self.copy().filter(|copy| copy.true_at + TRUST_FOR > now).and_then(find)
         {
-            return Ok(token.clone());
+            return Ok(token);
         }
-        let read_at = Instant::now();
-        match self.find(&hash[..ID_LENGTH]).await? {
-            Some(entry) if entry.hash == hash && !entry.token.revoked => {
-                self.trusted.lock().unwrap().insert(hash, (entry.token.clone(), read_at));
-                Ok(entry.token)
-            }
-            _ => Err(ApiError::new(ErrorCode::Unauthenticated, "the token is unknown or revoked")),
-        }
+        // The token may have been issued a moment ago, through another node.
+        find(self.copy_as_of(now).await?).ok_or_else(|| {
+            ApiError::new(ErrorCode::Unauthenticated, "the token is unknown or revoked")
+        })
     }
 
     pub(crate) async fn issue(&self, request: NewToken) -> Result<IssuedToken, ApiError> {
@@ -70,39 +85,62 @@ impl Tokens {
         }
         let secret = Secret::generate();
         let entry = Entry::new(secret.hash(), request.user, request.administrator);
-        let key = key(&entry.token.id);
-        let create = Txn::new()
-            .when([Compare::create_revision(key.as_str(), CompareOp::Equal, 0)])
-            .and_then([TxnOp::put(key, encode(&entry), None)]);
-        self.etcd.txn(create).await.map_err(unavailable)?;
+        let is_new = Compare::create_revision(key(&entry.token.id), CompareOp::Equal, 0);
+        self.write(&entry, vec![is_new]).await?;
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
     }
 
     pub(crate) async fn list(&self) -> Result<Vec<Token>, ApiError> {
-        let entries = self.etcd.list(PREFIX).await.map_err(unavailable)?;
-        let tokens = entries.iter().map(|entry| Ok(decode::<Entry>(entry)?.token));
-        let mut tokens = tokens.collect::<Result<Vec<Token>, ApiError>>()?;
-        if tokens.iter().all(|token| token.id != self.first.token.id) {
-            tokens.insert(0, self.first.token.clone());
-        }
+        let copy = self.copy_as_of(Instant::now()).await?;
+        let mut tokens: Vec<Token> = copy.by_id.values().map(|entry| entry.token.clone()).collect();
+        tokens.sort_by_cached_key(|token| (token.id != self.first.token.id, token.id.clone()));
         Ok(tokens)
     }
 
     pub(crate) async fn revoke(&self, id: &str) -> Result<Token, ApiError> {
         let unknown = || ApiError::new(ErrorCode::UnknownToken, format!("there is no token {id}"));
-        let mut entry = self.find(id).await?.ok_or_else(unknown)?;
+        let copy = self.copy_as_of(Instant::now()).await?;
+        let mut entry = copy.by_id.get(id).ok_or_else(unknown)?.clone();
         entry.token.revoked = true;
-        let write = Txn::new().and_then([TxnOp::put(key(id), encode(&entry), None)]);
-        self.etcd.txn(write).await.map_err(unavailable)?;
-        self.trusted.lock().unwrap().remove(&entry.hash);
+        self.write(&entry, Vec::new()).await?;
+        self.copy_as_of(Instant::now()).await?;
         Ok(entry.token)
     }
 
-    async fn find(&self, id: &str) -> Result<Option<Entry>, ApiError> {
-        match self.etcd.get(&key(id)).await.map_err(unavailable)? {
-            Some(entry) => decode(&entry).map(Some),
-            None => Ok((id == self.first.token.id).then(|| self.first.clone())),
+    async fn write(&self, entry: &Entry, conditions: Vec<Compare>) -> Result<(), ApiError> {
+        let puts = [
+            TxnOp::put(key(&entry.token.id), encode(entry), None),
+            TxnOp::put(VERSION_KEY, "", None),
+        ];
+        let txn = Txn::new().when(conditions).and_then(puts);
+        self.etcd.txn(txn).await.map(drop).map_err(unavailable)
+    }
+
+    fn copy(&self) -> Option<TableCopy> {
+        self.copy.lock().unwrap().clone()
+    }
+
+    /// All who wait for their turn here are served by the next read.
+    async fn copy_as_of(&self, moment: Instant) -> Result<TableCopy, ApiError> {
+        let _turn = self.refreshing.lock().await;
+        let old = self.copy();
+        if let Some(fresh) = old.clone().filter(|copy| copy.true_at >= moment) {
+            return Ok(fresh);
         }
+        let true_at = Instant::now();
+        let version = self.etcd.get(VERSION_KEY).await.map_err(unavailable)?;
+        let version = version.map_or(0, |entry| entry.mod_revision());
+        let by_id = match old.filter(|copy| copy.version == version) {
+            Some(unchanged) => unchanged.by_id,
+            None => {
+                let stored = self.etcd.list(PREFIX).await.map_err(unavailable)?;
+                // A stored entry for the first administrator comes later, and so replaces this one.
+                let entries = [Ok(self.first.clone())].into_iter().chain(stored.iter().map(decode));
+                let with_id = |entry: Entry| (entry.token.id.clone(), entry);
+                Arc::new(entries.map(|entry| entry.map(with_id)).collect::<Result<_, _>>()?)
+            }
+        };
+        Ok(self.copy.lock().unwrap().insert(TableCopy { by_id, version, true_at }).clone())
     }
 }
 

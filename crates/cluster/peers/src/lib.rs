@@ -71,7 +71,8 @@ impl PeerId {
         PeerId(u64::from_be_bytes(bytes))
     }
 
-    fn name_hash(self) -> u16 {
+    /// The same for every process of one name.
+    pub fn name_hash(self) -> u16 {
         (self.0 >> 48) as u16
     }
 

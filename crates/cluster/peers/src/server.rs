@@ -9,8 +9,7 @@ use contrail_etcd::Credentials;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::net::TcpListener;
-use tonic::transport::server::TcpIncoming;
-use tonic::transport::{Certificate, Identity, Server, ServerTlsConfig};
+use tonic::transport::Server;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::wire::peer_server::PeerServer;
@@ -19,7 +18,6 @@ use crate::{
     STREAM_WINDOW_BYTES, TO, wire,
 };
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees what a vanished peer held.
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -50,11 +48,8 @@ pub async fn serve(
     credentials: &Credentials,
     dialer: Dialer,
     host: Arc<dyn Host>,
-) -> Result<(), tonic::transport::Error> {
-    let tls = ServerTlsConfig::new()
-        .identity(Identity::from_pem(&credentials.certificate, &credentials.key))
-        .client_ca_root(Certificate::from_pem(&credentials.authority))
-        .timeout(HANDSHAKE_TIMEOUT);
+) -> anyhow::Result<()> {
+    let connections = contrail_listener::mutual_tls(listener, credentials)?;
     let roster = dialer.roster.clone();
     let me = roster.me().peer.id;
     let meant_for_me = move |request: Request<()>| {
@@ -65,13 +60,13 @@ pub async fn serve(
         }
     };
     Server::builder()
-        .tls_config(tls)?
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .http2_keepalive_interval(Some(PING_INTERVAL))
         .add_service(PeerServer::with_interceptor(Service { roster, dialer, host }, meant_for_me))
-        .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
-        .await
+        .serve_with_incoming(connections)
+        .await?;
+    Ok(())
 }
 
 #[async_trait::async_trait]

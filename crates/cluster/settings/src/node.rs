@@ -114,6 +114,13 @@ pub struct Limits {
     pub query_retention_seconds: u64,
     /// unless this many have ended since. etcd needs up to 35 KB for each.
     pub queries_kept: u64,
+    /// How many of those that a user has may be over 16 KiB as JSON. All users together may have
+    /// eight times as many. Administrators have no such limit.
+    pub large_queries_per_user: u64,
+    /// How long a client may take to show a token, to begin a body, or to read more of a response.
+    pub client_timeout_seconds: u64,
+    /// A node that makes no progress for this long exits, to be started again.
+    pub stall_timeout_seconds: u64,
     /// An upload that receives nothing for this long is removed.
     pub abandoned_upload_seconds: u64,
     /// The queries that this node coordinates are cut at every multiple of this, and not where the
@@ -133,6 +140,9 @@ impl Default for Limits {
             share_per_user_percent: 75,
             query_retention_seconds: 7 * 86_400,
             queries_kept: 20_000,
+            large_queries_per_user: 200,
+            client_timeout_seconds: 30,
+            stall_timeout_seconds: 20,
             abandoned_upload_seconds: 86_400,
             epoch_instructions: None,
             generation: 0,
@@ -186,6 +196,8 @@ impl NodeSettings {
             (self.cores > 0, "`cores` must be at least 1"),
             (self.limits.cores_per_query > 0, "`limits.cores_per_query` must be at least 1"),
             (self.limits.epoch_instructions != Some(0), "`limits.epoch_instructions` is 0"),
+            (self.limits.client_timeout_seconds > 0, "`limits.client_timeout_seconds` is 0"),
+            (self.limits.stall_timeout_seconds > 1, "`limits.stall_timeout_seconds` is below 2"),
             // A larger answer's index would not fit in one of etcd's requests.
             (self.limits.answer_size <= ByteSize::gb(100), "`limits.answer_size` is above 100 GB"),
             (!self.etcd.endpoints.is_empty(), "`etcd.endpoints` lists no address"),

@@ -44,6 +44,7 @@ pub(crate) struct Driver {
     pools: [Pool; 2],
     meter: Arc<Meter>,
     runtime: Handle,
+    pub(crate) ticked_at: Mutex<Instant>,
 }
 
 /// How the memory is shared out, in percent. The rest is for the passes and the process itself.
@@ -109,6 +110,7 @@ impl Driver {
             ],
             meter,
             runtime: Handle::current(),
+            ticked_at: Mutex::new(Instant::now()),
         });
         let weak = Arc::downgrade(&driver);
         thread::Builder::new().name("ticker".into()).spawn(move || tick(&weak, habit))?;
@@ -295,6 +297,7 @@ fn tick(driver: &Weak<Driver>, mut habit: Habit) {
             }
             watchers.iter().for_each(|(&owner, watcher)| watcher.refresh(peer, owner));
         });
+        *lock(&driver.ticked_at) = Instant::now();
     }
 }
 

@@ -159,6 +159,11 @@ impl Engine {
         self.0.library.open(id).await.map_err(failure)
     }
 
+    /// Whether the scheduler has taken a tick in the last few seconds. It never waits for the scheduler.
+    pub fn is_responsive(&self) -> bool {
+        driver::lock(&self.0.ticked_at).elapsed() < std::time::Duration::from_secs(3)
+    }
+
     pub fn statistics(&self) -> Statistics {
         self.0.statistics()
     }

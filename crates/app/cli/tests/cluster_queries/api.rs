@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use bytesize::ByteSize;
-use contrail_api::{ApiError, ErrorCode, NewToken, QueryFilter, QueryState, Warmth};
+use contrail_api::{ApiError, ErrorCode, QueryFilter, QueryState, Warmth};
 use contrail_client::{Client, Error, Method, Node};
 use contrail_launcher::testing::TestCluster;
 use contrail_query::{Policy, Query};
@@ -156,8 +156,7 @@ async fn rows_are_compact_only_for_a_reader_that_accepts_that(site: &Site, recor
 /// With the store stalled, an answer that is too large for etcd keeps its query running.
 async fn a_user_has_a_share_and_may_cancel(site: &Site, recording: &str) {
     let issue = async |user: &str| {
-        let request = NewToken { user: user.into(), administrator: false };
-        let secret = site.client.issue_token(&request).await.unwrap().secret;
+        let secret = site.token_for(user).await.secret;
         [site.through_as(0, &secret), site.through_as(1, &secret)]
     };
     let (ann, bob) = (issue("ann").await, issue("bob").await);

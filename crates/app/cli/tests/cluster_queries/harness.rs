@@ -2,7 +2,7 @@
 
 use std::{fmt::Write, ops::ControlFlow, process::Output, sync::Arc, time::Duration};
 
-use contrail_api::{QueryState, QueryStatus};
+use contrail_api::{IssuedToken, NewToken, QueryState, QueryStatus};
 use contrail_client::Client;
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, InstructionCount, Time};
@@ -15,7 +15,7 @@ use object_store::{ObjectStore, memory::InMemory};
 use tokio::{io::AsyncWriteExt, task::block_in_place};
 use tokio_util::sync::CancellationToken;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_contrail");
+pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_contrail");
 /// Only there to turn a hang into a failure, on however slow a machine.
 const LIMIT: Duration = Duration::from_secs(300);
 pub(crate) const ECHO_MESSAGE_BYTES: u64 = 1000;
@@ -69,6 +69,11 @@ impl Site {
     pub(crate) fn through_as(&self, index: u8, token: &str) -> Client {
         let settings = ClientSettings { token: Secret::new(token), ..self.settings_for(index) };
         Client::new(&settings).unwrap()
+    }
+
+    pub(crate) async fn token_for(&self, user: &str) -> IssuedToken {
+        let request = NewToken { user: user.into(), administrator: false };
+        self.client.issue_token(&request).await.unwrap()
     }
 
     pub(crate) fn settings_for(&self, index: u8) -> ClientSettings {

@@ -4,10 +4,12 @@
 
 mod aftermath;
 mod api;
+mod attacks;
 mod exactness;
 mod explanations;
 mod faults;
 mod half_alive;
 mod harness;
+mod stalls;
 mod strangers;
 mod upgrades;

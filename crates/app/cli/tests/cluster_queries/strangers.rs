@@ -79,7 +79,7 @@ async fn the_peer_port_needs_the_clusters_certificate(site: &Site) {
     assert!(!gets_reply("http", trusting(site)).await);
 }
 
-fn trusting(site: &Site) -> ClientBuilder {
+pub(crate) fn trusting(site: &Site) -> ClientBuilder {
     let authority = Certificate::from_pem(site.settings_for(0).ca_certificate.as_bytes()).unwrap();
     ClientBuilder::new().tls_certs_only([authority]).no_proxy()
 }

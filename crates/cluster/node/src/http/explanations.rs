@@ -5,7 +5,7 @@ use axum::extract::State;
 use contrail_api::{ApiError, Explanation, ExplanationRequest};
 use utoipa_axum::routes;
 
-use super::extract::{Parameters, Path};
+use super::extract::{Caller, Parameters, Path};
 use super::recordings::parse;
 use super::{Shared, SharedRoutes};
 
@@ -20,8 +20,11 @@ pub(super) fn routes() -> SharedRoutes {
     responses((status = OK, body = Explanation), (status = "default", body = ApiError)))]
 async fn explain(
     State(service): Shared,
+    Caller(token): Caller,
     Path(id): Path<String>,
     Parameters(request): Parameters<ExplanationRequest>,
 ) -> Result<Json<Explanation>, ApiError> {
+    let _turn = (service.quotas().explanations.try_take(&token.user, 1))
+        .map_err(|refusal| ApiError::busy(refusal, 1))?;
     Ok(Json(service.explain(parse("recording ID", &id)?, request).await?))
 }

@@ -1,17 +1,20 @@
 //! Extractors that refuse a request with an [`ApiError`], where axum's own would send plain text.
 
-use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request, State};
+use std::time::Duration;
+
+use axum::body::{Bytes, HttpBody};
+use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
-use axum::middleware::Next;
-use axum::response::Response;
 use contrail_api::{ApiError, ErrorCode, Token};
-use contrail_settings::Secret;
+use futures::TryStreamExt;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 
-use super::Shared;
+use super::admission::{Allowance, no_token};
+use crate::stored::unavailable;
 
+/// A body has one client timeout, and another second for each time that this much has arrived.
+const BODY_BYTES_PER_SECOND_MIN: u64 = 16 << 10;
 const JSON_BYTES_MAX: u64 = 256 << 10;
 
 /// The token that the request came with.
@@ -32,18 +35,12 @@ pub(crate) struct Path<T>(pub(crate) T);
 /// What follows the question mark.
 pub(crate) struct Parameters<T>(pub(crate) T);
 
-pub(super) async fn authenticate(
-    State(service): Shared,
-    mut request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let secret = match value.and_then(|value| value.split_once(' ')) {
-        Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => Secret::new(secret),
-        _ => return Err(no_token()),
-    };
-    request.extensions_mut().insert(service.authenticate(&secret).await?);
-    Ok(next.run(request).await)
+impl<S: Sync> FromRequestParts<S> for Allowance {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Allowance, ApiError> {
+        parts.extensions.get().cloned().ok_or_else(no_token)
+    }
 }
 
 impl<S: Sync> FromRequestParts<S> for Caller {
@@ -67,15 +64,35 @@ impl<S: Sync> FromRequestParts<S> for Administrator {
 impl<S: Send + Sync, const BYTES_MAX: u64> FromRequest<S> for RawBody<BYTES_MAX> {
     type Rejection = ApiError;
 
-    async fn from_request(mut request: Request, state: &S) -> Result<Self, ApiError> {
-        DefaultBodyLimit::max(BYTES_MAX as usize).apply(&mut request);
-        Bytes::from_request(request, state).await.map(RawBody).map_err(|rejection| {
-            if rejection.status() != StatusCode::PAYLOAD_TOO_LARGE {
-                return malformed(rejection);
-            }
+    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
+        let (mut parts, body) = request.into_parts();
+        let allowance = Allowance::from_request_parts(&mut parts, state).await?;
+        let too_large = || {
             let reason = format!("the request's body is over the limit of {} KiB", BYTES_MAX >> 10);
             ApiError::new(ErrorCode::RequestTooLarge, reason)
-        })
+        };
+        let length = body.size_hint().exact().unwrap_or(BYTES_MAX);
+        if length > BYTES_MAX {
+            return Err(too_large());
+        }
+        allowance.try_reserve(length)?;
+        let (mut frames, mut bytes) = (body.into_data_stream(), Vec::new());
+        let start = Instant::now() + allowance.client_timeout;
+        loop {
+            let earned = Duration::from_secs(bytes.len() as u64 / BODY_BYTES_PER_SECOND_MIN);
+            let frame = timeout_at(start + earned, frames.try_next()).await;
+            let frame = frame.map_err(|_| unavailable("the request's body came too slowly"))?;
+            match frame.map_err(malformed)? {
+                Some(frame) if (bytes.len() + frame.len()) as u64 > length => {
+                    return Err(too_large());
+                }
+                Some(frame) => {
+                    bytes.reserve_exact(length as usize - bytes.len());
+                    bytes.extend_from_slice(&frame);
+                }
+                None => return Ok(RawBody(bytes.into())),
+            }
+        }
     }
 }
 
@@ -108,8 +125,4 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
 
 pub(crate) fn malformed(problem: impl ToString) -> ApiError {
     ApiError::new(ErrorCode::MalformedRequest, problem)
-}
-
-fn no_token() -> ApiError {
-    ApiError::new(ErrorCode::Unauthenticated, "send a token as `Authorization: Bearer TOKEN`")
 }

@@ -1,5 +1,7 @@
 //! The HTTP API: see `docs/api.md`.
 
+mod admission;
+mod delivery;
 mod explanations;
 mod extract;
 mod operations;
@@ -11,10 +13,11 @@ mod views;
 
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::{OriginalUri, State};
-use axum::http::Method;
+use axum::http::{Method, header};
 use axum::routing::get;
-use axum::{Json, Router, middleware};
+use axum::{Router, middleware};
 use contrail_api::{ApiError, ErrorCode, EventSide, Note, QueryState};
 pub(crate) use server::serve;
 use utoipa::OpenApi;
@@ -73,14 +76,15 @@ fn cluster_routes() -> Routes {
 }
 
 fn assemble(service: Arc<dyn Service>, guarded: Router, open: Router) -> Router {
+    let document = Bytes::from(openapi().to_json().expect("the document is JSON"));
     Router::from(shared_routes())
         .with_state(service.clone())
         .merge(guarded)
         // The token is checked around all of these, so that no route can forget to ask for it.
-        .route_layer(middleware::from_fn_with_state(service, extract::authenticate))
+        .route_layer(middleware::from_fn_with_state(service, admission::admit))
         .merge(open)
         .merge(contrail_web::routes())
-        .route("/openapi.json", get(Json(openapi())))
+        .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
         .fallback(unknown_route)
         .method_not_allowed_fallback(unknown_route)
 }

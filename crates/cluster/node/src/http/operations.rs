@@ -28,10 +28,11 @@ pub(super) fn probes() -> Routes {
     Routes::new().routes(routes!(health)).routes(routes!(readiness))
 }
 
-/// Whether the process answers at all.
-#[utoipa::path(get, path = "/healthz", tag = "operations", security(()), responses((status = OK)))]
-async fn health() -> &'static str {
-    "ok\n"
+/// Whether the process makes progress. One that does not soon exits, to be started again.
+#[utoipa::path(get, path = "/healthz", tag = "operations", security(()),
+    responses((status = OK), (status = SERVICE_UNAVAILABLE, body = ApiError)))]
+async fn health(State(node): State<Arc<Node>>) -> Result<&'static str, ApiError> {
+    node.watchdog.check().map(|()| "ok\n")
 }
 
 /// Whether this node is a member of the cluster, and has heard from etcd lately. A node that is
@@ -40,6 +41,7 @@ async fn health() -> &'static str {
     responses((status = OK), (status = SERVICE_UNAVAILABLE, body = ApiError)))]
 async fn readiness(State(node): State<Arc<Node>>) -> Result<&'static str, ApiError> {
     node.health.give_way().await;
+    node.watchdog.check()?;
     let unready = || unavailable("this node is out of touch with etcd");
     node.roster.is_ready().then_some("ready\n").ok_or_else(unready)
 }

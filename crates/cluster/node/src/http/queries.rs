@@ -20,9 +20,10 @@ use futures::stream;
 use tokio::task::block_in_place;
 use utoipa_axum::routes;
 
+use super::admission::Allowance;
 use super::extract::{Caller, JsonBody, Parameters, Path, malformed};
 use super::{Shared, SharedRoutes};
-use crate::queries::unknown_query;
+use crate::queries::{PAGE_MEMORY_BYTES, unknown_query};
 use crate::service::Pieces;
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
@@ -79,8 +80,10 @@ async fn submit_query(
     responses((status = OK, body = QueryPage), (status = "default", body = ApiError)))]
 async fn list_queries(
     State(service): Shared,
+    allowance: Allowance,
     Parameters(filter): Parameters<QueryFilter>,
 ) -> Result<Json<QueryPage>, ApiError> {
+    allowance.reserve(PAGE_MEMORY_BYTES).await?;
     Ok(Json(service.queries(filter).await?))
 }
 
@@ -126,11 +129,13 @@ async fn cancel_query(
         (status = "default", body = ApiError)))]
 async fn query_results(
     State(service): Shared,
+    Caller(token): Caller,
     Path(id): Path<String>,
     headers: HeaderMap,
     Parameters(ResultsRequest { after, format }): Parameters<ResultsRequest>,
 ) -> Result<Response, ApiError> {
-    let results = service.results(parse_id(&id)?, after.map(|sink| sink.0)).await?;
+    let memory = service.quotas().open_stream(&token.user)?;
+    let results = service.results(parse_id(&id)?, after.map(|sink| sink.0), memory).await?;
     let accepted = headers.get(header::ACCEPT).and_then(|types| types.to_str().ok());
     let is_compact = format == ResultsFormat::Canonical
         && accepted.is_some_and(|types| types.split(',').any(|one| one.trim() == COMPACT_ROWS));

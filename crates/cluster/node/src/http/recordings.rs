@@ -6,44 +6,36 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::{Request, State};
+use axum::extract::State;
 use axum::http::StatusCode;
-use axum::middleware::Next;
-use axum::response::Response;
 use contrail_api::{
     ApiError, Big, ErrorCode, NewUpload, QueryState, Rebuild, RecordingList, RunFacts,
     SavedRecording, Upload,
 };
 use contrail_catalog::{Entry, Error, User};
 use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
-use tokio::sync::Semaphore;
 use utoipa_axum::routes;
 
+use super::admission::Allowance;
 use super::extract::{Administrator, Caller, JsonBody, Path, RawBody, malformed};
 use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
 
 const NAME_BYTES_MAX: usize = 200;
-/// Each holds a chunk in memory. One more is turned away, and its client tries another node.
-const TRANSFERS_MAX: usize = 64;
 
 pub(super) fn shared_routes() -> SharedRoutes {
     SharedRoutes::new().routes(routes!(list_recordings)).routes(routes!(describe_recording))
 }
 
 pub(super) fn routes() -> Routes {
-    let slots = Arc::new(Semaphore::new(TRANSFERS_MAX));
-    let transfers = Routes::new()
+    Routes::new()
         .routes(routes!(put_chunk))
         .routes(routes!(put_manifest))
         .routes(routes!(get_chunk))
         .routes(routes!(get_manifest))
-        .route_layer(axum::middleware::from_fn_with_state(slots, take_slot));
-    Routes::new()
         .routes(routes!(begin_upload))
         .routes(routes!(delete_recording))
         .routes(routes!(rebuild_catalog))
-        .merge(transfers)
 }
 
 /// Begins or resumes an upload. Send its chunks in any order to any nodes, then its manifest.
@@ -147,8 +139,10 @@ async fn delete_recording(
               (status = "default", body = ApiError)))]
 async fn get_manifest(
     State(node): State<Arc<Node>>,
+    allowance: Allowance,
     Path(id): Path<String>,
 ) -> Result<Bytes, ApiError> {
+    allowance.reserve(MAX_MANIFEST_BYTES).await?;
     node.storage.catalog.read_manifest(parse("recording ID", &id)?).await.map_err(refusal)
 }
 
@@ -159,8 +153,10 @@ async fn get_manifest(
               (status = "default", body = ApiError)))]
 async fn get_chunk(
     State(node): State<Arc<Node>>,
+    allowance: Allowance,
     Path((id, hash)): Path<(String, String)>,
 ) -> Result<Bytes, ApiError> {
+    allowance.reserve(MAX_CHUNK_BYTES).await?;
     let (id, hash) = (parse("recording ID", &id)?, parse("chunk's hash", &hash)?);
     node.storage.catalog.read_chunk(id, hash).await.map_err(refusal)
 }
@@ -175,17 +171,6 @@ async fn rebuild_catalog(
     let findings = node.storage.catalog.rebuild().await.map_err(refusal)?;
     let restored = findings.restored.into_iter().map(saved).collect();
     Ok(Json(Rebuild { restored, problems: findings.problems }))
-}
-
-async fn take_slot(
-    State(slots): State<Arc<Semaphore>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let full =
-        |_| ApiError::new(ErrorCode::Unavailable, "this node has too many transfers at once");
-    let _slot = slots.try_acquire().map_err(full)?;
-    Ok(next.run(request).await)
 }
 
 pub(crate) fn refusal(error: Error) -> ApiError {

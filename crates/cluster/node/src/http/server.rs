@@ -1,99 +1,267 @@
-//! Accepts TLS connections and speaks HTTP/1.1 or HTTP/2 on them.
+//! Accepts connections, speaks HTTP/1.1 or HTTP/2 on them, and bounds what each may cost.
 
-use std::pin::pin;
-use std::sync::Arc;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use axum::Router;
+use axum::extract::Request;
 use axum::http::StatusCode;
-use axum::middleware::map_response;
 use axum::response::Response;
+use axum::{BoxError, Router};
+use contrail_api::ApiError;
+use contrail_listener::{Listener, Stranger};
+use futures::task::AtomicWaker;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tower::{ServiceExt, service_fn};
 
-/// Further clients wait in the kernel's backlog, and soon try another node.
-const CONNECTIONS_MAX: usize = 4096;
+use super::delivery;
+use crate::quota::{FairPool, Permit};
+
+/// What all strangers together may have: this many connections,
+const STRANGERS_MAX: usize = 256;
+/// each with this many requests under way,
+const STRANGER_REQUESTS_MAX: usize = 64;
+/// and this many bytes read, until a request with a valid token arrives on it.
+const STRANGER_BYTES_MAX: usize = 128 << 10;
 const STREAMS_PER_CONNECTION_MAX: u32 = 1024;
-/// For the TLS handshake, and again for a request's headers.
-const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
-/// Frees what a vanished client held.
+/// Ends the long requests of a client that has vanished.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
-/// The rest after `accept` fails, which it does when the process has no descriptor left.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+const HEADER_BYTES_MAX: usize = 16 << 10;
+/// A user's connection is closed after this many client timeouts without a request.
+const TIMEOUTS_UNTIL_IDLE: u32 = 4;
+/// For the requests of a stranger that are under way when its time is up.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One client's connection. Each request carries it as an extension.
+#[derive(Debug)]
+pub(super) struct Connection {
+    /// Breaks the connection, and ends all its requests.
+    pub(super) close: CancellationToken,
+    /// Takes no new request, and closes the connection once those under way have ended.
+    drain: CancellationToken,
+    state: Mutex<ConnectionState>,
+    stranger_requests: Arc<Semaphore>,
+    paused_reader: AtomicWaker,
+}
+
+#[derive(Debug)]
+struct ConnectionState {
+    client: Client,
+    active_at: Instant,
+}
+
+/// Whose share the connection counts against.
+#[derive(Debug)]
+enum Client {
+    Stranger { _place: Stranger },
+    User { _slot: Permit },
+}
+
+/// A socket that stops reading from a stranger who has sent enough.
+struct MeteredSocket {
+    socket: TcpStream,
+    connection: Arc<Connection>,
+    bytes_read: usize,
+}
 
 /// Serves until `stop` is cancelled. Open connections then break, and their clients fail over.
+/// Only `contrail ui`, on loopback, has no `acceptor`.
 pub(crate) async fn serve(
-    listener: TcpListener,
-    acceptor: TlsAcceptor,
+    socket: TcpListener,
+    acceptor: Option<TlsAcceptor>,
     router: Router,
+    client_timeout: Duration,
     stop: CancellationToken,
 ) {
-    let slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    let accept = async {
-        while let Ok(slot) = slots.clone().acquire_owned().await {
-            match listener.accept().await {
-                Ok((socket, _)) => {
-                    let conversation = converse(socket, acceptor.clone(), router.clone());
-                    tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-                        if let Err(error) = conversation.await {
-                            tracing::debug!(%error, "a client's connection broke");
-                        }
-                        drop(slot);
-                    }));
+    let listener = Listener::new(socket, STRANGERS_MAX);
+    while let Some((socket, stranger, close)) = stop.run_until_cancelled(listener.accept()).await {
+        let connection = Connection::new(stranger, close);
+        let socket = MeteredSocket { socket, connection: connection.clone(), bytes_read: 0 };
+        let (acceptor, router, stop) = (acceptor.clone(), router.clone(), stop.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                outcome = converse(socket, acceptor, router, client_timeout) => {
+                    if let Err(error) = outcome {
+                        tracing::debug!(%error, "a client's connection broke");
+                    }
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a client");
-                    sleep(ACCEPT_PAUSE).await;
-                }
+                () = connection.expired(client_timeout) => {}
+                () = connection.close.cancelled() => {}
+                () = stop.cancelled() => {}
             }
-        }
-    };
-    stop.run_until_cancelled(accept).await;
+        });
+    }
 }
 
 async fn converse(
-    socket: TcpStream,
-    acceptor: TlsAcceptor,
+    socket: MeteredSocket,
+    acceptor: Option<TlsAcceptor>,
     router: Router,
-) -> Result<(), axum::BoxError> {
-    socket.set_nodelay(true)?;
-    let stream = timeout(GREETING_TIMEOUT, acceptor.accept(socket)).await??;
+    client_timeout: Duration,
+) -> Result<(), BoxError> {
+    let connection = socket.connection.clone();
+    match acceptor {
+        Some(acceptor) => {
+            speak_http(acceptor.accept(socket).await?, connection, router, client_timeout).await
+        }
+        None => speak_http(socket, connection, router, client_timeout).await,
+    }
+}
+
+async fn speak_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    connection: Arc<Connection>,
+    router: Router,
+    client_timeout: Duration,
+) -> Result<(), BoxError> {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING_TIMEOUT);
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(client_timeout);
     builder
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_INTERVAL)
         .max_concurrent_streams(STREAMS_PER_CONNECTION_MAX)
+        .max_header_list_size(HEADER_BYTES_MAX as u32)
         .initial_stream_window_size(4 << 20)
         .initial_connection_window_size(16 << 20);
-    // Left to guess the protocol, the builder would wait for the first bytes without a deadline.
-    let builder = match stream.get_ref().1.alpn_protocol() {
-        Some(b"h2") => builder.http2_only(),
-        _ => builder.http1_only(),
-    };
-    // A client that is told to ask another node may know only a load balancer, which can give it
-    // another only on a new connection. Requests that are under way may still finish on this one.
-    let sent_away = CancellationToken::new();
-    let signal = sent_away.clone();
-    let router =
-        Router::new().fallback_service(router).layer(map_response(move |response: Response| {
-            if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-                signal.cancel();
-            }
-            std::future::ready(response)
-        }));
-    let service = TowerToHyperService::new(router);
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    if let Some(outcome) = sent_away.run_until_cancelled(connection.as_mut()).await {
+    let drain = connection.drain.clone();
+    let respond = service_fn(move |request| connection.clone().respond(router.clone(), request));
+    let service = TowerToHyperService::new(respond);
+    let mut exchange = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    if let Some(outcome) = drain.run_until_cancelled(exchange.as_mut()).await {
         return outcome;
     }
-    connection.as_mut().graceful_shutdown();
-    connection.await
+    exchange.as_mut().graceful_shutdown();
+    exchange.await
+}
+
+impl Connection {
+    fn new(stranger: Stranger, close: CancellationToken) -> Arc<Connection> {
+        let client = Client::Stranger { _place: stranger };
+        Arc::new(Connection {
+            close,
+            drain: CancellationToken::new(),
+            state: Mutex::new(ConnectionState { client, active_at: Instant::now() }),
+            stranger_requests: Arc::new(Semaphore::new(STRANGER_REQUESTS_MAX)),
+            paused_reader: AtomicWaker::new(),
+        })
+    }
+
+    /// Counts the connection against the first user who shows a valid token on it.
+    pub(super) fn recognise(&self, user: &str, connections: &FairPool) -> Result<(), ApiError> {
+        let mut state = self.state.lock().unwrap();
+        if matches!(state.client, Client::Stranger { .. }) {
+            state.client = Client::User { _slot: connections.try_take(user, 1)? };
+            self.paused_reader.wake();
+        }
+        Ok(())
+    }
+
+    /// Each request of a user calls this at least once in a client timeout, for as long as it lasts.
+    pub(super) fn note_activity(&self) {
+        self.state.lock().unwrap().active_at = Instant::now();
+    }
+
+    fn is_stranger(&self) -> bool {
+        matches!(self.state.lock().unwrap().client, Client::Stranger { .. })
+    }
+
+    /// An error resets the request's stream, which unlike a response leaves nothing to be held.
+    async fn respond(
+        self: Arc<Self>,
+        router: Router,
+        mut request: Request<hyper::body::Incoming>,
+    ) -> Result<Response, BoxError> {
+        let slot = self.is_stranger().then(|| self.stranger_requests.clone().try_acquire_owned());
+        let slot = slot.transpose()?;
+        request.extensions_mut().insert(self.clone());
+        let response = router.oneshot(request).await?;
+        // A client that is told to ask another node may know only a load balancer, which can give
+        // it another only on a new connection.
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            self.drain.cancel();
+        }
+        Ok(match slot {
+            Some(slot) => delivery::hold_until_sent(response, slot).0,
+            None => response,
+        })
+    }
+
+    /// Returns when a stranger has had its time, or a user has long sent no request.
+    async fn expired(&self, client_timeout: Duration) {
+        loop {
+            sleep(client_timeout).await;
+            let is_idle = || {
+                let idle_for = self.state.lock().unwrap().active_at.elapsed();
+                self.is_stranger() || idle_for > client_timeout * TIMEOUTS_UNTIL_IDLE
+            };
+            if is_idle() {
+                self.drain.cancel();
+                sleep(DRAIN_TIMEOUT).await;
+                if is_idle() {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+impl AsyncRead for MeteredSocket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.bytes_read > STRANGER_BYTES_MAX {
+            self.connection.paused_reader.register(context.waker());
+            if self.connection.is_stranger() {
+                return Poll::Pending;
+            }
+            self.bytes_read = 0;
+        }
+        let filled = buffer.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        self.bytes_read += buffer.filled().len() - filled;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for MeteredSocket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
 }

@@ -1,7 +1,5 @@
 //! Routes that show a recording and an answer a little at a time, for the web page.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::extract::State;
 use contrail_api::{
@@ -14,24 +12,22 @@ use contrail_query::{Grain, Range};
 use contrail_recording::{Recording, RecordingId, Side};
 use contrail_views::{AnswerReader, PageReader, PictureReader, Search, Stop};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
 use utoipa_axum::routes;
 
-use super::extract::{Parameters, Path, malformed};
+use super::extract::{Caller, Parameters, Path, malformed};
 use super::queries::parse_id;
 use super::recordings::parse;
 use super::{Shared, SharedRoutes};
+use crate::quota::Permit;
 use crate::service::{Pieces, Service, unless_deleted, unreadable};
 
-/// Each view takes a core and some memory that admission does not know of, so a process makes only
-/// a few at once. Another waits a while for its turn, and is then refused.
-static SLOTS: Semaphore = Semaphore::const_new(4);
-const TURN_TIMEOUT: Duration = Duration::from_secs(5);
 const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
 
 /// The right to make one view.
-struct Turn(SemaphorePermit<'static>);
+struct Turn {
+    slot: Permit,
+    user: String,
+}
 
 /// An answer, from some row on, and what is needed to tell it in events.
 struct Reading {
@@ -56,13 +52,14 @@ pub(super) fn routes() -> SharedRoutes {
     responses((status = OK, body = Timeline), (status = "default", body = ApiError)))]
 async fn timeline(
     State(service): Shared,
+    caller: Caller,
     Path(id): Path<String>,
     Parameters(TimelineRequest { from, to }): Parameters<TimelineRequest>,
 ) -> Result<Json<Timeline>, ApiError> {
     let recording = service.open(parse("recording ID", &id)?).await?;
     let (first, last) = recording.times().map_or((0, 0), |(first, last)| (first.0, last.0));
     let times = range("time", from.map_or(first, |from| from.0), to.map_or(last, |to| to.0))?;
-    let turn = Turn::wait().await?;
+    let turn = Turn::wait(&*service, caller).await?;
     turn.make(&*service, recording.id(), move || {
         contrail_views::timeline(&recording, times).map_err(unreadable)
     })
@@ -75,6 +72,7 @@ async fn timeline(
     responses((status = OK, body = EventPage), (status = "default", body = ApiError)))]
 async fn search_events(
     State(service): Shared,
+    caller: Caller,
     Path(id): Path<String>,
     Parameters(request): Parameters<EventSearch>,
 ) -> Result<Json<EventPage>, ApiError> {
@@ -93,7 +91,7 @@ async fn search_events(
         start: start.unwrap_or_default().0,
     };
     let recording = service.open(parse("recording ID", &id)?).await?;
-    let turn = Turn::wait().await?;
+    let turn = Turn::wait(&*service, caller).await?;
     turn.make(&*service, recording.id(), move || {
         contrail_views::search(&recording, &search).map_err(unreadable)
     })
@@ -106,11 +104,12 @@ async fn search_events(
     responses((status = OK, body = Excerpt), (status = "default", body = ApiError)))]
 async fn read_event(
     State(service): Shared,
+    caller: Caller,
     Path((id, side, number)): Path<(String, EventSide, u64)>,
     Parameters(ExcerptRequest { offset }): Parameters<ExcerptRequest>,
 ) -> Result<Json<Excerpt>, ApiError> {
     let (recording, side) = (service.open(parse("recording ID", &id)?).await?, side_of(side));
-    let turn = Turn::wait().await?;
+    let turn = Turn::wait(&*service, caller).await?;
     turn.make(&*service, recording.id(), move || {
         let found =
             contrail_views::event(&recording, side, EventNumber(number), offset.unwrap_or(0));
@@ -127,10 +126,11 @@ async fn read_event(
     responses((status = OK, body = AnswerPage), (status = "default", body = ApiError)))]
 async fn answer_page(
     State(service): Shared,
+    caller: Caller,
     Path(id): Path<String>,
     Parameters(request): Parameters<AnswerPageRequest>,
 ) -> Result<Json<AnswerPage>, ApiError> {
-    let turn = Turn::wait().await?;
+    let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, &id, request.first_sink, &turn).await?;
     turn.make(&*service, reading.recording.id(), move || {
         let mut reader = PageReader::new(reading.grain);
@@ -147,10 +147,11 @@ async fn answer_page(
     responses((status = OK, body = Picture), (status = "default", body = ApiError)))]
 async fn answer_picture(
     State(service): Shared,
+    caller: Caller,
     Path(id): Path<String>,
     Parameters(PictureRequest { first_sink }): Parameters<PictureRequest>,
 ) -> Result<Json<Picture>, ApiError> {
-    let turn = Turn::wait().await?;
+    let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, &id, first_sink, &turn).await?;
     turn.make(&*service, reading.recording.id(), move || {
         let mut reader = PictureReader::default();
@@ -166,15 +167,16 @@ impl Reading {
         service: &dyn Service,
         id: &str,
         first_sink: Option<Big>,
-        _: &Turn,
+        turn: &Turn,
     ) -> Result<Reading, ApiError> {
         let id = parse_id(id)?;
+        let memory = service.quotas().open_stream(&turn.user)?;
         let status = service.status(id).await?;
         Ok(Reading {
             recording: service.open(parse("recording ID", &status.recording)?).await?,
             grain: status.query.parse().map_err(malformed)?.grain,
             pieces: service
-                .results(id, first_sink.and_then(|first| first.0.checked_sub(1)))
+                .results(id, first_sink.and_then(|first| first.0.checked_sub(1)), memory)
                 .await?,
             is_running: status.state == QueryState::Running,
         })
@@ -205,10 +207,10 @@ impl Reading {
 }
 
 impl Turn {
-    async fn wait() -> Result<Turn, ApiError> {
-        let slot = timeout(TURN_TIMEOUT, SLOTS.acquire()).await.ok().and_then(Result::ok);
-        slot.map(Turn)
-            .ok_or_else(|| ApiError::busy("this node is making too many views at once", 1))
+    async fn wait(service: &dyn Service, Caller(token): Caller) -> Result<Turn, ApiError> {
+        let slot = service.quotas().views.empty_permit(&token.user);
+        slot.resize(1).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
+        Ok(Turn { slot, user: token.user })
     }
 
     /// The thread keeps the turn even if the client goes away.
@@ -218,7 +220,7 @@ impl Turn {
         recording: RecordingId,
         view: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<Json<T>, ApiError> {
-        let made = tokio::task::spawn_blocking(move || (view(), drop(self.0)).0).await;
+        let made = tokio::task::spawn_blocking(move || (view(), drop(self.slot)).0).await;
         let made = made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
         unless_deleted(service, recording, made).await.map(Json)
     }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use contrail_answers::{Answer, INLINE_BYTES_MAX, Reader};
+use contrail_answers::{Answer, INLINE_BYTES_MAX, PartMemory, Reader};
 use contrail_api::{AnswerSummary, ApiError, Note, Progress, Warmth};
 use contrail_etcd::Lease;
 use contrail_peers::Piece;
@@ -153,8 +153,12 @@ impl Attempt {
 }
 
 impl Feed {
-    pub(super) fn new(attempt: Arc<Attempt>, after: Option<u64>) -> Feed {
-        let reader = Some(attempt.answer.read(after));
+    pub(super) fn new(
+        attempt: Arc<Attempt>,
+        after: Option<u64>,
+        memory: Arc<dyn PartMemory>,
+    ) -> Feed {
+        let reader = Some(attempt.answer.read(after).charged_to(memory));
         Feed {
             attempt,
             reader,

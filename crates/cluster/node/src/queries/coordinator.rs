@@ -81,6 +81,7 @@ impl Queries {
         }
         self.parts.health.give_way().await;
         let record = snapshot.record.clone().taken_by(roster.me());
+        self.check_quarantine(id, &record).await?;
         let departed = match record.failures.lost() {
             few if few.len() < DEATHS_TO_SUSPECT => Vec::new(),
             lost => roster.departed(lost).await.map_err(unavailable)?,

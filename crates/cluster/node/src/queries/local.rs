@@ -26,6 +26,7 @@ use super::record::{Record, new_id};
 use super::status_view::epochs_of;
 use super::submit::{busy, repeated};
 use super::unknown_query;
+use crate::quota::StreamMemory;
 use crate::service::{PieceSource, Pieces};
 use crate::stored::unavailable;
 
@@ -54,6 +55,7 @@ struct Entry {
 struct LocalResults {
     feed: Feed,
     cursor: Cursor,
+    memory: StreamMemory,
 }
 
 impl LocalQueries {
@@ -126,9 +128,14 @@ impl LocalQueries {
         self.status(id)
     }
 
-    pub(crate) fn results(&self, id: QueryId, after: Option<u64>) -> Result<Pieces, ApiError> {
-        let feed = Feed::new(self.entry(id)?.attempt.clone(), after);
-        Ok(Box::new(LocalResults { feed, cursor: Cursor::after(after) }))
+    pub(crate) fn results(
+        &self,
+        id: QueryId,
+        after: Option<u64>,
+        memory: StreamMemory,
+    ) -> Result<Pieces, ApiError> {
+        let feed = Feed::new(self.entry(id)?.attempt.clone(), after, memory.parts.clone());
+        Ok(Box::new(LocalResults { feed, cursor: Cursor::after(after), memory }))
     }
 
     async fn forget_old(&self, records: &[(QueryId, Record)]) -> Result<(), ApiError> {
@@ -194,6 +201,9 @@ impl PieceSource for LocalResults {
                     return Piece::Note(Note::Error(ApiError::new(ErrorCode::AnswerLost, reason)));
                 }
             };
+            if let Err(refusal) = self.memory.cover_row(self.cursor.unfinished_bytes()) {
+                return Piece::Note(Note::Error(refusal));
+            }
             if !rows.is_empty() {
                 return Piece::Text(rows);
             }

@@ -10,6 +10,7 @@ mod explanations;
 mod leases;
 mod local;
 mod members;
+mod quarantine;
 mod query_store;
 #[cfg(test)]
 mod query_store_tests;
@@ -46,22 +47,20 @@ use tokio_util::task::TaskTracker;
 use self::attempt::{Attempt, Feed};
 use self::leases::Leases;
 pub(crate) use self::local::LocalQueries;
-pub(crate) use self::query_store::unknown_query;
+use self::quarantine::Quarantine;
+pub(crate) use self::query_store::{PAGE_MEMORY_BYTES, unknown_query};
 use self::query_store::{QuerySnapshot, QueryStore};
 use self::record::Record;
 pub(crate) use self::status_view::load_of;
 use crate::health::Health;
 use crate::metrics::QueryMetrics;
+use crate::quota::Quotas;
 use crate::stored::unavailable;
 
 /// How often a change is tried when others keep changing the same keys.
 const CONFLICTS_MAX: usize = 32;
-/// How many records one page of a list looks at.
-const PAGE_RECORDS: usize = 200;
 /// How long a status waits for a coordinator's progress before it goes without.
 const INSPECTION_TIMEOUT: Duration = Duration::from_millis(700);
-/// Each stream holds at most three parts of an answer and one row.
-const STREAMS_MAX: usize = 512;
 /// For finished answers that stay in memory a little longer.
 const LINGERING_BYTES_MAX: usize = 128 << 20;
 
@@ -73,7 +72,7 @@ pub(crate) struct Queries {
     /// What this node coordinates, or has just finished.
     attempts: Mutex<HashMap<QueryId, Arc<Attempt>>>,
     coordinators: TaskTracker,
-    stream_slots: Arc<Semaphore>,
+    quarantine: Quarantine,
     /// Held while this node coordinates a query that may be killing its coordinators.
     suspect_slot: Arc<Semaphore>,
     lingering_room: Semaphore,
@@ -90,6 +89,7 @@ pub(crate) struct Dependencies {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) spare_parts: SpareParts,
     pub(crate) limits: Limits,
+    pub(crate) quotas: Arc<Quotas>,
     /// Tells the coordinators to hand their queries over.
     pub(crate) leave: CancellationToken,
 }
@@ -103,7 +103,7 @@ impl Queries {
             parts,
             attempts: Mutex::default(),
             coordinators: TaskTracker::new(),
-            stream_slots: Arc::new(Semaphore::new(STREAMS_MAX)),
+            quarantine: Quarantine::default(),
             suspect_slot: Arc::new(Semaphore::new(1)),
             lingering_room: Semaphore::new(LINGERING_BYTES_MAX),
             metrics: QueryMetrics::default(),
@@ -154,8 +154,8 @@ impl Queries {
             .as_ref()
             .map(|id| id.parse().map_err(|_| unknown_query(id)))
             .transpose()?;
-        let records = self.query_store.page(after, PAGE_RECORDS).await?;
-        let next = records.get(PAGE_RECORDS - 1).map(|(id, _)| id.to_string());
+        let (records, has_more) = self.query_store.page(after).await?;
+        let next = records.last().filter(|_| has_more).map(|(id, _)| id.to_string());
         let queries = (records.into_iter())
             .filter(|(_, record)| record.fits(&filter))
             .map(|(id, record)| record.status(id));
@@ -170,10 +170,6 @@ impl Queries {
     /// On this node.
     pub(crate) fn coordinated(&self) -> usize {
         self.attempts.lock().unwrap().values().filter(|attempt| attempt.is_running()).count()
-    }
-
-    pub(crate) fn streams(&self) -> usize {
-        STREAMS_MAX - self.stream_slots.available_permits()
     }
 
     /// Returns once every coordinator has handed its query over, after `leave` was cancelled.
@@ -216,7 +212,9 @@ impl Host for Queries {
     }
 
     fn follow(&self, query: &str, after: Option<u64>) -> Option<BoxStream<'static, Piece>> {
-        let feed = Feed::new(self.attempt(query.parse().ok()?)?, after);
+        // The relaying node has charged its user. Here each query's readers share as one.
+        let memory = self.parts.quotas.answer_parts_for(&format!("query {query}"));
+        let feed = Feed::new(self.attempt(query.parse().ok()?)?, after, memory);
         let pieces = stream::unfold(feed, |mut feed| async { Some((feed.next().await?, feed)) });
         Some(pieces.boxed())
     }

@@ -6,14 +6,15 @@
 //! | `keys/HASH` | likewise | the ID that a user's idempotency key made |
 //! | `running/USER/ID` | while it needs a coordinator | its [`Share`] |
 //! | `owners/ID` | while it has one, under a lease | the [`Owner`] |
-//! | `ended/ID` | while it needs none | nothing; its revision orders expiry |
+//! | `ended/ID` | while it needs none | its user; the revision orders expiry |
+//! | `large/USER/ID` | until a large query expires | nothing; they are counted |
 //! | `answers/ID` | once it is done | the answer's index, or a small answer itself |
 //!
 //! Each change is one transaction that compares revisions, so a late or repeated copy of it does
 //! nothing. A coordinator's writes compare the revision at which it became the owner. A query costs
 //! two writes however many epochs it has, and a few more each time it changes hands.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use contrail_api::{ApiError, ErrorCode};
 use contrail_engine::QueryId;
@@ -32,6 +33,19 @@ const RUNNING: &str = "/contrail/running/";
 const OWNERS: &str = "/contrail/owners/";
 const ENDED: &str = "/contrail/ended/";
 const ANSWERS: &str = "/contrail/answers/";
+const LARGE: &str = "/contrail/large/";
+
+/// A query of more bytes than this, as JSON, counts against `large_queries_per_user`.
+pub(super) const SMALL_QUERY_BYTES: usize = 16 << 10;
+/// A page of the list ends after this many records, or once they have this many bytes.
+const PAGE_RECORDS: usize = 200;
+const PAGE_BYTES: usize = 1 << 20;
+/// etcd limits a range by its number of entries only, and a record may have over 256 KiB.
+const RECORDS_PER_READ: usize = 25;
+/// What making a page may need: each record is read, parsed and written again.
+pub(crate) const PAGE_MEMORY_BYTES: u64 = 24 << 20;
+/// How many ended queries one round of expiry compares.
+const ENDED_READ_MAX: i64 = 100_000;
 
 #[derive(Clone)]
 pub(super) struct QueryStore {
@@ -70,7 +84,15 @@ pub(super) struct Preconditions {
     pub(super) recording_exists: bool,
     /// Of the user's running queries.
     pub(super) shares: Vec<Share>,
+    /// `None` unless the new query is large.
+    pub(super) large_queries: Option<LargeQueries>,
     revision: i64,
+}
+
+/// How many large queries etcd holds.
+pub(super) struct LargeQueries {
+    pub(super) of_user: u64,
+    pub(super) of_everyone: u64,
 }
 
 impl QueryStore {
@@ -96,16 +118,28 @@ impl QueryStore {
         entry.as_ref().map(read_owner).transpose()
     }
 
-    /// Up to `limit` records, the newest first.
+    /// Some records, the newest first, and whether there are more.
     pub(super) async fn page(
         &self,
-        after: Option<QueryId>,
-        limit: usize,
-    ) -> Result<Vec<(QueryId, Record)>, ApiError> {
-        let start = after.map_or(QUERIES.into(), |id| key(QUERIES, id) + "\0");
-        let range = GetOptions::new().with_range(key(QUERIES, "~")).with_limit(limit as i64);
-        let response = self.etcd.range(&start, range).await.map_err(unavailable)?;
-        response.kvs().iter().map(|entry| Ok((id_in(entry)?, decode(entry)?))).collect()
+        mut after: Option<QueryId>,
+    ) -> Result<(Vec<(QueryId, Record)>, bool), ApiError> {
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        loop {
+            let start = after.map_or(QUERIES.into(), |id| key(QUERIES, id) + "\0");
+            let range =
+                GetOptions::new().with_range(key(QUERIES, "~")).with_limit(RECORDS_PER_READ as i64);
+            let response = self.etcd.range(&start, range).await.map_err(unavailable)?;
+            for entry in response.kvs() {
+                if records.len() == PAGE_RECORDS || bytes >= PAGE_BYTES {
+                    return Ok((records, true));
+                }
+                bytes += entry.value().len();
+                records.push((*after.insert(id_in(entry)?), decode(entry)?));
+            }
+            if !response.more() {
+                return Ok((records, false));
+            }
+        }
     }
 
     pub(super) async fn preconditions(&self, record: &Record) -> Result<Preconditions, ApiError> {
@@ -117,10 +151,17 @@ impl QueryStore {
         let response =
             self.txn(Txn::new().when(exists).and_then(gets.clone()).or_else(gets)).await?;
         let [earlier, running] = found(&response);
+        // Counted after the running queries were read, so `create` notices any that this misses.
+        let mut large_queries = None;
+        if is_large(record) {
+            let of_user = self.count(&large_prefix(record)).await?;
+            large_queries = Some(LargeQueries { of_user, of_everyone: self.count(LARGE).await? });
+        }
         Ok(Preconditions {
             earlier: earlier.first().map(|entry| decode(entry).and_then(id_from)).transpose()?,
             recording_exists: response.succeeded(),
             shares: running.iter().map(decode).collect::<Result<_, _>>()?,
+            large_queries,
             revision: revision(&response),
         })
     }
@@ -149,6 +190,9 @@ impl QueryStore {
         }));
         let mut changes = start(id, record);
         changes.push(TxnOp::put(idempotency_key, encode(&id.to_string()), None));
+        if is_large(record) {
+            changes.push(TxnOp::put(key(&large_prefix(record), id), "", None));
+        }
         self.take(id, record, (me, lease), conditions, changes).await
     }
 
@@ -272,31 +316,40 @@ impl QueryStore {
     }
 
     pub(super) async fn running(&self) -> Result<u32, ApiError> {
-        let count = GetOptions::new().with_prefix().with_count_only();
-        Ok(self.etcd.range(RUNNING, count).await.map_err(unavailable)?.count() as u32)
+        Ok(self.count(RUNNING).await? as u32)
     }
 
-    /// Of the `limit` queries that ended first, those that did so before the revision `horizon`
-    /// or are not among the last `kept`.
-    pub(super) async fn expired(
-        &self,
-        horizon: i64,
-        kept: u64,
-        limit: usize,
-    ) -> Result<Vec<QueryId>, ApiError> {
-        let oldest = (GetOptions::new().with_prefix().with_keys_only().with_limit(limit as i64))
+    async fn count(&self, prefix: &str) -> Result<u64, ApiError> {
+        let count = GetOptions::new().with_prefix().with_count_only();
+        Ok(self.etcd.range(prefix, count).await.map_err(unavailable)?.count() as u64)
+    }
+
+    /// The queries that ended before the revision `horizon`, and as many more as leave `kept`.
+    /// Those are the oldest of whoever has the most, so one user's flood expires nobody else's.
+    pub(super) async fn expired(&self, horizon: i64, kept: u64) -> Result<Vec<QueryId>, ApiError> {
+        let oldest = (GetOptions::new().with_prefix().with_limit(ENDED_READ_MAX))
             .with_sort(SortTarget::Mod, SortOrder::Ascend);
         let response = self.etcd.range(ENDED, oldest).await.map_err(unavailable)?;
-        let surplus = (response.count() as u64).saturating_sub(kept);
-        (response.kvs().iter().zip(0..))
-            .filter(|(entry, place)| *place < surplus || entry.mod_revision() < horizon)
-            .map(|(entry, _)| id_in(entry))
-            .collect()
+        let (mut expired, mut by_user) = (Vec::new(), HashMap::<_, VecDeque<_>>::new());
+        for entry in response.kvs() {
+            match entry.mod_revision() < horizon {
+                true => expired.push(entry),
+                false => by_user.entry(entry.value()).or_default().push_back(entry),
+            }
+        }
+        while (response.count() as u64 - expired.len() as u64) > kept
+            && let Some(most) = by_user.values_mut().max_by_key(|queries| queries.len())
+            && let Some(oldest) = most.pop_front()
+        {
+            expired.push(oldest);
+        }
+        expired.into_iter().map(id_in).collect()
     }
 
     /// Removes every trace of a query that has ended, if nothing has changed since `snapshot`.
     pub(super) async fn forget(&self, snapshot: &QuerySnapshot) -> Result<(), ApiError> {
-        let keys = [QUERIES, ENDED, ANSWERS].map(|prefix| key(prefix, snapshot.id));
+        let large = large_prefix(&snapshot.record);
+        let keys = [QUERIES, ENDED, ANSWERS, &large].map(|prefix| key(prefix, snapshot.id));
         let keys = keys.into_iter().chain([snapshot.record.idempotency_key.clone()]);
         let deletes: Vec<TxnOp> = keys.map(|key| TxnOp::delete(key, None)).collect();
         self.txn(Txn::new().when(snapshot.unchanged()).and_then(deletes)).await.map(drop)
@@ -341,7 +394,7 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
         TxnOp::put(key(QUERIES, id), encode(record), None),
         TxnOp::delete(key(&running_prefix(record), id), None),
         TxnOp::delete(key(OWNERS, id), None),
-        TxnOp::put(key(ENDED, id), "", None),
+        TxnOp::put(key(ENDED, id), record.user.as_str(), None),
         contrail_catalog::unpin(record.recording, id),
     ]
 }
@@ -352,6 +405,14 @@ fn key(prefix: &str, name: impl std::fmt::Display) -> String {
 
 fn running_prefix(record: &Record) -> String {
     format!("{RUNNING}{}/", record.user)
+}
+
+fn large_prefix(record: &Record) -> String {
+    format!("{LARGE}{}/", record.user)
+}
+
+fn is_large(record: &Record) -> bool {
+    record.query.to_json().len() > SMALL_QUERY_BYTES
 }
 
 fn read_owner(entry: &KeyValue) -> Result<Owner, ApiError> {

@@ -1,4 +1,4 @@
-//! The query_store's writes against a real etcd, in the orders that faults produce only by luck.
+//! The query store's writes against a real etcd, in the orders that faults produce only by luck.
 
 use std::time::Duration;
 
@@ -38,8 +38,12 @@ impl Bench {
     }
 
     async fn create(&self, key: &str) -> Option<Claim> {
-        let key = idempotency_key("ann", key.as_bytes());
-        let record = Record::new("ann".into(), key, RECORDING, Query::default());
+        self.create_as("ann", key).await
+    }
+
+    async fn create_as(&self, user: &str, key: &str) -> Option<Claim> {
+        let key = idempotency_key(user, key.as_bytes());
+        let record = Record::new(user.into(), key, RECORDING, Query::default());
         let (id, lease) = (new_id(), self.lease().await);
         let revision =
             self.query_store.create(id, &record, (&self.peer, &lease), None).await.unwrap()?;
@@ -112,4 +116,16 @@ async fn of_cancelling_and_finishing_only_the_first_counts() {
         assert!(!bench.finish(&claim).await);
         assert_eq!(bench.state(&claim).await, expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_queries_expires_only_those_of_its_own_user() {
+    let bench = Bench::start().await;
+    let mut ids = Vec::new();
+    for (key, user) in ["ann", "bob", "bob", "bob", "bob"].iter().enumerate() {
+        let claim = bench.create_as(user, &key.to_string()).await.unwrap();
+        assert!(bench.finish(&claim).await);
+        ids.push(claim.id);
+    }
+    assert_eq!(bench.query_store.expired(0, 3).await.unwrap(), ids[1..3]);
 }

@@ -22,8 +22,7 @@ const REAPERS: usize = 3;
 const ORPHAN_POLL_INTERVAL: Duration = Duration::from_millis(300);
 const ADOPTIONS_AT_ONCE: usize = 8;
 const EXPIRY_INTERVAL_MAX: Duration = Duration::from_secs(30);
-const EXPIRIES_PER_ROUND_MAX: usize = 5000;
-const EXPIRIES_AT_ONCE: usize = 4;
+const EXPIRIES_AT_ONCE: usize = 16;
 
 /// Holds the revisions that etcd had reached at the last few steps of time, the newest first.
 const CALENDAR_KEY: &str = "/contrail/expiry/calendar";
@@ -82,7 +81,7 @@ impl Queries {
     async fn expire(&self, calendar: &mut Calendar) -> Result<(), ApiError> {
         let horizon = self.turn(calendar).await?;
         let kept = self.parts.limits.queries_kept;
-        let expired = self.query_store.expired(horizon, kept, EXPIRIES_PER_ROUND_MAX).await?;
+        let expired = self.query_store.expired(horizon, kept).await?;
         for_each(expired, EXPIRIES_AT_ONCE, "expire", |id| self.forget(id)).await;
         Ok(())
     }

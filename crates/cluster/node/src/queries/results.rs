@@ -11,7 +11,6 @@ use contrail_answers::{Answer, Cursor, Reader};
 use contrail_api::{AnswerSummary, ApiError, ErrorCode, Note, Progress};
 use contrail_engine::{NodeId, QueryId};
 use contrail_peers::{Following, Piece};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Queries;
@@ -19,6 +18,7 @@ use super::attempt::{Feed, HEARTBEAT};
 use super::query_store::QuerySnapshot;
 use super::relay::Relay;
 use crate::health::HealthCondition;
+use crate::quota::StreamMemory;
 use crate::service::PieceSource;
 use crate::stored::unavailable;
 
@@ -43,7 +43,7 @@ pub(crate) struct Results {
     is_lost: bool,
     repairs: u32,
     storeless_heartbeats: u32,
-    _slot: OwnedSemaphorePermit,
+    memory: StreamMemory,
 }
 
 enum Source {
@@ -58,9 +58,8 @@ impl Queries {
         self: &Arc<Self>,
         id: QueryId,
         after: Option<u64>,
+        memory: StreamMemory,
     ) -> Result<Results, ApiError> {
-        let slot = self.stream_slots.clone().try_acquire_owned();
-        let _slot = slot.map_err(|_| unavailable("this node has too many open streams"))?;
         // Our own coordinator may not have heard yet of a cancellation that the client has.
         if self.attempt(id).is_some()
             && let Some(ending) = self.query_store.read(id).await?.record.ending
@@ -77,10 +76,17 @@ impl Queries {
             is_lost: false,
             repairs: 0,
             storeless_heartbeats: 0,
-            _slot,
+            memory,
         };
+        self.metrics.streams.inc();
         results.source = Some(results.search(Instant::now() + SEARCH_TIMEOUT).await?);
         Ok(results)
+    }
+}
+
+impl Drop for Results {
+    fn drop(&mut self) {
+        self.queries.metrics.streams.dec();
     }
 }
 
@@ -108,6 +114,7 @@ impl Results {
             self.source = Some(source);
             let Piece::Text(text) = piece else { return Ok(piece) };
             let rows = self.cursor.feed(&text);
+            self.memory.cover_row(self.cursor.unfinished_bytes())?;
             if !rows.is_empty() {
                 return Ok(Piece::Text(rows));
             }
@@ -146,7 +153,7 @@ impl Results {
         while Instant::now() < deadline {
             if let Some(attempt) = self.queries.attempt(self.id) {
                 self.is_lost = false;
-                return Ok(Source::Local(Feed::new(attempt, after)));
+                return Ok(Source::Local(Feed::new(attempt, after, self.memory.parts.clone())));
             }
             if !pause.is_zero() {
                 sleep(pause).await;
@@ -162,6 +169,7 @@ impl Results {
                 self.adopt(snapshot).await?;
                 continue;
             };
+            self.memory.cover_relay()?;
             let known = self.relay.take().filter(|relay| relay.owner == owner);
             let mut relay =
                 known.unwrap_or_else(|| Relay::new(self.id, owner, snapshot.record.attempts));
@@ -194,7 +202,8 @@ impl Results {
         match Answer::open(self.queries.part_store(self.id), &snapshot.index) {
             Ok(answer) => {
                 let progress = ending.progress.unwrap_or_default();
-                Ok(Some(Source::Stored(answer.read(after), summary, progress)))
+                let reader = answer.read(after).charged_to(self.memory.parts.clone());
+                Ok(Some(Source::Stored(reader, summary, progress)))
             }
             Err(error) => self.note_loss(error).map(|()| None),
         }

@@ -11,7 +11,7 @@ use contrail_settings::Limits;
 use tracing::Instrument;
 
 use super::coordinator::{Start, explain};
-use super::query_store::{Claim, Preconditions, idempotency_key};
+use super::query_store::{Claim, LargeQueries, Preconditions, SMALL_QUERY_BYTES, idempotency_key};
 use super::record::{Record, Share, new_id};
 use super::{CONFLICTS_MAX, Queries, contended};
 use crate::health::HealthCondition;
@@ -23,6 +23,10 @@ const COORDINATED_MAX: usize = 128;
 const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Spread at random, so that those refused together do not return together.
 const RETRY_AFTER_SECONDS: std::ops::RangeInclusive<u32> = 1..=3;
+/// With the default of 200 each, their records take under 1 GiB of etcd's 8.
+const USERS_WITH_LARGE_QUERIES: u64 = 8;
+/// Room for a large query comes only when another expires.
+const LARGE_QUERY_RETRY_SECONDS: u32 = 3600;
 
 impl Queries {
     pub(crate) async fn submit(
@@ -125,6 +129,18 @@ impl Queries {
         // An administrator could issue tokens for any number of users, so a share would be idle.
         if !token.administrator && !fits(&self.parts.limits, &preconditions.shares, record.share) {
             return Err(busy("your running queries fill your share of the cluster"));
+        }
+        let most = self.parts.limits.large_queries_per_user;
+        if !token.administrator
+            && let Some(LargeQueries { of_user, of_everyone }) = preconditions.large_queries
+            && (of_user >= most || of_everyone >= most.saturating_mul(USERS_WITH_LARGE_QUERIES))
+        {
+            let reason = format!(
+                "no more queries of over {} KiB can be kept until some expire: you have {of_user}, \
+                 and all users {of_everyone}; use fewer terms",
+                SMALL_QUERY_BYTES >> 10
+            );
+            return Err(ApiError::busy(reason, LARGE_QUERY_RETRY_SECONDS));
         }
         Ok(None)
     }

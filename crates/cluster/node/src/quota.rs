@@ -1,0 +1,240 @@
+//! What users may hold of one node: connections, requests, turns and memory.
+//!
+//! Every such thing comes from a [`FairPool`], whose rule is that a user may hold no more than stays
+//! free. So one user can take half of a pool, a second half of the rest, and so on, without anybody
+//! saying in advance how many users there are. `journal/fair-shares.md` has the alternatives.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use contrail_answers::{PartMemory, Reservation};
+use contrail_api::ApiError;
+use contrail_settings::Limits;
+use tokio::sync::Notify;
+
+use crate::stored::unavailable;
+
+const MIB: u64 = 1 << 20;
+const CONNECTIONS: u64 = 2048;
+/// Each view or explanation takes cores and memory that the admission of queries does not know of.
+const VIEWS: u64 = 4;
+const EXPLANATIONS: u64 = 4;
+/// What a request is reckoned to need while it is handled, which is the size of a large query.
+const REQUEST_BYTES: u64 = MIB / 2;
+/// The largest manifest is half of this.
+const POOL_BYTES_MIN: u64 = 64 * MIB;
+/// A piece of text, its conversion, and the connection's send buffer.
+const STREAM_BYTES: u64 = 2 * MIB;
+/// The flow-control window of a stream that is relayed from another node.
+const RELAY_BYTES: u64 = 4 * MIB;
+/// [`STREAM_BYTES`] covers an unfinished row of up to this length.
+const SHORT_ROW_BYTES: u64 = MIB / 4;
+/// A row is held as text, parsed, and written as JSON.
+const COPIES_OF_A_ROW: u64 = 4;
+/// How long a request that has no body waits for room before it is refused.
+const WAIT_MAX: Duration = Duration::from_secs(5);
+
+/// One node's pools.
+#[derive(Debug)]
+pub(crate) struct Quotas {
+    /// How long a client may do nothing when it is the client's turn.
+    pub(crate) client_timeout: Duration,
+    pub(crate) connections: FairPool,
+    pub(crate) requests: FairPool,
+    pub(crate) views: FairPool,
+    pub(crate) explanations: FairPool,
+    /// The bytes of large requests and responses.
+    pub(crate) bodies: FairPool,
+    /// The three pools of a results stream are apart, so that no stream waits for what it holds.
+    streams: FairPool,
+    answer_parts: FairPool,
+    long_rows: FairPool,
+}
+
+/// Cheap to clone.
+#[derive(Clone, Debug)]
+pub(crate) struct FairPool(Arc<PoolState>);
+
+#[derive(Debug)]
+struct PoolState {
+    /// Completes "no room for more".
+    name: &'static str,
+    capacity: u64,
+    usage: Mutex<Usage>,
+    released: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Usage {
+    total: u64,
+    /// Lists only those who hold something.
+    by_user: HashMap<Arc<str>, u64>,
+}
+
+/// An amount that one user holds of one pool, until this is dropped.
+#[derive(Debug)]
+pub(crate) struct Permit {
+    pool: FairPool,
+    user: Arc<str>,
+    /// Changes only under the pool's lock.
+    amount: AtomicU64,
+}
+
+/// The memory of one results stream.
+#[derive(Debug)]
+pub(crate) struct StreamMemory {
+    buffers: Permit,
+    row: Permit,
+    pub(crate) parts: Arc<dyn PartMemory>,
+}
+
+impl Quotas {
+    pub(crate) fn new(memory_bytes: u64, limits: &Limits) -> Quotas {
+        let part = |divisor: u64| (memory_bytes / divisor).max(POOL_BYTES_MIN);
+        Quotas {
+            client_timeout: Duration::from_secs(limits.client_timeout_seconds),
+            connections: FairPool::new("connections", CONNECTIONS),
+            requests: FairPool::new("requests", (part(16) / REQUEST_BYTES).clamp(256, 8192)),
+            views: FairPool::new("views", VIEWS),
+            explanations: FairPool::new("explanations", EXPLANATIONS),
+            bodies: FairPool::new("transfers", part(32)),
+            streams: FairPool::new("streams", part(16)),
+            answer_parts: FairPool::new("parts of answers", part(32)),
+            long_rows: FairPool::new("long rows", part(8)),
+        }
+    }
+
+    pub(crate) fn open_stream(&self, user: &str) -> Result<StreamMemory, ApiError> {
+        Ok(StreamMemory {
+            buffers: self.streams.try_take(user, STREAM_BYTES)?,
+            row: self.long_rows.empty_permit(user),
+            parts: self.answer_parts_for(user),
+        })
+    }
+
+    pub(crate) fn answer_parts_for(&self, user: &str) -> Arc<dyn PartMemory> {
+        Arc::new(self.answer_parts.empty_permit(user))
+    }
+}
+
+impl FairPool {
+    fn new(name: &'static str, capacity: u64) -> FairPool {
+        let (usage, released) = Default::default();
+        FairPool(Arc::new(PoolState { name, capacity, usage, released }))
+    }
+
+    pub(crate) fn empty_permit(&self, user: &str) -> Permit {
+        Permit { pool: self.clone(), user: user.into(), amount: AtomicU64::new(0) }
+    }
+
+    pub(crate) fn try_take(&self, user: &str, amount: u64) -> Result<Permit, ApiError> {
+        let permit = self.empty_permit(user);
+        permit.try_resize(amount).map(|()| permit)
+    }
+}
+
+impl Permit {
+    /// A user who holds nothing else may take all that is free, or nobody could take a large amount.
+    pub(crate) fn try_resize(&self, new: u64) -> Result<(), ApiError> {
+        let pool = &*self.pool.0;
+        let mut usage = pool.usage.lock().unwrap();
+        let old = self.amount.load(Ordering::Relaxed);
+        let held_besides = usage.by_user.get(&self.user).map_or(0, |held| held - old);
+        let fits = |stays_free| held_besides == 0 || held_besides + new <= stays_free;
+        if new > old && !(pool.capacity - usage.total).checked_sub(new - old).is_some_and(fits) {
+            let reason = format!("this node has no room for more {} of {}", pool.name, self.user);
+            return Err(unavailable(reason));
+        }
+        usage.total = usage.total - old + new;
+        match held_besides + new {
+            0 => usage.by_user.remove(&self.user),
+            held => usage.by_user.insert(self.user.clone(), held),
+        };
+        self.amount.store(new, Ordering::Relaxed);
+        drop(usage);
+        if new < old {
+            pool.released.notify_waiters();
+        }
+        Ok(())
+    }
+
+    /// Like [`Permit::try_resize`], but waits a few seconds for room.
+    pub(crate) async fn resize(&self, new: u64) -> Result<(), ApiError> {
+        let deadline = tokio::time::Instant::now() + WAIT_MAX;
+        loop {
+            let released = self.pool.0.released.notified();
+            let Err(refusal) = self.try_resize(new) else { return Ok(()) };
+            tokio::time::timeout_at(deadline, released).await.map_err(|_| refusal)?;
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.try_resize(0).expect("a permit can always shrink");
+    }
+}
+
+/// Reserves from the same pool, for the same user.
+impl PartMemory for Permit {
+    fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
+        Some(Box::new(self.pool.try_take(&self.user, bytes).ok()?))
+    }
+}
+
+impl StreamMemory {
+    pub(crate) fn cover_relay(&self) -> Result<(), ApiError> {
+        self.buffers.try_resize(STREAM_BYTES + RELAY_BYTES)
+    }
+
+    /// A row must be whole before it is sent. One that is too long for any share takes half of the
+    /// pool, so a node serves at most two such at a time, for two users.
+    pub(crate) fn cover_row(&self, bytes: usize) -> Result<(), ApiError> {
+        let needed = (bytes as u64 * COPIES_OF_A_ROW).min(self.row.pool.0.capacity / 2);
+        if bytes as u64 <= SHORT_ROW_BYTES || needed <= self.row.amount.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        self.row.try_resize(needed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take_all(pool: &FairPool, user: &str) -> Vec<Permit> {
+        std::iter::from_fn(|| pool.try_take(user, 1).ok()).collect()
+    }
+
+    #[test]
+    fn each_greedy_user_gets_half_of_what_is_left_and_all_comes_back() {
+        let pool = FairPool::new("things", 16);
+        let taken = ["ann", "bob", "cy", "di", "ed", "flo"].map(|user| take_all(&pool, user));
+        assert_eq!(taken.each_ref().map(Vec::len), [8, 4, 2, 1, 1, 0]);
+        drop(taken);
+        assert!(pool.0.usage.lock().unwrap().by_user.is_empty());
+        assert!(pool.try_take("ann", 17).is_err() && pool.try_take("ann", 16).is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_waiter_gets_what_another_permit_gives_back() {
+        let pool = FairPool::new("things", 4);
+        let (held, waiter) = (pool.try_take("ann", 2).unwrap(), pool.empty_permit("ann"));
+        let mut waiting = std::pin::pin!(waiter.resize(1));
+        assert!(futures::poll!(&mut waiting).is_pending());
+        held.try_resize(1).unwrap();
+        waiting.await.unwrap();
+    }
+
+    #[test]
+    fn a_user_streams_one_huge_row_at_a_time_and_leaves_room_for_another_user() {
+        let quotas = Quotas::new(1 << 30, &Limits::default());
+        let [first, second, other] = ["ann", "ann", "bob"].map(|user| quotas.open_stream(user));
+        first.as_ref().unwrap().cover_row(1 << 30).unwrap();
+        second.as_ref().unwrap().cover_row(1000).unwrap();
+        second.as_ref().unwrap().cover_row(1 << 30).unwrap_err();
+        other.unwrap().cover_row(1 << 30).unwrap();
+    }
+}
