@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: test-rust-guest
+.PHONY: test-rust-guest test-python wheel
 .PHONY: page openapi bundle build campaign cluster demo test lint simulate fuzz audit
 
 # Leaves the program at target/release/contrail.
@@ -29,10 +29,21 @@ openapi:
 demo: build
 	@scripts/demo target/release/contrail target/demo
 
-test: page
+test: page wheel
 	@scripts/set-up build cluster test
 	cargo test --workspace --locked
 	cd web && npm test --silent
+	scripts/test-python
+
+# The Python client, which is left in target/wheels.
+wheel:
+	rm -rf target/wheels
+	cd python && "$$(../scripts/python-env)/bin/hatchling" build --target wheel --directory ../target/wheels
+
+test-python: page wheel
+	@scripts/set-up build cluster
+	cargo build --locked --bin contrail
+	scripts/test-python
 
 # The kit's Rust example. It is apart from `test` because it may install a second Rust compiler.
 test-rust-guest:
@@ -58,6 +69,7 @@ lint: web/node_modules
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cd web && npm run --silent lint
+	PATH=$$(scripts/python-env)/bin:$$PATH && cd python && ruff format --check --quiet && ruff check --quiet && mypy src tests
 
 # The seeded simulation, on more seeds than `make test` gives it.
 SEEDS ?= 10000

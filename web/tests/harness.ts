@@ -9,7 +9,7 @@ import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import { test as base, expect, type Locator, type Page } from "@playwright/test";
 
-const PROGRAM = process.env.CONTRAIL ?? resolve("../target/debug/contrail");
+export const PROGRAM = process.env.CONTRAIL ?? resolve("../target/debug/contrail");
 /** The first of the locks that bound how many clusters start at once: see `StartSlot` in Rust. */
 const START_SLOT = join(tmpdir(), `contrail-start-slot-${userInfo().uid}-0`);
 
@@ -17,7 +17,7 @@ export const HOSTILE =
   '<img src=x onerror="document.title=1"></span><script>alert(1)</script>\u202e\0';
 export const [PARCELS, PARCEL_BYTES] = [30_000, 100];
 
-const run = async (program: string, ...words: string[]) =>
+export const run = async (program: string, ...words: string[]) =>
   (await promisify(execFile)(program, words)).stdout.trim();
 
 /** A hostile message, one for the table, and then three million bytes of parcels. */

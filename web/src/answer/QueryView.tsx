@@ -10,6 +10,7 @@ import { Awaiting, Notice, Problem } from "../parts/Notice";
 import { useRecording } from "../recording/RecordingView";
 import { counted, duration } from "../words";
 import { Answer } from "./Answer";
+import { Download } from "./Download";
 import { Editor } from "./Editor";
 import { Picture } from "./Picture";
 import { Running } from "./Running";
@@ -44,6 +45,7 @@ export function QueryView({ id }: { id: string }) {
 function Heading({ status }: { status: QueryStatus }) {
   const [ask, question] = [useAsk(), questionOf(status)];
   const [isEditing, setEditing] = useState(false);
+  const [isDownloading, setDownloading] = useState(false);
   const name = useRecording(status.recording).data?.name || status.recording.slice(0, 12);
   const vary = (changes: Partial<Question>) => ask(status.recording, { ...question, ...changes });
   const { progress, answer, attempts } = status;
@@ -76,7 +78,17 @@ function Heading({ status }: { status: QueryStatus }) {
         <button type="button" aria-expanded={isEditing} onClick={() => setEditing(!isEditing)}>
           Edit
         </button>
+        {answer && (
+          <button
+            type="button"
+            aria-expanded={isDownloading}
+            onClick={() => setDownloading(!isDownloading)}
+          >
+            Download
+          </button>
+        )}
       </div>
+      {isDownloading && answer && <Download status={status} />}
       {isEditing && <Editor status={status} />}
     </>
   );

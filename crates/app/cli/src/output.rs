@@ -7,14 +7,34 @@ use std::{
 
 use crate::{exit::ClosedPipe, progress};
 
+/// Standard output for an encoder. Pass its errors through [`reveal_closed_pipe`].
+#[derive(Debug)]
+pub(crate) struct Stream;
+
+impl Write for Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let write = || io::stdout().write_all(bytes).and_then(|()| io::stdout().flush());
+        let written = if io::stdout().is_terminal() { progress::aside(write) } else { write() };
+        written.map(|()| bytes.len()).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot write to standard output: {error}"))
+        })
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A reader that has seen enough is no failure, however deep in `error` its leaving is reported.
+pub(crate) fn reveal_closed_pipe(error: anyhow::Error) -> anyhow::Error {
+    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    let is_closed = causes.any(|cause| cause.kind() == io::ErrorKind::BrokenPipe);
+    if is_closed { ClosedPipe.into() } else { error }
+}
+
 /// Writes at once, so a command with much to say should gather it into blocks.
 pub(crate) fn bytes(bytes: &[u8]) -> anyhow::Result<()> {
-    let write = || io::stdout().write_all(bytes).and_then(|()| io::stdout().flush());
-    let written = if io::stdout().is_terminal() { progress::aside(write) } else { write() };
-    written.map_err(|error| match error.kind() {
-        io::ErrorKind::BrokenPipe => ClosedPipe.into(),
-        _ => anyhow::Error::new(error).context("cannot write to standard output"),
-    })
+    Stream.write_all(bytes).map_err(|error| reveal_closed_pipe(error.into()))
 }
 
 pub(crate) fn line(text: impl Display) -> anyhow::Result<()> {

@@ -3,9 +3,10 @@
 use bytesize::ByteSize;
 use contrail_api::{Big, QueryFilter, QueryPage, QueryState, QueryStatus};
 use contrail_machine::Time;
+use contrail_recording::Recording;
 
-use super::query::{Form, Spec};
-use crate::{cluster, cluster::Cluster, output, remote, words};
+use super::query::Spec;
+use crate::{cluster, cluster::Cluster, output, printer::Form, remote, table::Events, words};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Submit {
@@ -86,7 +87,14 @@ pub(crate) async fn cancel(OneQuery { query, json, cluster }: OneQuery) -> anyho
 pub(crate) async fn results(
     Results { query, form, after, cluster }: Results,
 ) -> anyhow::Result<()> {
-    let (client, mut printer) = (cluster.client()?, form.printer());
+    let (client, mut events) = (cluster.client()?, None);
+    if form.with_events {
+        let status = client.status(&query).await?;
+        let id = status.recording.parse().map_err(anyhow::Error::msg)?;
+        let recording = Recording::open(client.recording_store(id)).await?;
+        events = Some(Events::new(recording, &status.query.parse()?));
+    }
+    let mut printer = form.printer(events)?;
     let outcome =
         remote::follow(&client, &query, after, &mut |text| printer.print_text(text)).await;
     printer.finish(outcome)

@@ -7,9 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use contrail_query::{Query, Row};
+use contrail_query::Query;
 
-use crate::{exit::bad_input, listing, local::Local, output, remote, target::Target};
+use crate::{exit::bad_input, local::Local, printer::Form, remote, table::Events, target::Target};
 
 /// No query is this long, so a longer file was named by mistake.
 const QUERY_BYTES_MAX: u64 = 64 << 20;
@@ -35,33 +35,12 @@ pub(super) struct Spec {
     spec: PathBuf,
 }
 
-#[derive(Debug, clap::Args)]
-pub(super) struct Form {
-    /// How to write the answer
-    #[arg(long, default_value = "canonical")]
-    format: Format,
-    /// The same as --format json
-    #[arg(long, conflicts_with = "format")]
-    json: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-enum Format {
-    /// A line for each sink: the sink, a tab, and its sources
-    Canonical,
-    /// One object, which is closed only once the answer is complete
-    Json,
-}
-
-/// Writes an answer to standard output as its rows arrive.
-pub(super) struct Printer {
-    format: Format,
-    rows: u64,
-}
-
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { target, spec, form, local } = arguments;
-    let (query, mut printer) = (spec.read()?, form.printer());
+    let query = spec.read()?;
+    let events =
+        if form.with_events { Some(Events::new(target.open().await?, &query)) } else { None };
+    let mut printer = form.printer(events)?;
     let outcome = match target.answering_cluster(&local).await? {
         Some((client, id)) => {
             remote::answer(&client, id, &query, &mut |text| printer.print_text(text)).await
@@ -88,52 +67,4 @@ fn parse_file(path: &Path) -> anyhow::Result<Query> {
     let len = file.take(QUERY_BYTES_MAX + 1).read_to_end(&mut text)?;
     ensure!(len as u64 <= QUERY_BYTES_MAX, "a query may have at most {QUERY_BYTES_MAX} bytes");
     Ok(Query::from_json(&text)?)
-}
-
-impl Form {
-    pub(super) fn printer(&self) -> Printer {
-        Printer { format: if self.json { Format::Json } else { self.format }, rows: 0 }
-    }
-}
-
-impl Printer {
-    const JSON_OPENING: &str = "{\"rows\": [\n";
-
-    pub(super) fn print(&mut self, rows: &[Row]) -> anyhow::Result<()> {
-        let mut lines = contrail_query::Lines::default();
-        for row in rows {
-            match self.format {
-                Format::Canonical => lines.push(row),
-                Format::Json => {
-                    let text = &mut lines.text;
-                    text.extend(if self.rows == 0 { Printer::JSON_OPENING } else { ",\n" }.bytes());
-                    text.extend(format!("{{\"sink\":{},\"sources\":", row.sink).bytes());
-                    serde_json::to_writer(&mut *text, &listing::pairs(&row.sources))?;
-                    text.push(b'}');
-                }
-            }
-            self.rows += 1;
-        }
-        output::bytes(&lines.text)
-    }
-
-    /// Canonical text passes straight through, since an answer may have gigabytes of it.
-    pub(super) fn print_text(&mut self, text: &[u8]) -> anyhow::Result<()> {
-        if self.format != Format::Canonical {
-            return self.print(&remote::rows(text)?);
-        }
-        self.rows += memchr::memchr_iter(b'\n', text).count() as u64;
-        output::bytes(text)
-    }
-
-    /// `outcome` says whether every row was printed.
-    pub(super) fn finish(self, outcome: anyhow::Result<()>) -> anyhow::Result<()> {
-        match (outcome, self.format, self.rows) {
-            (Err(error), _, 0) => Err(error),
-            (Err(error), ..) => Err(error.context("the answer is incomplete")),
-            (Ok(()), Format::Canonical, _) => Ok(()),
-            (Ok(()), Format::Json, 0) => output::line(format!("{}]}}", Printer::JSON_OPENING)),
-            (Ok(()), Format::Json, _) => output::line("\n]}"),
-        }
-    }
 }

@@ -9,4 +9,5 @@ mod harness;
 mod live;
 mod programs;
 mod resources;
+mod tables;
 mod tutorial;

@@ -1,0 +1,158 @@
+//! Writing an answer as its rows arrive, in any format, to standard output or to a file.
+
+use std::{
+    io::{self, IsTerminal, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow};
+use contrail_query::Row;
+use tempfile::TempPath;
+
+use crate::{
+    exit::bad_input,
+    listing, output, remote,
+    table::{Destination, Encoding, Events, Table},
+};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Form {
+    /// How to write the answer
+    #[arg(long, default_value = "canonical")]
+    format: Format,
+    /// The same as --format json
+    #[arg(long, conflicts_with = "format")]
+    json: bool,
+    /// Write it to this file, which appears only once the answer is complete
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Add the number, time, channel and text of each sink's and source's event to a table
+    #[arg(long)]
+    pub(crate) with_events: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    /// A line for each sink: the sink, a tab, and its sources
+    Canonical,
+    /// One object, which is closed only once the answer is complete
+    Json,
+    /// A table with the columns sink, source_first and source_last
+    Csv,
+    /// The same table, for pandas, DuckDB and the like
+    Parquet,
+}
+
+pub(crate) struct Printer {
+    encoder: Encoder,
+    /// The file that is being written, and the name that it gets when it is complete.
+    unfinished: Option<(TempPath, PathBuf)>,
+    rows: u64,
+}
+
+enum Encoder {
+    Canonical(Destination),
+    Json(Destination),
+    Table(Table),
+}
+
+const JSON_OPENING: &str = "{\"rows\": [\n";
+
+impl Form {
+    /// `events` are given exactly if `with_events` is set.
+    pub(crate) fn printer(&self, events: Option<Events>) -> anyhow::Result<Printer> {
+        let format = if self.json { Format::Json } else { self.format };
+        if events.is_some() && matches!(format, Format::Canonical | Format::Json) {
+            return Err(bad_input(anyhow!("--with-events needs --format csv or parquet")));
+        }
+        if format == Format::Parquet && self.out.is_none() && io::stdout().is_terminal() {
+            return Err(bad_input(anyhow!("Parquet is not text: name a file with --out")));
+        }
+        let (destination, unfinished): (Destination, _) = match &self.out {
+            None => (Box::new(output::Stream), None),
+            Some(path) => {
+                let (file, temporary) = create_beside(path)
+                    .with_context(|| format!("cannot write {}", path.display()))
+                    .map_err(bad_input)?
+                    .into_parts();
+                (Box::new(file), Some((temporary, path.clone())))
+            }
+        };
+        let encoder = match format {
+            Format::Canonical => Encoder::Canonical(destination),
+            Format::Json => Encoder::Json(destination),
+            Format::Csv => Encoder::Table(Table::new(Encoding::Csv, destination, events)?),
+            Format::Parquet => Encoder::Table(Table::new(Encoding::Parquet, destination, events)?),
+        };
+        Ok(Printer { encoder, unfinished, rows: 0 })
+    }
+}
+
+fn create_beside(path: &Path) -> anyhow::Result<tempfile::NamedTempFile> {
+    use std::os::unix::fs::PermissionsExt;
+
+    anyhow::ensure!(!path.exists() || path.is_file(), "it is not an ordinary file");
+    let folder = path.parent().filter(|&folder| folder != "").unwrap_or(Path::new("."));
+    // The umask applies, as it does to any new file.
+    let permissions = std::fs::Permissions::from_mode(0o666);
+    Ok(tempfile::Builder::new().suffix(".partial").permissions(permissions).tempfile_in(folder)?)
+}
+
+impl Printer {
+    pub(crate) fn print(&mut self, rows: &[Row]) -> anyhow::Result<()> {
+        self.encode(rows).map_err(output::reveal_closed_pipe)
+    }
+
+    fn encode(&mut self, rows: &[Row]) -> anyhow::Result<()> {
+        let earlier = self.rows;
+        self.rows += rows.len() as u64;
+        match &mut self.encoder {
+            Encoder::Canonical(destination) => {
+                let mut lines = contrail_query::Lines::default();
+                rows.iter().for_each(|row| lines.push(row));
+                Ok(destination.write_all(&lines.text)?)
+            }
+            Encoder::Json(destination) => {
+                let mut text = Vec::new();
+                for (index, row) in (earlier..).zip(rows) {
+                    let before = if index == 0 { JSON_OPENING } else { ",\n" };
+                    write!(text, "{before}{{\"sink\":{},\"sources\":", row.sink)?;
+                    serde_json::to_writer(&mut text, &listing::pairs(&row.sources))?;
+                    text.push(b'}');
+                }
+                Ok(destination.write_all(&text)?)
+            }
+            Encoder::Table(table) => rows.iter().try_for_each(|row| table.push(row)),
+        }
+    }
+
+    /// Canonical text passes straight through, since an answer may have gigabytes of it.
+    pub(crate) fn print_text(&mut self, text: &[u8]) -> anyhow::Result<()> {
+        let Encoder::Canonical(destination) = &mut self.encoder else {
+            return self.print(&remote::rows(text)?);
+        };
+        self.rows += memchr::memchr_iter(b'\n', text).count() as u64;
+        destination.write_all(text).map_err(|error| output::reveal_closed_pipe(error.into()))
+    }
+
+    /// `outcome` says whether every row was printed.
+    pub(crate) fn finish(self, outcome: anyhow::Result<()>) -> anyhow::Result<()> {
+        let Printer { encoder, unfinished, rows } = self;
+        if rows > 0 && unfinished.is_none() {
+            outcome.context("the answer is incomplete")?;
+        } else {
+            outcome?;
+        }
+        match encoder {
+            Encoder::Canonical(_) => Ok(()),
+            Encoder::Json(mut destination) => {
+                let before = if rows == 0 { JSON_OPENING } else { "\n" };
+                destination.write_all(format!("{before}]}}\n").as_bytes()).map_err(Into::into)
+            }
+            Encoder::Table(table) => table.finish(),
+        }
+        .map_err(output::reveal_closed_pipe)?;
+        let Some((temporary, path)) = unfinished else { return Ok(()) };
+        temporary.persist(&path).with_context(|| format!("cannot write {}", path.display()))
+    }
+}

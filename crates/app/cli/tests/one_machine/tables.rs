@@ -1,0 +1,72 @@
+//! Answers as CSV, and in files. The Python client's tests read the Parquet, with other libraries.
+
+use contrail_machine::{Channel, Time};
+use contrail_recording::{Message, TrafficWriter};
+
+use crate::harness::Folder;
+
+/// Holds `rec`, in which a guest adds up all that it receives, and sends one byte of the sum.
+fn with_sum_of(messages: impl IntoIterator<Item = Vec<u8>>) -> Folder {
+    let folder = Folder::new();
+    let source = "#include <contrail.h>
+        int main(void) {
+            static unsigned char bytes[4096], sum;
+            for (unsigned length; (length = contrail_recv(bytes, sizeof bytes).length);)
+                while (length--) sum += bytes[length];
+            contrail_send(&sum, 1, 9);
+        }";
+    folder.write("sum.c", source);
+    let mut traffic = TrafficWriter::new(Vec::new()).unwrap();
+    for (time, bytes) in (1_500_000_000..).zip(messages) {
+        traffic.write(&Message { time: Time(time), channel: Channel(7), bytes }).unwrap();
+    }
+    folder.write("traffic", traffic.finish().unwrap());
+    folder.write("all.json", "{}");
+    let build = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../guests/kit/build");
+    folder.ok(&format!("{build} -o sum.elf sum.c"));
+    folder.ok("contrail record sum.elf --traffic traffic --out rec");
+    folder
+}
+
+#[test]
+fn a_run_is_split_between_its_events_whose_text_is_quoted() {
+    let folder = with_sum_of([b"a,\"b\"\n".to_vec(), b"\xff\x03".to_vec()]);
+    folder.write(
+        "q.json",
+        r#"{"sources": [{"events": [0, 0], "bytes": [2, 9]}, {"events": [1, 1]}]}"#,
+    );
+    let table = |options| folder.ok(&format!("contrail query rec --spec q.json {options}"));
+    assert_eq!(table("--format csv"), "sink,source_first,source_last\n0,2,7\n");
+    let sink = "0,0,1970-01-01T00:00:01.500000001Z,9,\"?\"";
+    let expected = format!(
+        "sink,source_first,source_last,sink_event,sink_offset,sink_time,sink_channel,sink_text,\
+         source_event,source_offset,source_time,source_channel,source_text\n\
+         0,2,5,{sink},0,2,1970-01-01T00:00:01.500000000Z,7,\"a,\"\"b\"\"\n\"\n\
+         0,6,7,{sink},1,0,1970-01-01T00:00:01.500000001Z,7,\"\u{fffd}\x03\"\n"
+    );
+    assert_eq!(table("--format csv --with-events"), expected);
+}
+
+#[test]
+fn more_events_than_are_held_at_once_are_each_listed_once() {
+    let folder = with_sum_of((0..70_000).map(|_| b"xy".to_vec()));
+    folder.write("apart.json", r#"{"sources": [{"bytes": [1, 1]}]}"#);
+    for (query, offset) in [("all.json", 0), ("apart.json", 1)] {
+        let command = format!("contrail query rec --spec {query} --format csv --with-events");
+        let listed = folder.ok(&format!("{command} | cut -d, -f2,3,9 | tail -n +2"));
+        let record = |event| format!("{},{},{event}\n", 2 * event + offset, 2 * event + 1);
+        assert!(listed == (0..70_000).map(record).collect::<String>(), "{query}");
+        assert_eq!(folder.ok(&format!("{{ {command} | head -c 4; }} 2>&1 || true")), "sink");
+    }
+}
+
+#[test]
+fn a_file_is_replaced_only_by_a_complete_answer() {
+    let folder = with_sum_of([b"x".to_vec()]);
+    let query = "contrail query rec --spec all.json";
+    assert_eq!(folder.ok(&format!("{query} --out answer; cat answer")), "0\t0\n");
+    folder.fails(&format!("{query} --with-events"), 2, &["--format csv or parquet"]);
+    folder.fails(&format!("{query} --out missing/answer"), 2, &["cannot write missing/answer"]);
+    folder.fails(&format!("rm -r rec; {query} --format parquet --out answer"), 2, &["rec"]);
+    assert_eq!(folder.ok("cat answer; ls -A | grep -c partial || true"), "0\t0\n0\n");
+}

@@ -1,0 +1,23 @@
+"""A client of Contrail's HTTP API, whose answers become Arrow, pandas or DuckDB tables."""
+
+from contrail.answer import Answer
+from contrail.client import Client, connect
+from contrail.recording import Recording
+from contrail.transport import ContrailError
+from contrail.values import Event, Grain, Policy, Query, Row, Side, Step, Term
+
+__all__ = [
+    "Answer",
+    "Client",
+    "ContrailError",
+    "Event",
+    "Grain",
+    "Policy",
+    "Query",
+    "Recording",
+    "Row",
+    "Side",
+    "Step",
+    "Term",
+    "connect",
+]

@@ -1,0 +1,143 @@
+"""Reading an answer, as rows or as a table. docs/tables.md defines the columns."""
+
+import hashlib
+import json
+import time
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+
+from contrail.lookup import EventIndex
+from contrail.transport import STREAM_SILENCE_SECONDS, ContrailError, Transport
+from contrail.values import Event, Grain, Row
+
+if TYPE_CHECKING:
+    import duckdb
+    import pandas
+
+BATCH_RECORDS = 1 << 16
+LATEST_TIME = 2**63 - 1
+EVENT_COLUMNS: dict[str, pa.DataType] = {
+    "event": pa.uint64(),
+    "offset": pa.uint64(),
+    "time": pa.timestamp("ns", "UTC"),
+    "channel": pa.uint64(),
+    "text": pa.string(),
+}
+
+Record = tuple[int | str, ...]
+
+
+class Answer:
+    """Each way of reading it waits for the query, and either gives all of it or raises."""
+
+    def __init__(self, transport: Transport, status: dict[str, Any]):
+        self._transport = transport
+        self._recording: str = status["recording"]
+        self._grain: Grain = status["query"].get("grain", "byte")
+        self._sinks_are_outputs = not {"state", "branches"} & status["query"].keys()
+        self.id: str = status["id"]
+
+    def __repr__(self) -> str:
+        return f"<Answer to query {self.id}>"
+
+    def state(self) -> str:
+        """`running`, `done`, `failed` or `cancelled`."""
+        return str(self._transport.call("GET", f"/v1/queries/{self.id}")["state"])
+
+    def cancel(self) -> None:
+        self._transport.call("POST", f"/v1/queries/{self.id}/cancel")
+
+    def rows(self) -> Iterator[Row]:
+        """The rows as they become final, with no gap or repeat if a node fails meanwhile."""
+        digest, after, failing_since = hashlib.sha256(), None, None
+        while True:
+            try:
+                for line in self._lines(after):
+                    if not line.startswith(b"#"):
+                        digest.update(line + b"\n")
+                        row = _row(line)
+                        after, failing_since = row.sink, None
+                        yield row
+                        continue
+                    note = json.loads(line[1:])
+                    if "error" in note:
+                        raise ContrailError.from_json(note["error"])
+                    if "end" in note and note["end"]["sha256"] != digest.hexdigest():
+                        raise ContrailError("internal", "the rows do not match their SHA-256")
+                    if "end" in note:
+                        return
+                    failing_since = None
+                raise ContrailError("unavailable", "the answer's stream ended early")
+            except ContrailError as error:
+                failing_since = failing_since or time.monotonic()
+                self._transport.recover(error, failing_since)
+
+    def to_batches(self, *, events: bool = False) -> pa.RecordBatchReader:
+        """The table a part at a time, for an answer that is too large to hold."""
+        columns = dict.fromkeys(["sink", "source_first", "source_last"], pa.uint64())
+        ends = ["sink", "source"] if self._sinks_are_outputs else ["source"]
+        described = [
+            (f"{end}_{name}", kind) for end in ends for name, kind in EVENT_COLUMNS.items()
+        ]
+        named = [*columns.items(), *(described if events else [])]
+        schema = pa.schema([pa.field(name, kind, nullable=False) for name, kind in named])
+        records = self._records_with_events() if events else self._records()
+        return pa.RecordBatchReader.from_batches(schema, _batches(records, schema))
+
+    def to_arrow(self, *, events: bool = False) -> pa.Table:
+        """A record for each run of each row. `events` adds each event's time, channel and text."""
+        return self.to_batches(events=events).read_all()
+
+    def to_pandas(self, *, events: bool = False) -> "pandas.DataFrame":
+        return self.to_arrow(events=events).to_pandas()
+
+    def to_duckdb(
+        self, connection: "duckdb.DuckDBPyConnection | None" = None, *, events: bool = False
+    ) -> "duckdb.DuckDBPyRelation":
+        import duckdb
+
+        return (connection or duckdb.default_connection()).from_arrow(self.to_arrow(events=events))
+
+    def _lines(self, after: int | None) -> Iterator[bytes]:
+        """One stream's whole lines. An unfinished last line is dropped."""
+        path, params = f"/v1/queries/{self.id}/results", {"format": "canonical", "after": after}
+        with self._transport.open("GET", path, params, timeout=STREAM_SILENCE_SECONDS) as reply:
+            unfinished: list[bytes] = []
+            for piece in reply.iter_bytes():
+                *lines, rest = piece.split(b"\n")
+                if lines:
+                    lines[0], unfinished = b"".join([*unfinished, lines[0]]), []
+                unfinished.append(rest)
+                yield from lines
+
+    def _records(self) -> Iterator[Record]:
+        return ((sink, *run) for sink, sources in self.rows() for run in sources)
+
+    def _records_with_events(self) -> Iterator[Record]:
+        inputs = EventIndex(self._transport, self._recording, "input", self._grain)
+        outputs = EventIndex(self._transport, self._recording, "output", self._grain)
+        for sink, sources in self.rows():
+            of_sink = self._describe(outputs.holding(sink), sink) if self._sinks_are_outputs else ()
+            for run in sources:
+                for (first, last), event in inputs.split(run):
+                    yield sink, first, last, *of_sink, *self._describe(event, first)
+
+    def _describe(self, event: Event, identity: int) -> Record:
+        offset = identity - event.identities(self._grain)[0]
+        return event.number, offset, min(event.time, LATEST_TIME), event.channel, event.text
+
+
+def _row(line: bytes) -> Row:
+    sink, _, runs = line.partition(b"\t")
+    ends = (run.partition(b"-") for run in runs.split(b","))
+    return Row(int(sink), [(int(first), int(last or first)) for first, _, last in ends])
+
+
+def _batches(records: Iterable[Record], schema: pa.Schema) -> Iterator[pa.RecordBatch]:
+    remaining = iter(records)
+    while batch := list(islice(remaining, BATCH_RECORDS)):
+        columns = [pa.array(cells, kind) for cells, kind in zip(zip(*batch), schema.types)]
+        yield pa.RecordBatch.from_arrays(columns, schema=schema)

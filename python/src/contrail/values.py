@@ -1,0 +1,95 @@
+"""Queries, events, rows and steps. docs/spec/machine.md says what they mean."""
+
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple, Self, TypedDict
+
+Side = Literal["input", "output"]
+Policy = Literal["copy", "data", "table", "index"]
+Grain = Literal["byte", "event"]
+Range = tuple[int, int]
+"""The first and the last, both included."""
+
+LISTED_BYTES = 1024
+"""How much of an event the API lists."""
+
+
+class Term(TypedDict, total=False):
+    events: Range
+    channels: Range
+    time: Range
+    bytes: Range
+
+
+# `at` is not required, and the ranges are of registers' numbers and of addresses.
+class State(TypedDict, total=False):
+    at: int
+    registers: list[Range]
+    memory: list[Range]
+
+
+class Query(TypedDict, total=False):
+    sources: list[Term]
+    sinks: list[Term]
+    state: State
+    branches: Range
+    policy: Policy
+    grain: Grain
+
+
+class Row(NamedTuple):
+    """A line of an answer. Its numbers are positions or event numbers, by the query's grain."""
+
+    sink: int
+    sources: list[Range]
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    """An input or an output. `data` is the part of it that begins at `offset`."""
+
+    side: Side
+    number: int
+    time: int
+    """Nanoseconds since 1970."""
+    channel: int
+    instruction: int
+    position: int
+    length: int
+    offset: int
+    data: bytes
+
+    @classmethod
+    def from_json(cls, excerpt: dict[str, Any]) -> Self:
+        numbers = ("number", "time", "channel", "instruction", "position", "length", "offset")
+        fields = {name: int(excerpt[name]) for name in numbers}
+        return cls(side=excerpt["side"], data=bytes.fromhex(excerpt["hex"]), **fields)
+
+    @property
+    def text(self) -> str:
+        return self.data[:LISTED_BYTES].decode(errors="replace")
+
+    def identities(self, grain: Grain) -> Range:
+        """What an answer of this grain calls the event: its bytes' positions, or its number."""
+        if grain == "event":
+            return self.number, self.number
+        return self.position, self.position + self.length - 1
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    """An instruction that carried a value, or a loop of them."""
+
+    kind: str
+    instruction: int
+    time: int
+    pc: int
+    assembly: str
+    function: str | None
+    file: str | None
+    line: int | None
+
+    @classmethod
+    def from_json(cls, step: dict[str, Any]) -> Self:
+        place = (step["code"].get(name) for name in ("function", "file", "line"))
+        when = int(step["instruction"]), int(step["time"])
+        return cls(step["kind"], *when, step["pc"], step["assembly"], *place)

@@ -1,0 +1,115 @@
+"""The installed wheel, against real servers and against the command line's tables."""
+
+import json
+import os
+import signal
+from datetime import datetime
+from pathlib import Path
+
+import duckdb
+import nbformat
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+import pytest
+from conftest import ROOT, Run
+from nbclient import NotebookClient
+
+import contrail
+
+QUERIES: dict[str, contrail.Query] = {
+    "bytes": {"sinks": [{"events": (9000, 9400)}]},
+    "events": {"sinks": [{"events": (9000, 11000)}], "grain": "event", "policy": "copy"},
+    "forward": {"sources": [{"events": (2000, 2020)}], "sinks": [{"events": (0, 9000)}]},
+    "empty": {"sinks": []},
+}
+
+
+def canonical(rows: list[contrail.Row]) -> str:
+    def text(row: contrail.Row) -> str:
+        runs = (f"{first}-{last}" if last > first else f"{first}" for first, last in row.sources)
+        return f"{row.sink}\t{','.join(runs)}\n"
+
+    return "".join(map(text, rows))
+
+
+@pytest.mark.parametrize("events", [False, True])
+@pytest.mark.parametrize("name", QUERIES)
+def test_a_table_is_the_same_here_in_parquet_and_in_csv(
+    link: str, run: Run, folder: Path, name: str, events: bool
+) -> None:
+    table = contrail.connect(link).recording("morning").query(QUERIES[name]).to_arrow(events=events)
+    assert table.num_rows > 100 or name == "empty"
+    for form in ("parquet", "csv"):
+        options = ["--format", form, "--out", f"a.{form}", *["--with-events"] * events]
+        run(
+            "query", "morning", "--spec", "-", "--jobs=2", *options, input=json.dumps(QUERIES[name])
+        )
+    assert pyarrow.parquet.read_table(folder / "a.parquet") == table
+    assert duckdb.read_parquet(str(folder / "a.parquet")).shape == table.shape
+    from_csv = pyarrow.csv.read_csv(
+        folder / "a.csv",
+        parse_options=pyarrow.csv.ParseOptions(newlines_in_values=True),
+        convert_options=pyarrow.csv.ConvertOptions(column_types=table.schema),
+    )
+    assert from_csv.cast(table.schema) == table
+
+
+def test_a_table_says_what_the_canonical_answer_and_the_events_say(link: str, run: Run) -> None:
+    morning = contrail.connect(link).recording("morning")
+    query: contrail.Query = {"sinks": [{"events": (9000, 9100)}], "policy": "copy"}
+    answer = morning.query(query)
+    expected = run("query", "morning", "--spec", "-", "--sequential", input=json.dumps(query))
+    assert canonical(list(answer.rows())) == expected
+    assert len(answer.to_duckdb().select("sink").distinct()) == expected.count("\n")
+
+    records = answer.to_pandas(events=True)
+    records = records[(records.source_channel < 2**32 - 2) & (records.source_offset < 1024)]
+    assert len(records) > 100
+    for _, record in records.iterrows():
+        assert record.sink_text[record.sink_offset] == record.source_text[record.source_offset]
+    last = records.iloc[-1]
+    event = morning.event("input", last.source_event)
+    assert (event.time, event.channel) == (last.source_time.value, last.source_channel)
+
+
+def test_a_search_turns_pages_and_keeps_to_its_limits(link: str, run: Run) -> None:
+    morning = contrail.connect(link).recording("morning")
+    found = list(morning.search("BOOKED", side="output", since=datetime(2026, 3, 2, 9)))
+    options = ["--outputs", "--contains=BOOKED", "--from=2026-03-02T09:00:00", "--all", "--json"]
+    listed = json.loads(run("events", "morning", *options))["events"]
+    assert [event.number for event in found] == [event["number"] for event in listed]
+    assert len(found) > 100
+
+
+def test_a_mistake_is_raised_with_its_code(link: str) -> None:
+    with pytest.raises(contrail.ContrailError, match="unauthenticated"):
+        contrail.connect(link + "0").recordings()
+    with pytest.raises(contrail.ContrailError, match="invalid_query"):
+        contrail.connect(link).recording("morning").query({"sinks": [{"events": (2, 1)}]})
+    with pytest.raises(contrail.ContrailError, match="unavailable"):
+        contrail.Client(["http://127.0.0.1:1"], "token", patience=0.5).recordings()
+
+
+def test_the_notebook_solves_its_incident(cluster: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("CONTRAIL_CLUSTER", str(cluster))
+    notebook = nbformat.read(ROOT / "python/incident.ipynb", 4)  # type: ignore[no-untyped-call]
+    NotebookClient(notebook, timeout=600).execute()
+    shown = [json.dumps(cell.outputs) for cell in notebook.cells if cell.cell_type == "code"]
+    assert "876930 grams, of which 875000 at 07:40" in shown[3]
+    assert "shipments.c" in shown[4]
+    assert "BOOKED KF-SKERRY-3" in shown[5]
+
+
+def test_a_table_is_whole_though_its_node_is_killed(cluster: Path, run: Run, folder: Path) -> None:
+    # The answer is far larger than the sockets between the node and the client can hold.
+    query: contrail.Query = {"sinks": [{"events": (0, 14000)}]}
+    answer = contrail.connect(cluster).recording("morning").query(query)
+    reader = answer.to_batches()
+    first = reader.read_next_batch()
+    processes = json.loads(run("cluster", "status", "--dir", "cluster", "--json"))["processes"]
+    os.kill(next(each["pid"] for each in processes if each["name"] == "node-0"), signal.SIGKILL)
+    table = pa.Table.from_batches([first, *reader])
+
+    run("results", answer.id, "--format=parquet", "--out=b.parquet", f"--cluster={cluster}")
+    assert pyarrow.parquet.read_table(folder / "b.parquet") == table

@@ -1,0 +1,151 @@
+// A finished answer as the table of docs/tables.md, built in the browser's memory.
+
+import { parquetWriteBuffer } from "hyparquet-writer";
+import { api, body, type Excerpt, type Failure, type QueryStatus, type Side } from "../api/client";
+import { questionOf } from "../api/question";
+
+const ANSWER_BYTES_MAX = 32 << 20;
+const RECORDS_MAX = 1_000_000;
+/** As much of an event as the API lists. */
+const TEXT_BYTES = 1024;
+/** Half of the events that the API lists at once. */
+const NEARBY_EVENTS = 50n;
+const LATEST_TIME = 2n ** 63n - 1n;
+
+type Cell = bigint | string;
+export type Table = { names: string[]; records: Cell[][] };
+/** `first` and `last` are the positions of the event's bytes, or its number, by the grain. */
+type Known = { number: bigint; first: bigint; last: bigint; instruction: bigint; cells: Cell[] };
+
+export class TooLarge extends Error {}
+
+export async function tableOf(status: QueryStatus, withEvents: boolean): Promise<Table> {
+  if (Number(status.answer?.bytes) > ANSWER_BYTES_MAX) throw new TooLarge();
+  const hasOutputs = !("state" in status.query || "branches" in status.query);
+  const inputs = withEvents && (await eventIndex(status, "input"));
+  const outputs = withEvents && hasOutputs && (await eventIndex(status, "output"));
+  const describe = ({ number, first, cells }: Known, at: bigint) => [number, at - first, ...cells];
+  const records: Cell[][] = [];
+  for (const line of await rowsOf(status.id)) {
+    const [sinkText = "", runs = ""] = line.split("\t");
+    const sink = BigInt(sinkText);
+    const ofSink = outputs ? describe(await outputs(sink), sink) : [];
+    for (const run of runs.split(",")) {
+      const [start = 0n, end = start] = run.split("-").map(BigInt);
+      for (let first = start; first <= end; ) {
+        const input = inputs && (await inputs(first));
+        const last = input && input.last < end ? input.last : end;
+        records.push([sink, first, last, ...ofSink, ...(input ? describe(input, first) : [])]);
+        if (records.length > RECORDS_MAX) throw new TooLarge();
+        first = last + 1n;
+      }
+    }
+  }
+  const described = [outputs && "sink", inputs && "source"].flatMap((end) =>
+    end ? ["event", "offset", "time", "channel", "text"].map((name) => `${end}_${name}`) : [],
+  );
+  return { names: ["sink", "source_first", "source_last", ...described], records };
+}
+
+async function rowsOf(id: string): Promise<string[]> {
+  const params = { path: { id }, query: { format: "canonical" as const } };
+  const text = await body(api.GET("/v1/queries/{id}/results", { params, parseAs: "text" }));
+  const lines = text.trimEnd().split("\n");
+  const last = lines.at(-1) ?? "";
+  const note: { end?: unknown; error?: Failure } = last[0] === "#" ? JSON.parse(last.slice(1)) : {};
+  if (!note.end) throw note.error ?? new Error("the answer's stream ended early");
+  return lines.filter((line) => line[0] !== "#");
+}
+
+/**
+ * Gives a function that finds the event which holds a sink or a source. The API finds an event by
+ * its number, so that function searches among numbers, or lists the events after a nearby one.
+ */
+async function eventIndex(status: QueryStatus, side: Side) {
+  const [id, isByte] = [status.recording, questionOf(status).grain === "byte"];
+  const { facts } = await body(api.GET("/v1/recordings/{id}", { params: { path: { id } } }));
+  const number = BigInt(facts[`${side}s`]);
+  const end = { number, first: isByte ? BigInt(facts[`${side}_bytes`]) : number };
+  const known: Known[] = [];
+  const placeAfter = (identity: bigint) => {
+    let [low, high] = [0, known.length];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if ((known[middle] as Known).first <= identity) low = middle + 1;
+      else high = middle;
+    }
+    return low;
+  };
+  const add = (excerpt: Excerpt) => {
+    const event = knownOf(excerpt, isByte);
+    const place = placeAfter(event.first);
+    if (known[place - 1]?.number !== event.number) known.splice(place, 0, event);
+  };
+  return async (identity: bigint): Promise<Known> => {
+    for (let request = 0; ; request++) {
+      const place = placeAfter(identity);
+      const [before, after = end] = [known[place - 1], known[place]];
+      if (before && identity <= before.last) return before;
+      const [low, start] = before ? [before.number + 1n, before.last + 1n] : [0n, 0n];
+      const guess = low + ((identity - start) * (after.number - low)) / (after.first - start);
+      if (request === 0 && before && guess - low < NEARBY_EVENTS) {
+        const params = { path: { id }, query: { side, start: `${before.instruction + 1n}` } };
+        (await body(api.GET("/v1/recordings/{id}/events", { params }))).events.forEach(add);
+      } else {
+        // Guessing by proportion is quick if events are alike, and halving is never slow.
+        const number = `${request % 3 === 2 ? (low + after.number) / 2n : guess}`;
+        const params = { path: { id, side, number } };
+        add(await body(api.GET("/v1/recordings/{id}/events/{side}/{number}", { params })));
+      }
+    }
+  };
+}
+
+function knownOf(excerpt: Excerpt, isByte: boolean): Known {
+  const [number, time] = [BigInt(excerpt.number), BigInt(excerpt.time)];
+  const first = isByte ? BigInt(excerpt.position) : number;
+  const pairs = excerpt.hex.slice(0, 2 * TEXT_BYTES).match(/../g) ?? [];
+  const bytes = Uint8Array.from(pairs, (pair) => Number.parseInt(pair, 16));
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  return {
+    number,
+    first,
+    last: isByte ? first + BigInt(excerpt.length - 1) : first,
+    instruction: BigInt(excerpt.instruction),
+    cells: [time < LATEST_TIME ? time : LATEST_TIME, BigInt(excerpt.channel), text],
+  };
+}
+
+export function csv({ names, records }: Table): Blob {
+  const written = (cell: Cell, column: number) => {
+    if (typeof cell === "string") return `"${cell.replaceAll('"', '""')}"`;
+    if (!names[column]?.endsWith("_time")) return cell;
+    const second = new Date(Number(cell / 1_000_000n)).toISOString().slice(0, 19);
+    return `${second}.${`${cell % 1_000_000_000n}`.padStart(9, "0")}Z`;
+  };
+  const lines = [names, ...records.map((record) => record.map(written))];
+  return new Blob(lines.map((line) => `${line.join(",")}\n`));
+}
+
+export function parquet({ names, records }: Table): Blob {
+  const typeOf = (name: string) =>
+    name.endsWith("_text")
+      ? ({ type: "BYTE_ARRAY", converted_type: "UTF8" } as const)
+      : name.endsWith("_time")
+        ? ({
+            type: "INT64",
+            logical_type: { type: "TIMESTAMP", isAdjustedToUTC: true, unit: "NANOS" },
+          } as const)
+        : ({ type: "INT64", converted_type: "UINT_64" } as const);
+  const fields = names.map((name) => ({
+    name,
+    repetition_type: "REQUIRED" as const,
+    ...typeOf(name),
+  }));
+  const schema = [{ name: "answer", num_children: names.length }, ...fields];
+  const columnData = names.map((name, column) => ({
+    name,
+    data: records.map((record) => record[column]),
+  }));
+  return new Blob([parquetWriteBuffer({ schema, columnData })]);
+}
