@@ -1,0 +1,337 @@
+//! Measures what a linked graph costs to make, to keep and to read, in CPU time.
+//!
+//!     cargo run --release -p contrail-graph --example graph_costs -- REC POLICY EPOCHS [QUERY...]
+//!
+//! It replays `REC` in about that many epochs and links them in memory. A `QUERY` is JSON, or
+//! `narrow` for random queries of one event in each direction. With `GRAPH=FOLDER` in the environment
+//! the graph is kept there, and a later run goes straight to the queries.
+
+use std::{
+    collections::BTreeMap,
+    error::Error,
+    fs, io,
+    path::Path,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use contrail_graph::{
+    InMemory, Manifest, Objects, Read,
+    link::{self, LiveSet, Names},
+    read::{self, Extent},
+};
+use contrail_jit::Native;
+use contrail_machine::{InstructionCount, Memory, Span};
+use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term};
+use contrail_recording::{Recording, Side};
+use contrail_summary::{Logger, Summary};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustix::time::{ClockId, clock_gettime};
+use sha2::{Digest, Sha256};
+
+const THREADS: usize = 8;
+/// What a query is planned for, and the memory of each of its parts.
+const CORES: u32 = 32;
+const MEMORY_BYTES: usize = 1 << 30;
+const LOGGER_BYTES: usize = 2 << 30;
+const NARROW_QUERIES: usize = 300;
+
+/// For each stage, its seconds and the bytes that it made.
+#[derive(Default)]
+struct Stages(Mutex<BTreeMap<&'static str, (f64, usize)>>);
+
+/// Counts round trips and bytes.
+struct Counting<'a>(&'a InMemory, [AtomicU64; 2]);
+
+/// Counts text, and hashes it if asked to.
+struct Sink(u64, Option<Sha256>);
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments = Vec::from_iter(std::env::args().skip(1));
+    let [folder, policy, epochs, queries @ ..] = &arguments[..] else {
+        return Err("usage: graph_costs REC POLICY EPOCHS [QUERY...]".into());
+    };
+    let recording = Recording::open_folder(Path::new(folder))?;
+    let policy = Policy::ALL.into_iter().find(|it| it.name() == policy).ok_or("no such policy")?;
+    let (objects, kept) = (InMemory::default(), std::env::var_os("GRAPH"));
+    let kept = kept.as_ref().map(Path::new);
+    let manifest = match kept.filter(|kept| kept.exists()) {
+        Some(kept) => load(kept, &objects)?,
+        None => link_all(&recording, policy, epochs.parse()?, &objects)?,
+    };
+    if let Some(kept) = kept.filter(|kept| !kept.exists()) {
+        fs::create_dir(kept)?;
+        fs::write(kept.join("manifest"), manifest.encode())?;
+        for (index, name) in manifest.objects().iter().enumerate() {
+            fs::write(kept.join(index.to_string()), &objects.contents()[name])?;
+        }
+    }
+    let sizes = manifest.sizes().map(|(name, bytes)| format!("{name} {:.1}", megabytes(bytes)));
+    println!(
+        "graph {:.1} MB ({}), manifest {} bytes, recording {:.1} MB",
+        megabytes(manifest.stored_bytes()),
+        sizes.join(", "),
+        manifest.encode().len(),
+        megabytes(recording.manifest().stored_bytes()),
+    );
+    let graph = Graph { recording, manifest, objects, runtime: tokio::runtime::Runtime::new()? };
+    for query in queries {
+        match &query[..] {
+            "narrow" => graph.narrow_queries(),
+            json => graph.one_query(&Query::from_json(json.as_bytes())?, json),
+        }
+    }
+    Ok(())
+}
+
+fn load(folder: &Path, objects: &InMemory) -> Result<Manifest, Box<dyn Error>> {
+    let manifest = Manifest::decode(&fs::read(folder.join("manifest"))?)?;
+    for (index, name) in manifest.objects().iter().enumerate() {
+        objects.put(name, fs::read(folder.join(index.to_string()))?)?;
+    }
+    Ok(manifest)
+}
+
+fn link_all(
+    recording: &Recording,
+    policy: Policy,
+    epochs: u64,
+    objects: &InMemory,
+) -> Result<Manifest, contrail_graph::Error> {
+    let (stages, end) = (Stages::default(), recording.facts().instructions.0);
+    let summaries = in_parallel(epochs as usize, |epoch| {
+        let [start, end] =
+            [epoch, epoch + 1].map(|at| (end as u128 * at as u128 / epochs as u128) as u64);
+        replay(recording, policy, Span::new(start, end), &stages)
+    });
+    let summaries = Vec::from_iter(summaries.into_iter().flatten());
+    let count = summaries.len();
+    let extracted =
+        in_parallel(count, |at| stages.time("1 extract", || link::extract(&summaries[at])));
+    let (mut live, mut marks) = (LiveSet::default(), vec![Vec::new(); count]);
+    for at in (0..count).rev() {
+        marks[at] =
+            stages.time("2 backward scan", || live.cross(&summaries[at], &extracted[at]).unwrap());
+        if at == count / 2 {
+            let packed = stages.time("  one pack of the live set", || live.pack());
+            stages.time("  one unpack of the live set", || {
+                LiveSet::unpack(&packed).map(|_| vec![]).unwrap()
+            });
+        }
+    }
+    let prune = |at: usize| link::prune(&summaries[at], &extracted[at], &marks[at]).unwrap();
+    let pruned = in_parallel(count, |at| stages.time("3 prune", || prune(at)));
+    drop((summaries, extracted, marks));
+    let (mut names, mut named) = (Names::default(), Vec::new());
+    for (at, pruned) in pruned.iter().enumerate() {
+        named.push(stages.time("4 forward scan", || names.cross(pruned).unwrap()));
+        if at == count / 2 {
+            let packed = stages.time("  one pack of the names", || names.pack());
+            stages.time("  one unpack of the names", || {
+                Names::unpack(&packed).map(|_| vec![]).unwrap()
+            });
+        }
+    }
+    let write =
+        |at: usize| link::write_segment(&pruned[at], &named[at], &format!("s{at}"), objects);
+    let notes = in_parallel(count, |at| stages.time("5 segments", || write(at).unwrap()));
+    let notes = Vec::from_iter(notes.iter().map(Vec::as_slice));
+    let write = |at: usize| link::write_bucket(at, &notes, &format!("b{at}"), objects).unwrap();
+    let buckets = in_parallel(link::buckets(&notes), |at| stages.time("6 buckets", || write(at)));
+
+    println!("{count} summaries, {} buckets", buckets.len());
+    for (stage, (seconds, bytes)) in &*stages.0.lock().unwrap() {
+        println!("{stage:30} {seconds:8.3} s {:9.2} MB", megabytes(*bytes as u64));
+    }
+    link::finish(&notes, &Vec::from_iter(buckets.iter().map(Vec::as_slice)))
+}
+
+fn replay(recording: &Recording, policy: Policy, span: Span, stages: &Stages) -> Vec<Summary> {
+    let mut replay = recording.replay_from(span.start, Memory::new().unwrap()).unwrap();
+    let (native, mut logger, began) =
+        (Native::of(recording.program()), Logger::new(), cpu_seconds());
+    let (mut summaries, mut now) = (Vec::new(), span.start);
+    while now < span.end {
+        logger.begin(replay.machine(), policy, &Observed::Outputs, LOGGER_BYTES);
+        loop {
+            let until = span.end.min(InstructionCount(now.0 + Logger::STRIDE));
+            replay.run(until, &mut native.logging(&mut logger)).unwrap();
+            now = replay.machine().cpu.instructions;
+            if !logger.tidy().unwrap() || now == span.end {
+                break;
+            }
+        }
+        summaries.push(logger.seal(now));
+    }
+    stages.add(
+        "0 replay",
+        cpu_seconds() - began,
+        summaries.iter().map(Summary::memory_bytes).sum(),
+    );
+    summaries
+}
+
+struct Graph {
+    recording: Recording,
+    manifest: Manifest,
+    objects: InMemory,
+    runtime: tokio::runtime::Runtime,
+}
+
+impl Graph {
+    fn plan(&self, query: &Query) -> Vec<read::Part> {
+        let sides = [(Side::Inputs, &query.sources), (Side::Outputs, &query.sinks)];
+        let [sources, sinks] = sides.map(|(side, selector)| {
+            let extent = self.runtime.block_on(self.recording.extent(side, selector)).unwrap();
+            let nothing = Extent { span: Span::new(0, 0), events: 0, bytes: 0 };
+            extent.map_or(nothing, |it| Extent {
+                span: it.span,
+                events: it.events,
+                bytes: it.bytes,
+            })
+        });
+        read::plan(&self.manifest, query, sources, sinks, CORES)
+    }
+
+    /// Its seconds, round trips, megabytes read and megabytes written.
+    fn answer(&self, query: &Query, part: &read::Part, sink: &mut Sink) -> [f64; 4] {
+        let (objects, began, written) =
+            (Counting(&self.objects, Default::default()), cpu_seconds(), sink.0);
+        read::answer(&self.manifest, query, part, &objects, MEMORY_BYTES, sink).unwrap();
+        let [rounds, bytes] = objects.1.map(AtomicU64::into_inner);
+        [cpu_seconds() - began, rounds as f64, megabytes(bytes), megabytes(sink.0 - written)]
+    }
+
+    /// With `DIGEST` in the environment, the parts run in turn and their text is hashed.
+    fn one_query(&self, query: &Query, name: &str) {
+        let parts = self.plan(query);
+        let costs = if std::env::var_os("DIGEST").is_some() {
+            let mut sink = Sink(0, Some(Sha256::new()));
+            let costs =
+                Vec::from_iter(parts.iter().map(|part| self.answer(query, part, &mut sink)));
+            println!("sha256 {:x}", sink.1.unwrap_or_default().finalize());
+            costs
+        } else {
+            in_parallel(parts.len(), |at| self.answer(query, &parts[at], &mut Sink(0, None)))
+        };
+        let sum = |index: usize| costs.iter().map(|cost| cost[index]).sum::<f64>();
+        let most = |index: usize| costs.iter().map(|cost| cost[index]).fold(0.0, f64::max);
+        println!(
+            "{name}: {} parts {:?}, {:.3} s (most {:.3}), at most {} round trips, read {:.1} MB, wrote {:.1} MB",
+            parts.len(),
+            parts[0].strategy,
+            sum(0),
+            most(0),
+            most(1),
+            sum(2),
+            sum(3),
+        );
+    }
+
+    fn narrow_queries(&self) {
+        let (facts, mut random) = (self.recording.facts(), StdRng::seed_from_u64(1));
+        println!("median / p90 / p99 / most: ms; round trips; MB read; MB written");
+        for (grain, is_forward) in
+            [Grain::Byte, Grain::Event].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let queries = Vec::from_iter((0..NARROW_QUERIES).map(|_| {
+                let event =
+                    random.random_range(0..if is_forward { facts.inputs } else { facts.outputs });
+                let one = Selector {
+                    terms: vec![Term { events: Range::only(event), ..Term::EVERYTHING }],
+                };
+                match is_forward {
+                    true => Query { sources: one, grain, ..Query::default() },
+                    false => Query { sinks: one, grain, ..Query::default() },
+                }
+            }));
+            let costs = in_parallel(queries.len(), |at| {
+                let parts = self.plan(&queries[at]).into_iter();
+                let costs = parts.map(|part| self.answer(&queries[at], &part, &mut Sink(0, None)));
+                costs.fold([0.0; 4], |sum, cost| {
+                    std::array::from_fn(|index| sum[index] + cost[index])
+                })
+            });
+            let columns = [(0, 1000.0, 1), (1, 1.0, 0), (2, 1.0, 2), (3, 1.0, 2)].map(
+                |(index, unit, digits)| {
+                    let mut values = Vec::from_iter(costs.iter().map(|cost| cost[index] * unit));
+                    values.sort_by(f64::total_cmp);
+                    let ranks = [50, 90, 99, 100].map(|percent| (values.len() - 1) * percent / 100);
+                    ranks.map(|rank| format!("{:.digits$}", values[rank])).join(" / ")
+                },
+            );
+            println!(
+                "{grain:?} {}: {}",
+                if is_forward { "forward" } else { "backward" },
+                columns.join(";  ")
+            );
+        }
+    }
+}
+
+impl Stages {
+    fn time(&self, stage: &'static str, work: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
+        let (began, bytes) = (cpu_seconds(), work());
+        self.add(stage, cpu_seconds() - began, bytes.len());
+        bytes
+    }
+
+    fn add(&self, stage: &'static str, seconds: f64, bytes: usize) {
+        let mut stages = self.0.lock().unwrap();
+        let so_far = stages.entry(stage).or_default();
+        *so_far = (so_far.0 + seconds, so_far.1 + bytes);
+    }
+}
+
+impl Objects for Counting<'_> {
+    fn get(&self, reads: &[Read]) -> Result<Vec<Bytes>, contrail_graph::Error> {
+        self.1[0].fetch_add(1, Relaxed);
+        self.1[1].fetch_add(reads.iter().map(|read| u64::from(read.len)).sum(), Relaxed);
+        self.0.get(reads)
+    }
+
+    fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), contrail_graph::Error> {
+        self.0.put(name, bytes)
+    }
+}
+
+impl io::Write for Sink {
+    fn write(&mut self, text: &[u8]) -> io::Result<usize> {
+        self.0 += text.len() as u64;
+        self.1.iter_mut().for_each(|hash| hash.update(text));
+        Ok(text.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn in_parallel<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let (next, done) = (AtomicUsize::new(0), Mutex::new(BTreeMap::new()));
+    std::thread::scope(|scope| {
+        for _ in 0..THREADS {
+            scope.spawn(|| {
+                for index in std::iter::repeat_with(|| next.fetch_add(1, Relaxed))
+                    .take_while(|&at| at < count)
+                {
+                    let result = work(index);
+                    done.lock().unwrap().insert(index, result);
+                }
+            });
+        }
+    });
+    done.into_inner().unwrap().into_values().collect()
+}
+
+fn cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+fn megabytes(bytes: u64) -> f64 {
+    bytes as f64 / 1e6
+}

@@ -1,0 +1,48 @@
+//! The keys of the forward index.
+//!
+//! The index does not repeat the graph's edges. It says which blocks refer to each *cell*, an aligned
+//! stretch of keys, and a reader scans those blocks. A long run is filed under wider cells, of a
+//! higher *level*, so that it costs no more entries than a short one.
+
+use crate::keys::{Run, TIER_SHIFT, number_of};
+
+/// A segment sorts its entries into this many slices, and each bucket takes some of the slices.
+pub(crate) const SLICES: usize = 64;
+/// This many consecutive cells fall into the same slice, so that a short run needs one block.
+const CELLS_TOGETHER: u64 = 64;
+
+/// By tier, the base-2 logarithm of the keys in a cell of level 0.
+const FINEST: [u32; 3] = [6, 0, 2];
+const LEVEL_STEP: u32 = 4;
+const LEVEL_SHIFT: u32 = TIER_SHIFT + 2;
+pub(crate) const LEVELS: u32 = TIER_SHIFT / LEVEL_STEP + 1;
+
+/// The cells of one level that hold the keys of `run`.
+#[inline]
+pub(crate) fn covering(run: Run, level: u32) -> Run {
+    let tier = run.start >> TIER_SHIFT;
+    let shift = FINEST[tier as usize] + level * LEVEL_STEP;
+    let cell = |key| u64::from(level) << LEVEL_SHIFT | tier << TIER_SHIFT | number_of(key) >> shift;
+    Run { start: cell(run.start), end: cell(run.end - 1) + 1 }
+}
+
+/// The level under which a reference to `run` is filed.
+#[inline]
+pub(crate) fn level_of(run: Run) -> u32 {
+    let cells = run.len() >> FINEST[(run.start >> TIER_SHIFT) as usize];
+    (cells | 1).ilog2() / LEVEL_STEP
+}
+
+#[inline]
+pub(crate) fn slice_of(cell: u64) -> usize {
+    (cell / CELLS_TOGETHER) as usize % SLICES
+}
+
+/// Whether any of `cells` falls into the given bucket of `count`.
+pub(crate) fn bucket_has_any(bucket: usize, count: usize, cells: Run) -> bool {
+    let starts = cells.start / CELLS_TOGETHER * CELLS_TOGETHER..cells.end;
+    starts
+        .step_by(CELLS_TOGETHER as usize)
+        .take(SLICES)
+        .any(|cell| slice_of(cell) % count == bucket)
+}

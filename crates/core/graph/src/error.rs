@@ -1,0 +1,22 @@
+use std::io;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Something is missing, fails its checksum or is of another version. Trying again cannot help.
+    #[error("the linked graph is damaged: {0}")]
+    Damaged(String),
+    /// The store did not answer. Trying again may help.
+    #[error("the linked graph is unavailable: {0}")]
+    Unavailable(String),
+    #[error("cannot write the answer: {0}")]
+    Output(#[source] io::Error),
+}
+
+#[cold]
+pub(crate) fn damaged(what: impl Into<String>) -> Error {
+    Error::Damaged(what.into())
+}
+
+pub(crate) fn ensure(holds: bool, otherwise: &str) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(damaged(otherwise)) }
+}

@@ -1,0 +1,115 @@
+//! Keys, which number everything that a set can be made from.
+//!
+//! A key's top bits give its *tier*: an input position, a list or a union. Lists and unions are the
+//! graph's *nodes*. A node refers only to lower keys, so ascending order is topological.
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const TIER_SHIFT: u32 = 48;
+/// From here on, nodes that hold only input positions. Lower keys are input positions.
+pub(crate) const LISTS: u64 = 1 << TIER_SHIFT;
+/// From here on, nodes that may hold any lower keys.
+pub(crate) const UNIONS: u64 = 2 << TIER_SHIFT;
+
+/// A key without its tier.
+pub(crate) fn number_of(key: u64) -> u64 {
+    key % LISTS
+}
+
+/// The numbers from `start` up to but not including `end`.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Pod,
+    Zeroable,
+)]
+#[repr(C)]
+pub(crate) struct Run {
+    pub(crate) start: u64,
+    pub(crate) end: u64,
+}
+
+impl Run {
+    #[inline]
+    pub(crate) fn at(start: u64, len: u64) -> Run {
+        Run { start, end: start + len }
+    }
+
+    #[inline]
+    pub(crate) fn len(self) -> u64 {
+        self.end - self.start
+    }
+
+    #[inline]
+    pub(crate) fn is_empty(self) -> bool {
+        self.start >= self.end
+    }
+
+    #[inline]
+    pub(crate) fn contains(self, number: u64) -> bool {
+        self.start <= number && number < self.end
+    }
+
+    #[inline]
+    pub(crate) fn includes(self, other: Run) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+
+    #[inline]
+    pub(crate) fn overlaps(self, other: Run) -> bool {
+        !self.within(other).is_empty()
+    }
+
+    /// The intersection, whose `end` may be below its `start`.
+    #[inline]
+    pub(crate) fn within(self, other: Run) -> Run {
+        Run { start: self.start.max(other.start), end: self.end.min(other.end) }
+    }
+
+    #[inline]
+    pub(crate) fn hull(self, other: Run) -> Run {
+        Run { start: self.start.min(other.start), end: self.end.max(other.end) }
+    }
+
+    #[inline]
+    pub(crate) fn iter(self) -> std::ops::Range<u64> {
+        self.start..self.end
+    }
+
+    /// The indexes of the `items` that overlap this run. Their runs ascend and do not overlap.
+    #[inline]
+    pub(crate) fn among<T>(self, items: &[T], run: impl Fn(&T) -> Run) -> std::ops::Range<usize> {
+        let first = items.partition_point(|item| run(item).end <= self.start);
+        first..first + contrail_summary::gallop(&items[first..], |item| run(item).start < self.end)
+    }
+}
+
+/// Leaves the maximal runs of the same numbers, in ascending order.
+#[inline]
+pub(crate) fn normalize(runs: &mut Vec<Run>) {
+    if runs.is_sorted_by(|left, right| left.end < right.start) {
+        return;
+    }
+    // Long inputs are made of sorted stretches, which the stable sort merges.
+    match runs.len() {
+        ..64 => runs.sort_unstable_by_key(|run| run.start),
+        _ => runs.sort_by_key(|run| run.start),
+    }
+    runs.dedup_by(|next, kept| {
+        let touches = next.start <= kept.end;
+        if touches {
+            kept.end = kept.end.max(next.end);
+        }
+        touches
+    });
+}

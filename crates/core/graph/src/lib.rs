@@ -1,0 +1,21 @@
+//! The linked graph: one acyclic graph from all of a run's inputs to all of its outputs, in which
+//! epochs, locations and copies have vanished. `docs/graph-format.md` describes what is stored.
+//!
+//! [`link`] makes the graph from a run's summaries, in stages that a scheduler can spread over many
+//! machines. [`read`] answers any query from it, with no replay. Everything here is a pure function
+//! of its arguments and of [`Objects`]: there are no threads, no clock and no other I/O.
+
+mod cells;
+mod coding;
+mod error;
+mod events;
+mod keys;
+pub mod link;
+mod manifest;
+mod objects;
+pub mod read;
+mod records;
+
+pub use error::Error;
+pub use manifest::Manifest;
+pub use objects::{InMemory, Objects, Read};

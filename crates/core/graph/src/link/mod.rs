@@ -1,0 +1,147 @@
+//! From a run's summaries to its graph.
+//!
+//! | stage | for each | order | does |
+//! |---|---|---|---|
+//! | [`extract`] | epoch | any | lists the locations that the epoch touches |
+//! | [`LiveSet::cross`] | epoch | last to first | finds the locations that a later output uses |
+//! | [`prune`] | epoch | any | drops what reaches no output |
+//! | [`Names::cross`] | epoch | first to last | says what each live location holds |
+//! | [`write_segment`] | epoch | any | stores the epoch's nodes, rows and events |
+//! | [`write_bucket`] | bucket | any | stores a share of the forward index |
+//! | [`finish`] | graph | | makes the manifest |
+//!
+//! What passes between the stages is bytes, which the caller must keep from damage. They are in the
+//! host's byte order, need no alignment, and mean something only to the same build of this crate.
+
+mod bucket;
+mod live;
+mod names;
+mod pieces;
+mod prune;
+mod pruned;
+mod segment;
+mod vertices;
+mod writer;
+
+use std::borrow::Borrow;
+
+use contrail_summary::Summary;
+pub use live::{LiveSet, extract};
+pub use names::Names;
+
+use self::segment::SegmentNote;
+use crate::{
+    Error, Manifest, Objects,
+    coding::deserialize,
+    error::ensure,
+    events::{INPUTS, OUTPUTS},
+    manifest::Bucket,
+};
+
+/// The sizes into which a graph is cut. A reader need not know them. Tests choose tiny ones, so that
+/// small runs cross every kind of boundary; the free functions of this module use the default.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    /// A block of records is closed when it has this many bytes before compression.
+    pub block_bytes: usize,
+    /// At most 65,536.
+    pub events_per_block: usize,
+    /// An object is closed when the next block would take it past this.
+    pub object_bytes: usize,
+    /// A union with more runs of inputs than this keeps them in lists, so that a reader who follows
+    /// only its other edges need not read them.
+    pub most_inputs_in_union: usize,
+    /// The forward index has one bucket for about this many bytes of the segments' entries.
+    pub bucket_bytes: u64,
+}
+
+impl Default for Layout {
+    fn default() -> Layout {
+        Layout {
+            block_bytes: 64 << 10,
+            events_per_block: 1 << 14,
+            object_bytes: 32 << 20,
+            most_inputs_in_union: 32,
+            bucket_bytes: 1 << 20,
+        }
+    }
+}
+
+/// Keeps what the epoch's own outputs and its live exits are made from. The result is all that the
+/// later stages need of the summary.
+pub fn prune(summary: &Summary, extracted: &[u8], marks: &[u8]) -> Result<Vec<u8>, Error> {
+    Layout::default().prune(summary, extracted, marks)
+}
+
+/// Stores the epoch's objects as `prefix/...`, and returns a short note of them. No other call may
+/// be given the same prefix.
+pub fn write_segment(
+    pruned: &[u8],
+    named: &[u8],
+    prefix: &str,
+    objects: &dyn Objects,
+) -> Result<Vec<u8>, Error> {
+    Layout::default().write_segment(pruned, named, prefix, objects)
+}
+
+/// How many buckets the forward index has: from 1 to 64. The notes are in the order of the run.
+pub fn buckets(segment_notes: &[&[u8]]) -> usize {
+    Layout::default().buckets(segment_notes)
+}
+
+/// Stores one bucket of the forward index as `prefix/...`, and returns a short note of it.
+pub fn write_bucket(
+    index: usize,
+    segment_notes: &[&[u8]],
+    prefix: &str,
+    objects: &dyn Objects,
+) -> Result<Vec<u8>, Error> {
+    Layout::default().write_bucket(index, segment_notes, prefix, objects)
+}
+
+/// Checks that the notes, each list in order, make up one graph from the start of the run.
+pub fn finish(segment_notes: &[&[u8]], bucket_notes: &[&[u8]]) -> Result<Manifest, Error> {
+    let notes = SegmentNote::decode_all(segment_notes)?;
+    let mut reached = [0; 4];
+    for SegmentNote { segment, .. } in &notes {
+        let [inputs, outputs] = [INPUTS, OUTPUTS].map(|side| segment.positions(side));
+        let starts = [segment.span.start.0, segment.nodes.start, inputs.start, outputs.start];
+        ensure(starts == reached, "the segments do not follow one another")?;
+        reached = [segment.span.end.0, segment.nodes.end, inputs.end, outputs.end];
+    }
+    let segments_hash = bucket::hash_of_notes(segment_notes);
+    let bucket = |(index, note): (usize, &&[u8])| -> Result<Bucket, Error> {
+        let note: bucket::BucketNote = deserialize(note)?;
+        let fits =
+            (note.index, note.of, note.segments) == (index, bucket_notes.len(), segments_hash);
+        ensure(fits, "a bucket is out of place, or was made from other segments")?;
+        Ok(note.bucket)
+    };
+    ensure(!bucket_notes.is_empty(), "the forward index is missing")?;
+    Ok(Manifest {
+        segments: notes.into_iter().map(|note| note.segment).collect(),
+        buckets: bucket_notes.iter().enumerate().map(bucket).collect::<Result<_, _>>()?,
+    })
+}
+
+/// Runs every stage on this thread. The summaries tile the run, in order.
+pub fn in_sequence(
+    summaries: &[impl Borrow<Summary>],
+    prefix: &str,
+    objects: &dyn Objects,
+) -> Result<Manifest, Error> {
+    let (mut live, mut pruned) = (LiveSet::default(), Vec::new());
+    for summary in summaries.iter().rev().map(Borrow::borrow) {
+        let extracted = extract(summary);
+        pruned.push(prune(summary, &extracted, &live.cross(summary, &extracted)?)?);
+    }
+    let (mut names, mut notes) = (Names::default(), Vec::new());
+    for (index, pruned) in pruned.into_iter().rev().enumerate() {
+        let prefix = format!("{prefix}/segment-{index}");
+        notes.push(write_segment(&pruned, &names.cross(&pruned)?, &prefix, objects)?);
+    }
+    let notes: Vec<&[u8]> = notes.iter().map(Vec::as_slice).collect();
+    let bucket = |index| write_bucket(index, &notes, &format!("{prefix}/bucket-{index}"), objects);
+    let bucket_notes = (0..buckets(&notes)).map(bucket).collect::<Result<Vec<_>, _>>()?;
+    finish(&notes, &Vec::from_iter(bucket_notes.iter().map(Vec::as_slice)))
+}

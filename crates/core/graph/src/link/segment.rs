@@ -1,0 +1,328 @@
+//! Turns a pruned epoch's local keys into the graph's, and stores its unions, rows and events.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Layout,
+    bucket::References,
+    pieces::{Name, Piece, Slots},
+    pruned::{EXPORTED, Named, Pruned, SHARED, SLOTS, numbers},
+    writer::{FolderWriter, StreamWriter},
+};
+use crate::{
+    Error, Objects,
+    coding::{Hash, deserialize, hash, serialize, take_column, take_section},
+    events::{INPUTS, OUTPUTS, Outline},
+    keys::{LISTS, Run, TIER_SHIFT, UNIONS, normalize},
+    manifest::{EventBlock, Folder, Kind, Segment, Stream},
+    records::{Head, Records},
+};
+
+/// A set of no more runs than this, all of inputs, is written out wherever it is used.
+const MOST_RUNS_REPEATED: usize = 2;
+/// A set that is used once is written out there, unless it has more runs than this.
+const MOST_RUNS_INLINED: usize = 32;
+/// About how many bytes a run takes before compression.
+const RUN_BYTES: usize = 4;
+/// How many stored unions are remembered, so that an equal one can share the key.
+const MOST_REMEMBERED: usize = 1 << 16;
+/// A name from here on gives the place in `inlined` of a set that is written out where it is used.
+const INLINED: u64 = 3 << TIER_SHIFT;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SegmentNote {
+    pub(super) segment: Segment,
+    /// The temporary objects with its entries for the forward index. The table has each slice.
+    pub(super) references: (Folder, Stream),
+}
+
+struct SegmentWriter<'a> {
+    layout: &'a Layout,
+    slots: Slots<'a>,
+    nodes: Run,
+    next_list: u64,
+    /// What stands for each local union so far.
+    names: Vec<Name>,
+    inlined: Vec<Run>,
+    remembered: Vec<(Hash, Name)>,
+    streams: [StreamWriter; 3],
+    references: References,
+    first_output: u64,
+    /// The last row, which the next may lengthen.
+    open_row: Option<Head>,
+    open_runs: Vec<Run>,
+}
+
+impl SegmentNote {
+    pub(super) fn decode_all(notes: &[&[u8]]) -> Result<Vec<SegmentNote>, Error> {
+        notes.iter().map(|note| deserialize(note)).collect()
+    }
+}
+
+impl Layout {
+    /// See [`super::write_segment`].
+    pub fn write_segment(
+        &self,
+        pruned: &[u8],
+        named: &[u8],
+        prefix: &str,
+        objects: &dyn Objects,
+    ) -> Result<Vec<u8>, Error> {
+        let pruned = Pruned::decode(pruned)?;
+        let named = Named::decode(named, &pruned)?;
+        let mut uses = Vec::new();
+        take_column(&mut { pruned.uses }, &mut uses)?;
+        let mut writer = SegmentWriter::new(self, &pruned, &named);
+        writer.add_carried(&pruned, &named);
+        writer.add_plain(pruned.unions, &uses)?;
+        writer.add_rows(pruned.rows)?;
+
+        let SegmentWriter { streams: [lists, unions, rows], references, nodes, .. } = writer;
+        let mut folder = FolderWriter::new(objects, prefix, self.object_bytes);
+        let streams =
+            [lists.finish(&mut folder)?, unions.finish(&mut folder)?, rows.finish(&mut folder)?];
+        let (mut events, positions) = (pruned.events, pruned.header.positions);
+        let events = [
+            store_events(&mut events, positions[INPUTS], &mut folder)?,
+            store_events(&mut events, positions[OUTPUTS], &mut folder)?,
+        ];
+        let (span, levels, folder) = (named.span, references.levels(), folder.finish()?);
+        let temporary = format!("{}/references", folder.prefix);
+        let temporary = FolderWriter::new(objects, &temporary, self.object_bytes);
+        let references = references.store(&streams, self, temporary)?;
+        let segment = Segment { span, folder, nodes, streams, events, levels };
+        Ok(serialize(&SegmentNote { segment, references }))
+    }
+}
+
+fn store_events(
+    bytes: &mut &[u8],
+    position: u64,
+    folder: &mut FolderWriter<'_>,
+) -> Result<(Outline, Stream), Error> {
+    let outlines: Vec<Outline> = deserialize(take_section(bytes)?)?;
+    let sections = (0..3 * outlines.len()).map(|_| take_section(bytes));
+    let sections = sections.collect::<Result<Vec<_>, _>>()?;
+    // Each column's blocks lie side by side, so that a scan of one column is one read.
+    let mut stored = Vec::new();
+    for section in (0..3).flat_map(|column| sections.iter().skip(column).step_by(3)) {
+        stored.push(folder.add(section)?);
+    }
+    let block = |(index, &outline): (usize, &Outline)| EventBlock {
+        outline,
+        columns: std::array::from_fn(|column| stored[column * outlines.len() + index]),
+    };
+    let table = Vec::from_iter(outlines.iter().enumerate().map(block));
+    let stream = folder.add_table(&table, sections.iter().map(|bytes| bytes.len() as u64).sum())?;
+    Ok((outlines.into_iter().reduce(Outline::join).unwrap_or(Outline::empty(position)), stream))
+}
+
+impl<'a> SegmentWriter<'a> {
+    fn new(layout: &'a Layout, pruned: &Pruned<'_>, named: &Named<'a>) -> SegmentWriter<'a> {
+        let nodes = Run::at(named.first_node, pruned.header.numbers);
+        let recent = [pruned.header.positions[INPUTS], LISTS, UNIONS + nodes.start];
+        let mut names = named.carried.to_vec();
+        names.resize(pruned.header.first_plain as usize, Name::CLEAN);
+        let remembered = (nodes.len() as usize).next_power_of_two().min(MOST_REMEMBERED);
+        SegmentWriter {
+            layout,
+            slots: Slots::new(named.slots),
+            nodes,
+            next_list: nodes.start,
+            names,
+            inlined: Vec::new(),
+            remembered: vec![(Hash::default(), Name::CLEAN); remembered],
+            streams: Kind::ALL.map(|_| StreamWriter::new(recent, layout.block_bytes)),
+            references: References::new(),
+            first_output: pruned.header.positions[OUTPUTS],
+            open_row: None,
+            open_runs: Vec::new(),
+        }
+    }
+
+    /// Replaces `runs` by the graph's keys for some runs of local ones.
+    #[inline]
+    fn resolve(&self, local: impl IntoIterator<Item = Run>, runs: &mut Vec<Run>) {
+        runs.clear();
+        for run in local {
+            if run.start < SLOTS {
+                runs.push(run);
+            } else if run.start < UNIONS {
+                runs.extend(self.slots.within(numbers(run)).map(Piece::keys));
+            } else {
+                for name in numbers(run).map(|number| self.names[number as usize]) {
+                    if name.key() >= INLINED {
+                        let inlined = &self.inlined[(name.key() - INLINED) as usize..];
+                        runs.extend_from_slice(&inlined[..name.len() as usize]);
+                    } else if name != Name::CLEAN {
+                        runs.push(name.run());
+                    }
+                }
+            }
+        }
+        normalize(runs);
+    }
+
+    fn add_carried(&mut self, pruned: &Pruned<'_>, named: &Named<'_>) {
+        let (mut runs, keys) = (Vec::new(), UNIONS + self.nodes.start..);
+        for ((&union, &name), key) in pruned.carried.iter().zip(named.carried).zip(keys) {
+            if name == Name::single(key) {
+                self.resolve(pruned.parents_of(union).iter().map(|name| name.run()), &mut runs);
+                self.store_union(key, &mut runs);
+            }
+        }
+    }
+
+    fn add_plain(&mut self, mut series: &[u8], uses: &[u8]) -> Result<(), Error> {
+        let (mut records, mut runs, mut uses) = (Records::default(), Vec::new(), uses.iter());
+        self.names.reserve_exact(uses.len());
+        while records.decode_next(&mut series)? {
+            for ((head, local), &uses) in records.iter().zip(&mut uses) {
+                self.resolve(local.iter().copied(), &mut runs);
+                let name = self.name_union(head.start + self.nodes.start, uses, &mut runs);
+                self.names.push(name);
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the union if that is needed, and returns what its users should refer to.
+    #[inline]
+    fn name_union(&mut self, key: u64, uses: u8, runs: &mut Vec<Run>) -> Name {
+        let is_small = runs.len() <= MOST_RUNS_REPEATED && runs.iter().all(|run| run.start < LISTS);
+        let name = match runs[..] {
+            [] => Name::CLEAN,
+            [run] if run.len() <= Name::MOST_KEYS => Name::of(run),
+            _ if is_small || (uses < SHARED && runs.len() <= MOST_RUNS_INLINED) => {
+                self.inlined.extend_from_slice(runs);
+                let start = INLINED + (self.inlined.len() - runs.len()) as u64;
+                Name::of(Run::at(start, runs.len() as u64))
+            }
+            _ => {
+                let hash = hash(bytemuck::cast_slice(runs));
+                let slot = u128::from_le_bytes(hash) as usize & (self.remembered.len() - 1);
+                if self.remembered[slot].0 != hash {
+                    self.remembered[slot] = (hash, Name::single(key));
+                }
+                self.remembered[slot].1
+            }
+        };
+        if uses == EXPORTED && name != Name::single(key) && name.key() < INLINED {
+            *runs = vec![name.run()];
+        }
+        if uses == EXPORTED || name == Name::single(key) {
+            self.store_union(key, runs);
+        }
+        name
+    }
+
+    fn store_union(&mut self, key: u64, runs: &mut Vec<Run>) {
+        let inputs = runs.partition_point(|run| run.start < LISTS);
+        if inputs > self.layout.most_inputs_in_union {
+            let per_list = (self.layout.block_bytes / RUN_BYTES).max(1);
+            let lists = Run::at(self.next_list, inputs.div_ceil(per_list) as u64);
+            if self.nodes.includes(lists) {
+                for (number, list) in lists.iter().zip(runs[..inputs].chunks(per_list)) {
+                    self.store(Kind::Lists, Head::single(LISTS + number), list);
+                }
+                runs.splice(..inputs, [Run::at(LISTS + lists.start, lists.len())]);
+                self.next_list = lists.end;
+            }
+        }
+        self.store(Kind::Unions, Head::single(key), runs);
+    }
+
+    #[inline]
+    fn store(&mut self, kind: Kind, head: Head, runs: &[Run]) {
+        let (block, first_head) = self.streams[kind as usize].push(head, runs);
+        for (index, &run) in runs.iter().enumerate() {
+            let run =
+                if head.steps && index == 0 { Run::at(run.start, head.len.into()) } else { run };
+            // A reader scans a block in order, and so meets these without the index.
+            if kind != Kind::Unions || run.start < first_head {
+                self.references.add(run, kind, block);
+            }
+        }
+    }
+
+    fn add_rows(&mut self, mut series: &[u8]) -> Result<(), Error> {
+        let (mut records, mut runs) = (Records::default(), Vec::new());
+        while records.decode_next(&mut series)? {
+            for (head, local) in records.iter() {
+                let (start, key) = (self.first_output + head.start, local[0].start);
+                if !head.steps || key < SLOTS {
+                    self.resolve([local[0]], &mut runs);
+                    self.add_row(Head { start, ..head }, &runs);
+                } else if key < UNIONS {
+                    let slots = numbers(Run::at(key, head.len.into()));
+                    for piece in self.slots.within(slots.clone()) {
+                        let start = start + u64::from(piece.start - slots.start);
+                        self.add_row(Head { start, ..piece.head() }, &[piece.name.run()]);
+                    }
+                } else {
+                    for step in 0..head.len.into() {
+                        self.resolve([Run::at(key + step, 1)], &mut runs);
+                        self.add_row(Head::single(start + step), &runs);
+                    }
+                }
+            }
+        }
+        self.close_row();
+        Ok(())
+    }
+
+    #[inline]
+    fn add_row(&mut self, head: Head, runs: &[Run]) {
+        let lengthens = |open: &mut Head| lengthen(open, &mut self.open_runs, head, runs);
+        if !runs.is_empty() && !self.open_row.as_mut().is_some_and(lengthens) {
+            self.close_row();
+            self.open_row = Some(head);
+            self.open_runs.extend_from_slice(runs);
+        }
+    }
+
+    #[inline]
+    fn close_row(&mut self) {
+        if let Some(head) = self.open_row.take() {
+            let runs = std::mem::take(&mut self.open_runs);
+            self.store(Kind::Rows, head, &runs);
+            self.open_runs = runs;
+            self.open_runs.clear();
+        }
+    }
+}
+
+/// Lengthens the open row if the next has the same runs, or differs only in one key that steps, as
+/// along a string that was copied through a tainted pointer.
+#[inline]
+fn lengthen(open: &mut Head, open_runs: &mut [Run], next: Head, runs: &[Run]) -> bool {
+    if open.run().end != next.start || open_runs.len() != runs.len() {
+        return false;
+    }
+    let may_step = |head: Head| head.steps || head.len == 1;
+    let stepped = |run: Run| Run::at(run.start + u64::from(open.len), 1);
+    if !open.steps && !next.steps && open_runs == runs {
+        open.len += next.len;
+        return true;
+    } else if !may_step(*open) || !may_step(next) {
+        return false;
+    }
+    // The open row keeps its stepping key first, and the next has it wherever it sorts.
+    let differs = open_runs.iter().zip(runs).position(|(left, right)| left != right);
+    let Some(from) = (if open.steps { Some(0) } else { differs }) else { return false };
+    let Some(to) = runs.iter().position(|run| *run == stepped(open_runs[from])) else {
+        return false;
+    };
+    let fits = open_runs[from].len() == 1
+        && (to == 0 || !next.steps)
+        && all_but(open_runs, from).eq(all_but(runs, to));
+    if fits {
+        open_runs[..=from].rotate_right(1);
+        (open.len, open.steps) = (open.len + next.len, true);
+    }
+    fits
+}
+
+fn all_but(runs: &[Run], index: usize) -> impl Iterator<Item = &Run> {
+    runs[..index].iter().chain(&runs[index + 1..])
+}

@@ -1,0 +1,124 @@
+//! Bitmaps over a summary's vertices, and sparse ones over locations.
+
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use contrail_summary::{BLOCK, Port, Ports, Summary};
+
+/// Some of 64 aligned locations.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(super) struct Word {
+    pub(super) index: u32,
+    pub(super) bits: u64,
+}
+
+/// A bit for each vertex of a summary.
+pub(super) struct Vertices(pub(super) Vec<u64>);
+
+impl Vertices {
+    pub(super) fn none(summary: &Summary) -> Vertices {
+        Vertices(vec![0; summary.reach.vertex_count() / BLOCK as usize])
+    }
+
+    #[inline]
+    pub(super) fn contains(&self, vertex: u32) -> bool {
+        self.0[(vertex / BLOCK) as usize] >> (vertex % BLOCK) & 1 == 1
+    }
+
+    /// The vertices are some of one port's, and so of one block.
+    #[inline]
+    pub(super) fn insert(&mut self, vertices: Range<u32>) {
+        self.0[(vertices.start / BLOCK) as usize] |= mask(vertices.clone());
+    }
+
+    /// Adds the ancestors of its members, but keeps in each block only the vertices in `allowed`,
+    /// and follows only those.
+    #[inline]
+    pub(super) fn add_ancestors(&mut self, summary: &Summary, allowed: impl Fn(u32) -> u64) {
+        for block in (0..self.0.len()).rev() {
+            if self.0[block] == 0 {
+                continue;
+            }
+            let allowed = allowed(block as u32);
+            let mut unvisited = allowed & summary.parents.filled_in(block as u32);
+            while let Some(bit) = (self.0[block] & unvisited).checked_ilog2() {
+                unvisited &= (1 << bit) - 1;
+                for parent in summary.parents.of(block as u32 * BLOCK + bit) {
+                    self.0[(parent / BLOCK) as usize] |= 1 << (parent % BLOCK);
+                }
+            }
+            self.0[block] &= allowed;
+        }
+    }
+}
+
+/// The bits of a range that lies within one word and is not empty.
+#[inline]
+pub(super) fn mask(range: Range<u32>) -> u64 {
+    u64::MAX >> (u64::BITS - (range.end - range.start)) << (range.start % u64::BITS)
+}
+
+/// The runs of set bits, lowest first, numbered from `first`.
+#[inline]
+pub(super) fn runs_of(mut bits: u64, first: u32) -> impl Iterator<Item = Range<u32>> {
+    std::iter::from_fn(move || {
+        let start = (bits != 0).then(|| bits.trailing_zeros())?;
+        let carried = bits.wrapping_add(1 << start);
+        bits &= carried;
+        Some(first + start..first + carried.trailing_zeros())
+    })
+}
+
+/// The runs of a port's vertices that are among `bits`, which are those of its block.
+#[inline]
+pub(super) fn vertices_among(port: &Port, bits: u64) -> impl Iterator<Item = Range<u32>> + use<> {
+    runs_of(bits & mask(port.vertices()), port.vertex.0 / BLOCK * BLOCK)
+}
+
+/// The words that a range of locations, which is not empty, lies in.
+#[inline]
+pub(super) fn words_of(Range { start, end }: Range<u32>) -> impl Iterator<Item = Word> {
+    (start / u64::BITS..end.div_ceil(u64::BITS)).map(move |index| {
+        let first = index * u64::BITS;
+        Word { index, bits: mask(start.max(first)..end.min(first + u64::BITS)) }
+    })
+}
+
+/// Adds to words in ascending order.
+#[inline]
+pub(super) fn append(words: &mut Vec<Word>, word: Word) {
+    match words.last_mut() {
+        Some(last) if last.index == word.index => last.bits |= word.bits,
+        _ => words.push(word),
+    }
+}
+
+/// Visits each part of a port that lies in `words`, which ascend.
+#[inline]
+pub(super) fn for_each_port_in(
+    ports: &Ports,
+    words: &[Word],
+    mut visit: impl FnMut(&Port, Range<u32>),
+) {
+    let ports = ports.by_place();
+    let get = |index: usize| (index < ports.len()).then(|| ports.get(index));
+    let (mut index, mut port) = (0, get(0));
+    for places in words.iter().flat_map(|word| runs_of(word.bits, word.index * u64::BITS)) {
+        while let Some(current) = port.filter(|port| port.places().start < places.end) {
+            let Range { start, end } = current.places();
+            if places.start < end {
+                visit(&current, start.max(places.start)..end.min(places.end));
+                if places.end <= end {
+                    break;
+                }
+            }
+            index += 1;
+            port = get(index);
+            if port.is_some_and(|next| next.places().end <= places.start) {
+                index += ports.part(index..ports.len()).count_before(places.start);
+                port = get(index);
+            }
+        }
+    }
+}

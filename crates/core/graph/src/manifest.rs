@@ -1,0 +1,179 @@
+//! The root of a graph. It has the hash of every table, and the tables have those of the blocks.
+
+use contrail_machine::Span;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error,
+    coding::{Hash, deserialize, hash, serialize},
+    error::{damaged, ensure},
+    events::Outline,
+    keys::Run,
+};
+
+const MAGIC: &[u8; 8] = b"CTRGRAPH";
+/// Raise this with any change to what is stored.
+const FORMAT_VERSION: u16 = 1;
+/// Raise this with any change to the taint rules of an existing policy.
+const RULES_VERSION: u16 = 1;
+
+/// Describes the linked graph of one recording under one policy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub(crate) segments: Vec<Segment>,
+    pub(crate) buckets: Vec<Bucket>,
+}
+
+/// What one epoch adds to the graph.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub(crate) span: Span,
+    pub(crate) folder: Folder,
+    /// The numbers that its lists, and its unions, may have. Many are not used.
+    pub(crate) nodes: Run,
+    /// By [`Kind`].
+    pub(crate) streams: [Stream; 3],
+    /// By side. The tables list [`EventBlock`]s.
+    pub(crate) events: [(Outline, Stream); 2],
+    /// A bit for each level of cell under which it has filed a reference.
+    pub(crate) levels: u16,
+}
+
+/// A share of the forward index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Bucket {
+    pub(crate) folder: Folder,
+    pub(crate) stream: Stream,
+}
+
+/// The kinds of record. A segment's blocks are numbered in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Kind {
+    Lists,
+    Unions,
+    Rows,
+}
+
+/// The objects that one call wrote, which are numbered from 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Folder {
+    pub(crate) prefix: String,
+    pub(crate) objects: u32,
+    pub(crate) bytes: u64,
+}
+
+/// Blocks in ascending order, and the table that lists them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stream {
+    /// `None` if there are no blocks.
+    pub(crate) table: Option<Stored>,
+    pub(crate) blocks: u32,
+    pub(crate) bytes: u64,
+}
+
+/// Some bytes in a folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub(crate) object: u32,
+    pub(crate) offset: u32,
+    pub(crate) len: u32,
+    pub(crate) hash: Hash,
+}
+
+/// An entry in a table of blocks of records.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordBlock {
+    /// The hull of its heads.
+    pub(crate) heads: Run,
+    pub(crate) stored: Stored,
+}
+
+/// An entry in a table of events.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct EventBlock {
+    pub(crate) outline: Outline,
+    pub(crate) columns: [Stored; 3],
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = [header(), serialize(self)].concat();
+        bytes.extend(hash(&bytes));
+        bytes
+    }
+
+    /// A manifest of another format, or made under other taint rules, is [`Error::Damaged`].
+    pub fn decode(bytes: &[u8]) -> Result<Manifest, Error> {
+        let (bytes, sum) = bytes.split_last_chunk().ok_or_else(|| damaged("no manifest"))?;
+        ensure(hash(bytes) == *sum, "the manifest fails its checksum")?;
+        let body = bytes.strip_prefix(&header()[..]);
+        deserialize(body.ok_or_else(|| damaged("the manifest is of another version"))?)
+    }
+
+    /// The size of all its objects.
+    pub fn stored_bytes(&self) -> u64 {
+        self.folders().map(|folder| folder.bytes).sum()
+    }
+
+    /// The stored bytes of each kind of block.
+    pub fn sizes(&self) -> [(&'static str, u64); 5] {
+        let sum = |bytes: &dyn Fn(&Segment) -> u64| self.segments.iter().map(bytes).sum();
+        [
+            ("lists", sum(&|segment| segment.stream(Kind::Lists).bytes)),
+            ("unions", sum(&|segment| segment.stream(Kind::Unions).bytes)),
+            ("rows", sum(&|segment| segment.stream(Kind::Rows).bytes)),
+            ("events", sum(&|segment| segment.events.iter().map(|side| side.1.bytes).sum())),
+            ("index", self.buckets.iter().map(|bucket| bucket.stream.bytes).sum()),
+        ]
+    }
+
+    /// The names of the objects that it needs. Whatever else linking wrote can be deleted.
+    pub fn objects(&self) -> Vec<String> {
+        let names =
+            self.folders().map(|folder| (0..folder.objects).map(|index| folder.name(index)));
+        names.flatten().collect()
+    }
+
+    fn folders(&self) -> impl Iterator<Item = &Folder> {
+        let buckets = self.buckets.iter().map(|bucket| &bucket.folder);
+        self.segments.iter().map(|segment| &segment.folder).chain(buckets)
+    }
+}
+
+fn header() -> Vec<u8> {
+    [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &RULES_VERSION.to_le_bytes()].concat()
+}
+
+impl Segment {
+    pub(crate) fn stream(&self, kind: Kind) -> &Stream {
+        &self.streams[kind as usize]
+    }
+
+    pub(crate) fn positions(&self, side: usize) -> Run {
+        self.events[side].0.positions
+    }
+
+    /// How many blocks of records it has.
+    pub(crate) fn blocks(&self) -> u64 {
+        self.streams.iter().map(|stream| u64::from(stream.blocks)).sum()
+    }
+}
+
+impl Kind {
+    pub(crate) const ALL: [Kind; 3] = [Kind::Lists, Kind::Unions, Kind::Rows];
+}
+
+impl Folder {
+    pub(crate) fn name(&self, object: u32) -> String {
+        format!("{}/{object}", self.prefix)
+    }
+}
+
+impl Stored {
+    pub(crate) fn check(&self, folder: &Folder, bytes: &[u8]) -> Result<(), Error> {
+        if hash(bytes) == self.hash {
+            return Ok(());
+        }
+        Err(damaged(format!("{} fails its checksum at {}", folder.name(self.object), self.offset)))
+    }
+}

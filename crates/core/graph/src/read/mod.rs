@@ -1,0 +1,104 @@
+//! Answers queries from a linked graph, at both grains and in both directions, with no recording.
+//!
+//! [`plan`] cuts a query into parts, and [`answer`] writes one. A part is a pure function of the
+//! graph and the query, so it can be tried again anywhere.
+
+mod ancestors;
+mod descendants;
+mod plan;
+mod rows;
+mod selection;
+mod sets;
+mod store;
+mod text;
+mod values;
+
+use std::io;
+
+use contrail_query::{Grain, Observed, Query};
+pub use plan::{Extent, Part, Strategy, plan};
+
+use self::{
+    rows::Rows,
+    selection::Selection,
+    store::Store,
+    text::Text,
+    values::{NodeValues, Values},
+};
+use crate::{
+    Error, Manifest, Objects,
+    events::{INPUTS, OUTPUTS},
+    keys::Run,
+};
+
+/// Larger batches share no more work, and their indexes would not fit in 32 bits.
+const MOST_BATCH_BYTES: usize = 256 << 20;
+
+/// All that one part knows so far.
+struct Reader<'a> {
+    store: Store<'a>,
+    grain: Grain,
+    sources: Selection<'a>,
+    sinks: Selection<'a>,
+    /// Going forward, the selected input positions. Then `nodes` has every node that holds any.
+    source_positions: Option<Vec<Run>>,
+    values: Values,
+    nodes: NodeValues,
+    /// The most that a batch of rows, or of a sweep's inputs, may take.
+    batch_bytes: usize,
+}
+
+impl Reader<'_> {
+    /// The tables of this many segments are read together.
+    const SEGMENTS_TOGETHER: usize = 64;
+}
+
+/// Streams the canonical text of one part of a query whose sinks are outputs. The graph must be that
+/// of the query's policy.
+///
+/// After an error, what has been written is a prefix of the true text, which may end within a line.
+/// Memory stays near `memory_bytes` unless the sets and the shared ancestors of one batch of rows,
+/// or the descendants of the sources, take more.
+pub fn answer(
+    manifest: &Manifest,
+    query: &Query,
+    part: &Part,
+    objects: &dyn Objects,
+    memory_bytes: usize,
+    out: &mut dyn io::Write,
+) -> Result<(), Error> {
+    assert!(query.observed == Observed::Outputs, "a graph has no other sinks");
+    let (sixteenth, grain) = (memory_bytes / 16, query.grain);
+    let mut reader = Reader {
+        store: Store::new(manifest, objects, 3 * sixteenth),
+        grain,
+        sources: Selection::new(
+            manifest,
+            INPUTS,
+            (&query.sources, part.sources),
+            grain,
+            3 * sixteenth,
+        ),
+        sinks: Selection::new(manifest, OUTPUTS, (&query.sinks, part.sinks), grain, sixteenth / 2),
+        source_positions: None,
+        values: Values::new(6 * sixteenth),
+        nodes: NodeValues::default(),
+        batch_bytes: sixteenth.min(MOST_BATCH_BYTES),
+    };
+    let start = reader.sinks.next_event_start(&mut reader.store, part.positions.start)?;
+    let end = reader.sinks.next_event_start(&mut reader.store, part.positions.end)?;
+    let positions = Run { start, end }.within(reader.sinks.hull());
+    if positions.is_empty() || reader.sources.hull().is_empty() {
+        return Ok(());
+    }
+    let blocks = match part.strategy {
+        Strategy::Forward => Some(reader.find_descendants(positions)?),
+        Strategy::Backward => None,
+    };
+    let mut rows = Rows::new(&mut reader, Text::new(out, 2 * sixteenth), positions);
+    match blocks {
+        Some(blocks) => rows.add_blocks(&blocks)?,
+        None => rows.add_selected_blocks()?,
+    }
+    rows.finish()
+}

@@ -1,0 +1,142 @@
+//! Chooses a query's strategy and cuts its sinks into parts, from the manifest alone.
+
+use contrail_machine::Span;
+use contrail_query::{Grain, Query};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Manifest,
+    events::{INPUTS, OUTPUTS},
+    keys::Run,
+    manifest::{Kind, Segment},
+};
+
+/// Up to this many events are a narrow selection.
+const FEW_EVENTS: u64 = 16;
+/// At the byte grain, up to this many bytes of sinks are.
+const FEW_SINK_BYTES: u64 = 1 << 14;
+/// Going forward pays if the sources' share of the inputs is this many times less than the sinks'
+/// share of the outputs.
+const FORWARD_ADVANTAGE: f64 = 64.0;
+/// A part is worth starting for this many stored bytes of graph.
+const LEAST_PART_BYTES: u64 = 64 << 10;
+/// Each part reads the history of its running totals again, so there are few.
+const PARTS_PER_CORE: u64 = 2;
+/// The sizes of the first parts, in 64ths of the size of the others.
+const FIRST_PARTS: [u64; 2] = [4, 16];
+const WHOLE_PART: u64 = 64;
+
+/// Where a selector's events lie, and about how many they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// Covers the call of every selected event.
+    pub span: Span,
+    pub events: u64,
+    pub bytes: u64,
+}
+
+/// A range of a query's sinks, and how to find their rows. Every choice gives the same rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Output positions. At the event grain, an event belongs to the part that has its first byte.
+    pub positions: std::ops::Range<u64>,
+    pub strategy: Strategy,
+    /// They cover the selected events.
+    pub sources: Span,
+    pub sinks: Span,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Strategy {
+    /// Reads the rows of the sinks, and then their ancestors.
+    Backward,
+    /// Finds the descendants of the sources through the index, and reads only the rows with those.
+    Forward,
+}
+
+/// Returns at least one part. The parts' texts, one after another, are the canonical answer.
+pub fn plan(
+    manifest: &Manifest,
+    query: &Query,
+    sources: Extent,
+    sinks: Extent,
+    cores: u32,
+) -> Vec<Part> {
+    // No output has a source that came after it.
+    let span = Span { start: sinks.span.start.max(sources.span.start), end: sinks.span.end };
+    let segments = Vec::from_iter(manifest.segments.iter().filter(|it| it.span.overlaps(span)));
+    let hull =
+        segments.iter().map(|it| it.positions(OUTPUTS)).reduce(Run::hull).unwrap_or_default();
+    let stretches = Vec::from_iter(segments.iter().map(|segment| stretch(segment, span)));
+    let cost: u64 = stretches.iter().map(|&(_, cost)| cost).sum();
+
+    let share = |extent: Extent, side: usize| {
+        let all = manifest.segments.last().map_or(0, |last| last.positions(side).end);
+        extent.bytes as f64 / all.max(1) as f64
+    };
+    let has_few_sinks = sinks.events <= FEW_EVENTS
+        && (query.grain == Grain::Event || sinks.bytes <= FEW_SINK_BYTES);
+    let goes_forward =
+        !has_few_sinks && share(sources, INPUTS) * FORWARD_ADVANTAGE < share(sinks, OUTPUTS);
+    let (strategy, most) = match goes_forward {
+        // Every part finds the descendants again, so a few sources are not worth several.
+        true => (Strategy::Forward, (sources.events / FEW_EVENTS).min(cores.into())),
+        false if query.grain == Grain::Event => (Strategy::Backward, sinks.events / FEW_EVENTS),
+        false => {
+            (Strategy::Backward, (sinks.events / FEW_EVENTS).max(sinks.bytes / FEW_SINK_BYTES))
+        }
+    };
+    let most_for_cores = if cores > 1 { PARTS_PER_CORE * u64::from(cores) } else { 1 };
+    let count =
+        most.min(most_for_cores).min((cost / LEAST_PART_BYTES).max(sinks.bytes / FEW_SINK_BYTES));
+
+    let first = if count > 1 && !goes_forward { &FIRST_PARTS[..] } else { &[] };
+    let sizes = first.iter().copied().chain(std::iter::repeat_n(WHOLE_PART, count.max(1) as usize));
+    let mut cuts = vec![hull.start];
+    cuts.extend(cut(&stretches, &Vec::from_iter(sizes)));
+    cuts.push(hull.end);
+    cuts.dedup();
+    cuts.resize(cuts.len().max(2), hull.end);
+    let part = |cuts: &[u64]| Part {
+        positions: cuts[0]..cuts[1],
+        strategy,
+        sources: sources.span,
+        sinks: sinks.span,
+    };
+    cuts.windows(2).map(part).collect()
+}
+
+/// About which of a segment's outputs lie in `span`, and what they cost, if they are spread evenly.
+fn stretch(segment: &Segment, span: Span) -> (Run, u64) {
+    let positions = segment.positions(OUTPUTS);
+    let [start, end] = [span.start, span.end].map(|moment| {
+        let passed = moment.clamp(segment.span.start, segment.span.end).0 - segment.span.start.0;
+        positions.start + scale(positions.len(), passed, segment.span.len())
+    });
+    let stored: u64 = Kind::ALL.iter().map(|&kind| segment.stream(kind).bytes).sum();
+    let has_rows = segment.stream(Kind::Rows).blocks > 0;
+    (Run { start, end }, if has_rows { scale(stored, end - start, positions.len()) } else { 0 })
+}
+
+/// The positions between parts whose costs are in proportion to `sizes`.
+fn cut(stretches: &[(Run, u64)], sizes: &[u64]) -> Vec<u64> {
+    let (cost, size) = (stretches.iter().map(|&(_, cost)| cost).sum(), sizes.iter().sum());
+    let (mut cuts, mut rest, mut passed_cost, mut passed_size) = (Vec::new(), stretches, 0, 0);
+    for part in &sizes[..sizes.len() - 1] {
+        passed_size += part;
+        let wanted = scale(cost, passed_size, size);
+        while let [(_, cost), later @ ..] = rest
+            && passed_cost + cost <= wanted
+        {
+            (passed_cost, rest) = (passed_cost + cost, later);
+        }
+        let within =
+            |&(run, cost): &(Run, u64)| run.start + scale(run.len(), wanted - passed_cost, cost);
+        cuts.extend(rest.first().map(within));
+    }
+    cuts
+}
+
+fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
+    (u128::from(value) * u128::from(numerator) / u128::from(denominator.max(1))) as u64
+}

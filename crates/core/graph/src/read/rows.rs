@@ -1,0 +1,293 @@
+//! Turns blocks of rows into text, a batch at a time.
+
+use contrail_query::Grain;
+
+use super::{
+    Reader,
+    descendants::holds_source,
+    store::{Place, Table},
+    text::{Sources, Text},
+    values::Value,
+};
+use crate::{
+    Error,
+    keys::{LISTS, Run, normalize},
+    manifest::Kind,
+    records::{Head, Records},
+};
+
+/// The first batch is small, so that the first rows come early, and each is this much larger.
+const FIRST_BATCH_BYTES: usize = 1 << 20;
+const BATCH_GROWTH: usize = 8;
+/// The selected sinks of this many blocks are looked up together.
+const BLOCKS_TOGETHER: usize = 1024;
+/// A row whose nodes have no more runs than this is put together in an array.
+const MOST_FLAT_RUNS: u64 = 512;
+/// A row with more deferred nodes than this finds their union by one walk.
+const MOST_SETTLED_APART: usize = 32;
+
+/// Selected sinks that have one record, and at the event grain lie in one event.
+#[derive(Clone, Copy)]
+struct Piece {
+    sinks: Run,
+    event: u64,
+    record: u32,
+}
+
+pub(super) struct Rows<'r, 'a> {
+    reader: &'r mut Reader<'a>,
+    text: Text<'r>,
+    /// The positions of the part's sinks.
+    positions: Run,
+    batch: Records,
+    next_batch_bytes: usize,
+    /// The row being put together: the sources that its records hold, and its nodes' values.
+    ids: Vec<Run>,
+    operands: Vec<Value>,
+    /// At the event grain, the event of that row, which may go on in the next batch.
+    open_event: Option<u64>,
+}
+
+/// The keys that the given positions of a record hold.
+#[inline]
+fn keys_at(head: Head, runs: &[Run], sinks: Run) -> impl Iterator<Item = Run> {
+    let stepped = Run::at(runs[0].start + (sinks.start - head.start), sinks.len());
+    std::iter::once(if head.steps { stepped } else { runs[0] }).chain(runs[1..].iter().copied())
+}
+
+impl<'r, 'a> Rows<'r, 'a> {
+    pub(super) fn new(reader: &'r mut Reader<'a>, text: Text<'r>, positions: Run) -> Self {
+        Rows {
+            next_batch_bytes: FIRST_BATCH_BYTES.min(reader.batch_bytes),
+            reader,
+            text,
+            positions,
+            batch: Records::default(),
+            ids: Vec::new(),
+            operands: Vec::new(),
+            open_event: None,
+        }
+    }
+
+    /// Writes the rows of every block that has selected sinks.
+    pub(super) fn add_selected_blocks(&mut self) -> Result<(), Error> {
+        let segments = Vec::from_iter(self.reader.sinks.segments(self.positions));
+        for segments in segments.chunks(Reader::SEGMENTS_TOGETHER) {
+            let Reader { store, sinks, .. } = &mut *self.reader;
+            let rows = |segment| Table::Records { kind: Kind::Rows, segment };
+            let tables =
+                segments.iter().flat_map(|&at| [Some(rows(at)), sinks.table(at)]).flatten();
+            store.prefetch_tables(tables)?;
+            let mut candidates = Vec::new();
+            for &folder in segments {
+                let (blocks, stretches) =
+                    (store.record_table(rows(folder))?, sinks.candidates(store, folder)?);
+                for block in &blocks[self.positions.among(&blocks, |block| block.heads)] {
+                    if !block.heads.among(&stretches, |run| *run).is_empty() {
+                        let place = Place { folder, stored: block.stored };
+                        candidates.push((block.heads.within(self.positions), place));
+                    }
+                }
+            }
+            for candidates in candidates.chunks(BLOCKS_TOGETHER) {
+                let Reader { store, sinks, .. } = &mut *self.reader;
+                sinks.prefetch(store, candidates.iter().map(|&(heads, _)| heads))?;
+                let mut places = Vec::new();
+                for &(heads, place) in candidates {
+                    places.extend(sinks.selects_any(store, heads)?.then_some(place));
+                }
+                self.add_blocks(&places)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the rows of some blocks, which ascend.
+    pub(super) fn add_blocks(&mut self, places: &[Place]) -> Result<(), Error> {
+        let mut records = Records::default();
+        for index in 0..places.len() {
+            self.reader.store.decode_first(&places[index..], &mut records)?;
+            for record in records.overlapping(self.positions) {
+                let (head, runs) = (records.heads[record], records.runs_of(record));
+                let Reader { source_positions, nodes, .. } = &*self.reader;
+                let may_hold_source = source_positions.as_ref().is_none_or(|sources| {
+                    keys_at(head, runs, head.run()).any(|keys| holds_source(keys, sources, nodes))
+                });
+                if may_hold_source {
+                    self.batch.push(head, runs);
+                }
+            }
+            let record_bytes = size_of::<Head>() + size_of::<Piece>();
+            if self.batch.len() * record_bytes + size_of_val(&self.batch.runs[..])
+                > self.next_batch_bytes
+            {
+                self.write_batch()?;
+                self.next_batch_bytes =
+                    (self.next_batch_bytes * BATCH_GROWTH).min(self.reader.batch_bytes);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish(mut self) -> Result<(), Error> {
+        self.write_batch()?;
+        self.close_event()?;
+        self.text.flush()
+    }
+
+    fn write_batch(&mut self) -> Result<(), Error> {
+        let mut batch = std::mem::take(&mut self.batch);
+        let pieces = self.select(&batch)?;
+        let keys = || {
+            pieces.iter().flat_map(|piece| {
+                let record = piece.record as usize;
+                keys_at(batch.heads[record], batch.runs_of(record), piece.sinks)
+            })
+        };
+        let is_backward = self.reader.source_positions.is_none();
+        let (mut roots, mut union) = (Vec::new(), None);
+        if is_backward {
+            roots.extend(keys().filter(|keys| keys.start >= LISTS));
+            normalize(&mut roots);
+            let is_one_row = self.reader.grain == Grain::Event
+                && pieces.first().map(|it| it.event) == pieces.last().map(|it| it.event);
+            if is_one_row {
+                union = Some(self.reader.find_union(&std::mem::take(&mut roots))?);
+            } else {
+                self.reader.find_each(&roots)?;
+            }
+            let Reader { store, sources, nodes, values, .. } = &mut *self.reader;
+            let found = roots.iter().flat_map(|&run| nodes.within(run)).map(|(_, value)| value);
+            found.chain(union).for_each(|value| values.pin(value));
+            sources.prefetch(store, keys())?;
+        }
+        for piece in &pieces {
+            let (head, runs) =
+                (batch.heads[piece.record as usize], batch.runs_of(piece.record as usize));
+            match self.reader.grain {
+                Grain::Byte => self.write_bytes(head, runs, piece.sinks)?,
+                Grain::Event => {
+                    self.add_to_event(piece.event, keys_at(head, runs, piece.sinks), union)?
+                }
+            }
+        }
+        // The values may not outlive the batch.
+        self.flatten_open_row();
+        if is_backward {
+            self.reader.values.end_batch(&mut self.reader.nodes, &roots);
+        }
+        batch.clear();
+        self.batch = batch;
+        self.text.flush()
+    }
+
+    fn select(&mut self, batch: &Records) -> Result<Vec<Piece>, Error> {
+        let Reader { store, sinks, .. } = &mut *self.reader;
+        sinks.prefetch(store, batch.heads.iter().map(|head| head.run()))?;
+        let mut pieces = Vec::with_capacity(batch.len());
+        for (record, head) in (0..).zip(&batch.heads) {
+            let run = head.run().within(self.positions);
+            sinks.visit(store, run, |sinks, event| pieces.push(Piece { sinks, event, record }))?;
+        }
+        Ok(pieces)
+    }
+
+    #[inline]
+    fn write_bytes(&mut self, head: Head, runs: &[Run], sinks: Run) -> Result<(), Error> {
+        if !head.steps {
+            self.gather(runs.iter().copied())?;
+            return self.write_row(sinks);
+        }
+        let first = runs[0].start + (sinks.start - head.start);
+        if runs.len() == 1 && first < LISTS {
+            self.gather(keys_at(head, runs, sinks))?;
+            for part in self.ids.drain(..) {
+                let sinks = Run::at(sinks.start + (part.start - first), part.len());
+                self.text.copied_rows(sinks, part.start)?;
+            }
+            return Ok(());
+        }
+        sinks.iter().map(|sink| Run::at(sink, 1)).try_for_each(|sink| {
+            self.gather(keys_at(head, runs, sink))?;
+            self.write_row(sink)
+        })
+    }
+
+    /// `union`, if there is one, stands for all of the event's nodes in this batch.
+    #[inline]
+    fn add_to_event(
+        &mut self,
+        event: u64,
+        keys: impl Iterator<Item = Run>,
+        union: Option<Value>,
+    ) -> Result<(), Error> {
+        if self.open_event != Some(event) {
+            self.close_event()?;
+            self.open_event = Some(event);
+        }
+        self.operands.extend(union);
+        self.gather(keys.filter(|keys| union.is_none() || keys.start < LISTS))
+    }
+
+    fn close_event(&mut self) -> Result<(), Error> {
+        self.open_event.take().map_or(Ok(()), |event| self.write_row(Run::at(event, 1)))
+    }
+
+    #[inline]
+    fn gather(&mut self, keys: impl Iterator<Item = Run>) -> Result<(), Error> {
+        let Reader { store, sources, nodes, .. } = &mut *self.reader;
+        for keys in keys {
+            if keys.start < LISTS {
+                sources.identify(store, keys, &mut self.ids)?;
+            } else {
+                self.operands.extend(nodes.within(keys).map(|(_, value)| value));
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the sets of the row's operands, and returns how many runs they have.
+    fn settle_operands(&mut self) -> u64 {
+        let values = &mut self.reader.values;
+        self.operands.sort_unstable();
+        self.operands.dedup();
+        let deferred = self.operands.iter().filter(|&&value| values.made(value).is_none());
+        if deferred.count() > MOST_SETTLED_APART {
+            self.operands = vec![values.unite(&[], &mut self.operands)];
+        }
+        let size = |&value: &Value| {
+            let set = values.settle(value);
+            values.sets.size(set)
+        };
+        self.operands.iter().map(size).sum()
+    }
+
+    fn flatten_open_row(&mut self) {
+        self.settle_operands();
+        let values = &self.reader.values;
+        for set in self.operands.drain(..).filter_map(|value| values.made(value)) {
+            values.sets.visit(set, &mut |runs| self.ids.extend_from_slice(runs));
+        }
+        normalize(&mut self.ids);
+    }
+
+    #[inline]
+    fn write_row(&mut self, sinks: Run) -> Result<(), Error> {
+        if self.operands.is_empty() {
+            normalize(&mut self.ids);
+        } else if self.settle_operands() <= MOST_FLAT_RUNS {
+            self.flatten_open_row();
+        } else {
+            normalize(&mut self.ids);
+            let values = &mut self.reader.values;
+            let set = values.make(&self.ids, &self.operands);
+            self.text.rows(sinks, Sources::Set(&values.sets, set))?;
+            values.tidy();
+            self.operands.clear();
+            self.ids.clear();
+        }
+        let written = self.text.rows(sinks, Sources::Runs(&self.ids));
+        self.ids.clear();
+        written
+    }
+}

@@ -1,0 +1,415 @@
+//! A selector applied to one side of the run. It reads only the events that it cannot do without.
+
+use std::rc::Rc;
+
+use contrail_machine::Span;
+use contrail_query::{Grain, Selector, Term};
+use rustc_hash::FxHashMap;
+
+use super::store::{Place, Store, Table};
+use crate::{
+    Error, Manifest,
+    error::damaged,
+    events::{self, CHANNELS, LENGTHS, Outline, TIMES},
+    keys::{Run, normalize},
+    manifest::EventBlock,
+};
+
+/// A position finds its chunk at once if the last look-up in the same region of this size did.
+const REGION_SHIFT: u32 = 16;
+const REGIONS: usize = 1 << 14;
+
+pub(super) struct Selection<'a> {
+    manifest: &'a Manifest,
+    side: usize,
+    grain: Grain,
+    /// For each segment, the terms that may fit some of its events.
+    terms: Vec<Terms>,
+    /// Covers every selected position.
+    hull: Run,
+    /// Whether a run within the hull is its own answer.
+    is_plain: bool,
+    chunks: Vec<Chunk>,
+    /// Indexes of `chunks`, by their first position and by region.
+    by_start: FxHashMap<u64, u32>,
+    by_region: Vec<u32>,
+    chunk_bytes: usize,
+    budget_bytes: usize,
+}
+
+#[derive(Clone)]
+enum Terms {
+    Nothing,
+    Everything,
+    Some(Rc<[Term]>),
+}
+
+/// What is known of a block of events, or of a whole segment whose events need not be read.
+#[derive(Default)]
+struct Chunk {
+    positions: Run,
+    selected: Vec<Run>,
+    first_event: u64,
+    /// At the event grain, the offset at which each event ends.
+    ends: Vec<u32>,
+    /// For each `1 << shift` offsets, the index of the event that has the first of them.
+    shortcuts: Vec<u16>,
+    shift: u32,
+}
+
+impl Terms {
+    fn among(terms: &[Term], outline: &Outline) -> Terms {
+        let terms = Vec::from_iter(terms.iter().copied().filter(|term| outline.may_fit(term)));
+        match terms.iter().any(|term| outline.wholly_fits(term)) {
+            true => Terms::Everything,
+            false if terms.is_empty() => Terms::Nothing,
+            false => Terms::Some(terms.into()),
+        }
+    }
+
+    fn narrowed(&self, outline: &Outline) -> Terms {
+        match self {
+            Terms::Some(terms) => Terms::among(terms, outline),
+            settled => settled.clone(),
+        }
+    }
+
+    fn need_column(&self, column: usize, outline: &Outline, grain: Grain) -> bool {
+        match self {
+            Terms::Nothing => false,
+            Terms::Everything => column == LENGTHS && grain == Grain::Event,
+            Terms::Some(terms) => terms.iter().any(|term| outline.needs_column(column, term)),
+        }
+    }
+}
+
+impl<'a> Selection<'a> {
+    /// `span` covers the selected events.
+    pub(super) fn new(
+        manifest: &'a Manifest,
+        side: usize,
+        (selector, span): (&Selector, Span),
+        grain: Grain,
+        budget_bytes: usize,
+    ) -> Selection<'a> {
+        let terms = manifest.segments.iter().map(|segment| match segment.span.overlaps(span) {
+            true => Terms::among(&selector.terms, &segment.events[side].0),
+            false => Terms::Nothing,
+        });
+        let terms = Vec::from_iter(terms);
+        let segments = || manifest.segments.iter().map(|it| it.positions(side)).zip(&terms);
+        let selected = segments().filter(|(_, terms)| !matches!(terms, Terms::Nothing));
+        let hull = selected.map(|(positions, _)| positions).reduce(Run::hull).unwrap_or_default();
+        let is_plain = grain == Grain::Byte
+            && segments()
+                .all(|(run, terms)| !run.overlaps(hull) || matches!(terms, Terms::Everything));
+        Selection {
+            manifest,
+            side,
+            grain,
+            terms,
+            hull,
+            is_plain,
+            chunks: vec![Chunk::default()],
+            by_start: FxHashMap::default(),
+            by_region: vec![0; if is_plain { 0 } else { REGIONS }],
+            chunk_bytes: 0,
+            budget_bytes,
+        }
+    }
+
+    pub(super) fn hull(&self) -> Run {
+        self.hull
+    }
+
+    /// The segments that may have selected positions within `run`.
+    pub(super) fn segments(&self, run: Run) -> impl Iterator<Item = usize> {
+        let (run, side) = (run.within(self.hull), self.side);
+        let segments = run.among(&self.manifest.segments, |segment| segment.positions(side));
+        segments.filter(move |&at| !run.is_empty() && !matches!(self.terms[at], Terms::Nothing))
+    }
+
+    /// The table that the selection needs of a segment, if any.
+    pub(super) fn table(&self, segment: usize) -> Option<Table> {
+        let outline = &self.manifest.segments[segment].events[self.side].0;
+        let is_needed = self.terms[segment].need_column(LENGTHS, outline, self.grain);
+        is_needed.then_some(Table::Events { side: self.side, segment })
+    }
+
+    /// The stretches of a segment that may have selected positions, judging by its table alone.
+    pub(super) fn candidates(
+        &self,
+        store: &mut Store<'_>,
+        segment: usize,
+    ) -> Result<Vec<Run>, Error> {
+        let Some(table) = self.table(segment) else {
+            return Ok(vec![self.manifest.segments[segment].positions(self.side)]);
+        };
+        let blocks = store.event_table(table)?;
+        let may_fit =
+            |outline: &Outline| !matches!(self.terms[segment].narrowed(outline), Terms::Nothing);
+        Ok(blocks
+            .iter()
+            .map(|block| block.outline)
+            .filter(may_fit)
+            .map(|it| it.positions)
+            .collect())
+    }
+
+    /// Reads, in two round trips, as much as fits of what visiting these runs will need.
+    pub(super) fn prefetch(
+        &mut self,
+        store: &mut Store<'_>,
+        runs: impl Iterator<Item = Run>,
+    ) -> Result<(), Error> {
+        if self.is_plain {
+            return Ok(());
+        }
+        // A run that stays within the part of a region that has been noted adds nothing.
+        let (mut noted, mut missing) = (vec![Run::default(); REGIONS / 4], Vec::new());
+        for run in runs.map(|run| run.within(self.hull)).filter(|run| !run.is_empty()) {
+            let region = (run.start >> REGION_SHIFT) as usize;
+            if !self.chunks[self.by_region[region % REGIONS] as usize].positions.includes(run) {
+                let noted = &mut noted[region % (REGIONS / 4)];
+                if noted.is_empty() || (noted.start >> REGION_SHIFT) as usize != region {
+                    missing.push(std::mem::replace(noted, run));
+                }
+                *noted = noted.hull(run);
+            }
+        }
+        missing.extend(noted);
+        missing.retain(|run| !run.is_empty());
+        normalize(&mut missing);
+        let segments = missing.iter().flat_map(|&run| self.segments(run).map(move |at| (at, run)));
+        let tables =
+            Vec::from_iter(segments.filter_map(|(at, run)| Some((self.table(at)?, at, run))));
+        store.prefetch_tables(tables.iter().map(|&(table, ..)| table))?;
+        let mut places = Vec::new();
+        for (table, segment, run) in tables {
+            let blocks = store.event_table(table)?;
+            for block in &blocks[run.among(&blocks, |block| block.outline.positions)] {
+                if !self.by_start.contains_key(&block.outline.positions.start) {
+                    let terms = self.terms[segment].narrowed(&block.outline);
+                    places.extend(self.columns(segment, block, &terms).map(|(_, place)| place));
+                }
+            }
+        }
+        store.prefetch(places)
+    }
+
+    /// Visits the selected parts of `run` in order. At the event grain each lies within one event,
+    /// and comes with that event's number.
+    #[inline]
+    pub(super) fn visit(
+        &mut self,
+        store: &mut Store<'_>,
+        run: Run,
+        mut visit: impl FnMut(Run, u64),
+    ) -> Result<(), Error> {
+        self.visit_parts(store, run, |chunk, mut part| {
+            if chunk.ends.is_empty() {
+                return visit(part, 0);
+            }
+            let mut index = chunk.index_at(part.start);
+            while !part.is_empty() {
+                let end = part.end.min(chunk.positions.start + u64::from(chunk.ends[index]));
+                visit(Run { start: part.start, end }, chunk.first_event + index as u64);
+                (part.start, index) = (end, index + 1);
+            }
+        })
+    }
+
+    /// Appends what an answer calls the selected parts of `run`: positions or event numbers.
+    #[inline]
+    pub(super) fn identify(
+        &mut self,
+        store: &mut Store<'_>,
+        run: Run,
+        ids: &mut Vec<Run>,
+    ) -> Result<(), Error> {
+        self.visit_parts(store, run, |chunk, mut part| {
+            if !chunk.ends.is_empty() {
+                let first = chunk.index_at(part.start);
+                let is_one = part.end - chunk.positions.start <= chunk.ends[first].into();
+                let last = if is_one { first } else { chunk.index_at(part.end - 1) };
+                part = Run::at(chunk.first_event + first as u64, (last - first + 1) as u64);
+            }
+            match ids.last_mut() {
+                Some(last) if (last.start..=last.end).contains(&part.start) => {
+                    *last = last.hull(part)
+                }
+                _ => ids.push(part),
+            }
+        })
+    }
+
+    pub(super) fn selects_any(&mut self, store: &mut Store<'_>, run: Run) -> Result<bool, Error> {
+        let mut any = false;
+        self.visit_parts(store, run, |_, _| any = true).map(|()| any)
+    }
+
+    /// `position`, or the end of the event that it is in the middle of, if that might be selected.
+    pub(super) fn next_event_start(
+        &mut self,
+        store: &mut Store<'_>,
+        position: u64,
+    ) -> Result<u64, Error> {
+        if self.grain == Grain::Byte || position <= self.hull.start || position >= self.hull.end {
+            return Ok(position);
+        }
+        let chunk = self.chunk_at(store, position - 1)?;
+        Ok(match chunk.ends.is_empty() {
+            true => position,
+            false => chunk.positions.start + u64::from(chunk.ends[chunk.index_at(position - 1)]),
+        })
+    }
+
+    #[inline]
+    fn visit_parts(
+        &mut self,
+        store: &mut Store<'_>,
+        run: Run,
+        mut visit: impl FnMut(&Chunk, Run),
+    ) -> Result<(), Error> {
+        let mut run = run.within(self.hull);
+        if self.is_plain && !run.is_empty() {
+            visit(&self.chunks[0], run);
+            return Ok(());
+        }
+        while !run.is_empty() {
+            let chunk = self.chunk_at(store, run.start)?;
+            let first = chunk.selected.partition_point(|part| part.end <= run.start);
+            let parts = chunk.selected[first..].iter().take_while(|part| part.start < run.end);
+            parts.for_each(|part| visit(chunk, part.within(run)));
+            run.start = chunk.positions.end;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn chunk_at(&mut self, store: &mut Store<'_>, position: u64) -> Result<&Chunk, Error> {
+        let region = (position >> REGION_SHIFT) as usize % REGIONS;
+        if !self.chunks[self.by_region[region] as usize].positions.contains(position) {
+            self.by_region[region] = self.find_chunk(store, position)?;
+        }
+        Ok(&self.chunks[self.by_region[region] as usize])
+    }
+
+    #[cold]
+    fn find_chunk(&mut self, store: &mut Store<'_>, position: u64) -> Result<u32, Error> {
+        let (segments, side) = (&self.manifest.segments, self.side);
+        let segment = segments.partition_point(|segment| segment.positions(side).end <= position);
+        let mut block = None;
+        if let Some(table) = self.table(segment) {
+            let blocks = store.event_table(table)?;
+            let index = blocks.partition_point(|block| block.outline.positions.end <= position);
+            block = Some(*blocks.get(index).ok_or_else(|| damaged("an event is missing"))?);
+        }
+        let positions = block.map_or(segments[segment].positions(side), |it| it.outline.positions);
+        if let Some(&index) = self.by_start.get(&positions.start) {
+            return Ok(index);
+        }
+        let chunk = match (&block, &self.terms[segment]) {
+            (Some(block), _) => self.load(store, segment, block)?,
+            (None, Terms::Nothing) => Chunk { positions, ..Chunk::default() },
+            (None, _) => Chunk { positions, selected: vec![positions], ..Chunk::default() },
+        };
+        if self.chunk_bytes > self.budget_bytes {
+            self.chunks.truncate(1);
+            self.by_start.clear();
+            self.by_region.fill(0);
+            self.chunk_bytes = 0;
+        }
+        self.chunk_bytes += chunk.bytes();
+        self.by_start.insert(positions.start, self.chunks.len() as u32);
+        self.chunks.push(chunk);
+        Ok(self.chunks.len() as u32 - 1)
+    }
+
+    fn columns(
+        &self,
+        folder: usize,
+        block: &EventBlock,
+        terms: &Terms,
+    ) -> impl Iterator<Item = (usize, Place)> {
+        let needed = (0..3).filter(|&column| terms.need_column(column, &block.outline, self.grain));
+        needed.map(move |column| (column, Place { folder, stored: block.columns[column] }))
+    }
+
+    fn load(
+        &self,
+        store: &mut Store<'_>,
+        segment: usize,
+        block: &EventBlock,
+    ) -> Result<Chunk, Error> {
+        let (outline, terms) = (&block.outline, self.terms[segment].narrowed(&block.outline));
+        let (needed, places): (Vec<_>, Vec<_>) = self.columns(segment, block, &terms).unzip();
+        let mut columns = <[Vec<u64>; 3]>::default();
+        for (index, &column) in needed.iter().enumerate() {
+            columns[column] = events::decode(outline, column, &store.first_of(&places[index..])?)?;
+        }
+        let ends = columns[LENGTHS].iter().scan(0, |end, &len| {
+            *end += len as u32;
+            Some(*end)
+        });
+        let mut chunk = Chunk {
+            positions: outline.positions,
+            first_event: outline.numbers.start,
+            ends: ends.collect(),
+            ..Chunk::default()
+        };
+        match terms {
+            Terms::Nothing => {}
+            Terms::Everything => chunk.selected.push(outline.positions),
+            Terms::Some(terms) => {
+                terms.iter().for_each(|term| chunk.select(outline, term, &columns))
+            }
+        }
+        normalize(&mut chunk.selected);
+        chunk.selected.shrink_to_fit();
+        if self.grain == Grain::Event && !chunk.selected.is_empty() {
+            chunk.add_shortcuts();
+        } else {
+            chunk.ends = Vec::new();
+        }
+        Ok(chunk)
+    }
+}
+
+impl Chunk {
+    /// A column that was not read is empty, and every event fits the term in that respect.
+    fn select(&mut self, outline: &Outline, term: &Term, columns: &[Vec<u64>; 3]) {
+        for index in outline.numbers_in(term).iter().map(|at| (at - self.first_event) as usize) {
+            let len = columns[LENGTHS][index];
+            if columns[CHANNELS].get(index).is_none_or(|&channel| term.channels.contains(channel))
+                && columns[TIMES].get(index).is_none_or(|&time| term.time.contains(time))
+                && term.bytes.first < len
+            {
+                let start = self.positions.start + u64::from(self.ends[index]) - len;
+                let end = start + term.bytes.last.min(len - 1) + 1;
+                self.selected.push(Run { start: start + term.bytes.first, end });
+            }
+        }
+    }
+
+    fn add_shortcuts(&mut self) {
+        self.shift = (self.positions.len() / self.ends.len() as u64).max(1).ilog2();
+        for (index, end) in self.ends.iter().enumerate() {
+            self.shortcuts.resize(((end - 1) >> self.shift) as usize + 1, index as u16);
+        }
+    }
+
+    #[inline]
+    fn index_at(&self, position: u64) -> usize {
+        let offset = (position - self.positions.start) as u32;
+        let first = usize::from(self.shortcuts[(offset >> self.shift) as usize]);
+        first + contrail_summary::gallop(&self.ends[first..], |&end| end <= offset)
+    }
+
+    fn bytes(&self) -> usize {
+        size_of::<Chunk>()
+            + size_of_val(&self.selected[..])
+            + size_of_val(&self.ends[..])
+            + size_of_val(&self.shortcuts[..])
+    }
+}

@@ -1,0 +1,217 @@
+//! Reads a graph's tables and blocks in batches, and keeps the latest within a budget.
+
+use std::{collections::VecDeque, rc::Rc};
+
+use bytes::Bytes;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{
+    Error, Manifest, Objects, Read,
+    coding::deserialize,
+    error::ensure,
+    manifest::{EventBlock, Folder, Kind, RecordBlock, Stored, Stream},
+    records::Records,
+};
+
+/// The most that one round trip asks for. Reading it takes several times as long as the latency.
+const MOST_BATCH_BYTES: usize = 32 << 20;
+const MOST_BATCH_BLOCKS: usize = 4096;
+/// Neighbouring blocks are read as one, up to this size.
+const MOST_READ_BYTES: u32 = 2 << 20;
+
+/// Some stored bytes. The folders of the segments are numbered first, and then those of the buckets.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Place {
+    pub(super) folder: usize,
+    pub(super) stored: Stored,
+}
+
+/// One of a graph's tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Table {
+    Records { kind: Kind, segment: usize },
+    Index { bucket: usize },
+    Events { side: usize, segment: usize },
+}
+
+type Address = (usize, u32, u32);
+
+pub(super) struct Store<'a> {
+    pub(super) manifest: &'a Manifest,
+    objects: &'a dyn Objects,
+    /// As read: not yet checked or decompressed, since much that is read ahead is never used.
+    cache: FxHashMap<Address, Bytes>,
+    oldest_first: VecDeque<Address>,
+    cached_bytes: usize,
+    budget_bytes: usize,
+    record_tables: FxHashMap<Table, Rc<[RecordBlock]>>,
+    event_tables: FxHashMap<Table, Rc<[EventBlock]>>,
+}
+
+impl Place {
+    fn address(&self) -> Address {
+        (self.folder, self.stored.object, self.stored.offset)
+    }
+}
+
+impl<'a> Store<'a> {
+    pub(super) fn new(
+        manifest: &'a Manifest,
+        objects: &'a dyn Objects,
+        budget_bytes: usize,
+    ) -> Self {
+        Store {
+            manifest,
+            objects,
+            cache: FxHashMap::default(),
+            oldest_first: VecDeque::new(),
+            cached_bytes: 0,
+            budget_bytes,
+            record_tables: FxHashMap::default(),
+            event_tables: FxHashMap::default(),
+        }
+    }
+
+    pub(super) fn has(&self, place: &Place) -> bool {
+        self.cache.contains_key(&place.address())
+    }
+
+    pub(super) fn has_table(&self, table: Table) -> bool {
+        self.unparsed(table).is_none_or(|place| self.has(&place))
+    }
+
+    /// Reads as many of `places` as fit in one round trip, and at least the first that is missing.
+    pub(super) fn prefetch(
+        &mut self,
+        places: impl IntoIterator<Item = Place>,
+    ) -> Result<(), Error> {
+        let (mut wanted, mut seen, mut bytes) = (Vec::new(), FxHashSet::default(), 0);
+        let most_bytes = MOST_BATCH_BYTES.min(self.budget_bytes / 2);
+        for place in places.into_iter().filter(|place| !self.has(place)) {
+            if seen.insert(place.address()) {
+                bytes += place.stored.len as usize;
+                wanted.push(place);
+            }
+            if bytes >= most_bytes || wanted.len() == MOST_BATCH_BLOCKS {
+                break;
+            }
+        }
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        while self.cached_bytes + bytes > self.budget_bytes
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.cached_bytes -= self.cache.remove(&oldest).map_or(0, |bytes| bytes.len());
+        }
+        self.cached_bytes += bytes;
+        self.fetch(wanted)
+    }
+
+    fn fetch(&mut self, mut places: Vec<Place>) -> Result<(), Error> {
+        places.sort_unstable_by_key(Place::address);
+        let are_read_together = |left: &Place, right: &Place| {
+            (left.folder, left.stored.object, left.stored.offset + left.stored.len)
+                == right.address()
+                && left.stored.offset / MOST_READ_BYTES == right.stored.offset / MOST_READ_BYTES
+        };
+        let groups = Vec::from_iter(places.chunk_by(are_read_together));
+        let reads = Vec::from_iter(groups.iter().map(|group| Read {
+            name: self.folder(group[0].folder).name(group[0].stored.object),
+            offset: group[0].stored.offset.into(),
+            len: group.iter().map(|place| place.stored.len).sum(),
+        }));
+        let fetched = self.objects.get(&reads)?;
+        let lengths = fetched.iter().map(Bytes::len);
+        ensure(lengths.eq(reads.iter().map(|read| read.len as usize)), "a read came back short")?;
+        for (group, mut bytes) in groups.into_iter().zip(fetched) {
+            for place in group {
+                self.cache.insert(place.address(), bytes.split_to(place.stored.len as usize));
+                self.oldest_first.push_back(place.address());
+            }
+        }
+        Ok(())
+    }
+
+    /// The checked bytes of the first of `places`. If they must be read, some of the rest are too.
+    pub(super) fn first_of(&mut self, places: &[Place]) -> Result<Bytes, Error> {
+        let first = &places[0];
+        if !self.has(first) {
+            self.prefetch(places.iter().copied())?;
+        }
+        let bytes = self.cache[&first.address()].clone();
+        first.stored.check(self.folder(first.folder), &bytes).map(|()| bytes)
+    }
+
+    pub(super) fn decode_first(
+        &mut self,
+        places: &[Place],
+        into: &mut Records,
+    ) -> Result<(), Error> {
+        into.decode(&self.first_of(places)?)
+    }
+
+    pub(super) fn prefetch_tables(
+        &mut self,
+        tables: impl Iterator<Item = Table>,
+    ) -> Result<(), Error> {
+        self.prefetch(Vec::from_iter(tables.filter_map(|table| self.unparsed(table))))
+    }
+
+    pub(super) fn record_table(&mut self, table: Table) -> Result<Rc<[RecordBlock]>, Error> {
+        if let Some(place) = self.unparsed(table) {
+            let blocks = deserialize(&self.first_of(&[place])?)?;
+            self.record_tables.insert(table, blocks);
+        }
+        Ok(self.record_tables.get(&table).cloned().unwrap_or_default())
+    }
+
+    pub(super) fn event_table(&mut self, table: Table) -> Result<Rc<[EventBlock]>, Error> {
+        if let Some(place) = self.unparsed(table) {
+            let blocks = deserialize(&self.first_of(&[place])?)?;
+            self.event_tables.insert(table, blocks);
+        }
+        Ok(self.event_tables.get(&table).cloned().unwrap_or_default())
+    }
+
+    /// The blocks of several tables of records, in order, each with the index of its table.
+    pub(super) fn blocks_of(
+        &mut self,
+        tables: &[Table],
+        mut visit: impl FnMut(usize, &[RecordBlock]),
+    ) -> Result<(), Error> {
+        for (index, &table) in tables.iter().enumerate() {
+            if !self.has_table(table) {
+                self.prefetch_tables(tables[index..].iter().copied())?;
+            }
+            visit(index, &self.record_table(table)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn folder_of(&self, table: Table) -> usize {
+        self.stream(table).0
+    }
+
+    /// Where a table is, unless it is empty or has been parsed.
+    fn unparsed(&self, table: Table) -> Option<Place> {
+        let (folder, stream) = self.stream(table);
+        let is_parsed =
+            self.record_tables.contains_key(&table) || self.event_tables.contains_key(&table);
+        stream.table.filter(|_| !is_parsed).map(|stored| Place { folder, stored })
+    }
+
+    fn stream(&self, table: Table) -> (usize, &'a Stream) {
+        let Manifest { segments, buckets } = self.manifest;
+        match table {
+            Table::Records { kind, segment } => (segment, segments[segment].stream(kind)),
+            Table::Events { side, segment } => (segment, &segments[segment].events[side].1),
+            Table::Index { bucket } => (segments.len() + bucket, &buckets[bucket].stream),
+        }
+    }
+
+    fn folder(&self, index: usize) -> &'a Folder {
+        let Manifest { segments, buckets } = self.manifest;
+        segments.get(index).map_or_else(|| &buckets[index - segments.len()].folder, |it| &it.folder)
+    }
+}

@@ -1,0 +1,282 @@
+//! The sets of a graph's nodes, made only as far as the answer needs them.
+//!
+//! Making every node's set is wasteful when few are asked for, and walking the graph for each set
+//! that is asked for is quadratic when many are. So a union of large sets is *deferred*. Asking for
+//! it walks its deferred ancestors, and an ancestor that many walks have crossed is made after all.
+
+use rustc_hash::FxHashMap;
+
+use super::sets::{Set, Sets};
+use crate::keys::{Run, normalize};
+
+/// A union of no more runs than this is made at once.
+const MOST_EAGER_RUNS: u64 = 16;
+/// Making a node's set costs about as much as this many walks across the node.
+const MOST_WALKS: u8 = 8;
+/// Uniting sets of no more runs than this goes faster by sorting all their runs.
+const MOST_SORTED_RUNS: u64 = 64;
+
+/// A set, which may not have been made yet. A union's operands are older than it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Value(u32);
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    /// The whole set if there are no operands, and otherwise what it adds to them.
+    set: Set,
+    first_operand: u32,
+    operands: u32,
+    last_walk: u32,
+    walks: u8,
+    is_pinned: bool,
+}
+
+pub(super) struct Values {
+    pub(super) sets: Sets,
+    slots: Vec<Slot>,
+    operands: Vec<Value>,
+    walk: u32,
+    /// The size of `sets` at which garbage is next collected.
+    collect_at: usize,
+    has_collected: bool,
+    budget_bytes: usize,
+    scratch: Vec<Run>,
+}
+
+/// The values of some nodes, by key.
+#[derive(Default)]
+pub(super) struct NodeValues(FxHashMap<u64, [Value; PAGE as usize]>);
+
+const PAGE: u64 = 8;
+
+impl Value {
+    pub(super) const EMPTY: Value = Value(0);
+    const UNKNOWN: Value = Value(u32::MAX);
+}
+
+impl Values {
+    pub(super) fn new(budget_bytes: usize) -> Values {
+        Values {
+            sets: Sets::new(),
+            slots: vec![Slot::default()],
+            operands: Vec::new(),
+            walk: 0,
+            collect_at: budget_bytes / 2,
+            has_collected: false,
+            budget_bytes,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// The union of some normalized runs and some values. Leaves `operands` in any order.
+    #[inline]
+    pub(super) fn unite(&mut self, runs: &[Run], operands: &mut Vec<Value>) -> Value {
+        operands.retain(|&operand| operand != Value::EMPTY);
+        operands.sort_unstable();
+        operands.dedup();
+        if runs.is_empty() && operands.len() <= 1 {
+            return operands.first().copied().unwrap_or(Value::EMPTY);
+        }
+        let is_small = |&operand: &Value| {
+            self.made(operand).is_some_and(|set| self.sets.size(set) <= MOST_EAGER_RUNS)
+        };
+        let mut slot = Slot::default();
+        if operands.iter().all(is_small) {
+            slot.set = self.make(runs, operands);
+            if let Some(&same) =
+                operands.iter().find(|operand| self.slot(**operand).set == slot.set)
+            {
+                return same;
+            }
+        } else {
+            slot.set = self.sets.with_runs(Set::EMPTY, runs);
+            slot.first_operand = u32::try_from(self.operands.len()).expect("they fit in memory");
+            slot.operands = operands.len() as u32;
+            self.operands.extend_from_slice(operands);
+        }
+        self.slots.push(slot);
+        Value(u32::try_from(self.slots.len() - 1).expect("they fit in memory"))
+    }
+
+    /// Keeps the value through collections. Only [`Values::settle`] collects.
+    pub(super) fn pin(&mut self, value: Value) {
+        self.slots[value.0 as usize].is_pinned = true;
+    }
+
+    /// Its set, unless that is deferred.
+    #[inline]
+    pub(super) fn made(&self, value: Value) -> Option<Set> {
+        Some(self.slot(value)).filter(|slot| slot.operands == 0).map(|slot| slot.set)
+    }
+
+    /// Makes the value's set. This may move every set, and drop any other value that is not pinned.
+    pub(super) fn settle(&mut self, value: Value) -> Set {
+        if self.made(value).is_none() {
+            self.pin(value);
+            let (mut met, much_walked) = self.walk_from(value);
+            self.settle_all(much_walked);
+            met.push(value);
+            let set = self.make(&[], &met);
+            self.record(value, set);
+        }
+        self.slot(value).set
+    }
+
+    /// Collects garbage if that is due, as [`Values::settle`] does.
+    pub(super) fn tidy(&mut self) {
+        if self.sets.bytes() <= self.collect_at {
+            return;
+        }
+        let mut is_live = Vec::from_iter(self.slots.iter().map(|slot| slot.is_pinned));
+        for index in (0..self.slots.len()).rev() {
+            if is_live[index] {
+                let operands = self.operands_of(Value(index as u32)).iter();
+                operands.for_each(|operand| is_live[operand.0 as usize] = true);
+            }
+        }
+        let live = self.slots.iter_mut().zip(is_live).filter(|(_, is_live)| *is_live);
+        self.sets.collect(live.map(|(slot, _)| &mut slot.set));
+        // Each collection visits every slot, so it must free at least as much.
+        let next = 2 * self.sets.bytes() + size_of_val(&self.slots[..]);
+        (self.collect_at, self.has_collected) = (next.max(self.budget_bytes / 2), true);
+    }
+
+    /// Ends a batch of rows, whose nodes were `roots`. Afterwards `nodes` has only valid values,
+    /// none is pinned, and the budget has room for another batch.
+    pub(super) fn end_batch(&mut self, nodes: &mut NodeValues, roots: &[Run]) {
+        let bytes = size_of_val(&self.slots[..]) + size_of_val(&self.operands[..]) + nodes.bytes();
+        let roots = roots.iter().flat_map(|&run| nodes.within(run));
+        if !self.has_collected && bytes + self.sets.bytes() <= self.budget_bytes / 2 {
+            return roots.for_each(|(_, value)| self.slots[value.0 as usize].is_pinned = false);
+        }
+        // The next batch's running totals go on from this one's, so the largest sets are kept.
+        let made = roots.filter_map(|(key, value)| Some((key, self.made(value)?)));
+        let mut kept = Vec::from_iter(made);
+        kept.drain(..kept.len().saturating_sub(self.budget_bytes / 8 / NodeValues::PAGE_BYTES));
+        self.sets.collect(kept.iter_mut().map(|(_, set)| set));
+        if self.sets.bytes() > self.budget_bytes / 2 {
+            (self.sets, kept) = (Sets::new(), Vec::new());
+        }
+        let sets = std::mem::replace(&mut self.sets, Sets::new());
+        let collect_at = self.budget_bytes / 2 + sets.bytes();
+        (*self, *nodes) =
+            (Values { sets, collect_at, ..Values::new(self.budget_bytes) }, NodeValues::default());
+        for (key, set) in kept {
+            nodes.insert(
+                key,
+                if set == Set::EMPTY { Value::EMPTY } else { Value(self.slots.len() as u32) },
+            );
+            self.slots.push(Slot { set, ..Slot::default() });
+        }
+    }
+
+    #[inline]
+    fn slot(&self, value: Value) -> &Slot {
+        &self.slots[value.0 as usize]
+    }
+
+    #[inline]
+    fn operands_of(&self, value: Value) -> &[Value] {
+        let slot = self.slot(value);
+        &self.operands[slot.first_operand as usize..][..slot.operands as usize]
+    }
+
+    /// Returns the ancestors whose own sets make up the value's, and those of them that must be
+    /// settled first.
+    fn walk_from(&mut self, value: Value) -> (Vec<Value>, Vec<Value>) {
+        self.walk += 1;
+        let (mut met, mut much_walked) = (Vec::new(), Vec::new());
+        let mut stack = self.operands_of(value).to_vec();
+        while let Some(next) = stack.pop() {
+            let slot = &mut self.slots[next.0 as usize];
+            if std::mem::replace(&mut slot.last_walk, self.walk) == self.walk {
+                continue;
+            } else if slot.operands > 0 && slot.walks == MOST_WALKS {
+                much_walked.push(next);
+                met.push(next);
+                continue;
+            } else if slot.set != Set::EMPTY {
+                met.push(next);
+            }
+            slot.walks += u8::from(slot.operands > 0);
+            stack.extend_from_slice(self.operands_of(next));
+        }
+        (met, much_walked)
+    }
+
+    /// Makes the sets of some values and of all their ancestors, oldest first.
+    fn settle_all(&mut self, mut stack: Vec<Value>) {
+        self.walk += 1;
+        let (mut deferred, mut operands) = (Vec::new(), Vec::new());
+        while let Some(next) = stack.pop() {
+            let slot = &mut self.slots[next.0 as usize];
+            if slot.operands > 0 && std::mem::replace(&mut slot.last_walk, self.walk) != self.walk {
+                deferred.push(next);
+                stack.extend_from_slice(self.operands_of(next));
+            }
+        }
+        deferred.sort_unstable();
+        for value in deferred {
+            operands.clear();
+            operands.extend(self.operands_of(value).iter().chain([&value]));
+            let set = self.make(&[], &operands);
+            self.record(value, set);
+        }
+    }
+
+    fn record(&mut self, value: Value, set: Set) {
+        let slot = &mut self.slots[value.0 as usize];
+        (slot.set, slot.operands) = (set, 0);
+        self.tidy();
+    }
+
+    /// The union of some normalized runs and the own sets of some values, without their operands.
+    pub(super) fn make(&mut self, runs: &[Run], values: &[Value]) -> Set {
+        if values.is_empty() {
+            return self.sets.with_runs(Set::EMPTY, runs);
+        }
+        let (mut small, mut large) = (std::mem::take(&mut self.scratch), Vec::new());
+        small.clear();
+        small.extend_from_slice(runs);
+        for set in values.iter().map(|&value| self.slot(value).set) {
+            match self.sets.size(set) {
+                ..=MOST_SORTED_RUNS => {
+                    self.sets.visit(set, &mut |runs| small.extend_from_slice(runs))
+                }
+                size => large.push((std::cmp::Reverse(size), set)),
+            }
+        }
+        normalize(&mut small);
+        // The largest often includes the others, and then uniting them makes nothing new.
+        large.sort_unstable();
+        let large = large.iter().fold(Set::EMPTY, |union, &(_, set)| self.sets.union(union, set));
+        let union = self.sets.with_runs(large, &small);
+        self.scratch = small;
+        union
+    }
+}
+
+impl NodeValues {
+    const PAGE_BYTES: usize = 2 * size_of::<(u64, [Value; PAGE as usize])>();
+
+    #[inline]
+    pub(super) fn get(&self, key: u64) -> Option<Value> {
+        let value = self.0.get(&(key / PAGE))?[(key % PAGE) as usize];
+        (value != Value::UNKNOWN).then_some(value)
+    }
+
+    #[inline]
+    pub(super) fn insert(&mut self, key: u64, value: Value) {
+        let page = self.0.entry(key / PAGE).or_insert([Value::UNKNOWN; PAGE as usize]);
+        page[(key % PAGE) as usize] = value;
+    }
+
+    #[inline]
+    pub(super) fn within(&self, keys: Run) -> impl Iterator<Item = (u64, Value)> {
+        keys.iter().filter_map(|key| Some((key, self.get(key)?)))
+    }
+
+    fn bytes(&self) -> usize {
+        self.0.len() * NodeValues::PAGE_BYTES
+    }
+}

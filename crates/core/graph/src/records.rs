@@ -1,0 +1,308 @@
+//! Blocks of records, the one form in which nodes, rows and the forward index are all stored.
+//!
+//! A record ties some consecutive keys or positions, its *head*, to a list of runs. Each run is
+//! coded as its distance from the last run of the same *class*, so that references to recent inputs
+//! and to old ones do not spoil each other's distances.
+
+use crate::{
+    Error,
+    coding::{
+        put_column, put_section, put_varint, take_column, take_section, take_varint, unzigzag,
+        zigzag,
+    },
+    error::{damaged, ensure},
+    keys::{Run, TIER_SHIFT},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Head {
+    pub(crate) start: u64,
+    pub(crate) len: u32,
+    /// Whether the record's first run, a single key, grows by one from each position to the next,
+    /// as it does along a copied string.
+    pub(crate) steps: bool,
+}
+
+/// Records in ascending order of head, decoded.
+#[derive(Debug, Default)]
+pub(crate) struct Records {
+    pub(crate) heads: Vec<Head>,
+    /// Where each record's runs end.
+    pub(crate) ends: Vec<u32>,
+    pub(crate) runs: Vec<Run>,
+    columns: Columns,
+}
+
+/// Codes one block after another.
+pub(crate) struct Encoder {
+    columns: Columns,
+    /// For each tier, the first key that is of the class of recent keys.
+    recent: [u64; 3],
+    /// For each class, where its last run ended.
+    last: [u64; CLASSES],
+    covered: Option<Run>,
+}
+
+/// Codes any number of records as a series of blocks, which are read one at a time.
+pub(crate) struct SeriesEncoder {
+    encoder: Encoder,
+    block_bytes: usize,
+    bytes: Vec<u8>,
+}
+
+type Columns = [Vec<u8>; 6];
+/// For each record, its distance from the last, and whether its head is a single key.
+const GAPS: usize = 0;
+/// For each other head, its length and whether it steps.
+const HEADS: usize = 1;
+/// For each run, its class, the bytes in its distance, and two flags.
+const TAGS: usize = 2;
+const LENGTHS: usize = 3;
+/// Distances of one byte compress well, and longer ones hardly at all.
+const NEAR: usize = 4;
+const FAR: usize = 5;
+
+const CLASSES: usize = 8;
+const WIDTH_SHIFT: u8 = 3;
+const IS_LAST: u8 = 1 << 6;
+const IS_LONG: u8 = 1 << 7;
+
+impl Head {
+    #[inline]
+    pub(crate) fn single(start: u64) -> Head {
+        Head { start, len: 1, steps: false }
+    }
+
+    #[inline]
+    pub(crate) fn run(self) -> Run {
+        Run::at(self.start, self.len.into())
+    }
+}
+
+impl Encoder {
+    pub(crate) fn new(recent: [u64; 3]) -> Encoder {
+        Encoder { columns: Columns::default(), recent, last: [0; CLASSES], covered: None }
+    }
+
+    /// The size of the open block before compression.
+    #[inline]
+    pub(crate) fn bytes(&self) -> usize {
+        self.columns.iter().map(Vec::len).sum()
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, head: Head, runs: &[Run]) {
+        let Run { start, end } = self.covered.unwrap_or(Run { start: head.start, end: 0 });
+        assert!(end <= head.start && !runs.is_empty(), "records ascend and are not empty");
+        self.covered = Some(Run { start, end: head.run().end });
+        let is_single = head.len == 1 && !head.steps;
+        put_varint(&mut self.columns[GAPS], (head.start - end) << 1 | u64::from(is_single));
+        if !is_single {
+            put_varint(&mut self.columns[HEADS], u64::from(head.len) << 1 | u64::from(head.steps));
+        }
+        for (index, run) in runs.iter().enumerate() {
+            let tier = (run.start >> TIER_SHIFT) as usize;
+            let class = 2 * tier + usize::from(run.start >= self.recent[tier]);
+            let distance = zigzag(run.start.wrapping_sub(self.last[class]));
+            self.last[class] = run.end;
+            let width = (u64::BITS - distance.leading_zeros()).div_ceil(8) as usize;
+            let column = &mut self.columns[if width > 1 { FAR } else { NEAR }];
+            column.extend_from_slice(&distance.to_le_bytes());
+            column.truncate(column.len() - size_of::<u64>() + width);
+            let mut tag = class as u8 | (width as u8) << WIDTH_SHIFT;
+            tag |= if index + 1 == runs.len() { IS_LAST } else { 0 };
+            if run.len() > 1 {
+                tag |= IS_LONG;
+                put_varint(&mut self.columns[LENGTHS], run.len());
+            }
+            self.columns[TAGS].push(tag);
+        }
+    }
+
+    /// Appends the open block to `bytes`, unless it is empty. Returns the hull of its heads.
+    pub(crate) fn close(&mut self, bytes: &mut Vec<u8>) -> Option<Run> {
+        let covered = self.covered.take()?;
+        for column in &mut self.columns {
+            put_column(bytes, column);
+            column.clear();
+        }
+        self.last = [0; CLASSES];
+        Some(covered)
+    }
+}
+
+impl SeriesEncoder {
+    pub(crate) fn new(recent: [u64; 3], block_bytes: usize) -> SeriesEncoder {
+        SeriesEncoder { encoder: Encoder::new(recent), block_bytes, bytes: Vec::new() }
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, head: Head, runs: &[Run]) {
+        self.encoder.push(head, runs);
+        if self.encoder.bytes() >= self.block_bytes {
+            self.close_block();
+        }
+    }
+
+    pub(crate) fn finish(mut self) -> Vec<u8> {
+        self.close_block();
+        self.bytes
+    }
+
+    fn close_block(&mut self) {
+        let mut block = Vec::new();
+        if self.encoder.close(&mut block).is_some() {
+            put_section(&mut self.bytes, &block);
+        }
+    }
+}
+
+impl Records {
+    #[inline]
+    pub(crate) fn len(&self) -> usize {
+        self.heads.len()
+    }
+
+    #[inline]
+    pub(crate) fn runs_of(&self, index: usize) -> &[Run] {
+        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
+        &self.runs[start as usize..self.ends[index] as usize]
+    }
+
+    #[inline]
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Head, &[Run])> {
+        self.heads.iter().enumerate().map(|(index, head)| (*head, self.runs_of(index)))
+    }
+
+    /// The indexes of the records whose heads overlap `run`.
+    #[inline]
+    pub(crate) fn overlapping(&self, run: Run) -> std::ops::Range<usize> {
+        run.among(&self.heads, |head| head.run())
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, head: Head, runs: &[Run]) {
+        self.heads.push(head);
+        self.runs.extend_from_slice(runs);
+        self.ends.push(self.runs.len() as u32);
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.heads.clear();
+        self.ends.clear();
+        self.runs.clear();
+    }
+
+    /// Replaces the records by those of the next block of a series, if there is one.
+    pub(crate) fn decode_next(&mut self, series: &mut &[u8]) -> Result<bool, Error> {
+        if series.is_empty() {
+            return Ok(false);
+        }
+        self.decode(take_section(series)?).map(|()| true)
+    }
+
+    /// Replaces the records by those of a block.
+    pub(crate) fn decode(&mut self, mut block: &[u8]) -> Result<(), Error> {
+        self.clear();
+        for column in &mut self.columns {
+            take_column(&mut block, column)?;
+        }
+        self.decode_runs()?;
+        let (mut gaps, mut heads) = (&self.columns[GAPS][..], &self.columns[HEADS][..]);
+        let mut end = 0_u64;
+        self.heads.reserve(self.ends.len());
+        for _ in 0..self.ends.len() {
+            let gap = take_varint(&mut gaps)?;
+            let code = if gap & 1 == 1 { 2 } else { take_varint(&mut heads)? };
+            let start = end.wrapping_add(gap >> 1);
+            end = start.wrapping_add(code >> 1);
+            self.heads.push(Head { start, len: (code >> 1) as u32, steps: code & 1 == 1 });
+        }
+        ensure(!self.heads.is_empty() && gaps.is_empty(), "a block's columns disagree")
+    }
+
+    /// The tags cannot be predicted, so nothing here branches on one.
+    fn decode_runs(&mut self) -> Result<(), Error> {
+        let [_, _, tags, lengths, near, far] = &mut self.columns;
+        // Then a byte, or a word, can be read past the last that is used.
+        lengths.push(0);
+        near.push(0);
+        far.extend([0; size_of::<u64>()]);
+        self.runs.resize(tags.len(), Run::default());
+        self.ends.resize(tags.len(), 0);
+        let (mut last, mut records) = ([0_u64; CLASSES], 0);
+        let (mut length_at, mut near_at, mut far_at) = (0, 0, 0);
+        for (index, (&tag, run)) in tags.iter().zip(&mut self.runs).enumerate() {
+            let word = far.get(far_at..far_at + size_of::<u64>()).and_then(<[u8]>::first_chunk);
+            let (Some(&length), Some(&byte), Some(&word)) =
+                (lengths.get(length_at), near.get(near_at), word)
+            else {
+                return Err(damaged("a block's columns are cut short"));
+            };
+            let (width, is_long) = (usize::from(tag >> WIDTH_SHIFT & 7), tag & IS_LONG != 0);
+            let code = select(width > 1, u64::from_le_bytes(word), byte.into());
+            near_at += usize::from(width == 1);
+            far_at += select(width > 1, width, 0);
+            let mut len = select(is_long, u64::from(length), 1);
+            if len >= 0x80 {
+                let mut rest = &lengths[length_at..];
+                len = take_varint(&mut rest)?;
+                length_at = lengths.len() - rest.len() - 1;
+            }
+            length_at += usize::from(is_long);
+            let last = &mut last[usize::from(tag) % CLASSES];
+            let start = last.wrapping_add(unzigzag(code & ((1 << (8 * width)) - 1)));
+            *last = start.wrapping_add(len);
+            *run = Run { start, end: *last };
+            self.ends[records] = index as u32 + 1;
+            records += usize::from(tag & IS_LAST != 0);
+        }
+        self.ends.truncate(records);
+        Ok(())
+    }
+}
+
+#[inline(always)]
+fn select<T>(condition: bool, then: T, otherwise: T) -> T {
+    std::hint::select_unpredictable(condition, then, otherwise)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn any_width(most: u32) -> impl Strategy<Value = u64> {
+        (any::<u64>(), 0..most).prop_map(|(bits, width)| bits & ((1 << width) - 1))
+    }
+
+    proptest! {
+        #[test]
+        fn numbers_of_every_width_read_back(
+            records in prop::collection::vec(
+                (any_width(50), any_width(31), any::<bool>(),
+                 prop::collection::vec((0..3_u64, any_width(48), any_width(46)), 1..9)),
+                0..200,
+            ),
+            block_bytes in 1..4000_usize,
+        ) {
+            let (mut encoder, mut end) = (SeriesEncoder::new([1 << 20; 3], block_bytes), 0);
+            let mut expected = Vec::new();
+            for (gap, len, steps, runs) in records {
+                let head = Head { start: end + gap, len: len as u32 + 1, steps };
+                let run = |(tier, number, len)| Run::at(tier << TIER_SHIFT | number, len + 1);
+                let runs: Vec<Run> = runs.into_iter().map(run).collect();
+                encoder.push(head, &runs);
+                end = head.run().end;
+                expected.push((head, runs));
+            }
+            let (bytes, mut records, mut found) = (encoder.finish(), Records::default(), vec![]);
+            let mut series = &bytes[..];
+            while records.decode_next(&mut series).unwrap() {
+                found.extend(records.iter().map(|(head, runs)| (head, runs.to_vec())));
+            }
+            prop_assert_eq!(found, expected);
+        }
+    }
+}

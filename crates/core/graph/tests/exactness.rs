@@ -1,0 +1,308 @@
+//! The graph equals the oracle on random programs, cuts, layouts, queries, parts and budgets.
+
+use std::collections::BTreeSet;
+
+use contrail_graph::{
+    Error, InMemory, Manifest,
+    link::{self, Layout, LiveSet, Names},
+    read::{self, Extent, Part, Strategy},
+};
+use contrail_machine::{Event, InstructionCount, Observer, Span};
+use contrail_query::{Grain, Observed, Policy, Query, Selector, canonical_text};
+use contrail_summary::{Logger, Summary};
+use contrail_testkit::{Guest, History, random_query};
+use proptest::prelude::{ProptestConfig, proptest};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+const QUERIES_PER_GRAPH: u64 = 8;
+const LOGGER_BUDGET: usize = 64 << 20;
+
+/// A run, and one graph of it.
+struct Case {
+    seed: u64,
+    random: StdRng,
+    guest: Guest,
+    history: History,
+    policy: Policy,
+    objects: InMemory,
+    manifest: Manifest,
+}
+
+/// The summaries of a whole run, which is cut at each of `cuts`.
+fn summaries(guest: &Guest, policy: Policy, cuts: &BTreeSet<u64>) -> Vec<Summary> {
+    let ((mut machine, mut world), mut logger) = (guest.start(), Logger::new());
+    let mut summaries = Vec::new();
+    for cut in cuts.iter().copied().chain([u64::MAX]).map(InstructionCount) {
+        logger.begin(&machine, policy, &Observed::Outputs, LOGGER_BUDGET);
+        let mut end = None;
+        while end.is_none() && machine.cpu.instructions < cut {
+            let until = cut.min(InstructionCount(machine.cpu.instructions.0 + Logger::STRIDE));
+            Ok(end) = machine.run(until, &mut world, &mut logger);
+            assert!(logger.tidy().unwrap() && !logger.wants_pause());
+        }
+        summaries.push(logger.seal(machine.cpu.instructions));
+        if end.is_some() {
+            break;
+        }
+    }
+    summaries
+}
+
+fn random_layout(random: &mut StdRng) -> Layout {
+    Layout {
+        block_bytes: *[1, 24, 100, 600, 64 << 10].choose(random).unwrap(),
+        events_per_block: *[1, 3, 20, 1 << 14].choose(random).unwrap(),
+        object_bytes: *[1, 2000, 32 << 20].choose(random).unwrap(),
+        most_inputs_in_union: *[0, 1, 3, 32].choose(random).unwrap(),
+        bucket_bytes: *[1, 500, 1 << 20].choose(random).unwrap(),
+    }
+}
+
+/// A copy at an odd address, as a scheduler may hand it over.
+fn misaligned(bytes: Vec<u8>) -> Vec<u8> {
+    [&[0], &bytes[..]].concat()
+}
+
+/// Links as a cluster does, where each scan often moves to another machine.
+fn link(summaries: &[Summary], random: &mut StdRng, objects: &InMemory) -> Manifest {
+    let layout = random_layout(random);
+    let (mut live, mut pruned) = (LiveSet::default(), Vec::new());
+    for summary in summaries.iter().rev() {
+        if random.random_ratio(1, 3) {
+            live = LiveSet::unpack(&misaligned(live.pack())[1..]).unwrap();
+        }
+        let extracted = misaligned(link::extract(summary));
+        let marks = misaligned(live.cross(summary, &extracted[1..]).unwrap());
+        pruned.push(misaligned(layout.prune(summary, &extracted[1..], &marks[1..]).unwrap()));
+    }
+    let (mut names, mut notes) = (Names::default(), Vec::new());
+    for (index, pruned) in pruned.iter().rev().enumerate() {
+        if random.random_ratio(1, 3) {
+            names = Names::unpack(&misaligned(names.pack())[1..]).unwrap();
+        }
+        let (named, prefix) = (misaligned(names.cross(&pruned[1..]).unwrap()), format!("s{index}"));
+        notes.push(layout.write_segment(&pruned[1..], &named[1..], &prefix, objects).unwrap());
+    }
+    assert!(format!("{names:?}").ends_with(" 0 pages)"), "nothing is live at the end");
+    assert!(notes.iter().all(|note| note.len() <= 1024));
+    let notes = Vec::from_iter(notes.iter().map(Vec::as_slice));
+    let bucket = |index| layout.write_bucket(index, &notes, &format!("b{index}"), objects).unwrap();
+    let buckets = Vec::from_iter((0..layout.buckets(&notes)).map(bucket));
+    let manifest =
+        link::finish(&notes, &Vec::from_iter(buckets.iter().map(Vec::as_slice))).unwrap();
+
+    let needed = BTreeSet::from_iter(manifest.objects());
+    objects.contents().retain(|name, _| needed.contains(name));
+    let stored: usize = objects.contents().values().map(|object| object.len()).sum();
+    assert_eq!((objects.contents().len(), stored as u64), (needed.len(), manifest.stored_bytes()));
+    Manifest::decode(&manifest.encode()).unwrap()
+}
+
+fn extent(selector: &Selector, events: &[Event]) -> Extent {
+    let (mut extent, mut offsets) = (Extent { span: Span::new(0, 0), events: 0, bytes: 0 }, vec![]);
+    for event in events {
+        selector.select(event, &mut offsets);
+        if !offsets.is_empty() {
+            let start = if extent.events == 0 { event.instruction } else { extent.span.start };
+            extent.span = Span::new(start.0, event.instruction.0 + 1);
+            extent.events += 1;
+            extent.bytes += offsets.iter().map(|part| part.len() as u64).sum::<u64>();
+        }
+    }
+    extent
+}
+
+impl Case {
+    fn new(seed: u64, instructions: u64, epochs: u64) -> Case {
+        let (mut random, guest) = (StdRng::seed_from_u64(seed), Guest::random(seed, instructions));
+        let (history, policy) = (guest.history(), *Policy::ALL.choose(&mut random).unwrap());
+        let cuts = (1..epochs).map(|_| random.random_range(1..history.instructions.0)).collect();
+        let objects = InMemory::default();
+        let manifest = link(&summaries(&guest, policy, &cuts), &mut random, &objects);
+        Case { seed, random, guest, history, policy, objects, manifest }
+    }
+
+    fn query(&self, number: u64) -> Query {
+        let query = match number {
+            0 => Query::default(),
+            1 => Query { grain: Grain::Event, ..Query::default() },
+            _ => random_query(self.seed.wrapping_add(number), &self.history),
+        };
+        Query { policy: self.policy, ..query }
+    }
+
+    fn expected(&self, query: &Query) -> String {
+        canonical_text(&contrail_oracle::rows(query, |pass| _ = self.guest.run(pass)))
+    }
+
+    /// The planner's parts, given estimates that may be far off.
+    fn planned_parts(&mut self, query: &Query) -> Vec<Part> {
+        let History { inputs, outputs, .. } = &self.history;
+        let [sources, sinks] =
+            [extent(&query.sources, inputs), extent(&query.sinks, outputs)].map(|exact| {
+                let factor = *[0, 1, 100_000].choose(&mut self.random).unwrap();
+                Extent { events: exact.events * factor, bytes: exact.bytes * factor, ..exact }
+            });
+        read::plan(&self.manifest, query, sources, sinks, self.random.random_range(1..6))
+    }
+
+    /// Parts that are cut anywhere, even within an event.
+    fn random_parts(&mut self, strategy: Strategy) -> Vec<Part> {
+        let end =
+            self.history.outputs.last().map_or(0, |last| last.position.0 + u64::from(last.len));
+        let cuts = (0..self.random.random_range(0..4)).map(|_| self.random.random_range(0..=end));
+        let cuts = Vec::from_iter(BTreeSet::from_iter(cuts.chain([0, end])));
+        let all = Span::new(0, u64::MAX);
+        let part =
+            |cuts: &[u64]| Part { positions: cuts[0]..cuts[1], strategy, sources: all, sinks: all };
+        cuts.windows(2).map(part).collect()
+    }
+
+    fn answer(&mut self, query: &Query, parts: &[Part]) -> (String, Result<(), Error>) {
+        let memory = *[0, 20_000, 300_000, 1 << 30].choose(&mut self.random).unwrap();
+        let mut text = Vec::new();
+        let outcome = parts.iter().try_for_each(|part| {
+            read::answer(&self.manifest, query, part, &self.objects, memory, &mut text)
+        });
+        (String::from_utf8(text).unwrap(), outcome)
+    }
+
+    fn check(mut self) {
+        for query in Vec::from_iter((0..QUERIES_PER_GRAPH).map(|number| self.query(number))) {
+            let expected = self.expected(&query);
+            let [backward, forward] =
+                [Strategy::Backward, Strategy::Forward].map(|it| self.random_parts(it));
+            for parts in [self.planned_parts(&query), backward, forward] {
+                let (text, outcome) = self.answer(&query, &parts);
+                outcome.unwrap();
+                assert!(text == expected, "seed {}: {} in {parts:?}", self.seed, query.to_json());
+            }
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 200, max_shrink_iters: 16, ..Default::default() })]
+
+    #[test]
+    fn with_few_epochs(seed: u64, instructions in 100..20_000_u64, epochs in 1..6_u64) {
+        Case::new(seed, instructions, epochs).check();
+    }
+
+    #[test]
+    fn with_many_epochs(seed: u64, instructions in 100..8000_u64, epochs in 6..60_u64) {
+        Case::new(seed, instructions, epochs).check();
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 24, max_shrink_iters: 16, ..Default::default() })]
+
+    #[test]
+    fn with_epochs_of_about_one_instruction(seed: u64) {
+        Case::new(seed, 300, 900).check();
+    }
+
+    #[test]
+    fn with_long_runs_whose_sets_grow_large(seed: u64, epochs in 1..40_u64) {
+        Case::new(seed, 100_000, epochs).check();
+    }
+
+    #[test]
+    fn the_live_set_at_a_cut_does_not_depend_on_the_other_cuts(seed: u64, others in 1..30_usize) {
+        let (mut random, guest) = (StdRng::seed_from_u64(seed), Guest::random(seed, 5000));
+        let end = guest.history().instructions.0;
+        let cut = random.random_range(1..end);
+        let more = (0..others).map(|_| random.random_range(cut..end)).chain([cut]).collect();
+        let [one, other] = [BTreeSet::from([cut]), more].map(|cuts| {
+            let mut live = LiveSet::default();
+            for summary in summaries(&guest, Policy::Data, &cuts)[1..].iter().rev() {
+                live.cross(summary, &link::extract(summary)).unwrap();
+            }
+            live.pack()
+        });
+        assert!(one == other);
+    }
+}
+
+#[test]
+fn damage_is_reported_and_never_gives_a_wrong_row() {
+    let mut reported = [0; 3];
+    for seed in 0..40 {
+        let mut case = Case::new(seed, 3000, 4);
+        let (sound, query) = (case.objects.contents().clone(), case.query(seed % 4));
+        let expected = case.expected(&query);
+        for trial in 0..if sound.is_empty() { 0 } else { 30 } {
+            let (name, object) =
+                sound.iter().nth(case.random.random_range(0..sound.len())).unwrap();
+            let (mut bytes, at) = (object.to_vec(), case.random.random_range(0..object.len()));
+            let mut damaged = sound.clone();
+            match trial % 3 {
+                0 => bytes[at] ^= 1 << case.random.random_range(0..8),
+                _ => bytes.truncate(at),
+            }
+            damaged.insert(name.clone(), bytes.into());
+            damaged.retain(|other, _| trial % 3 != 2 || other != name);
+            *case.objects.contents() = damaged;
+            let parts = case.random_parts([Strategy::Backward, Strategy::Forward][trial % 2]);
+            match case.answer(&query, &parts) {
+                (text, Ok(())) => assert!(text == expected, "seed {seed}"),
+                (text, Err(error)) => {
+                    assert!(matches!(error, Error::Damaged(_)) && expected.starts_with(&text));
+                    reported[trial % 3] += 1;
+                }
+            }
+        }
+    }
+    assert!(reported.iter().all(|&count| count > 50), "{reported:?}");
+}
+
+#[test]
+fn a_manifest_with_any_byte_changed_is_refused() {
+    let bytes = Case::new(1, 2000, 3).manifest.encode();
+    for at in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[at] ^= 1;
+        assert!(matches!(Manifest::decode(&changed), Err(Error::Damaged(_))));
+        assert!(matches!(Manifest::decode(&bytes[..at]), Err(Error::Damaged(_))));
+    }
+}
+
+#[test]
+fn stages_refuse_what_belongs_to_another_epoch_or_attempt() {
+    fn is_refused<T>(outcome: Result<T, Error>) -> bool {
+        matches!(outcome, Err(Error::Damaged(_)))
+    }
+    let summaries = summaries(&Guest::random(3, 3000), Policy::Data, &BTreeSet::from([500]));
+    let (objects, mut live) = (InMemory::default(), LiveSet::default());
+    let extracted = Vec::from_iter(summaries.iter().map(link::extract));
+    assert!(is_refused(live.cross(&summaries[1], &extracted[0])));
+    let [late, early] = [1, 0].map(|at| live.cross(&summaries[at], &extracted[at]).unwrap());
+    assert!(is_refused(link::prune(&summaries[0], &extracted[0], &late)));
+    let pruned = [(0, early), (1, late)]
+        .map(|(at, marks)| link::prune(&summaries[at], &extracted[at], &marks).unwrap());
+
+    let mut names = Names::default();
+    assert!(is_refused(names.cross(&pruned[1])));
+    let named = [0, 1].map(|at| names.cross(&pruned[at]).unwrap());
+    assert!(is_refused(link::write_segment(&pruned[0], &named[1], "mixed", &objects)));
+    let [first, second, again] = [(0, "a"), (1, "b"), (1, "c")].map(|(at, prefix)| {
+        link::write_segment(&pruned[at], &named[at], prefix, &objects).unwrap()
+    });
+    let bucket = link::write_bucket(0, &[&first, &second], "d", &objects).unwrap();
+    link::finish(&[&first, &second], &[&bucket]).unwrap();
+    assert!(is_refused(link::finish(&[&first, &again], &[&bucket])));
+    assert!(is_refused(link::finish(&[&second, &first], &[&bucket])));
+    assert!(is_refused(link::finish(&[&first, &second], &[])));
+    objects.contents().retain(|name, _| !name.starts_with("b/references"));
+    assert!(is_refused(link::write_bucket(0, &[&first, &second], "e", &objects)));
+}
+
+#[test]
+fn linking_in_sequence_gives_the_same_answer() {
+    let mut case = Case::new(5, 5000, 1);
+    let summaries = summaries(&case.guest, case.policy, &BTreeSet::from([700, 1500]));
+    case.manifest = link::in_sequence(&summaries, "graph", &case.objects).unwrap();
+    assert!(!case.expected(&case.query(0)).is_empty());
+    case.check();
+}
