@@ -49,9 +49,24 @@ fn build(guests: &Path, name: &str, out: &Path, extra: &[&str]) -> Result<(), St
         .current_dir(guests)
         .args(["kit/build", "-o"])
         .arg(out.join(format!("{name}.elf")))
-        .args(sources)
+        .args(&sources)
         .args(extra)
         .status()
         .map_err(|error| format!("cannot run guests/kit/build: {error}"))?;
-    if status.success() { Ok(()) } else { Err(format!("The guest `{name}` did not build.")) }
+    if !status.success() {
+        return Err(format!("The guest `{name}` did not build."));
+    }
+    let status = Command::new("sh")
+        .current_dir(guests)
+        .arg("kit/embed-sources")
+        .arg(out.join(format!("{name}.elf")))
+        .args([name, "common", "kit/calls.c", "kit/heap.c"])
+        .args(extra.iter().filter(|word| word.ends_with(".c") && !word.starts_with("common/")))
+        .status()
+        .map_err(|error| format!("cannot run guests/kit/embed-sources: {error}"))?;
+    if status.success() {
+        Ok(())
+    } else {
+        Err(format!("The sources of `{name}` were not embedded."))
+    }
 }

@@ -1,8 +1,8 @@
 //! Choosing events, and showing them to a person or as JSON.
 
 use anyhow::anyhow;
-use contrail_api::Big;
-use contrail_machine::{Event, Time};
+use contrail_api::{Big, EventSide, Excerpt};
+use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, Time};
 use contrail_query::{Range, Term};
 use contrail_recording::Side;
 use serde::Serialize;
@@ -25,7 +25,7 @@ pub(crate) struct Filter {
     to: Option<Time>,
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub(crate) struct Style {
     /// The most events to list
     #[arg(long, value_name = "N", default_value_t = 20)]
@@ -75,6 +75,14 @@ impl Entry {
         self.text_within(LINES_MAX)
     }
 
+    /// One line, to stand under the reply.
+    pub(crate) fn as_request(&self) -> String {
+        let excerpt = words::excerpt(&self.bytes, &[], 1);
+        let (first, rest) = excerpt.split_once('\n').unwrap_or_default();
+        let more = if rest.is_empty() { "" } else { "..." };
+        format!("    in reply to input {}: {}{more}\n", self.event.number, first.trim_start())
+    }
+
     fn text_within(&self, lines_max: usize) -> String {
         let Entry { side, event, bytes, marked } = self;
         let size = match marked[..] {
@@ -85,6 +93,23 @@ impl Entry {
         let (time, channel) = (words::time(event.time), words::channel(event.channel));
         let excerpt = words::excerpt(bytes, marked, lines_max);
         format!("{} {}  {time}  {channel}  {size}\n{excerpt}", noun(*side), event.number)
+    }
+}
+
+/// An excerpt that begins with its event's first byte. It may lack the last.
+impl From<&Excerpt> for Entry {
+    fn from(excerpt: &Excerpt) -> Entry {
+        let event = Event {
+            number: EventNumber(excerpt.number.0),
+            position: Position(excerpt.position.0),
+            len: excerpt.length,
+            channel: Channel(excerpt.channel),
+            time: Time(excerpt.time.0),
+            instruction: InstructionCount(excerpt.instruction.0),
+        };
+        let side = if excerpt.side == EventSide::Input { Side::Inputs } else { Side::Outputs };
+        let bytes = hex::decode(&excerpt.hex).expect("the views write hex");
+        Entry { side, event, bytes, marked: Vec::new() }
     }
 }
 

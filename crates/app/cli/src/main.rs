@@ -3,8 +3,11 @@
 //! Results go to standard output through [`output`]; progress and messages go to standard error.
 //! A command never exits by itself: it returns an error, and [`exit`] picks the status.
 
+mod advice;
 mod cluster;
 mod commands;
+mod crash;
+mod decisions;
 mod exit;
 mod influence;
 mod listing;

@@ -11,21 +11,46 @@ use crate::words::{self, counted};
 /// A shorter wait is part of handling one request.
 const LEAST_REST: Duration = Duration::from_secs(1);
 
-pub(crate) fn tell(steps: &[Step]) -> String {
-    let (mut lines, mut heading) = (Vec::new(), String::new());
-    for (index, step) in steps.iter().enumerate() {
-        if let Some(rest) = steps[..index].last().and_then(|before| rest(before, step)) {
+/// Unless `each_instruction` is wanted, steps that follow each other on a source line are one.
+pub(crate) fn tell(steps: &[Step], each_instruction: bool) -> String {
+    let is_one_line = |before: &Step, next: &Step| {
+        !each_instruction
+            && next.code.line.is_some()
+            && (&before.code, &before.caller) == (&next.code, &next.caller)
+            && rest(before, next).is_none()
+    };
+    let (mut lines, mut heading, mut before) = (Vec::new(), String::new(), None);
+    for steps in steps.chunk_by(is_one_line) {
+        let (first, last) = (&steps[0], &steps[steps.len() - 1]);
+        if let Some(rest) = before.replace(last).and_then(|before| rest(before, first)) {
             lines.extend([String::new(), rest, String::new()]);
         }
-        let own = heading_of(step);
+        let own = heading_of(first);
         if own != heading {
             lines.push(own.clone());
             heading = own;
         }
-        let (instruction, at) = (HumanCount(step.instruction.0).to_string(), line_of(&step.code));
-        lines.push(format!("{instruction:>17}  {:08x}  {at:<18}  {}", step.pc, action(step)));
+        let (at, movement) = (line_of(&first.code), movement(steps));
+        if each_instruction {
+            let (instruction, pc) = (HumanCount(first.instruction.0).to_string(), first.pc);
+            lines.push(format!(
+                "{instruction:>17}  {pc:08x}  {at:<18}  {:<22}  {movement}",
+                first.assembly
+            ));
+        } else {
+            let at = if at.is_empty() { format!("{:#x}", first.pc) } else { at };
+            let source = first.code.text.iter().map(|text| format!("{text}\n    {:<18}  ", ""));
+            lines.push(format!("    {at:<18}  {}{movement}", source.collect::<String>()));
+        }
     }
     lines.join("\n")
+}
+
+/// Such as `handle_label shipments.c:165`.
+pub(crate) fn place_in_code(code: &Code, pc: u32) -> String {
+    let line = Some(line_of(code)).filter(|line| !line.is_empty());
+    let function = code.function.as_deref().unwrap_or("unnamed code");
+    format!("{function} {}", line.unwrap_or_else(|| format!("{pc:#x}")))
 }
 
 fn heading_of(step: &Step) -> String {
@@ -42,31 +67,41 @@ fn line_of(code: &Code) -> String {
     format!("{}:{line}", file.rsplit('/').next().unwrap_or(file))
 }
 
-fn action(step: &Step) -> String {
-    let (from, to, assembly) = (place(&step.from), place(&step.to), &step.assembly);
-    match (step.kind, &step.repeats) {
-        (StepKind::Input, _) => format!("{:<22}  the input arrives in {to}", assembly),
-        (StepKind::Output, _) => format!("{:<22}  the output is sent from {from}", assembly),
-        (StepKind::Address, _) => format!("{assembly:<22}  {from}, as an address -> {to}"),
-        (_, None) => format!("{assembly:<22}  {from} -> {to}"),
-        (_, Some(repeats)) => {
-            let mut text = format!("a loop of {}", counted(repeats.count.0, "step"));
-            text = format!("{text:<22}  {from} -> {to}");
-            if repeats.functions.len() > 1 {
-                text += &format!(", through {}", repeats.functions.join(", "));
-            }
-            if repeats.last_time != step.time {
-                text += &format!(", until {}", words::time(Time(repeats.last_time.0)));
-            }
-            text
+/// Where some steps took the value, with what it was before and after.
+fn movement(steps: &[Step]) -> String {
+    let (first, last) = (&steps[0], &steps[steps.len() - 1]);
+    let mut text = match (&first.from, &last.to) {
+        (None, to) => format!("the input arrives in {}", with_value(to)),
+        (from, None) => format!("the output is sent from {}", with_value(from)),
+        (from, to) => format!("{} -> {}", with_value(from), with_value(to)),
+    };
+    if steps.iter().any(|step| step.kind == StepKind::Address) {
+        text += ", by way of an address";
+    }
+    for (step, repeats) in steps.iter().filter_map(|step| Some((step, step.repeats.as_ref()?))) {
+        text += &format!(", in a loop of {}", counted(repeats.count.0, "step"));
+        if repeats.functions.len() > 1 {
+            text += &format!(" through {}", repeats.functions.join(", "));
+        }
+        if repeats.last_time != step.time {
+            text += &format!(" until {}", words::time(Time(repeats.last_time.0)));
         }
     }
+    text
 }
 
 fn place(place: &Option<Place>) -> String {
-    let Some(Place { register, byte, variable }) = place else { return String::new() };
+    let Some(Place { register, byte, variable, .. }) = place else { return String::new() };
     let place = register.clone().unwrap_or_else(|| format!("{byte:#x}"));
     variable.as_ref().map_or(place.clone(), |variable| format!("{place} ({variable})"))
+}
+
+fn with_value(at: &Option<Place>) -> String {
+    let value = at.as_ref().map_or(0, |place| place.value);
+    match u8::try_from(value).ok().filter(u8::is_ascii_graphic) {
+        Some(letter) => format!("{} = {value} '{}'", place(at), char::from(letter)),
+        None => format!("{} = {}", place(at), value as i32),
+    }
 }
 
 fn rest(before: &Step, next: &Step) -> Option<String> {

@@ -30,6 +30,11 @@ impl Target {
         opened.with_context(|| format!("cannot open {}", self.recording.display()))
     }
 
+    /// For a command that is suggested next.
+    pub(crate) fn as_typed(&self) -> String {
+        self.recording.display().to_string()
+    }
+
     /// What a person would call it.
     pub(crate) fn name(&self) -> String {
         let path = self.recording.canonicalize().unwrap_or_else(|_| self.recording.clone());

@@ -70,6 +70,11 @@ pub(crate) fn path_or_nothing() -> impl TypedValueParser<Value = PathBuf> {
     OsStringValueParser::new().map(PathBuf::from)
 }
 
+/// One of the words that the API has for a `T`.
+pub(crate) fn word<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, String> {
+    serde_json::from_value(text.into()).map_err(|error| error.to_string())
+}
+
 pub(crate) fn policy(text: &str) -> Result<Policy, String> {
     let named = Policy::ALL.into_iter().find(|policy| policy.name() == text);
     named.ok_or_else(|| "expected copy, data, table or index".into())

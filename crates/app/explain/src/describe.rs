@@ -3,17 +3,17 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use contrail_api::{Big, Place, Repeats, Step, StepKind};
-use contrail_machine::{Address, Instruction, Program, Time};
+use contrail_machine::{Address, Instruction, Time};
 use contrail_query::Policy;
 use contrail_recording::Recording;
+use contrail_symbols::Symbols;
 
 use crate::{
     Error,
     assembly::{REGISTER_NAMES, assembly},
-    path::{Fold, Role},
-    rules::{load_width, operands, store_width},
-    shadow::Location,
-    symbols::Symbols,
+    path::{Fold, Move, Role},
+    rules::operands,
+    symbols::{after, of_path},
 };
 
 const MOST_FUNCTIONS_IN_A_LOOP: usize = 8;
@@ -23,14 +23,12 @@ pub(crate) fn steps(recording: &Recording, folds: &[Fold]) -> Result<Vec<Step>, 
     let moments: Vec<_> =
         folds.iter().flat_map(|fold| [fold.first.instruction, fold.last]).collect();
     let times = recording.times_at(&moments)?;
-    let sites = |fold: &Fold| [Some(fold.first.pc), Some(after(fold.first.pc)), fold.first.caller];
-    let wanted = folds.iter().flat_map(sites).flatten().map(|pc| (pc, instruction_at(program, pc)));
-    let symbols = Symbols::read(recording.elf(), wanted);
+    let symbols = of_path(recording, folds);
 
     let mut steps: Vec<Step> = Vec::new();
     for (index, (fold, &times)) in folds.iter().zip(times.as_chunks().0).enumerate() {
-        let instruction = instruction_at(program, fold.first.pc).expect("it was executed");
-        let to = folds.get(index + 1).map(|next| next.first.from);
+        let instruction = &program.instruction_at(fold.first.pc).expect("it was executed");
+        let to = folds.get(index + 1).map(|next| next.first);
         let mut step = step(fold, instruction, to, times, &symbols);
         // A place is often named at only one of the two instructions that meet there.
         if let Some((left, found)) =
@@ -47,19 +45,26 @@ pub(crate) fn steps(recording: &Recording, folds: &[Fold]) -> Result<Vec<Step>, 
 fn step(
     fold: &Fold,
     instruction: &Instruction,
-    to: Option<Location>,
+    next: Option<Move>,
     [time, last_time]: [Time; 2],
     symbols: &Symbols<'_>,
 ) -> Step {
     let (first, kind) = (fold.first, kind(fold, instruction));
-    let place = |location: Location, register_at: Option<Address>, access_at: Option<Address>| {
+    let place = |Move { from: location, value, .. },
+                 register_at: Option<Address>,
+                 access_at: Option<Address>| {
         let Some((register, lane)) = location.in_register() else {
             let accessed = access_at.and_then(|pc| symbols.accessed_by(pc));
             let variable = symbols.global(Address(location.0)).or(accessed);
-            return Place { register: None, byte: location.0, variable };
+            return Place { register: None, byte: location.0, value, variable };
         };
         let variable = register_at.and_then(|pc| symbols.in_register(pc, register));
-        Place { register: Some(REGISTER_NAMES[register].into()), byte: lane as u32, variable }
+        Place {
+            register: Some(REGISTER_NAMES[register].into()),
+            byte: lane as u32,
+            value,
+            variable,
+        }
     };
     let single = Some(first.pc).filter(|_| kind != StepKind::Loop);
     let mut code = symbols.code(first.pc);
@@ -72,11 +77,11 @@ fn step(
         instruction: Big(first.instruction.0),
         time: Big(time.0),
         pc: first.pc.0,
-        assembly: assembly(instruction),
+        assembly: assembly(instruction, first.pc),
         code,
         caller: first.caller.map(|pc| symbols.code(pc)),
-        from: (kind != StepKind::Input).then(|| place(first.from, Some(first.pc), Some(first.pc))),
-        to: to.map(|to| place(to, single.map(after), single)),
+        from: (kind != StepKind::Input).then(|| place(first, Some(first.pc), Some(first.pc))),
+        to: next.map(|next| place(next, single.map(after), single)),
         repeats: (kind == StepKind::Loop).then(|| Repeats {
             count: Big(fold.body.values().sum()),
             last_instruction: Big(fold.last.0),
@@ -92,8 +97,8 @@ fn kind(fold: &Fold, instruction: &Instruction) -> StepKind {
         Role::Input => StepKind::Input,
         Role::Output => StepKind::Output,
         Role::Address => StepKind::Address,
-        Role::Data if load_width(instruction.op) > 0 => StepKind::Load,
-        Role::Data if store_width(instruction.op) > 0 => StepKind::Store,
+        Role::Data if instruction.op.load_width() > 0 => StepKind::Load,
+        Role::Data if instruction.op.store_width() > 0 => StepKind::Store,
         Role::Data => {
             let moves = |policy| (0..4).map(move |lane| operands(instruction, policy, lane));
             let only_copies = moves(Policy::Copy).eq(moves(Policy::Data));
@@ -112,12 +117,4 @@ fn busiest_functions(fold: &Fold, symbols: &Symbols<'_>) -> Vec<String> {
     let mut functions: Vec<_> = moves.into_iter().collect();
     functions.sort_by_key(|&(_, count)| Reverse(count));
     functions.into_iter().take(MOST_FUNCTIONS_IN_A_LOOP).map(|(name, _)| name).collect()
-}
-
-fn after(pc: Address) -> Address {
-    Address(pc.0 + 4)
-}
-
-fn instruction_at(program: &Program, pc: Address) -> Option<&Instruction> {
-    program.code().find_map(|(start, code)| code.get(pc.0.checked_sub(start.0)? as usize / 4))
 }

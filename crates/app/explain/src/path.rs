@@ -16,6 +16,8 @@ pub(crate) struct Move {
     pub(crate) caller: Option<Address>,
     /// For an input, where the value arrived.
     pub(crate) from: Location,
+    /// The whole register, or all that was loaded along with the byte. For a call, just the byte.
+    pub(crate) value: u32,
     pub(crate) role: Role,
 }
 
@@ -165,6 +167,7 @@ mod tests {
             pc: Address(pc),
             caller: None,
             from: Location(4),
+            value: 0,
             role: Role::Data,
         }));
         let tell = |fold: &Fold| (fold.first.pc.0, fold.sites().map(|site| site.1).sum());

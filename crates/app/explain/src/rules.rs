@@ -14,31 +14,10 @@ const LOADED: Operands = 0x100;
 const ALL_OF_FIRST: Operands = 0x00F;
 const ALL_OF_BOTH: Operands = 0x0FF;
 
-/// How many bytes an operation loads.
-#[inline(always)]
-pub(crate) fn load_width(op: Op) -> u32 {
-    match op {
-        Op::Lb | Op::Lbu => 1,
-        Op::Lh | Op::Lhu => 2,
-        Op::Lw => 4,
-        _ => 0,
-    }
-}
-
-#[inline(always)]
-pub(crate) fn store_width(op: Op) -> u32 {
-    match op {
-        Op::Sb => 1,
-        Op::Sh => 2,
-        Op::Sw => 4,
-        _ => 0,
-    }
-}
-
 /// The policy whose rule `table` applies to one access: `index` for a look-up, and otherwise `data`.
 pub(crate) fn policy_at(policy: Policy, op: Op, address: Address, program: &Program) -> Policy {
     match policy {
-        Policy::Table if load_width(op) > 0 && program.is_read_only(address) => Policy::Index,
+        Policy::Table if op.load_width() > 0 && program.is_read_only(address) => Policy::Index,
         Policy::Table => Policy::Data,
         other => other,
     }
@@ -54,8 +33,8 @@ pub(crate) fn operands(instruction: &Instruction, policy: Policy, lane: u32) -> 
     let byte = immediate.to_le_bytes()[lane as usize];
     match op {
         Sb | Sh | Sw => SECOND << lane | address,
-        Lb | Lbu | Lh | Lhu | Lw if lane < load_width(op) => LOADED << lane | address,
-        Lb | Lh if !copy => LOADED << (load_width(op) - 1) | address,
+        Lb | Lbu | Lh | Lhu | Lw if lane < op.load_width() => LOADED << lane | address,
+        Lb | Lh if !copy => LOADED << (op.load_width() - 1) | address,
         Addi if immediate == 0 => FIRST << lane,
         Xor | Sub if rs1 == rs2 => 0,
         Andi => same_lane_if(if copy { byte == 0xFF } else { byte != 0 }),

@@ -102,14 +102,7 @@ impl Subject {
     ) -> Result<(u32, Memory), Error> {
         let mut replay = self.replay_before(at, memory)?;
         allowance.skip(&mut replay, at)?;
-        let machine = replay.machine();
-        let content = match location.in_register() {
-            Some((register, _)) => machine.cpu.registers[register],
-            None => {
-                machine.memory.read(Address(location.0), 1).expect("a value lies there")[0].into()
-            }
-        };
-        Ok((content, replay.into_memory()))
+        Ok((content(&replay, location), replay.into_memory()))
     }
 
     /// It stands at the last checkpoint that is not after `start`.
@@ -164,9 +157,11 @@ impl Walk<'_> {
     fn cross(&mut self, replay: &mut Replay, stage: Stage) -> Result<Option<Vec<Part>>, Error> {
         let Span { start, end } = self.subject.span(stage);
         self.allowance.skip(replay, start)?;
-        let input = stage.from.is_none().then(|| call(replay, self.subject.source, Role::Input));
-        if input.is_some() {
+        let mut input =
+            stage.from.is_none().then(|| call(replay, self.subject.source, Role::Input));
+        if let Some(input) = &mut input {
             replay.run(InstructionCount(start.0 + 1), &mut ())?;
+            input.value = content(replay, input.from);
         }
         let from = stage.from.map(|from| from.location).or(input.map(|input| input.from));
         let span = Span { start: replay.machine().cpu.instructions, end };
@@ -230,5 +225,21 @@ impl Allowance<'_> {
 fn call(replay: &Replay, byte: Byte, role: Role) -> Move {
     let cpu = &replay.machine().cpu;
     let from = Location(cpu.registers[Register::A0.index()].wrapping_add(byte.offset));
-    Move { instruction: cpu.instructions, pc: cpu.pc, caller: None, from, role }
+    Move {
+        instruction: cpu.instructions,
+        pc: cpu.pc,
+        caller: None,
+        from,
+        value: content(replay, from),
+        role,
+    }
+}
+
+/// The whole register, or the byte of memory.
+fn content(replay: &Replay, location: Location) -> u32 {
+    let machine = replay.machine();
+    match location.in_register() {
+        Some((register, _)) => machine.cpu.registers[register],
+        None => machine.memory.read(Address(location.0), 1).expect("a value lies there")[0].into(),
+    }
 }

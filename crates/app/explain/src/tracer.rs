@@ -14,7 +14,7 @@ use contrail_query::Policy;
 
 use crate::{
     path::{Move, Role},
-    rules::{load_width, operands, policy_at, store_width},
+    rules::{operands, policy_at},
     shadow::{CLEAN, Location, Shadow, Tag},
 };
 
@@ -26,6 +26,8 @@ pub(crate) struct Tracer {
     shadow: Shadow,
     span: Span,
     now: InstructionCount,
+    /// Of the present instruction's `rs1`, `rs2` and result.
+    values: [u32; 3],
     /// The call sites of the innermost frames, in a ring.
     callers: [Option<Address>; 64],
     depth: usize,
@@ -81,6 +83,7 @@ impl Tracer {
             shadow: Shadow::new(),
             span: Span::new(0, 0),
             now: InstructionCount(0),
+            values: [0; 3],
             callers: [None; 64],
             depth: 0,
             log: Vec::new(),
@@ -194,7 +197,7 @@ impl Tracer {
     #[inline(never)]
     fn apply(&mut self, instruction: &Instruction, address: Address) {
         let Instruction { op, rd, rs1, rs2, .. } = *instruction;
-        let stored = store_width(op);
+        let stored = op.store_width();
         if stored == 0 && rd == Register::ZERO {
             return;
         }
@@ -204,7 +207,7 @@ impl Tracer {
             _ => Location(address.0 + (index - 8)),
         };
         let (mut tags, mut tagged) = ([CLEAN; 12], 0);
-        for index in 0..8 + load_width(op) {
+        for index in 0..8 + op.load_width() {
             tags[index as usize] = self.shadow.get(operand(index));
             tagged |= u16::from(tags[index as usize] != CLEAN) << index;
         }
@@ -215,9 +218,14 @@ impl Tracer {
             let choices = operands(instruction, policy, lane) & tagged;
             if std::mem::replace(&mut last_choices, choices) != choices {
                 tag = self.choose(choices, &tags).map_or(CLEAN, |index| {
-                    let is_address = index < 4 && stored + load_width(op) > 0;
+                    let is_address = index < 4 && stored + op.load_width() > 0;
                     let role = if is_address { Role::Address } else { Role::Data };
-                    self.extend(tags[index as usize], operand(index), role, instruction)
+                    self.extend(
+                        tags[index as usize],
+                        (operand(index), self.values[index as usize / 4]),
+                        role,
+                        instruction,
+                    )
                 });
             }
             let result =
@@ -239,7 +247,7 @@ impl Tracer {
     fn extend(
         &mut self,
         parent: Tag,
-        from: Location,
+        (from, value): (Location, u32),
         role: Role,
         instruction: &Instruction,
     ) -> Tag {
@@ -248,7 +256,7 @@ impl Tracer {
             return parent;
         }
         let (pc, caller) = (self.pc(instruction), self.caller());
-        let step = Move { instruction: self.now, pc, caller, from, role };
+        let step = Move { instruction: self.now, pc, caller, from, value, role };
         let length = self.entry(parent).map_or(1, |entry| entry.length + 1);
         self.log.push(Entry { step, parent, length });
         FIRST_ENTRY + self.log.len() as Tag - 1
@@ -257,8 +265,13 @@ impl Tracer {
 
 impl Observer for Tracer {
     #[inline(always)]
+    fn values(&mut self, values: [u32; 3]) {
+        self.values = values;
+    }
+
+    #[inline(always)]
     fn instruction(&mut self, op: Op, instruction: &Instruction, address: Address) {
-        let width = load_width(op) + store_width(op);
+        let width = op.load_width() + op.store_width();
         let is_clean = self.shadow.are_clean([instruction.rd, instruction.rs1, instruction.rs2])
             && (width == 0 || self.shadow.is_surely_clean(address.0, width));
         if !is_clean {

@@ -37,6 +37,11 @@ pub(crate) fn around(event: &Event, offset: u32) -> Range<u32> {
     start..event.len.min(start + LISTED_BYTES_MAX)
 }
 
+/// The beginning of an event, with nothing marked.
+pub(crate) fn listed(recording: &Recording, side: Side, event: &Event) -> Result<Excerpt, Error> {
+    read(&mut recording.event_bytes(side), side, event, around(event, 0), Vec::new())
+}
+
 pub(crate) fn read(
     reader: &mut EventBytes,
     side: Side,

@@ -1,4 +1,4 @@
-//! What the web page shows of a recording and of an answer.
+//! What the web page and the command line show of a recording and of an answer.
 //!
 //! Recordings and answers may be of any size, and a browser can take only a little. So every view
 //! has a limit on what it reads and on what it returns, and says when it has reached one. Nothing
@@ -6,18 +6,26 @@
 //! threads.
 
 mod columns;
+mod decisions;
 mod excerpt;
+mod involved;
 mod page;
 mod picture;
+mod requests;
 mod search;
+mod state;
 #[cfg(test)]
 mod testing;
 mod timeline;
 
+pub use decisions::DecisionReader;
 pub use excerpt::event;
+pub use involved::{Ends, Involved, Marked, Sifting, is_backward};
 pub use page::PageReader;
 pub use picture::PictureReader;
+pub use requests::{last_message_before, request_excerpt, requests_of};
 pub use search::{Search, search};
+pub use state::{VariableError, crash, moment_of, variable};
 pub use timeline::timeline;
 
 /// Takes in as much of an answer's canonical text as one view needs.

@@ -82,6 +82,7 @@ impl PageReader {
                 next_source: inputs.next.map(Big),
                 cut_short,
                 growing: stop == Stop::CaughtUp && outputs.next.is_none(),
+                requests: outputs.requests(recording)?,
                 outputs: outputs.read(recording)?,
                 inputs: inputs.read(recording)?,
             });
@@ -155,6 +156,16 @@ impl Listing {
             stretches.extend(marks.map(|[first, last]| Stretch { excerpt, first, last }));
         }
         stretches
+    }
+
+    fn requests(&self, recording: &Recording) -> Result<Vec<Option<Excerpt>>, Error> {
+        let replies: Vec<Event> = self.windows.iter().map(|window| window.event).collect();
+        let mut reader = recording.event_bytes(Side::Inputs);
+        let mut read = |event: Event| {
+            excerpt::read(&mut reader, Side::Inputs, &event, excerpt::around(&event, 0), Vec::new())
+        };
+        let requests = crate::requests_of(recording, &replies)?;
+        requests.into_iter().map(|request| request.map(&mut read).transpose()).collect()
     }
 
     fn read(&self, recording: &Recording) -> Result<Vec<Excerpt>, Error> {

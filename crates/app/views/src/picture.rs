@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use contrail_api::{Big, Cell, Lane, Panel, Picture};
 use contrail_machine::RANDOM_CHANNEL;
-use contrail_query::{Grain, Range, RunSet};
+use contrail_query::{Grain, Range};
 use contrail_recording::{Error, Recording, Side, identities};
 
 use crate::columns::Columns;
-use crate::{AnswerReader, RUNS_MAX, RowParser, Stop, TEXT_BYTES_MAX};
+use crate::{AnswerReader, Ends, Stop};
 
 const COLUMNS: usize = 180;
 /// With more channels than this, they are grouped by their number of digits.
@@ -19,11 +19,7 @@ const COUNTING_TIME_MAX: Duration = Duration::from_secs(10);
 const EVENTS_PER_CLOCK_READING: u64 = 64;
 
 #[derive(Debug, Default)]
-pub struct PictureReader {
-    parser: RowParser,
-    sinks: RunSet,
-    sources: RunSet,
-}
+pub struct PictureReader(Ends);
 
 /// Lanes by their key, which is a channel or the least channel of a group.
 #[derive(Default)]
@@ -41,7 +37,7 @@ struct Counts {
 
 impl PictureReader {
     pub fn finish(self, recording: &Recording, grain: Grain, stop: Stop) -> Result<Picture, Error> {
-        let (sources, sinks) = (self.sources.into_runs(), self.sinks.into_runs());
+        let (sources, sinks) = self.0.into_runs();
         let time_of = |side, identity: Option<u64>| {
             let runs = Vec::from_iter(identity.map(Range::only));
             let event = recording.events_among(side, grain, &runs).next().transpose()?;
@@ -79,11 +75,7 @@ impl PictureReader {
 
 impl AnswerReader for PictureReader {
     fn take(&mut self, line: &str) -> bool {
-        let (sink, sources) = self.parser.parse(line);
-        self.sinks.add(&[Range::only(sink)]);
-        self.sources.add(&sources.unwrap_or_default());
-        self.sinks.runs_held() + self.sources.runs_held() < RUNS_MAX
-            && self.parser.bytes < TEXT_BYTES_MAX
+        self.0.take(line)
     }
 }
 

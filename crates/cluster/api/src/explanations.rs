@@ -72,6 +72,8 @@ pub struct Code {
     pub function: Option<String>,
     pub file: Option<String>,
     pub line: Option<u32>,
+    /// That line, if the ELF file holds its source.
+    pub text: Option<String>,
 }
 
 /// One byte, of a register or of memory.
@@ -81,6 +83,8 @@ pub struct Place {
     pub register: Option<String>,
     /// The address in memory, or the register's lane from 0 to 3.
     pub byte: u32,
+    /// The whole register, or all that the next load reads along with the byte.
+    pub value: u32,
     /// Such as `count`, `buffer+12` or `road->seconds`.
     pub variable: Option<String>,
 }

@@ -3,6 +3,7 @@
 mod cluster;
 mod error;
 mod explanations;
+mod investigation;
 mod number;
 mod queries;
 mod recordings;
@@ -13,6 +14,10 @@ mod views;
 pub use cluster::{ClusterView, LoadPage, LoadRequest, LoadedNode, NodeLoad, NodeView};
 pub use error::{ApiError, ErrorCode};
 pub use explanations::{Code, Explanation, ExplanationRequest, Place, Repeats, Step, StepKind};
+pub use investigation::{
+    AnswerEvents, AnswerEventsRequest, Crash, DecisionLine, Decisions, EventGroup, Frame, Grouping,
+    Operand, Order, RequestOfReply, Suspect, Variable, VariableRequest,
+};
 pub use number::Big;
 pub use queries::{
     AnswerSummary, COMPACT_ROWS, EpochList, EpochProgress, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK,

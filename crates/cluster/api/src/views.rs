@@ -101,6 +101,8 @@ pub struct AnswerPageRequest {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AnswerPage {
     pub outputs: Vec<Excerpt>,
+    /// For each of the outputs, the last input on its channel before it, if one was found.
+    pub requests: Vec<Option<Excerpt>>,
     pub inputs: Vec<Excerpt>,
     pub ties: Vec<Tie>,
     /// The `first_sink` of the next outputs, if there are any yet.

@@ -27,6 +27,28 @@ pub enum Op {
 }
 
 impl Op {
+    /// How many bytes it loads.
+    #[inline(always)]
+    pub fn load_width(self) -> u32 {
+        match self {
+            Op::Lb | Op::Lbu => 1,
+            Op::Lh | Op::Lhu => 2,
+            Op::Lw => 4,
+            _ => 0,
+        }
+    }
+
+    /// How many bytes it stores.
+    #[inline(always)]
+    pub fn store_width(self) -> u32 {
+        match self {
+            Op::Sb => 1,
+            Op::Sh => 2,
+            Op::Sw => 4,
+            _ => 0,
+        }
+    }
+
     /// Whether it is a conditional branch or a `jalr`: what comes next depends on its operands.
     #[inline(always)]
     pub fn is_decision(self) -> bool {

@@ -37,6 +37,10 @@ pub trait Observer {
     #[inline(always)]
     fn instruction(&mut self, _op: Op, _instruction: &Instruction, _address: Address) {}
 
+    /// Just before [`Observer::instruction`]: what `rs1` and `rs2` held, and what `rd` holds now.
+    #[inline(always)]
+    fn values(&mut self, _values: [u32; 3]) {}
+
     fn input(&mut self, _event: &Event, _buffer: Address, _bytes: &[u8]) {}
 
     fn output(&mut self, _event: &Event, _buffer: Address, _bytes: &[u8]) {}
@@ -221,6 +225,7 @@ fn execute(
             match instruction.op {
                 $(Op::$op => {
                     $effect;
+                    observer.values([a, b, registers[instruction.rd.index()]]);
                     observer.instruction(Op::$op, instruction, address);
                 })*
                 Op::Ecall => return Err(Trap::Call),

@@ -148,6 +148,11 @@ impl Program {
         with_code.map(|part| (Address(part.address.next_multiple_of(4)), &part.code[..]))
     }
 
+    /// `None` unless `pc` is an aligned address within the code.
+    pub fn instruction_at(&self, pc: Address) -> Option<Instruction> {
+        self.code_at(pc.0)?.get(pc.0).copied()
+    }
+
     /// Every aligned word that the file loads, but for long runs of zeros. Among them are any
     /// pointers to its code.
     pub fn words(&self) -> impl Iterator<Item = u32> {

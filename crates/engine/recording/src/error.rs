@@ -57,7 +57,7 @@ impl Error {
         Error::Diverged { at, problem: problem.into() }
     }
 
-    pub(crate) fn host(cause: io::Error) -> Error {
+    pub fn host(cause: io::Error) -> Error {
         Error::Host(Arc::new(cause))
     }
 }

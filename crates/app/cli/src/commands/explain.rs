@@ -11,9 +11,10 @@ use contrail_recording::{Recording, Side};
 use serde_json::Value;
 
 use crate::{
+    advice,
     exit::bad_input,
-    influence::first_selected,
-    listing::Entry,
+    influence::{first_selected, tell_entries, with_requests},
+    listing::{Entry, Style},
     local::{self, Resources},
     output, progress, remote, story,
     target::Target,
@@ -23,7 +24,7 @@ use crate::{
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:\n  contrail explain day.rec --input 99 --output 1234\n  \
-                        contrail explain day.rec --input 99:12 --output 1234:4 --policy index")]
+                        contrail explain day.rec --input 99:12 --output 1234:4 --assembly")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
@@ -41,10 +42,12 @@ pub(crate) struct Arguments {
     /// The output byte, by its position among the bytes of all outputs
     #[arg(long, value_name = "Q", value_parser = values::count)]
     output_position: Option<u64>,
-    /// What carries influence: copy (only moves), data (arithmetic too), table (look-ups in
-    /// constant tables too), or index (all addresses too)
-    #[arg(long, value_parser = values::policy, default_value_t)]
-    policy: Policy,
+    #[arg(long, value_parser = values::policy)]
+    #[arg(help = format!("{} [default: table, or data with --input-position]", advice::POLICY_HELP))]
+    policy: Option<Policy>,
+    /// Show every instruction, and not just each source line
+    #[arg(long)]
+    assembly: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -64,7 +67,10 @@ const TRACING_PERCENT: u64 = 40;
 const COUNTS: [&str; 4] = ["instruction", "last_instruction", "count", "instructions_traced"];
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { target, policy, resources, .. } = &arguments;
+    let Arguments { target, resources, .. } = &arguments;
+    // The form with positions is for scripts, and `docs/spec/cli.md` fixes its default.
+    let for_people = arguments.input_position.is_none();
+    let policy = arguments.policy.unwrap_or(if for_people { Policy::Table } else { Policy::Data });
     let recording = target.open().await?;
     let mut input = named(&recording, Side::Inputs, arguments.input, arguments.input_position)?;
     let mut output = named(&recording, Side::Outputs, arguments.output, arguments.output_position)?;
@@ -72,7 +78,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some((client, _)) => Venue::Cluster(client),
         None => Venue::here(&recording, resources)?,
     };
-    let explanation = match venue.choose(&recording, [&mut input, &mut output], *policy).await? {
+    let explanation = match venue.choose(&recording, [&mut input, &mut output], policy).await? {
         Some(request) => venue.explain(&recording, request).await?,
         None => Explanation { flows: false, steps: Vec::new(), instructions_traced: Big(0) },
     };
@@ -84,28 +90,20 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         unquote_counts(&mut json);
         return output::json(&json);
     }
-    let verdict = match (explanation.flows, policy) {
-        (true, _) => {
-            let steps = counted(explanation.steps.len() as u64, "step");
-            format!(
-                "It flows under policy {policy}, in {steps}:\n\n{}",
-                story::tell(&explanation.steps)
-            )
-        }
-        (false, Policy::Copy) => {
-            "No flow under policy copy. --policy data follows arithmetic too.".into()
-        }
-        (false, Policy::Data) => {
-            "No flow under policy data. --policy table follows look-ups in constants too.".into()
-        }
-        (false, Policy::Table) => {
-            "No flow under policy table, which follows no branch and no other address.".into()
-        }
-        (false, Policy::Index) => {
-            "No flow under any policy. None follows a value that only decides a branch.".into()
-        }
+    let verdict = if explanation.flows {
+        let steps = counted(explanation.steps.len() as u64, "step");
+        let story = story::tell(&explanation.steps, arguments.assembly);
+        format!("It flows under policy {policy}, in {steps}:\n\n{story}")
+    } else if output.event.instruction < input.event.instruction {
+        "No flow: the output was sent before the input arrived.".into()
+    } else {
+        let (rec, number) = (target.as_typed(), output.event.number);
+        let next =
+            format!("`contrail why {rec} --output {number}` shows the decisions that led to it.");
+        format!("No flow under policy {policy}.\n{}", advice::after_nothing(policy, &next))
     };
-    output::line(format!("{}{}\n{verdict}", input.text(), output.text()))
+    let ends = tell_entries(&with_requests(&recording, vec![input, output])?, &Style::default());
+    output::line(format!("{ends}\n{verdict}"))
 }
 
 /// The event, with its byte marked if one was named.

@@ -1,14 +1,14 @@
 //! `contrail info`
 
 use bytesize::ByteSize;
-use contrail_api::Big;
+use contrail_api::{Big, Crash};
 use contrail_machine::{End, RANDOM_CHANNEL, Time};
 use contrail_query::{Range, Selector, Term};
 use contrail_recording::{Facts, Recording, Side};
 use indicatif::HumanCount;
 use serde::Serialize;
 
-use crate::{output, target::Target, words};
+use crate::{crash, output, target::Target, words};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -26,6 +26,8 @@ pub(super) struct Description<'a> {
     facts: &'a Facts,
     exit_code: Option<u32>,
     fault: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    crash: Option<Crash>,
     first_time: Option<Big>,
     last_time: Option<Big>,
     checkpoints: usize,
@@ -34,10 +36,22 @@ pub(super) struct Description<'a> {
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let recording = arguments.target.open().await?;
-    match arguments.json {
-        true => output::json(&Description::of(&recording)),
-        false => output::line(text(&recording)?),
+    // The facts are worth having even if the last epoch cannot be replayed.
+    let crash = contrail_views::crash(&recording).unwrap_or_else(|error| {
+        eprintln!("warning: cannot replay the run up to its fault: {error}");
+        None
+    });
+    if arguments.json {
+        return output::json(&Description { crash, ..Description::of(&recording) });
     }
+    output::line(text(&recording)?)?;
+    let Some(crash) = crash else { return Ok(()) };
+    let rec = arguments.target.as_typed();
+    let next = match crash.operands[..] {
+        [] => format!("`contrail why {rec} --fault` shows the decisions that led there."),
+        _ => format!("`contrail sources {rec} --fault` finds the inputs behind that value."),
+    };
+    output::line(format!("\n{}\n\n{next}", crash::tell(&crash)))
 }
 
 impl Description<'_> {
@@ -53,6 +67,7 @@ impl Description<'_> {
             facts: recording.facts(),
             exit_code,
             fault,
+            crash: None,
             first_time,
             last_time,
             checkpoints: recording.checkpoints().len(),

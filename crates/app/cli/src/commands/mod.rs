@@ -20,6 +20,7 @@ mod sources;
 mod token;
 mod transfer;
 mod ui;
+mod why;
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -33,10 +34,12 @@ pub(crate) enum Command {
     Info(info::Arguments),
     /// List a recording's inputs and outputs, by time, channel or content
     Events(events::Arguments),
-    /// Which inputs influenced this output?
+    /// Which inputs influenced this output, this variable, or the crash?
     Sources(sources::Arguments),
     /// Which outputs did this input touch?
     Sinks(sinks::Arguments),
+    /// Why this reply? Show the decisions before it, and the earlier inputs that they read
+    Why(why::Arguments),
     /// How did this input reach that output? Show the instructions that carried it
     Explain(explain::Arguments),
     /// Answer a query that is written as JSON
@@ -85,6 +88,7 @@ impl Command {
             Command::Events(arguments) => events::run(arguments).await,
             Command::Sources(arguments) => sources::run(arguments).await,
             Command::Sinks(arguments) => sinks::run(arguments).await,
+            Command::Why(arguments) => why::run(arguments).await,
             Command::Explain(arguments) => explain::run(arguments).await,
             Command::Query(arguments) => query::run(arguments).await,
             Command::Ui(arguments) => ui::run(arguments).await,

@@ -1,22 +1,92 @@
 //! `contrail sinks`
 
-use contrail_query::Range;
-use contrail_recording::Side;
+use contrail_machine::Time;
+use contrail_query::{Observed, Range, Selector};
+use contrail_recording::{Recording, Side};
+use indicatif::HumanCount;
 
-use crate::{influence, target::Target, values};
+use crate::{
+    decisions::{self, Question},
+    influence::{self, Options},
+    output,
+    target::Target,
+    values,
+    words::{self, counted},
+};
 
 #[derive(Debug, clap::Args)]
-#[command(after_help = "Example:\n  contrail sinks day.rec --input 99 --policy copy")]
+#[command(after_help = "Examples:\n  contrail sinks day.rec --input 99 --policy copy\n  \
+                        contrail sinks day.rec --input 99 --compared --from 2026-03-02T11:00:00")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
     /// The input's number, as `contrail events` shows it, or a range such as 99-120
     #[arg(long, value_name = "RANGE", value_parser = values::range)]
     input: Range,
+    /// Show the source lines at which branches read it, from its arrival or from --from on
+    #[arg(long, conflicts_with_all = ["channel", "contains", "sort", "group"])]
+    compared: bool,
+    /// With --compared, look at no more than this many instructions
+    #[arg(long, value_name = "N", value_parser = values::positive_count, requires = "compared")]
+    #[arg(default_value_t = Observed::BRANCH_INSTRUCTIONS_MAX)]
+    instructions: u64,
     #[command(flatten)]
-    options: influence::Options,
+    options: Options,
 }
 
-pub(crate) async fn run(Arguments { target, input, options }: Arguments) -> anyhow::Result<()> {
-    influence::run(target, Side::Inputs, input, options).await
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { target, input, compared, instructions, options } = arguments;
+    let recording = target.open().await?;
+    match compared {
+        true => comparisons(&target, &recording, input, instructions, options).await,
+        false => influence::of_events(&target, &recording, Side::Inputs, input, options).await,
+    }
+}
+
+async fn comparisons(
+    target: &Target,
+    recording: &Recording,
+    numbers: Range,
+    most_instructions: u64,
+    options: Options,
+) -> anyhow::Result<()> {
+    let (asked, input) = options.asked(recording, Side::Inputs, numbers)?;
+    let Options { policy, filter, style, local, .. } = options;
+    let times = filter.term()?.time;
+    let moment = |time| contrail_views::moment_of(recording, Time(time));
+    let from = times.first.checked_sub(1).map(moment).transpose()?.unwrap_or_default();
+    let first = from.max(input.event.instruction);
+    let wanted_end = moment(times.last)?.max(first);
+    let last = wanted_end.0.min(first.0.saturating_add(most_instructions - 1));
+
+    let (sources, instructions) = (Selector { terms: vec![asked] }, Range { first: first.0, last });
+    let question = Question { target, recording, sources, instructions, policy };
+    let mut decisions = question.ask(&local, &style).await?;
+    // The only input that these decisions can have read is the one that was asked about.
+    decisions.lines.iter_mut().for_each(|line| line.suspects.clear());
+    decisions.lines.sort_by_key(|line| line.instruction.0);
+    if style.json {
+        return output::json(&decisions);
+    }
+
+    let moments = [first, contrail_machine::InstructionCount(last)];
+    let [from, to] = recording.times_at(&moments)?[..] else { unreachable!("one for each moment") };
+    let mut text = format!(
+        "{}\nRead by {} on {} under policy {policy},\nin the {} instructions from {} to {}.\n",
+        style.text(&input),
+        counted(decisions.decisions.0, "decision"),
+        counted(decisions.line_count.into(), "line"),
+        HumanCount(last - first.0),
+        words::time(from),
+        words::time(to),
+    );
+    if last < wanted_end.0 {
+        text += "Later decisions were not looked at; --from moves the window.\n";
+    }
+    text.push('\n');
+    text.extend(decisions.lines.iter().map(|line| decisions::tell(line, &style)));
+    if let rest @ 1.. = decisions.line_count as usize - decisions.lines.len() {
+        text += &format!("... and {rest} more; --limit or --all lists them");
+    }
+    output::line(text.trim_end())
 }

@@ -1,22 +1,116 @@
 //! `contrail sources`
 
-use contrail_query::Range;
-use contrail_recording::Side;
+use anyhow::anyhow;
+use contrail_api::Variable;
+use contrail_machine::{InstructionCount, Time};
+use contrail_query::{Observed, Range};
+use contrail_recording::{Recording, Side};
+use contrail_views::VariableError;
+use indicatif::HumanCount;
 
-use crate::{influence, target::Target, values};
+use crate::{
+    crash,
+    exit::bad_input,
+    influence::{self, State, crash_of},
+    target::Target,
+    values,
+    words::counted,
+};
 
 #[derive(Debug, clap::Args)]
-#[command(after_help = "Example:\n  contrail sources day.rec --output 1234 --bytes 4-11")]
+#[command(group = clap::ArgGroup::new("subject").required(true))]
+#[command(after_help = "Examples:\n  contrail sources day.rec --output 1234 --bytes 4-11\n  \
+                        contrail sources day.rec --fault\n  \
+                        contrail sources day.rec --variable shop.total --at 2026-03-02T09:00:00")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
     /// The output's number, as `contrail events` shows it, or a range such as 1234-1240
-    #[arg(long, value_name = "RANGE", value_parser = values::range)]
-    output: Range,
+    #[arg(long, value_name = "RANGE", value_parser = values::range, group = "subject")]
+    output: Option<Range>,
+    /// Ask about the bad address or jump that ended the run
+    #[arg(long, group = "subject", conflicts_with_all = ["bytes", "text"])]
+    fault: bool,
+    /// Ask about a global variable, or a part of one: total, shop.orders[3].price, main.c:total
+    #[arg(long, value_name = "NAME", group = "subject", conflicts_with_all = ["bytes", "text"])]
+    variable: Option<String>,
+    /// When to look at the variable: 2026-03-02T06:15:00 (UTC), or nanoseconds [default: the end]
+    #[arg(long, value_name = "TIME", value_parser = values::time, conflicts_with_all = ["output", "fault"])]
+    at: Option<Time>,
     #[command(flatten)]
     options: influence::Options,
 }
 
-pub(crate) async fn run(Arguments { target, output, options }: Arguments) -> anyhow::Result<()> {
-    influence::run(target, Side::Outputs, output, options).await
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { target, output, variable, at, options, .. } = arguments;
+    let recording = target.open().await?;
+    let state = match (output, variable) {
+        (Some(numbers), _) => {
+            return influence::of_events(&target, &recording, Side::Outputs, numbers, options)
+                .await;
+        }
+        (None, Some(name)) => of_variable(&recording, &name, at)?,
+        (None, None) => at_the_fault(&target, &recording)?,
+    };
+    influence::of_state(&target, &recording, state, options).await
+}
+
+fn at_the_fault(target: &Target, recording: &Recording) -> anyhow::Result<State> {
+    let crash = crash_of(recording)?;
+    let registers: Vec<Range> =
+        crash.operands.iter().map(|one| Range::only(one.number.into())).collect();
+    let next =
+        format!("`contrail why {} --fault` shows the decisions that led there.", target.as_typed());
+    if registers.is_empty() {
+        return Err(bad_input(anyhow!(
+            "no address or jump is to blame for this fault ({}); {next}",
+            crash.reason
+        )));
+    }
+    Ok(State {
+        observed: Observed::state(InstructionCount(crash.instruction.0), &registers, &[]),
+        heading: format!("The run ended in a fault: {}.\n{}\n", crash.reason, crash::tell(&crash)),
+        json: ("crash", serde_json::to_value(&crash)?),
+        next,
+    })
+}
+
+fn of_variable(recording: &Recording, name: &str, time: Option<Time>) -> anyhow::Result<State> {
+    let variable =
+        contrail_views::variable(recording, name, time).map_err(|error| match error {
+            VariableError::Name(error) => bad_input(error),
+            VariableError::Recording(error) => error.into(),
+        })?;
+    let Variable { address, size, instruction, .. } = variable;
+    let memory = Range { first: address.into(), last: u64::from(address) + u64::from(size) - 1 };
+    let heading = format!(
+        "{name}  {} at {address:#x}  after {} instructions\n    {}\n",
+        counted(size.into(), "byte"),
+        HumanCount(instruction.0),
+        value(&hex::decode(&variable.hex)?, size),
+    );
+    Ok(State {
+        observed: Observed::state(InstructionCount(instruction.0), &[], &[memory]),
+        heading,
+        json: ("variable", serde_json::to_value(&variable)?),
+        next: "A counter or a flag is usually set by a branch, from a constant.".into(),
+    })
+}
+
+/// The type is not looked at, so a number's bytes are shown as well.
+fn value(bytes: &[u8], size: u32) -> String {
+    let escaped = format!(
+        "\"{}\"{}",
+        bytes.escape_ascii(),
+        if bytes.len() < size as usize { "..." } else { "" }
+    );
+    if ![1, 2, 4, 8].contains(&size) {
+        return escaped;
+    }
+    let number = bytes.iter().rfold(0, |number, &byte| number << 8 | u64::from(byte));
+    let unused_bits = 64 - 8 * size;
+    match (number << unused_bits) as i64 >> unused_bits {
+        signed @ ..0 => format!("{number}, or {signed}, or {escaped}"),
+        _ => format!("{number}, or {escaped}"),
+    }
 }

@@ -64,8 +64,9 @@ fn sources_point_at_the_bytes_involved() {
 output 30  2023-11-14 22:13:20.000  channel 1  bytes 1-2 of 3
     -60
      ^^
+    in reply to input 79: ADD n51 -60
 
-Influenced by 2 bytes of 1 input under policy data,
+Influenced by 2 bytes of 1 input under policy table,
 on 1 channel, at 2023-11-14 22:13:20.000:
 
 input 79  2023-11-14 22:13:20.000  channel 1  bytes 9-10 of 11
@@ -75,13 +76,16 @@ input 79  2023-11-14 22:13:20.000  channel 1  bytes 9-10 of 11
     let folder = Folder::with_recording();
     assert_eq!(folder.ok("contrail sources rec --output 30"), expected);
     let nothing = folder.ok("contrail sources rec --output 30 --bytes 0");
-    assert!(nothing.ends_with("-60\n\nInfluenced by no input under policy data.\n"), "{nothing}");
+    assert!(nothing.contains("-60\n\nInfluenced by no input under policy table.\n"), "{nothing}");
 }
 
 #[test]
 fn sinks_count_every_output_and_list_the_first() {
     let folder = Folder::with_recording();
-    folder.write("q.json", r#"{"sources": [{"events": [2, 2]}], "grain": "event"}"#);
+    folder.write(
+        "q.json",
+        r#"{"sources": [{"events": [2, 2]}], "policy": "table", "grain": "event"}"#,
+    );
     let expected: Vec<u64> =
         rows(&folder.ok("contrail query rec --spec q.json")).iter().map(|row| row.sink).collect();
 

@@ -80,7 +80,9 @@ fn events_may_stand_for_their_bytes_and_mistakes_are_named() {
         format!("contrail explain rec --input {} --output {}", input["number"], output["number"]);
     let told = folder.ok(&command);
     assert!(told.contains("(arc->seconds) for 4h 3"), "{told}");
-    assert!(folder.ok(&format!("{command}:0")).contains("--policy table follows"));
+    assert!(told.contains("arc->seconds = seconds;") && told.contains("= 36200"), "{told}");
+    assert!(folder.ok(&format!("{command} --assembly")).contains("  sw "));
+    assert!(folder.ok(&format!("{command}:0")).contains("`contrail why rec --output"));
     folder.fails("contrail sources rec --output 0 --text absent", 2, &["does not contain"]);
     folder.fails(&format!("{command}:999"), 2, &["has no byte at offset 999"]);
     folder.fails(

@@ -8,6 +8,7 @@ mod guests;
 mod harness;
 mod live;
 mod programs;
+mod questions;
 mod resources;
 mod tables;
 mod tutorial;

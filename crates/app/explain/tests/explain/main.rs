@@ -114,6 +114,10 @@ fn validate(
         let [left, found] =
             [between.start, between.end].map(|end| witness::value_after(&run[..end], place));
         assert_eq!(left, found, "{step:?}");
+        let Place { register, byte: lane, value, .. } = next.from.as_ref().unwrap();
+        let bytes = value.to_le_bytes();
+        let shown = if register.is_some() { &bytes[*lane as usize..][..1] } else { &bytes };
+        assert!(shown.contains(&found.unwrap()), "{next:?}");
         let overwrites = |&at: &usize| run[at].writes.iter().any(|write| write.0 == place);
         assert!(between.filter(overwrites).all(|at| !epochs.contains(&epoch(at))), "{step:?}");
     }

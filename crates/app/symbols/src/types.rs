@@ -47,7 +47,7 @@ pub(super) fn within<'a>(
 /// The nested members at `offset` in the type of `entry`, or `None` if that may be past its end.
 fn members<'a>(unit: Unit<'_, 'a>, entry: &Entry<'a>, mut offset: u64) -> Option<Vec<String>> {
     let mut kind = type_of(unit, entry);
-    let size = kind.as_ref().and_then(|kind| kind.attr(dw::DW_AT_byte_size)?.udata_value());
+    let size = kind.as_ref().and_then(|kind| number(kind, dw::DW_AT_byte_size));
     if offset >= size.unwrap_or(1) {
         return None;
     }
@@ -69,25 +69,36 @@ fn member_at<'a>(
     structure: &Entry<'a>,
     offset: u64,
 ) -> Option<(u64, Entry<'a>)> {
-    let (mut entries, mut found) = (unit.entries_at_offset(structure.offset()).ok()?, None);
+    let with_start =
+        |member: Entry<'a>| Some((number(&member, dw::DW_AT_data_member_location)?, member));
+    let members = children(unit, structure)?.into_iter().filter_map(with_start);
+    members.rev().find(|&(start, _)| start <= offset)
+}
+
+/// A structure's members, or an array's dimensions. `None` if they are too many.
+pub(super) fn children<'a>(unit: Unit<'_, 'a>, parent: &Entry<'a>) -> Option<Vec<Entry<'a>>> {
+    let (mut entries, mut found) = (unit.entries_at_offset(parent.offset()).ok()?, Vec::new());
     entries.next_dfs().ok()?;
     for _ in 0..MOST_MEMBERS {
         let Some(entry) = entries.next_dfs().ok()?.filter(|entry| entry.depth() > 0) else {
-            return found;
+            return Some(found);
         };
         if !is_modest(entry) {
             return None;
         }
-        let start = entry.attr(dw::DW_AT_data_member_location).and_then(|at| at.udata_value());
-        if let Some(start) = start.filter(|&start| entry.depth() == 1 && start <= offset) {
-            found = Some((start, entry.clone()));
+        if entry.depth() == 1 {
+            found.push(entry.clone());
         }
     }
     None
 }
 
+pub(super) fn number(entry: &Entry<'_>, attribute: DwAt) -> Option<u64> {
+    entry.attr(attribute)?.udata_value()
+}
+
 /// Looks through `typedef`, `const` and the like.
-fn type_of<'a>(unit: Unit<'_, 'a>, entry: &Entry<'a>) -> Option<Entry<'a>> {
+pub(super) fn type_of<'a>(unit: Unit<'_, 'a>, entry: &Entry<'a>) -> Option<Entry<'a>> {
     let next = |entry: &Entry<'a>| follow(unit, inherited(unit, entry, dw::DW_AT_type)?);
     let aliases = [
         dw::DW_TAG_typedef,
@@ -99,13 +110,17 @@ fn type_of<'a>(unit: Unit<'_, 'a>, entry: &Entry<'a>) -> Option<Entry<'a>> {
     chain.find(|kind| !aliases.contains(&kind.tag()))
 }
 
-/// An inlined function and its variables leave most attributes to their abstract origins.
+/// An inlined function and its variables leave most attributes to their abstract origins, and a
+/// definition leaves them to its declaration.
 fn inherited<'a>(
     unit: Unit<'_, 'a>,
     entry: &Entry<'a>,
     attribute: DwAt,
 ) -> Option<AttributeValue<Reader<'a>>> {
-    let origin = |entry: &Entry<'a>| follow(unit, entry.attr_value(dw::DW_AT_abstract_origin)?);
+    let origin = |entry: &Entry<'a>| {
+        let links = [dw::DW_AT_abstract_origin, dw::DW_AT_specification];
+        follow(unit, links.into_iter().find_map(|link| entry.attr_value(link))?)
+    };
     let mut chain = std::iter::successors(Some(entry.clone()), origin).take(LONGEST_CHAIN);
     chain.find_map(|entry| entry.attr_value(attribute))
 }

@@ -10,13 +10,14 @@ use super::*;
 /// All that is said of some instructions throughout the program.
 fn names(elf: &[u8], program: &contrail_machine::Program) -> Vec<String> {
     let (start, code) = program.code().next().unwrap();
-    let wanted = || (start.0..).step_by(4).map(Address).zip(code.iter().map(Some)).step_by(13);
-    let symbols = Symbols::read(elf, wanted());
-    let of = |(pc, _)| {
-        let Code { function, file, .. } = symbols.code(pc);
-        [function, file, symbols.in_register(pc, 10), symbols.accessed_by(pc)]
+    let wanted = || (start.0..).step_by(4).map(Address).take(code.len()).step_by(13);
+    let symbols = Symbols::read(elf, program, wanted());
+    let of = |pc| {
+        let Code { function, file, text, .. } = symbols.code(pc);
+        [function, file, text, symbols.in_register(pc, 10), symbols.accessed_by(pc)]
     };
-    wanted().flat_map(of).flatten().collect()
+    let mistake = Global::find(elf, "reply.absent").err().map(|error| error.to_string());
+    wanted().flat_map(of).flatten().chain(mistake).collect()
 }
 
 #[test]

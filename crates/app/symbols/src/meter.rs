@@ -4,14 +4,18 @@
 //! allocate a hundred bytes for each that it reads. A deadline alone would therefore bound neither
 //! the time nor the memory that a hostile file can cost.
 
-use std::{borrow::Cow, cell::Cell, time::Instant};
+use std::{
+    borrow::Cow,
+    cell::Cell,
+    time::{Duration, Instant},
+};
 
 use gimli::{EndianSlice, Error, LittleEndian, ReaderOffsetId, Result};
 
 #[derive(Debug)]
 pub(super) struct Meter {
     deadline: Instant,
-    ration: Cell<usize>,
+    allowance: Cell<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -21,21 +25,28 @@ pub(super) struct Reader<'a> {
 }
 
 /// The longest honest read is a search of the frames, at about 30 bytes a function.
-const RATION_BYTES: usize = 512 << 10;
+const ALLOWANCE_BYTES: usize = 512 << 10;
+
+/// The largest built-in guest takes a small part of this.
+const TIME_LIMIT: Duration = Duration::from_secs(5);
 
 impl Meter {
+    pub(super) fn start() -> Meter {
+        Meter::new(Instant::now() + TIME_LIMIT)
+    }
+
     pub(super) fn new(deadline: Instant) -> Meter {
-        Meter { deadline, ration: Cell::new(0) }
+        Meter { deadline, allowance: Cell::new(0) }
     }
 
     pub(super) fn reader<'a>(&'a self, bytes: &'a [u8]) -> Reader<'a> {
         Reader { bytes: EndianSlice::new(bytes, LittleEndian), meter: self }
     }
 
-    /// Gives a new ration, unless time is up.
+    /// Gives a new allowance, unless time is up.
     pub(super) fn renew(&self) -> bool {
         let is_in_time = Instant::now() < self.deadline;
-        self.ration.set(if is_in_time { RATION_BYTES } else { 0 });
+        self.allowance.set(if is_in_time { ALLOWANCE_BYTES } else { 0 });
         is_in_time
     }
 }
@@ -45,10 +56,10 @@ impl<'a> Reader<'a> {
         self.bytes.slice()
     }
 
-    /// To `gimli`, the end of the ration looks like the end of the section.
+    /// To `gimli`, the end of the allowance looks like the end of the section.
     fn spend(&self, bytes: usize) -> Result<()> {
-        let rest = self.meter.ration.get().checked_sub(bytes);
-        self.meter.ration.set(rest.unwrap_or(0));
+        let rest = self.meter.allowance.get().checked_sub(bytes);
+        self.meter.allowance.set(rest.unwrap_or(0));
         rest.map(drop).ok_or_else(|| self.end())
     }
 
@@ -67,7 +78,7 @@ impl gimli::Reader for Reader<'_> {
     }
 
     fn find(&self, byte: u8) -> Result<usize> {
-        let within_reach = self.bytes.range_to(..self.len().min(self.meter.ration.get()));
+        let within_reach = self.bytes.range_to(..self.len().min(self.meter.allowance.get()));
         let found = within_reach.find(byte);
         self.spend(found.map_or(within_reach.len(), |index| index + 1))?;
         found.ok_or_else(|| self.end())
@@ -75,7 +86,7 @@ impl gimli::Reader for Reader<'_> {
 
     /// `gimli` cuts out a line table's header so, and reserves room for a file for each byte of it.
     fn truncate(&mut self, len: usize) -> Result<()> {
-        if len > RATION_BYTES { Err(self.end()) } else { self.bytes.truncate(len) }
+        if len > ALLOWANCE_BYTES { Err(self.end()) } else { self.bytes.truncate(len) }
     }
 
     fn split(&mut self, len: usize) -> Result<Self> {

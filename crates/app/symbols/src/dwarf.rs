@@ -3,10 +3,7 @@
 //! It reads each unit once, holds one at a time and never recurses, and a [`Meter`] limits what each
 //! step reads. A general symbolizer indexes the whole file, and promises none of this.
 
-use std::{
-    ops::Range,
-    time::{Duration, Instant},
-};
+use std::ops::Range;
 
 use gimli::{
     AttributeValue, BaseAddresses, CfaRule, DebugFrame, Expression, Operation, UnwindContext,
@@ -33,28 +30,44 @@ struct Walk<'s, 'a> {
 /// The file is malformed, or time is up.
 struct Stop;
 
-/// The largest built-in guest takes a hundredth of this.
-const TIME_LIMIT: Duration = Duration::from_secs(5);
 const DEEPEST_SCOPE: usize = 256;
 /// A line program may define files as it goes.
 const MOST_FILES_IN_A_UNIT: usize = 1 << 16;
 
 pub(super) fn read(sections: &Sections<'_>, sites: &mut Sites) {
-    let meter = Meter::new(Instant::now() + TIME_LIMIT);
+    if sites.is_empty() {
+        return;
+    }
+    let meter = Meter::start();
+    let mut walk = Walk { sites, frames: frames(sections, &meter), meter: &meter };
+    for_each_unit(sections, &meter, |unit| {
+        _ = walk.scopes(unit);
+        _ = walk.lines(unit);
+    });
+}
+
+/// It leaves out the units that are malformed, and stops when time is up.
+pub(super) fn for_each_unit<'a>(
+    sections: &Sections<'a>,
+    meter: &'a Meter,
+    mut visit: impl FnMut(Unit<'_, 'a>),
+) {
     let section = |name| meter.reader(sections.named(name));
     let Ok(dwarf) = gimli::Dwarf::load(|id| Ok::<_, std::convert::Infallible>(section(id.name())));
-    let mut frames = DebugFrame::from(section(".debug_frame"));
-    frames.set_address_size(4);
-    let mut walk = Walk { sites, frames, meter: &meter };
     let mut headers = dwarf.units();
-    while walk.check_time().is_ok()
+    while meter.renew()
         && let Ok(Some(header)) = headers.next()
     {
         if let Ok(unit) = dwarf.unit(header) {
-            _ = walk.scopes(unit.unit_ref(&dwarf));
-            _ = walk.lines(unit.unit_ref(&dwarf));
+            visit(unit.unit_ref(&dwarf));
         }
     }
+}
+
+pub(super) fn frames<'a>(sections: &Sections<'a>, meter: &'a Meter) -> DebugFrame<Reader<'a>> {
+    let mut frames = DebugFrame::from(meter.reader(sections.named(".debug_frame")));
+    frames.set_address_size(4);
+    frames
 }
 
 impl<'a> Walk<'_, 'a> {
@@ -100,12 +113,13 @@ impl<'a> Walk<'_, 'a> {
                 | dw::DW_TAG_lexical_block
                     if scopes.len() < DEEPEST_SCOPE =>
                 {
-                    let covered = self.covered_by(unit, entry)?;
+                    let mut covered = self.covered_by(unit, entry)?;
                     if let Some(name) = covered.first().and_then(|_| types::name(unit, entry)) {
                         for &pc in &covered {
                             self.site(pc).code.function = Some(name.clone());
                         }
                     }
+                    covered.retain(|pc| self.sites[pc].wants_variables);
                     scopes.push((entry.depth(), covered));
                 }
                 dw::DW_TAG_variable | dw::DW_TAG_formal_parameter => {

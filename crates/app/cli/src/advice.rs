@@ -1,0 +1,37 @@
+//! What an answer does not say, and what to ask next.
+
+use contrail_query::Policy;
+
+/// For every option that names a policy.
+pub(crate) const POLICY_HELP: &str = "What carries influence: copy (only moves), data (arithmetic too), \
+    table (look-ups in constant tables too), or index (every address too, which often blames \
+    nearly every input)";
+
+/// For a question that no policy could answer.
+pub(crate) const BACKWARD: &str = "None of the selected inputs came before what was asked about, and nothing flows backward in time.";
+
+/// After an empty answer. `next` is the question that looks at branches.
+pub(crate) fn after_nothing(policy: Policy, next: &str) -> String {
+    let not_followed = match policy {
+        Policy::Copy => "Arithmetic, look-ups and branches were not followed",
+        Policy::Data => "Look-ups and branches were not followed",
+        Policy::Table => "Branches were not followed, nor look-ups in anything but constant tables",
+        Policy::Index => "Branches were not followed",
+    };
+    let wider = match policy {
+        Policy::Copy | Policy::Data => "Ask again with --policy table, which follows more.\n",
+        Policy::Table | Policy::Index => "",
+    };
+    format!("{not_followed}, so this clears no input.\n{wider}{next}").trim_end().into()
+}
+
+/// After an answer that holds nearly every event of one side.
+pub(crate) fn after_nearly_all(policy: Policy, noun: &str) -> String {
+    let cause = match policy {
+        Policy::Index => {
+            "Under index, whatever moved a pointer counts, even by allocating. Try --policy table."
+        }
+        _ => "A running total or a hash does that. Try fewer bytes, or --group word.",
+    };
+    format!("That is nearly every {noun} that could have taken part, so it says little.\n{cause}")
+}

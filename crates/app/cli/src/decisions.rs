@@ -1,0 +1,59 @@
+//! What `why` and `sinks --compared` share: a query about branches, told by source line.
+
+use anyhow::anyhow;
+use contrail_api::{DecisionLine, Decisions, Suspect};
+use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector};
+use contrail_recording::Recording;
+use contrail_views::DecisionReader;
+
+use crate::{
+    exit::bad_input,
+    listing::{Entry, Style},
+    local::Local,
+    story,
+    target::Target,
+    words::counted,
+};
+
+pub(crate) struct Question<'a> {
+    pub(crate) target: &'a Target,
+    pub(crate) recording: &'a Recording,
+    pub(crate) sources: Selector,
+    pub(crate) instructions: Range,
+    pub(crate) policy: Policy,
+}
+
+impl Question<'_> {
+    pub(crate) async fn ask(self, local: &Local, style: &Style) -> anyhow::Result<Decisions> {
+        let Question { target, recording, sources, instructions, policy } = self;
+        let observed = Observed::branches(instructions);
+        let too_many = |error| bad_input(anyhow!("{error}, with --instructions"));
+        observed.check_size().map_err(too_many)?;
+        let span = observed.span().expect("a range is never empty");
+        let query = Query { sources, observed, policy, grain: Grain::Event, ..Query::default() };
+        let mut reader = DecisionReader::new(recording, span, style.limit())?;
+        let mut add = |rows: &[Row]| Ok(rows.iter().try_for_each(|row| reader.add(row))?);
+        target.answer(&query, local, &mut add).await?;
+        Ok(reader.finish(false)?)
+    }
+}
+
+/// Its place, how often it decided, its text, and its suspects. Each line ends in a newline.
+pub(crate) fn tell(line: &DecisionLine, style: &Style) -> String {
+    let DecisionLine { code, pc, decisions, suspects, .. } = line;
+    let mut text =
+        format!("{}, {}\n", story::place_in_code(code, *pc), counted(decisions.0, "decision"));
+    text.extend(code.text.iter().map(|source| format!("    | {source}\n")));
+    for Suspect { rank, input, with_request, others } in suspects {
+        let company = match (with_request, others.0) {
+            (false, 0) => "alone".into(),
+            (true, 0) => "with the request".into(),
+            (false, others) => format!("with {}", counted(others, "other")),
+            (true, others) => format!("with the request and {}", counted(others, "other")),
+        };
+        let entry =
+            style.text(&Entry::from(input)).replacen('\n', &format!("  read {company}\n"), 1);
+        text += &format!("{rank:>2}. {entry}");
+    }
+    text
+}

@@ -1,0 +1,163 @@
+//! The commands for a wrong choice, a voided row, a variable and a crash, on the guest `shop.c`.
+
+use contrail_machine::{Channel, Time};
+use contrail_recording::{Message, TrafficWriter};
+use serde_json::{Value, json};
+
+use crate::harness::Folder;
+
+/// Output 0 is a total that leaves out order 1, and output 1 says FRAUD. Then the shop crashes.
+const DAY: [&str; 9] =
+    ["A1 250", "A2 700", "A3 40", "L0 500", "V1 1", "T0 ", "F2 ", "N0 12", "C0 "];
+
+/// A folder with `rec`, in which the shop gets one request each second.
+fn shop(requests: &[impl AsRef<str>], then: &str) -> Folder {
+    let (folder, kit) =
+        (Folder::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../../guests/kit"));
+    let mut traffic = Vec::new();
+    let mut writer = TrafficWriter::new(&mut traffic).unwrap();
+    for (second, request) in (0..).zip(requests) {
+        let (time, bytes) = (Time(second * 1_000_000_000), request.as_ref().into());
+        writer.write(&Message { time, channel: Channel(7), bytes }).unwrap();
+    }
+    drop(writer);
+    folder.write("traffic.bin", traffic);
+    folder.write("shop.c", include_str!("shop.c"));
+    folder.ok(&format!(
+        "'{kit}/build' -o shop.elf shop.c && '{kit}/embed-sources' shop.elf shop.c && {then} && \
+         contrail record shop.elf --traffic traffic.bin --out rec --checkpoint-every 50"
+    ));
+    folder
+}
+
+fn each<'a>(list: &'a Value, pointer: &str) -> Vec<&'a Value> {
+    list.as_array().unwrap().iter().map(|item| item.pointer(pointer).unwrap()).collect()
+}
+
+fn sources(folder: &Folder, options: &str) -> Value {
+    let answer = folder.json(&format!("contrail sources rec {options} --json --sequential"));
+    json!(each(&answer["inputs"]["listed"], "/text"))
+}
+
+#[test]
+fn a_bad_address_is_shown_with_its_stack_and_traced_to_its_input() {
+    let folder = shop(&DAY, "true");
+    let crash = &folder.json("contrail info rec --json")["crash"];
+    assert_eq!(
+        each(&crash["stack"], "/code/function"),
+        ["write_note", "close_the_day", "main", "_start"]
+    );
+    assert_eq!(crash["stack"][1]["code"]["text"], "write_note();");
+    assert_eq!(crash["operands"][0]["value"], 12);
+    assert_eq!(crash["request"]["number"], "8");
+    let told = folder.ok("contrail info rec");
+    assert!(told.contains("*shop.note = 1;") && told.contains("sources rec --fault"), "{told}");
+    assert_eq!(sources(&folder, "--fault"), json!(["N0 12"]));
+}
+
+#[test]
+fn a_bad_jump_is_blamed_on_the_call_that_made_it() {
+    let folder = shop(&["H0 4000", "A1 2", "C0 "], "true");
+    let crash = &folder.json("contrail info rec --json")["crash"];
+    assert_eq!(crash["stack"][0]["code"]["text"], "shop.hook();");
+    assert_eq!(crash["operands"][0]["value"], 4000);
+    assert_eq!(sources(&folder, "--fault"), json!(["H0 4000"]));
+    let why = folder.json("contrail why rec --fault --json --sequential");
+    assert_eq!(why["lines"][0]["code"]["text"], "shop.hook();");
+}
+
+#[test]
+fn a_variable_is_traced_as_it_was_at_a_time() {
+    let folder = shop(&["L0 500", "A2 700", "V2 1", "L0 600", "A2 9"], "true");
+    for (options, expected) in [
+        ("shop.limit --at 2999999999", json!(["L0 500"])),
+        ("shop.limit --at 3000000000", json!(["L0 600"])),
+        ("'shop.c:shop.orders[2].cents'", json!(["A2 9"])),
+        ("'shop.orders[2].is_void'", json!(["V2 1"])),
+        ("'shop.orders[1]'", json!([])),
+        ("shop.orders --at 2000000000", json!(["A2 700", "V2 1"])),
+    ] {
+        assert_eq!(sources(&folder, &format!("--variable {options}")), expected, "{options}");
+    }
+    let told = folder.ok("contrail sources rec --variable shop.limit --at 0 --sequential");
+    assert!(told.contains("\n    500, or "), "{told}");
+
+    for (name, complaint) in [
+        ("absent", "no global or static variable absent"),
+        ("shop.total", "the fields there are: limit, orders, note, hook"),
+        ("shop.orders[10]", "the array has 10"),
+        ("shop.note.x", "pointers are not followed"),
+        ("shop..", "write a variable like"),
+    ] {
+        folder.fails(&format!("contrail sources rec --variable '{name}'"), 2, &[complaint]);
+    }
+    folder.fails("contrail sources rec --fault", 2, &["did not end in a fault"]);
+}
+
+#[test]
+fn a_stripped_guest_has_no_variables_but_its_crash_is_still_traced() {
+    let folder = shop(&DAY, "riscv64-unknown-elf-strip shop.elf");
+    folder.fails("contrail sources rec --variable shop", 2, &["stripped", "`state`"]);
+    assert_eq!(sources(&folder, "--fault"), json!(["N0 12"]));
+}
+
+#[test]
+fn why_finds_the_request_that_voided_a_row_and_those_behind_a_choice() {
+    let folder = shop(&DAY, "true");
+    assert_eq!(sources(&folder, "--output 0"), json!(["A2 700", "A3 40"]));
+    for (output, line, inputs) in
+        [(0, "order->is_void", &["4"][..]), (1, "> shop.limit", &["3", "1"])]
+    {
+        let why = folder.json(&format!("contrail why rec --output {output} --json --sequential"));
+        let first = &why["lines"][0];
+        assert!(first["code"]["text"].as_str().unwrap().contains(line), "{why}");
+        assert_eq!(each(&first["suspects"], "/input/number"), inputs);
+        assert_eq!(why["inputs"], inputs.len().to_string());
+    }
+    let told = folder.ok("contrail why rec --output 1 --limit 1 --sequential");
+    assert!(told.contains("is a guess") && told.contains("... and 1 more"), "{told}");
+
+    let compared =
+        folder.json("contrail sinks rec --input 4 --compared --from 5e9 --json --sequential");
+    assert_eq!(each(&compared["lines"], "/code/function"), ["total"]);
+}
+
+#[test]
+fn a_range_with_too_many_branches_is_refused_with_a_remedy() {
+    let folder = Folder::new();
+    folder.ok("contrail generate routing --instructions 1e8 --out rec");
+    let last = folder.json("contrail info rec --json")["outputs"].as_u64().unwrap() - 1;
+    let command = format!("contrail why rec --output {last} --instructions 9e7");
+    folder.fails(&command, 2, &["a shorter range, with --instructions"]);
+}
+
+#[test]
+fn an_empty_answer_says_what_was_not_followed_and_what_to_ask_next() {
+    let folder = shop(&DAY, "true");
+    for (command, wanted, unwanted) in [
+        ("sinks rec --input 4", "sinks rec --input 4 --compared", "index"),
+        ("sources rec --output 1", "why rec --output 1", "index"),
+        ("sources rec --output 0 --policy data", "--policy table", "index"),
+        ("sinks rec --input 7", "nothing flows backward", "`contrail"),
+        ("sources rec --output 0 --from 7e9", "nothing flows backward", "`contrail"),
+        ("explain rec --input 7 --output 0", "before the input arrived", "--policy"),
+    ] {
+        let told = folder.ok(&format!("contrail {command}"));
+        assert!(told.contains(wanted) && !told.contains(unwanted), "{command}: {told}");
+    }
+}
+
+#[test]
+fn a_large_answer_is_called_large_and_can_be_sifted() {
+    let folder = Folder::new();
+    folder.ok("contrail generate chains --instructions 1e7 --out rec");
+    let all = "contrail sources rec --output 0- --policy index";
+    assert!(folder.ok(all).contains("nearly every input"));
+    assert!(!folder.ok("contrail sources rec --output 9").contains("nearly every input"));
+
+    let groups = &folder.json(&format!("{all} --group word --json"))["inputs"]["groups"];
+    let word = groups[0]["name"].as_str().unwrap();
+    let found = &folder.json(&format!("{all} --contains {word} --sort latest --json"))["inputs"];
+    assert_eq!(found["matching"], groups[0]["events"]);
+    assert!(each(&found["listed"], "/number").is_sorted_by(|a, b| a.as_u64() > b.as_u64()));
+}

@@ -1,0 +1,228 @@
+//! The answer to a query about `branches`, grouped by source line, with the likeliest inputs first.
+//!
+//! The rows say when each decision was made, and a plain replay beside them says where. The order
+//! of the inputs is a guess, and `journal/questions.md` says how it was chosen.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+
+use contrail_api::{Big, Code, DecisionLine, Decisions, Suspect};
+use contrail_machine::{Address, Event, InstructionCount, Span};
+use contrail_query::{Grain, Range, Row, RunSet};
+use contrail_recording::{Error, Recording, Replay, Side};
+use contrail_symbols::Symbols;
+
+use crate::requests::last_before;
+use crate::{AnswerReader, RUNS_MAX, RowParser, TEXT_BYTES_MAX, excerpt, state};
+
+/// Takes the rows of a query about branches at the grain of events.
+#[derive(Debug)]
+pub struct DecisionReader {
+    recording: Recording,
+    request: Option<Event>,
+    reply: Option<Event>,
+    /// For the suspects, and for the lines without any.
+    limit: usize,
+    /// It stands at the latest row's decision.
+    replay: Option<Replay>,
+    sites: HashMap<Address, Site>,
+    inputs: RunSet,
+    /// By input number. It holds the likeliest `limit`, and perhaps some more.
+    suspects: HashMap<u64, Evidence>,
+    /// Evidence that is weaker than this cannot put an input among the likeliest.
+    weakest_wanted: Option<Evidence>,
+    text: TextState,
+}
+
+/// For rows that come as text.
+#[derive(Debug, Default)]
+struct TextState {
+    parser: RowParser,
+    sources: Vec<Range>,
+    failure: Option<Error>,
+}
+
+/// The decisions of one instruction, or of one line.
+#[derive(Clone, Copy, Debug)]
+struct Site {
+    first: InstructionCount,
+    decisions: u64,
+}
+
+/// What one decision says of each input that it read. The least is the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Evidence {
+    without_request: bool,
+    /// How many inputs it read, apart from the request.
+    inputs: u64,
+    moment: Reverse<InstructionCount>,
+    pc: Address,
+}
+
+/// Instructions that the ELF file gives no line are each a line of their own.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum LineKey {
+    Line(String, u32),
+    Instruction(Address),
+}
+
+impl DecisionReader {
+    /// `span` is the range of the query's branches.
+    pub fn new(recording: &Recording, span: Span, limit: usize) -> Result<DecisionReader, Error> {
+        let call_at = |side, moment: InstructionCount| {
+            let just_after = InstructionCount(moment.0.saturating_add(1));
+            last_before(recording, side, just_after, |event| event.instruction == moment)
+        };
+        Ok(DecisionReader {
+            recording: recording.clone(),
+            request: call_at(Side::Inputs, span.start)?,
+            reply: call_at(Side::Outputs, InstructionCount(span.end.0.saturating_sub(1)))?,
+            limit,
+            replay: None,
+            sites: HashMap::new(),
+            inputs: RunSet::default(),
+            suspects: HashMap::new(),
+            weakest_wanted: None,
+            text: TextState::default(),
+        })
+    }
+
+    /// Rows must come in ascending order.
+    pub fn add(&mut self, row: &Row) -> Result<(), Error> {
+        let moment = InstructionCount(row.sink);
+        let replay = match &mut self.replay {
+            Some(replay) => replay,
+            None => self.replay.insert(state::replay_to(&self.recording, moment)?),
+        };
+        replay.run_plainly(moment, &mut ())?;
+        let pc = replay.machine().cpu.pc;
+        self.sites.entry(pc).or_insert(Site { first: moment, decisions: 0 }).decisions += 1;
+        self.inputs.add(&row.sources);
+
+        let request = self.request.map(|request| request.number.0);
+        let with_request = holds(&row.sources, request);
+        let inputs = count(&row.sources) - u64::from(with_request);
+        let evidence =
+            Evidence { without_request: !with_request, inputs, moment: Reverse(moment), pc };
+        if self.weakest_wanted.is_some_and(|weakest| evidence > weakest) {
+            return Ok(());
+        }
+        let latest_first = row.sources.iter().rev().flat_map(|run| (run.first..=run.last).rev());
+        for input in latest_first.filter(|&input| Some(input) != request).take(self.limit) {
+            let known = self.suspects.entry(input).or_insert(evidence);
+            *known = evidence.min(*known);
+        }
+        if self.suspects.len() / 4 > self.limit {
+            let likeliest = self.likeliest();
+            self.weakest_wanted = likeliest.last().map(|&(_, evidence)| evidence);
+            self.suspects = likeliest.into_iter().collect();
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, cut_short: bool) -> Result<Decisions, Error> {
+        self.text.failure.take().map_or(Ok(()), Err)?;
+        let symbols = Symbols::read_lines(self.recording.elf(), self.sites.keys().copied());
+        let mut sites: Vec<(Address, Site)> =
+            self.sites.iter().map(|(&pc, &site)| (pc, site)).collect();
+        sites.sort_by_key(|(_, site)| site.first);
+        let mut lines: BTreeMap<LineKey, DecisionLine> = BTreeMap::new();
+        for &(pc, Site { first, decisions }) in &sites {
+            let code = symbols.code(pc);
+            let line = lines.entry(LineKey::of(pc, &code)).or_insert(DecisionLine {
+                code,
+                pc: pc.0,
+                instruction: Big(first.0),
+                decisions: Big(0),
+                suspects: Vec::new(),
+            });
+            line.decisions.0 += decisions;
+        }
+        for (suspect, pc) in self.read_suspects()? {
+            let line = lines.get_mut(&LineKey::of(pc, &symbols.code(pc)));
+            line.expect("each piece of evidence is from a decision").suspects.push(suspect);
+        }
+
+        let mut lines: Vec<DecisionLine> = lines.into_values().collect();
+        let best_rank =
+            |line: &DecisionLine| line.suspects.first().map_or(u32::MAX, |one| one.rank);
+        lines.sort_by_key(|line| (best_rank(line), line.instruction.0));
+        let line_count = lines.len() as u32;
+        lines.truncate(self.limit);
+        let listed = |side, event: Option<Event>| {
+            event.map(|event| excerpt::listed(&self.recording, side, &event)).transpose()
+        };
+        let inputs = self.inputs.into_runs();
+        let has_request = holds(&inputs, self.request.map(|request| request.number.0));
+        Ok(Decisions {
+            request: listed(Side::Inputs, self.request)?,
+            reply: listed(Side::Outputs, self.reply)?,
+            decisions: Big(sites.iter().map(|(_, site)| site.decisions).sum()),
+            inputs: Big(count(&inputs) - u64::from(has_request)),
+            line_count,
+            lines,
+            cut_short,
+        })
+    }
+
+    /// Of two inputs that the same decision read, the later is taken to be the likelier.
+    fn likeliest(&self) -> Vec<(u64, Evidence)> {
+        let mut suspects: Vec<_> =
+            self.suspects.iter().map(|(&input, &one)| (input, one)).collect();
+        suspects.sort_by_key(|&(input, evidence)| (evidence, Reverse(input)));
+        suspects.truncate(self.limit);
+        suspects
+    }
+
+    /// In order of rank, each with the place of its decision.
+    fn read_suspects(&self) -> Result<Vec<(Suspect, Address)>, Error> {
+        let ranked: BTreeMap<u64, (u32, Evidence)> = (1..)
+            .zip(self.likeliest())
+            .map(|(rank, (input, evidence))| (input, (rank, evidence)))
+            .collect();
+        let numbers: Vec<Range> = ranked.keys().copied().map(Range::only).collect();
+        let (mut suspects, mut reader) = (Vec::new(), self.recording.event_bytes(Side::Inputs));
+        for event in self.recording.events_among(Side::Inputs, Grain::Event, &numbers) {
+            let event = event?;
+            let (rank, Evidence { without_request, inputs, pc, .. }) = ranked[&event.number.0];
+            let shown = excerpt::around(&event, 0);
+            let input = excerpt::read(&mut reader, Side::Inputs, &event, shown, Vec::new())?;
+            let others = Big(inputs - 1);
+            suspects.push((Suspect { rank, input, with_request: !without_request, others }, pc));
+        }
+        suspects.sort_by_key(|(suspect, _)| suspect.rank);
+        Ok(suspects)
+    }
+}
+
+impl AnswerReader for DecisionReader {
+    fn take(&mut self, line: &str) -> bool {
+        let (sink, sources) = self.text.parser.parse(line);
+        let row = Row {
+            sink,
+            sources: sources.unwrap_or_else(|| std::mem::take(&mut self.text.sources)),
+        };
+        self.text.failure = self.add(&row).err();
+        self.text.sources = row.sources;
+        self.text.failure.is_none()
+            && self.inputs.runs_held() < RUNS_MAX
+            && self.text.parser.bytes < TEXT_BYTES_MAX
+    }
+}
+
+impl LineKey {
+    fn of(pc: Address, code: &Code) -> LineKey {
+        match (&code.file, code.line) {
+            (Some(file), Some(line)) => LineKey::Line(file.clone(), line),
+            _ => LineKey::Instruction(pc),
+        }
+    }
+}
+
+fn holds(set: &[Range], member: Option<u64>) -> bool {
+    member.is_some_and(|member| Range::only(member).clip(set).next().is_some())
+}
+
+fn count(set: &[Range]) -> u64 {
+    set.iter().map(|run| run.last - run.first + 1).sum()
+}

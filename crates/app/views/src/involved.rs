@@ -1,0 +1,325 @@
+//! The events that take part in an answer, on one side: counted, searched, sorted and grouped.
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
+use std::time::Instant;
+
+use contrail_api::{AnswerEvents, Big, EventGroup, Grouping, Order};
+use contrail_machine::{CLOCK_CHANNEL, Event, InstructionCount, RANDOM_CHANNEL, Time};
+use contrail_query::{Grain, Observed, Query, Range, Row, RunSet};
+use contrail_recording::{Error, Recording, Side, identities};
+
+use crate::requests::last_before;
+use crate::{AnswerReader, RUNS_MAX, RowParser, Stop, TEXT_BYTES_MAX, excerpt};
+
+/// An answer is said to hold nearly every event if it has this share of at least so many.
+const NEARLY_ALL_PERCENT: u64 = 80;
+const NEARLY_ALL_EVENTS_MIN: u64 = 50;
+/// Events of any further group are counted together.
+const GROUPS_MAX: usize = 10_000;
+const WORD_BYTES_MAX: usize = 24;
+
+/// The sources and the sinks of an answer, without the ties between them.
+#[derive(Debug, Default)]
+pub struct Ends {
+    parser: RowParser,
+    sources: RunSet,
+    sinks: RunSet,
+}
+
+/// Which of the events to list, and how.
+#[derive(Clone, Debug, Default)]
+pub struct Sifting {
+    pub contains: Vec<u8>,
+    pub order: Order,
+    pub grouping: Option<Grouping>,
+    /// For the events, and for the groups.
+    pub limit: usize,
+    /// Events that have not been looked at by then are left out.
+    pub deadline: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+pub struct Involved {
+    pub events: u64,
+    pub bytes: u64,
+    pub channels: usize,
+    /// Of the first event and of the last.
+    pub times: Option<(Time, Time)>,
+    /// Whether these are nearly all the events that could have taken part.
+    pub nearly_all: bool,
+    /// How many contain the text.
+    pub matching: u64,
+    pub listed: Vec<Marked>,
+    pub groups: Vec<EventGroup>,
+    pub cut_short: bool,
+}
+
+/// An event, and the ascending offsets of its bytes that take part.
+#[derive(Debug)]
+pub struct Marked {
+    pub event: Event,
+    pub offsets: Vec<Range>,
+}
+
+/// Whether no selected input comes before a selected sink, so that no policy could find a flow.
+pub async fn is_backward(recording: &Recording, query: &Query) -> Result<bool, Error> {
+    let sources = recording.extent(Side::Inputs, &query.sources).await?;
+    let sinks = match &query.observed {
+        Observed::Outputs => {
+            recording.extent(Side::Outputs, &query.sinks).await?.map(|all| all.span)
+        }
+        other => other.clipped(recording.facts().instructions).span(),
+    };
+    Ok(sources.zip(sinks).is_none_or(|(sources, sinks)| sinks.end <= sources.span.start))
+}
+
+impl Ends {
+    pub fn add(&mut self, row: &Row) {
+        self.sources.add(&row.sources);
+        self.sinks.add(&[Range::only(row.sink)]);
+    }
+
+    /// The sources and the sinks, as maximal runs.
+    pub(crate) fn into_runs(self) -> (Vec<Range>, Vec<Range>) {
+        (self.sources.into_runs(), self.sinks.into_runs())
+    }
+
+    /// Each side is looked at only if it has a sifting. Unless the sinks are outputs, that side is
+    /// empty.
+    pub fn finish(
+        self,
+        recording: &Recording,
+        query: &Query,
+        [for_inputs, for_outputs]: [Option<&Sifting>; 2],
+    ) -> Result<[Involved; 2], Error> {
+        let (sources, mut sinks) = self.into_runs();
+        let mut end = query.observed.span().map(|span| span.end);
+        if query.observed != Observed::Outputs {
+            sinks.clear();
+        }
+        let moment = |side, identity: u64| {
+            let runs = [Range::only(identity)];
+            let event = recording.events_among(side, query.grain, &runs).next().transpose()?;
+            Ok::<_, Error>(event.map(|event| event.instruction))
+        };
+        let count_before = |side, moment: Option<InstructionCount>| {
+            let last = last_before(recording, side, moment.unwrap_or_default(), |_| true)?;
+            Ok::<_, Error>(last.map_or(0, |event| event.number.0 + 1))
+        };
+
+        let (mut inputs, mut outputs) = Default::default();
+        if let Some(sifting) = for_inputs {
+            if let Some(last) = sinks.last() {
+                end = moment(Side::Outputs, last.last)?;
+            }
+            inputs = Involved::find(recording, Side::Inputs, query.grain, &sources, sifting)?
+                .out_of(count_before(Side::Inputs, end)?);
+        }
+        if let Some((sifting, first)) = for_outputs.zip(sources.first()) {
+            let earlier = count_before(Side::Outputs, moment(Side::Inputs, first.first)?)?;
+            outputs = Involved::find(recording, Side::Outputs, query.grain, &sinks, sifting)?
+                .out_of(recording.facts().outputs.saturating_sub(earlier));
+        }
+        Ok([inputs, outputs])
+    }
+
+    /// One side, for the web page.
+    pub fn into_view(
+        self,
+        recording: &Recording,
+        query: &Query,
+        (side, sifting): (Side, &Sifting),
+        stop: Stop,
+    ) -> Result<AnswerEvents, Error> {
+        let siftings = [Side::Inputs, Side::Outputs].map(|one| (one == side).then_some(sifting));
+        let [inputs, outputs] = self.finish(recording, query, siftings)?;
+        let involved = if side == Side::Inputs { inputs } else { outputs };
+        let mut reader = recording.event_bytes(side);
+        let read = |Marked { event, offsets }: &Marked| {
+            let shown = excerpt::around(event, offsets[0].first as u32);
+            let within = Range { first: shown.start.into(), last: u64::from(shown.end) - 1 };
+            let marked = within.clip(offsets).map(|run| [run.first as u32, run.last as u32]);
+            excerpt::read(&mut reader, side, event, shown, marked.collect())
+        };
+        Ok(AnswerEvents {
+            events: Big(involved.events),
+            nearly_all: involved.nearly_all,
+            backward: false,
+            matching: Big(involved.matching),
+            listed: involved.listed.iter().map(read).collect::<Result<_, _>>()?,
+            groups: involved.groups,
+            cut_short: involved.cut_short || stop != Stop::End,
+        })
+    }
+}
+
+impl AnswerReader for Ends {
+    fn take(&mut self, line: &str) -> bool {
+        let (sink, sources) = self.parser.parse(line);
+        self.add(&Row { sink, sources: sources.unwrap_or_default() });
+        self.sinks.runs_held() + self.sources.runs_held() < RUNS_MAX
+            && self.parser.bytes < TEXT_BYTES_MAX
+    }
+}
+
+impl Involved {
+    fn find(
+        recording: &Recording,
+        side: Side,
+        grain: Grain,
+        runs: &[Range],
+        sifting: &Sifting,
+    ) -> Result<Involved, Error> {
+        let (mut involved, mut channels) = (Involved::default(), HashSet::new());
+        let (mut groups, mut reader) = (Groups::default(), recording.event_bytes(side));
+        let needs_bytes = !sifting.contains.is_empty() || sifting.grouping == Some(Grouping::Word);
+        let finder = memchr::memmem::Finder::new(&sifting.contains);
+        for event in recording.events_among(side, grain, runs) {
+            if sifting.deadline.is_some_and(|deadline| Instant::now() > deadline) {
+                involved.cut_short = true;
+                break;
+            }
+            let marked = Marked::among(event?, grain, runs);
+            let Event { channel, time, .. } = marked.event;
+            channels.insert(channel);
+            involved.events += 1;
+            involved.bytes += marked.bytes();
+            involved.times = Some((involved.times.map_or(time, |(first, _)| first), time));
+
+            let bytes = if needs_bytes { reader.of(&marked.event)? } else { &[] };
+            if finder.find(bytes).is_none() {
+                continue;
+            }
+            involved.matching += 1;
+            if let Some(grouping) = sifting.grouping {
+                groups.add(group_name(grouping, &marked.event, bytes), &marked.event);
+            }
+            involved.listed.push(marked);
+            if involved.listed.len() / 2 > sifting.limit {
+                sifting.keep_the_first(&mut involved.listed);
+            }
+        }
+        sifting.keep_the_first(&mut involved.listed);
+        Ok(Involved { channels: channels.len(), groups: groups.largest(sifting.limit), ..involved })
+    }
+
+    fn out_of(self, possible: u64) -> Involved {
+        let is_most = self.events >= possible.saturating_mul(NEARLY_ALL_PERCENT) / 100;
+        Involved { nearly_all: is_most && self.events >= NEARLY_ALL_EVENTS_MIN, ..self }
+    }
+}
+
+impl Sifting {
+    fn keep_the_first(&self, events: &mut Vec<Marked>) {
+        match self.order {
+            Order::Earliest => {}
+            Order::Latest => events.sort_by_key(|one| Reverse(one.event.number)),
+            Order::Bytes => events.sort_by_key(|one| (Reverse(one.bytes()), one.event.number)),
+        }
+        events.truncate(self.limit);
+    }
+}
+
+impl Marked {
+    fn among(event: Event, grain: Grain, runs: &[Range]) -> Marked {
+        let positions = identities(&event, Grain::Byte);
+        let offsets = |run: Range| Range {
+            first: run.first - positions.first,
+            last: run.last - positions.first,
+        };
+        match grain {
+            Grain::Byte => Marked { event, offsets: positions.clip(runs).map(offsets).collect() },
+            Grain::Event => Marked { event, offsets: vec![offsets(positions)] },
+        }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.offsets.iter().map(|run| run.last - run.first + 1).sum()
+    }
+}
+
+/// By name: how many events, and the number of the first.
+#[derive(Default)]
+struct Groups(HashMap<String, (u64, u64)>);
+
+impl Groups {
+    fn add(&mut self, name: String, event: &Event) {
+        let has_room = self.0.len() < GROUPS_MAX || self.0.contains_key(&name);
+        let name = if has_room { name } else { "(others)".into() };
+        self.0.entry(name).or_insert((0, event.number.0)).0 += 1;
+    }
+
+    fn largest(self, limit: usize) -> Vec<EventGroup> {
+        let mut groups: Vec<_> = self.0.into_iter().collect();
+        groups.sort_by_key(|&(_, (events, first))| (Reverse(events), first));
+        let group =
+            |(name, (events, first))| EventGroup { name, events: Big(events), first: Big(first) };
+        groups.into_iter().take(limit).map(group).collect()
+    }
+}
+
+fn group_name(grouping: Grouping, event: &Event, bytes: &[u8]) -> String {
+    match (grouping, event.channel) {
+        (Grouping::Minute, _) => {
+            let moment = jiff::Timestamp::from_nanosecond(event.time.0.into());
+            moment.expect("64 bits end before the year 2600").strftime("%F %R").to_string()
+        }
+        (_, CLOCK_CHANNEL) => "(the clock)".into(),
+        (_, RANDOM_CHANNEL) => "(random bytes)".into(),
+        (Grouping::Channel, channel) => format!("channel {channel}"),
+        (Grouping::Word, _) => {
+            let from_word = bytes
+                .iter()
+                .skip_while(|byte| byte.is_ascii_punctuation() || byte.is_ascii_whitespace());
+            let word = from_word.take_while(|byte| byte.is_ascii_alphabetic()).take(WORD_BYTES_MAX);
+            let word: String = word.map(|&byte| char::from(byte)).collect();
+            if word.is_empty() { "(no word)".into() } else { word }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::echo;
+
+    /// The inputs are `PUT 0`, `GET 1`, `GET 2`, `PUT 3` and so on, and the last output draws on these.
+    fn sift(sources: &[Range], sifting: Sifting) -> Involved {
+        let text = |index| format!("{} {index:3}", if index % 3 == 0 { "PUT" } else { "GET" });
+        let (recording, mut ends) = (echo((0..100).map(|index| (1, text(index)))), Ends::default());
+        ends.add(&Row { sink: 699, sources: sources.to_vec() });
+        let [inputs, _] =
+            ends.finish(&recording, &Query::default(), [Some(&sifting), None]).unwrap();
+        inputs
+    }
+
+    fn numbers(involved: &Involved) -> Vec<u64> {
+        involved.listed.iter().map(|one| one.event.number.0).collect()
+    }
+
+    #[test]
+    fn events_are_searched_sorted_and_grouped() {
+        let most = [Range { first: 5, last: 694 }];
+        let plain = Sifting { limit: 3, ..Sifting::default() };
+        assert_eq!(numbers(&sift(&most, plain.clone())), [0, 1, 2]);
+        assert_eq!(
+            numbers(&sift(&most, Sifting { order: Order::Bytes, ..plain.clone() })),
+            [1, 2, 3]
+        );
+
+        let search = Sifting { contains: b"PUT".into(), order: Order::Latest, ..plain.clone() };
+        let found = sift(&most, search);
+        assert_eq!((found.events, found.matching, numbers(&found)), (100, 34, vec![99, 96, 93]));
+
+        let groups = sift(&most, Sifting { grouping: Some(Grouping::Word), ..plain }).groups;
+        let groups = groups.iter().map(|group| (&group.name[..], group.events.0, group.first.0));
+        assert_eq!(Vec::from_iter(groups), [("GET", 66, 1), ("PUT", 34, 0)]);
+    }
+
+    #[test]
+    fn an_answer_holds_nearly_every_input_only_if_few_are_left_out() {
+        let is_nearly_all = |last| sift(&[Range { first: 0, last }], Sifting::default()).nearly_all;
+        assert_eq!([7 * 70, 7 * 90].map(is_nearly_all), [false, true]);
+    }
+}

@@ -1,0 +1,165 @@
+//! Views for the further questions: a crash, a variable, decisions, and the events of a large answer.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Big, Code, EventSide, Excerpt};
+
+/// Where a run that ended in a fault stood.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Crash {
+    pub reason: String,
+    /// How many instructions completed before the one that is to blame. That is the faulting one,
+    /// or the jump that led to a bad address.
+    pub instruction: Big,
+    /// Absent if the run left its code without a jump.
+    pub assembly: Option<String>,
+    /// The registers that held the bad address, target or call number at that moment.
+    pub operands: Vec<Operand>,
+    /// That instruction, and then each caller. At most 32.
+    pub stack: Vec<Frame>,
+    /// The last message that the guest had received.
+    pub request: Option<Excerpt>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Operand {
+    /// Such as `a0`.
+    pub register: String,
+    /// As a query's `state` names it.
+    pub number: u8,
+    pub value: u32,
+    pub variable: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Frame {
+    pub pc: u32,
+    pub code: Code,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct VariableRequest {
+    /// Such as `total`, `shop.orders[3].price` or `main.c:total`.
+    pub name: String,
+    /// Nanoseconds since 1970. The default is the end of the run.
+    pub time: Option<Big>,
+}
+
+/// A global variable or a part of one, just before the first input that is later than some time.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Variable {
+    pub address: u32,
+    pub size: u32,
+    /// How many instructions had completed.
+    pub instruction: Big,
+    /// Its first 64 bytes.
+    pub hex: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RequestOfReply {
+    /// The last input on the output's channel before it. Failing that, the last message on any.
+    pub request: Option<Excerpt>,
+}
+
+/// The answer to a query about `branches`, by source line. The counts and the sets are exact. The
+/// order is a guess.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Decisions {
+    /// The input whose call starts the range. It is never among the suspects.
+    pub request: Option<Excerpt>,
+    /// The output whose call ends the range.
+    pub reply: Option<Excerpt>,
+    /// How many decisions read a selected input.
+    pub decisions: Big,
+    /// How many inputs they read, apart from the request.
+    pub inputs: Big,
+    /// How many lines they are on.
+    pub line_count: u32,
+    /// Those with suspects, the likeliest first, and then others in the order of the run.
+    pub lines: Vec<DecisionLine>,
+    /// The answer was too long to read, so later decisions are missing.
+    pub cut_short: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DecisionLine {
+    pub code: Code,
+    /// Of its first decision.
+    pub pc: u32,
+    /// How many instructions completed before its first decision.
+    pub instruction: Big,
+    pub decisions: Big,
+    /// The likeliest inputs, each listed under the line that makes it most likely.
+    pub suspects: Vec<Suspect>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Suspect {
+    /// From 1, among all the suspects.
+    pub rank: u32,
+    pub input: Excerpt,
+    /// Whether the decision also read the request.
+    pub with_request: bool,
+    /// How many other inputs the decision read, apart from the request.
+    pub others: Big,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    #[default]
+    Earliest,
+    Latest,
+    /// Those with the most bytes in the answer come first.
+    Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Grouping {
+    /// By the first word of each event, which is usually the kind of request.
+    Word,
+    Channel,
+    Minute,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct AnswerEventsRequest {
+    pub side: EventSide,
+    /// Bytes that an event must contain, in hex.
+    pub contains: Option<String>,
+    pub order: Option<Order>,
+    pub group: Option<Grouping>,
+}
+
+/// The events of one side that take part in an answer, searched, sorted and grouped.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AnswerEvents {
+    pub events: Big,
+    /// Whether they are nearly all that could have taken part, so that the answer says little.
+    pub nearly_all: bool,
+    /// No selected input came before a selected sink, so the answer is empty under any policy.
+    pub backward: bool,
+    /// How many contain the text.
+    pub matching: Big,
+    /// The first 50 of those.
+    pub listed: Vec<Excerpt>,
+    /// The 50 largest groups of those, the largest first.
+    pub groups: Vec<EventGroup>,
+    /// The answer is unfinished or too large, so only its beginning was looked at.
+    pub cut_short: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EventGroup {
+    pub name: String,
+    pub events: Big,
+    /// The number of its earliest event.
+    pub first: Big,
+}
