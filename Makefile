@@ -1,7 +1,7 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
 .PHONY: test-rust-guest test-python wheel
-.PHONY: page openapi bundle build campaign cluster demo test lint simulate fuzz audit
+.PHONY: page openapi bench bundle build campaign cluster demo test lint simulate fuzz audit
 
 # Leaves the program at target/release/contrail.
 build: page
@@ -58,6 +58,11 @@ cluster: build
 	@scripts/set-up cluster
 	@scripts/cluster-demo target/release/contrail cluster
 
+# Leaves every benchmark at target/release/contrail-bench: see crates/verify/bench/README.md.
+bench: build
+	@scripts/set-up cluster
+	cargo build --release --locked --bin contrail-bench
+
 # Leaves in bundle/ a folder that runs a cluster on machines with nothing installed.
 bundle: build
 	@scripts/set-up cluster
@@ -78,7 +83,6 @@ simulate:
 	cargo run --locked --bin simulate -- worker-crash --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- coordinator-crash --seeds $(SEEDS)
 
-# Needs a nightly compiler.
 fuzz:
 	scripts/fuzz
 

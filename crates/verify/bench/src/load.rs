@@ -1,77 +1,123 @@
-//! Offering the queries, and noting what becomes of each.
+//! Offering many queries to a cluster, and the figures of each class among them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use contrail_api::ErrorCode;
-use contrail_client::{Client, Error, Piece};
 use serde::Serialize;
-use sha2::{Digest, Sha256};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
-use crate::oracle::Solution;
-use crate::questions::Question;
+use crate::cluster::Cluster;
+use crate::program::Timed;
+use crate::questions::{INDEX, Question};
+use crate::report::{number, percentile};
 
-#[derive(Clone, Debug, Serialize)]
+/// The classes for which waits are reported. Queries under `index` are a class of their own.
+pub(crate) const CLASSES: [&str; 5] = ["narrow", "window", "channel", "all-to-all", "index"];
+
+#[derive(Debug, Serialize)]
 pub(crate) struct Outcome {
     #[serde(flatten)]
     pub(crate) question: Question,
-    pub(crate) id: Option<String>,
-    pub(crate) end: End,
-    /// Both are counted from the moment at which the query was due.
-    pub(crate) first_result: Option<Duration>,
-    pub(crate) wait: Duration,
-    pub(crate) answer_bytes: u64,
+    /// In seconds from the start of the load.
+    pub(crate) arrival: f64,
+    #[serde(flatten)]
+    pub(crate) timed: Timed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub(crate) enum End {
-    Right,
-    Wrong,
-    Refused,
-    Failed(String),
+impl Outcome {
+    pub(crate) fn class(&self) -> &'static str {
+        match self.question.class {
+            _ if self.question.policy() == INDEX => "index",
+            class if class.is_narrow() => "narrow",
+            class => class.name(),
+        }
+    }
+
+    pub(crate) fn pair(&self) -> (&Question, &Timed) {
+        (&self.question, &self.timed)
+    }
 }
 
-/// Submits the question at its time after `start`, once, and reads the answer to its end.
+/// Submits each question at its time, once, whether or not earlier ones have ended.
 pub(crate) async fn offer(
-    client: Client,
-    (question, solution): (Question, Solution),
-    recording: String,
-    start: Instant,
-    patience: Duration,
-) -> Outcome {
-    let due = start + question.slot.arrival;
-    sleep_until(due).await;
-    let (mut id, mut first_result, mut answer_bytes) = (None, None, 0);
-    let answer = async {
-        let id = id.insert(client.submit(&recording, &question.query).await?.id);
-        let (mut results, mut digest) = (client.results(id, None), Sha256::new());
-        loop {
-            match results.next().await? {
-                Piece::Rows(rows) => {
-                    first_result.get_or_insert_with(|| due.elapsed());
-                    answer_bytes += rows.len() as u64;
-                    digest.update(&rows);
-                }
-                Piece::Progress(_) => {}
-                Piece::End(_) => return Ok(hex::encode(digest.finalize())),
+    cluster: &Arc<Cluster>,
+    load: impl IntoIterator<Item = (Duration, Question)>,
+    is_announced: bool,
+) -> Vec<Outcome> {
+    let (start, mut tasks) = (Instant::now(), JoinSet::new());
+    // Each query has a task of its own, so that a large answer holds up no other.
+    for (arrival, question) in load {
+        let cluster = cluster.clone();
+        tasks.spawn(async move {
+            sleep_until(start + arrival).await;
+            let mut timed = cluster.ask_until(&question, start + arrival, cluster.timeout()).await;
+            let arrival = arrival.as_secs_f64();
+            if is_announced || timed.answer.is_err() && !timed.is_refused() {
+                timed = timed.announce(format_args!("{arrival:6.1} s: {question}"));
             }
+            Outcome { question, arrival, timed }
+        });
+    }
+    let mut outcomes = tasks.join_all().await;
+    outcomes.sort_by(|one, other| one.arrival.total_cmp(&other.arrival));
+    outcomes
+}
+
+/// One after the other. Only failures are announced.
+pub(crate) async fn ask_in_turn<'a>(
+    cluster: &Cluster,
+    questions: impl IntoIterator<Item = &'a Question>,
+) -> Vec<Outcome> {
+    let (start, mut outcomes) = (Instant::now(), Vec::new());
+    for question in questions {
+        let (arrival, mut timed) = (start.elapsed().as_secs_f64(), cluster.ask(question).await);
+        if timed.answer.is_err() {
+            timed = timed.announce(question);
         }
+        outcomes.push(Outcome { question: question.clone(), arrival, timed });
+    }
+    outcomes
+}
+
+/// A percentile of the waits of the accepted queries. An error is an endless wait.
+pub(crate) fn wait<'a>(outcomes: impl IntoIterator<Item = &'a Outcome>, percent: usize) -> f64 {
+    let accepted = outcomes.into_iter().filter(|outcome| !outcome.timed.is_refused());
+    percentile(accepted.map(|outcome| outcome.timed.wait()), percent)
+}
+
+/// A heading, and a row for each group that has any queries.
+pub(crate) fn table(groups: &[(String, Vec<&Outcome>)]) -> Vec<[String; 9]> {
+    let heading = [
+        "seconds",
+        "queries",
+        "refused",
+        "failed",
+        "median",
+        "p99",
+        "first row",
+        "its p99",
+        "core-s a query",
+    ];
+    let row = |(name, group): &(String, Vec<&Outcome>)| {
+        let timings = || group.iter().map(|outcome| &outcome.timed);
+        let refused = timings().filter(|timed| timed.is_refused()).count();
+        let failed = timings().filter(|timed| timed.answer.is_err()).count() - refused;
+        let first_row =
+            |percent| number(percentile(timings().filter_map(|timed| timed.first_row), percent));
+        let core_seconds: f64 = timings().map(|timed| timed.core_seconds).sum();
+        [
+            name.clone(),
+            group.len().to_string(),
+            refused.to_string(),
+            failed.to_string(),
+            number(wait(group.iter().copied(), 50)),
+            number(wait(group.iter().copied(), 99)),
+            first_row(50),
+            first_row(99),
+            number(core_seconds / (group.len() - refused) as f64),
+        ]
     };
-    let answer = timeout_at(due + patience, answer).await;
-    let wait = due.elapsed();
-    let end = match answer {
-        Ok(Ok(sha256)) if sha256 == solution.sha256 => End::Right,
-        Ok(Ok(_) | Err(Error::Garbled(_))) => End::Wrong,
-        Ok(Err(error)) if id.is_none() && error.code() == Some(ErrorCode::Busy) => End::Refused,
-        Ok(Err(error)) => End::Failed(error.to_string()),
-        Err(_) => {
-            if let Some(id) = &id {
-                // It counts as failed either way; this only spares the queries after it.
-                let _ = client.cancel(id).await;
-            }
-            End::Failed(format!("no answer in {} s", patience.as_secs()))
-        }
-    };
-    Outcome { question, id, end, first_result, wait, answer_bytes }
+    let rows = groups.iter().filter(|(_, group)| !group.is_empty()).map(row);
+    [heading.map(String::from)].into_iter().chain(rows).collect()
 }

@@ -1,197 +1,316 @@
-//! Turns each slot of the mix into a query about its recording.
+//! The queries that the benchmarks ask.
 //!
-//! A narrow query starts in the first twentieth of the run or ends in the last, so it spans over
-//! 90% of it. Under `index` nearly everything comes to depend on everything, and the oracle cannot
-//! follow all inputs through a long run. So those queries have few sources, and whole events as
-//! their grain.
+//! They are written as JSON here, and not through the types of `contrail-query`, so that they never
+//! gain a key that an older program would refuse.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
-use contrail_machine::{Event, EventNumber, InstructionCount, Position, RANDOM_CHANNEL};
-use contrail_query::{Grain, Policy, Query, Range, Selector, Term};
-use contrail_recording::{Recording, Side};
-use contrail_workload::{Dice, Incident};
+use contrail_query::Range;
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use serde::Serialize;
+use serde_json::{Value, json};
 
-use crate::mix::{Class, Slot};
+use crate::recordings::{Event, Recording};
+use crate::schedule::{Class, Slot};
 
+pub(crate) const DATA: &str = "data";
+pub(crate) const COPY: &str = "copy";
+pub(crate) const INDEX: &str = "index";
+
+/// In the mix, a narrow query starts in the first part of so many, or ends in the last.
 const EDGE_SHARE: u64 = 20;
-pub(crate) const INDEX_SOURCE_EVENTS: u64 = 256;
-pub(crate) const MINUTE_NANOSECONDS: u64 = 60_000_000_000;
-/// How the routing server's statistics report begins. It draws on most of the heap.
-pub(crate) const REPORT: &[u8] = b"REPORT";
-/// Of this many backward queries, one is about a report and one about a flow that slept.
-const BACKWARD_CYCLE: usize = 5;
+/// Under `index` nearly everything comes to depend on everything, and the oracle cannot follow all
+/// inputs through a long run. So such a query of the mix has this many inputs as its sources.
+const INDEX_SOURCES: u64 = 256;
+/// In the mix, of so many backward queries one is about a report and one about a flow that slept.
+const BACKWARD_CYCLE: u32 = 5;
+/// Among random narrow queries, one in so many is about a report, so that they decide the p99.
+const REPORT_CYCLE: usize = 50;
+const MINUTE: u64 = 60_000_000_000;
+/// Higher channels carry readings of the clock and random bytes.
+const MESSAGE_CHANNELS: &str = "--channel=0-4294967293";
+/// The planted incidents talk on these, and their flows sleep for hours.
+const INCIDENT_CHANNELS: &str = "--channel=100-109";
+const LISTINGS_AT_ONCE: usize = 16;
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Question {
-    pub(crate) slot: Slot,
-    /// For a narrow query, what its one event is.
+    #[serde(skip)]
+    pub(crate) recording: Arc<Recording>,
+    pub(crate) class: Class,
     pub(crate) topic: &'static str,
-    #[serde(with = "contrail_query::json")]
-    pub(crate) query: Query,
+    pub(crate) query: Value,
+    /// Absent if the query selects anything but one run of sources and one of sinks.
+    #[serde(skip)]
+    pub(crate) region: Option<Region>,
 }
 
-/// A recording, with the events that are worth asking about.
+/// The sources and sinks that a query selects, in the numbers that its answer uses.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Region {
+    pub(crate) sources: Range,
+    pub(crate) sinks: Range,
+}
+
+/// A run of whole inputs, or of whole outputs.
+#[derive(Clone, Copy, Debug)]
+enum Events {
+    All,
+    One(Event),
+    /// These are known only by number, so they serve only the grain `event`.
+    Numbered(Range),
+}
+
+/// Makes questions about one recording.
 #[derive(Debug)]
-pub(crate) struct Subject {
-    pub(crate) recording: Recording,
-    /// Messages, and not readings of the clock.
-    early_inputs: Vec<Event>,
-    late_outputs: Vec<Event>,
+pub(crate) struct Asker {
+    recording: Arc<Recording>,
+    /// Some of those from the last half hour of the run, or else from any time.
     reports: Vec<Event>,
-    /// Replies with bytes that the generator planted hours before.
+    /// The replies to planted incidents in that half hour.
     sleepers: Vec<Event>,
 }
 
-impl Subject {
-    pub(crate) fn new(recording: Recording, planted_sinks: &[u64]) -> Result<Subject> {
-        let facts = recording.facts().clone();
-        let edge = facts.instructions.0 / EDGE_SHARE;
-        let (early, late) = (InstructionCount(edge), InstructionCount(facts.instructions.0 - edge));
-        let messages = Range { first: 0, last: u64::from(RANDOM_CHANNEL.0) - 1 };
-        let early_inputs = recording
-            .events(Side::Inputs, &select(Term { channels: messages, ..Term::EVERYTHING }))
-            .take_while(|event| !event.as_ref().is_ok_and(|event| event.instruction > early))
-            .collect::<Result<Vec<_>, _>>()?;
-        let late_outputs = recording
-            .events(Side::Outputs, &Selector::everything())
-            .skip_while(|event| event.as_ref().is_ok_and(|event| event.instruction < late))
-            .collect::<Result<Vec<_>, _>>()?;
-        let is_long_enough = !early_inputs.is_empty() && !late_outputs.is_empty();
-        anyhow::ensure!(is_long_enough, "the recording is too short to ask about");
+impl Question {
+    pub(crate) fn policy(&self) -> &str {
+        self.query["policy"].as_str().unwrap_or(DATA)
+    }
 
-        let (mut bytes, mut reports, mut sleepers) =
-            (recording.event_bytes(Side::Outputs), Vec::new(), Vec::new());
-        for event in &late_outputs {
-            if bytes.of(event)?.starts_with(REPORT) {
-                reports.push(*event);
-            } else if planted_sinks.iter().any(|&sink| numbers(event, Grain::Byte).contains(sink)) {
-                sleepers.push(*event);
-            }
+    /// The same query with a bound that changes nothing and that no other has, so that a question
+    /// can be asked again and again without being an exact repeat.
+    pub(crate) fn unique_json(&self) -> String {
+        static ASKED: AtomicU64 = AtomicU64::new(1);
+        let mut query = self.query.clone();
+        let side = if self.class == Class::Backward { "sinks" } else { "sources" };
+        let term = &mut query[side][0];
+        if term.get("events").is_some() && term.get("time").is_none() {
+            term["time"] = json!([0, u64::MAX - ASKED.fetch_add(1, Ordering::Relaxed)]);
         }
-        Ok(Subject { recording, early_inputs, late_outputs, reports, sleepers })
+        query.to_string()
+    }
+}
+
+impl fmt::Display for Question {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (guest, policy, class) = (self.recording.guest.name, self.policy(), self.class.name());
+        write!(out, "{guest}, {policy}, {class}")?;
+        if self.topic.is_empty() { Ok(()) } else { write!(out, " ({})", self.topic) }
+    }
+}
+
+impl Events {
+    fn selector(self) -> Value {
+        match self {
+            Events::All => json!([{}]),
+            Events::One(event) => json!([{ "events": [event.number, event.number] }]),
+            Events::Numbered(Range { first, last }) => json!([{ "events": [first, last] }]),
+        }
     }
 
-    /// The highest number that an early input has in an answer.
-    pub(crate) fn early_limit(&self, grain: Grain) -> u64 {
-        self.early_inputs.last().map_or(0, |event| numbers(event, grain).last)
+    fn numbers(self, is_by_byte: bool) -> Option<Range> {
+        match (self, is_by_byte) {
+            (Events::All, _) => Some(Range::ALL),
+            (Events::One(Event { position, length, .. }), true) => {
+                Some(Range { first: position, last: (position + length).checked_sub(1)? })
+            }
+            (Events::One(event), false) => Some(Range::only(event.number)),
+            (Events::Numbered(numbers), false) => Some(numbers),
+            (Events::Numbered(_), true) => None,
+        }
+    }
+}
+
+impl Asker {
+    pub(crate) async fn new(recording: &Arc<Recording>) -> Result<Asker> {
+        let late = format!("--from={}", recording.facts.first_time + 330 * MINUTE);
+        let report = format!("--contains={}", recording.guest.report);
+        let mut reports = recording.events(&["--outputs", &report, &late], 64).await?;
+        if reports.is_empty() {
+            reports = recording.events(&["--outputs", &report], 64).await?;
+        }
+        let sleepers = recording.events(&["--outputs", INCIDENT_CHANNELS, &late], 64).await?;
+        Ok(Asker { recording: recording.clone(), reports, sleepers })
     }
 
-    /// Makes a forward query ask about the input that has `number` in an answer like its own.
-    pub(crate) fn follow_up(&self, question: &mut Question, number: u64) -> Result<()> {
-        let event = match question.query.grain {
-            Grain::Byte => self.recording.event_at(Side::Inputs, Position(number))?,
-            Grain::Event => self.recording.event(Side::Inputs, EventNumber(number))?,
+    /// The narrow query against which others are measured. Its flow crosses most of the run, where
+    /// that of a random query may die out, and so end the query early.
+    pub(crate) fn standard_narrow(&self, policy: &str) -> Result<Question> {
+        let output = self.sleepers.first().or(self.reports.last());
+        let output = *output.context("the recording is too short to have a report")?;
+        Ok(self.question(Class::Backward, "standard", policy, [Events::All, Events::One(output)]))
+    }
+
+    /// Under `data`, from anywhere in the run, backward and forward in turn.
+    pub(crate) async fn random_narrow(
+        &self,
+        random: &mut StdRng,
+        count: usize,
+        has_reports: bool,
+    ) -> Result<Vec<Question>> {
+        let ask = async |(turn, mut random): (usize, StdRng)| {
+            let facts = &self.recording.facts;
+            if turn % 2 == 1 {
+                let input = self.input(random.random_range(0..facts.inputs)).await?;
+                return Ok(self.question(
+                    Class::Forward,
+                    "",
+                    DATA,
+                    [Events::One(input), Events::All],
+                ));
+            }
+            let (topic, output) = match self.reports.choose(&mut random) {
+                Some(report) if has_reports && turn % REPORT_CYCLE == 0 => ("report", *report),
+                _ => ("", self.output(random.random_range(0..facts.outputs)).await?),
+            };
+            Ok(self.question(Class::Backward, topic, DATA, [Events::All, Events::One(output)]))
         };
-        *question =
-            forward(question.slot, "from the last answer", &event.context("no such input")?);
-        Ok(())
+        let turns = (0..count).map(|turn| (turn, StdRng::from_rng(random)));
+        stream::iter(turns).map(ask).buffered(LISTINGS_AT_ONCE).try_collect().await
     }
 
-    fn backward(&self, dice: &mut Dice, slot: Slot, turn: usize) -> Question {
-        let (topic, choices) = match turn % BACKWARD_CYCLE {
-            0 if !self.reports.is_empty() => ("report", &self.reports),
-            1 if !self.sleepers.is_empty() => ("sleeper", &self.sleepers),
-            _ => ("any", &self.late_outputs),
-        };
-        let (output, grain) = (dice.pick(choices), narrow_grain(slot.policy));
-        let sources =
-            few_if_index(slot, &self.early_inputs[self.early_inputs.len() / 2], Term::EVERYTHING);
-        let query =
-            Query { sources, sinks: only(&output), policy: slot.policy, grain, ..Query::default() };
-        Question { slot, topic, query }
+    /// Five minutes of inputs from the first half of the run, against an hour of outputs.
+    pub(crate) async fn window(&self, random: &mut StdRng, policy: &str) -> Result<Question> {
+        let start = self.recording.facts.first_time + random.random_range(60..180) * MINUTE;
+        let mut sources = self.during("--inputs", start, 5).await?;
+        if policy == INDEX {
+            sources.last = sources.last.min(sources.first + INDEX_SOURCES - 1);
+        }
+        let sinks =
+            self.during("--outputs", start + random.random_range(0..120) * MINUTE, 60).await?;
+        Ok(self.question(Class::Window, "", policy, [sources, sinks].map(Events::Numbered)))
     }
 
-    fn wide(&self, dice: &mut Dice, slot: Slot) -> Result<Question> {
-        let everything = Selector::everything;
-        // An output in the first half of the run, and the input that came last before it.
-        let share = dice.between(100, 500);
-        let at = |side, count: u64| {
-            let event = self.recording.event(side, EventNumber(count * u64::from(share) / 1000))?;
-            event.context("the recording has no events")
-        };
-        let facts = self.recording.facts();
-        let (input, output) = (at(Side::Inputs, facts.inputs)?, at(Side::Outputs, facts.outputs)?);
-        let (sources, sinks) = match slot.class {
-            Class::Window => {
-                let minutes = |from: u64, length: u64| {
-                    let first = input.time.0 + from * MINUTE_NANOSECONDS;
-                    let time = Range { first, last: first + length * MINUTE_NANOSECONDS - 1 };
-                    Term { time, ..Term::EVERYTHING }
+    /// By byte, the inputs from 08:00 against the outputs from 10:00 to 10:12, when `mixer` seals.
+    pub(crate) fn byte_window(&self) -> Question {
+        let at = |minutes: u64| self.recording.facts.first_time + minutes * MINUTE;
+        let [sources, sinks] = [120, 240].map(|from| json!([{ "time": [at(from), at(252)] }]));
+        let query = json!({ "sources": sources, "sinks": sinks, "policy": DATA, "grain": "byte" });
+        Question {
+            query,
+            region: None,
+            class: Class::Window,
+            topic: "by byte",
+            ..self.all_to_all(DATA)
+        }
+    }
+
+    pub(crate) fn all_to_all(&self, policy: &str) -> Question {
+        self.question(Class::AllToAll, "", policy, [Events::All, Events::All])
+    }
+
+    /// By byte, from ten outputs that end so many before the last.
+    pub(crate) fn late_outputs(&self, skipped: u64, policy: &str) -> Question {
+        let last = self.recording.facts.outputs - 1 - skipped;
+        let sinks = Events::Numbered(Range { first: last - 9, last });
+        self.question(Class::Backward, "", policy, [Events::All, sinks])
+    }
+
+    /// The question for one slot of the mix.
+    async fn of_slot(
+        &self,
+        Slot { class, policy, .. }: Slot,
+        mut random: StdRng,
+    ) -> Result<Question> {
+        let (inputs, outputs) = (self.recording.facts.inputs, self.recording.facts.outputs);
+        let few = |first| Events::Numbered(Range { first, last: first + INDEX_SOURCES - 1 });
+        match class {
+            Class::Backward => {
+                let special = match random.random_range(0..BACKWARD_CYCLE) {
+                    0 => self.reports.choose(&mut random).map(|event| ("report", *event)),
+                    1 => self.sleepers.choose(&mut random).map(|event| ("sleeper", *event)),
+                    _ => None,
                 };
-                let delay = dice.below(120).into();
-                (few_if_index(slot, &input, minutes(0, 5)), select(minutes(delay, 60)))
+                let late = outputs - 1 - random.random_range(0..=outputs / EDGE_SHARE);
+                let (topic, output) = match special {
+                    Some(special) => special,
+                    None => ("", self.output(late).await?),
+                };
+                let sources =
+                    if policy == INDEX { few(inputs / EDGE_SHARE / 2) } else { Events::All };
+                Ok(self.question(class, topic, policy, [sources, Events::One(output)]))
             }
+            Class::Forward => {
+                let input = self.input(random.random_range(0..=inputs / EDGE_SHARE)).await?;
+                Ok(self.question(class, "", policy, [Events::One(input), Events::All]))
+            }
+            Class::Window => self.window(&mut random, policy).await,
             Class::Channel => {
-                let channels = Range::only(output.channel.0.into());
-                let channel = Term { channels, ..Term::EVERYTHING };
-                match dice.one_in(2) || slot.policy == Policy::Index {
-                    true => (few_if_index(slot, &input, channel), everything()),
-                    false => (everything(), select(channel)),
+                let input = self.input(random.random_range(inputs / 10..=inputs / 2)).await?;
+                let mut question = Question { class, region: None, ..self.all_to_all(policy) };
+                let side = if policy == INDEX || random.random() { "sources" } else { "sinks" };
+                if policy == INDEX {
+                    question.query[side] = few(input.number).selector();
                 }
+                question.query[side][0]["channels"] = json!([input.channel, input.channel]);
+                Ok(question)
             }
-            _ => (everything(), everything()),
+            Class::AllToAll => Ok(self.all_to_all(policy)),
+        }
+    }
+
+    fn question(
+        &self,
+        class: Class,
+        topic: &'static str,
+        policy: &str,
+        [sources, sinks]: [Events; 2],
+    ) -> Question {
+        // Each byte of a dense guest's reply has the same huge set.
+        let is_by_byte = class.is_narrow() && policy != INDEX && !self.recording.guest.is_dense;
+        let query = json!({
+            "sources": sources.selector(),
+            "sinks": sinks.selector(),
+            "policy": policy,
+            "grain": if is_by_byte { "byte" } else { "event" },
+        });
+        let numbers = sources.numbers(is_by_byte).zip(sinks.numbers(is_by_byte));
+        let region = numbers.map(|(sources, sinks)| Region { sources, sinks });
+        Question { recording: self.recording.clone(), class, topic, query, region }
+    }
+
+    /// The first message from this input on, or else the run's first.
+    async fn input(&self, number: u64) -> Result<Event> {
+        for first in [number, 0] {
+            let range = format!("--inputs={first}-{}", self.recording.facts.inputs - 1);
+            if let Some(event) = self.recording.events(&[&range, MESSAGE_CHANNELS], 1).await?.pop()
+            {
+                return Ok(event);
+            }
+        }
+        anyhow::bail!("the recording has no messages")
+    }
+
+    async fn output(&self, number: u64) -> Result<Event> {
+        let mut events = self.recording.events(&[&format!("--outputs={number}")], 1).await?;
+        events.pop().context("the recording has no such output")
+    }
+
+    /// The numbers of one side's events in so many minutes, and at least one of them.
+    async fn during(&self, side: &str, start: u64, minutes: u64) -> Result<Range> {
+        let first_from = async |time: u64| {
+            let event = self.recording.events(&[side, &format!("--from={time}")], 1).await?.pop();
+            event.map(|event| event.number).context("the recording ends before the window does")
         };
-        let query =
-            Query { sources, sinks, policy: slot.policy, grain: Grain::Event, ..Query::default() };
-        Ok(Question { slot, topic: "", query })
+        let (first, after) =
+            (first_from(start).await?, first_from(start + minutes * MINUTE).await?);
+        Ok(Range { first, last: after.saturating_sub(1).max(first) })
     }
 }
 
-pub(crate) fn planted_sinks(incidents: &[Incident]) -> Vec<u64> {
-    incidents.iter().filter_map(|incident| Some(incident.answer.last()?.sink)).collect()
-}
-
-/// Forward queries are about any early input, until [`Subject::follow_up`] finds a better one.
-pub(crate) fn ask(dice: &mut Dice, slots: &[Slot], subjects: &[Subject]) -> Result<Vec<Question>> {
-    let mut turns = 0..;
-    let question = |&slot: &Slot| {
-        let subject = &subjects[slot.recording];
-        match slot.class {
-            Class::Backward => Ok(subject.backward(dice, slot, turns.next().unwrap_or_default())),
-            Class::Forward => Ok(forward(slot, "any", &dice.pick(&subject.early_inputs))),
-            Class::Window | Class::Channel | Class::AllToAll => subject.wide(dice, slot),
-        }
-    };
-    slots.iter().map(question).collect()
-}
-
-fn forward(slot: Slot, topic: &'static str, input: &Event) -> Question {
-    let (policy, grain) = (slot.policy, narrow_grain(slot.policy));
-    let query = Query {
-        sources: only(input),
-        sinks: Selector::everything(),
-        policy,
-        grain,
-        ..Query::default()
-    };
-    Question { slot, topic, query }
-}
-
-fn few_if_index(slot: Slot, from: &Event, mut term: Term) -> Selector {
-    if slot.policy == Policy::Index {
-        term.events = Range { first: from.number.0, last: from.number.0 + INDEX_SOURCE_EVENTS - 1 };
-    }
-    select(term)
-}
-
-fn narrow_grain(policy: Policy) -> Grain {
-    if policy == Policy::Index { Grain::Event } else { Grain::Byte }
-}
-
-fn numbers(event: &Event, grain: Grain) -> Range {
-    match grain {
-        Grain::Byte => {
-            Range { first: event.position.0, last: event.position.0 + u64::from(event.len) - 1 }
-        }
-        Grain::Event => Range::only(event.number.0),
-    }
-}
-
-pub(crate) fn only(event: &Event) -> Selector {
-    select(Term { events: Range::only(event.number.0), ..Term::EVERYTHING })
-}
-
-pub(crate) fn select(term: Term) -> Selector {
-    Selector { terms: vec![term] }
+/// One question for each slot.
+pub(crate) async fn of_slots(
+    random: &mut StdRng,
+    slots: &[Slot],
+    recordings: &[Arc<Recording>],
+) -> Result<Vec<Question>> {
+    let askers = futures::future::try_join_all(recordings.iter().map(Asker::new)).await?;
+    let asking =
+        slots.iter().map(|&slot| askers[slot.recording].of_slot(slot, StdRng::from_rng(random)));
+    stream::iter(asking).buffered(LISTINGS_AT_ONCE).try_collect().await
 }

@@ -1,7 +1,7 @@
 //! One target for each kind of bytes that Contrail reads from outside.
 //!
-//! `fuzz/` runs them under libFuzzer, which needs a nightly compiler. This crate's tests run them
-//! briefly without it, on blind mutations and on every input that ever broke one.
+//! `scripts/fuzz` runs them under libFuzzer. This crate's tests run them briefly without it,
+//! on blind mutations and on every input that ever broke one.
 
 mod elf;
 mod frontier;

@@ -1,0 +1,88 @@
+//! `contrail-bench` in small. No test looks at a speed.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use clap::Parser;
+
+const CONTRAIL: &str = env!("CARGO_BIN_EXE_contrail");
+
+/// What it printed, and how it ended.
+fn bench(arguments: &str) -> (String, anyhow::Result<()>) {
+    let words = ["contrail-bench", "--reference", CONTRAIL].into_iter().chain(arguments.split(' '));
+    let mut printed = Vec::new();
+    let outcome = contrail_bench::Arguments::parse_from(words).run(&mut printed);
+    (String::from_utf8(printed).unwrap(), outcome)
+}
+
+/// The same, for a program that is this shell script, in which `$contrail` is the real one.
+fn bench_of_script(script: &str, arguments: &str) -> (String, anyhow::Result<()>) {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("contrail");
+    fs::write(&path, format!("#!/bin/sh\ncontrail={CONTRAIL}\n{script}\n")).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+    bench(&format!("{arguments} --contrail {}", path.display()))
+}
+
+#[test]
+fn the_mix_draws_on_every_guest_and_the_oracle_checks_every_answer() {
+    let (printed, outcome) =
+        bench("mix --instructions 1e7 --rate 300 --nodes 2 --cores-per-node 2 --seed 1");
+    outcome.unwrap();
+    let recordings = printed.lines().find(|line| line.contains("recordings of")).unwrap();
+    for guest in contrail_workload::Guest::ALL {
+        assert!(recordings.contains(guest.name()), "{recordings}");
+    }
+    assert!(printed.contains("0 a cold query's; 0 unchecked; 0 wrong"), "{printed}");
+    assert!(printed.ends_with(" 0 failed\n") && !printed.contains("answers: 0 "), "{printed}");
+}
+
+#[test]
+fn an_answer_that_lacks_a_row_fails_the_run() {
+    let script = r#"case "$*" in
+        *--sequential* | link*) exec "$contrail" "$@" ;;
+        *) "$contrail" "$@" | tail -n +2 ;;
+    esac"#;
+    let (printed, outcome) =
+        bench_of_script(script, "wide --instructions 1e7 --guests routing --cores 1 --seed 1");
+    assert_eq!(outcome.unwrap_err().to_string(), "an answer was WRONG");
+    assert!(printed.contains("3 wrong"), "{printed}");
+}
+
+#[test]
+fn a_program_that_cannot_link_is_told_so() {
+    let (_, outcome) = bench_of_script("exit 2", "link");
+    assert!(
+        outcome
+            .unwrap_err()
+            .to_string()
+            .ends_with("has no `link` command, which this benchmark needs")
+    );
+}
+
+/// These are counts and not speeds, so a slow machine can only lower them.
+const FLAT: [&str; 5] = [
+    "start: etcd sends, KB a node",
+    "quiet: etcd sends, bytes a node and second",
+    "quiet: etcd's watchers",
+    "quiet: a node's sockets",
+    "quiet: a node's threads",
+];
+
+#[test]
+fn a_node_costs_no_more_among_sixty_four_than_among_eight() {
+    let (printed, outcome) =
+        bench("crowd --nodes 8,64 --queries 4 --cores-per-query 4 --quiet-seconds 6 --seed 0");
+    outcome.unwrap();
+    let figures = |name: &str| -> [f64; 2] {
+        let row = printed.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        let row: Vec<_> = row.split_whitespace().map(|cell| cell.parse().unwrap()).collect();
+        row.try_into().unwrap()
+    };
+    for name in FLAT {
+        let [small, large] = figures(name);
+        assert!(large <= 2.0 * small, "{name} grows:\n{printed}");
+    }
+    assert_eq!([figures("cold: answered")[1], figures("follow-ups: answered")[1]], [4.0; 2]);
+    assert!(printed.contains("0 a cold query's; 0 unchecked; 0 wrong"), "{printed}");
+}

@@ -1,0 +1,70 @@
+//! One module for each subcommand.
+
+mod cold;
+mod crowd;
+mod faults;
+mod isolation;
+mod link;
+mod linked;
+mod mix;
+mod overload;
+mod rivals;
+mod wide;
+
+use anyhow::Result;
+
+use crate::Bench;
+
+#[derive(Debug, clap::Subcommand)]
+pub(crate) enum Benchmark {
+    /// The main job: the expected mix of queries on a cluster, at a rate or as a burst
+    Mix(mix::Options),
+    /// Linking on this machine: its CPU time, its speed-up and the graph's size
+    Link(link::Options),
+    /// Narrow, window and all-to-all queries on linked recordings, on nodes that have just started
+    Linked(linked::Options),
+    /// A recording's first narrow query, against another version's
+    Cold(cold::Options),
+    /// Cold windows and all-to-all on a few cores, against the oracle
+    Wide(wide::Options),
+    /// Linked narrow queries beside each guest as a neighbour, on nodes with small disks. Needs root
+    Isolation(isolation::Options),
+    /// The waits of accepted queries at three times the full load
+    Overload(overload::Options),
+    /// What each kind of fault adds to a wait. Needs root
+    Faults(faults::Options),
+    /// What a node and etcd spend among ever more nodes, all on this machine
+    Crowd(crowd::Options),
+    /// Replay, recording and a query on one core, against native code, QEMU and DataFlowSanitizer
+    Rivals(rivals::Options),
+}
+
+impl Benchmark {
+    pub(crate) fn default_instructions(&self) -> f64 {
+        match self {
+            Benchmark::Link(_)
+            | Benchmark::Linked(_)
+            | Benchmark::Cold(_)
+            | Benchmark::Rivals(_) => 1e11,
+            Benchmark::Mix(_) | Benchmark::Isolation(_) | Benchmark::Overload(_) => 1e10,
+            Benchmark::Wide(_) => 5e9,
+            Benchmark::Faults(_) => 3e8,
+            Benchmark::Crowd(_) => 2e7,
+        }
+    }
+
+    pub(crate) async fn run(&self, bench: &mut Bench) -> Result<()> {
+        match self {
+            Benchmark::Mix(options) => mix::run(bench, options).await,
+            Benchmark::Link(options) => link::run(bench, options).await,
+            Benchmark::Linked(options) => linked::run(bench, options).await,
+            Benchmark::Cold(options) => cold::run(bench, options).await,
+            Benchmark::Wide(options) => wide::run(bench, options).await,
+            Benchmark::Isolation(options) => isolation::run(bench, options).await,
+            Benchmark::Overload(options) => overload::run(bench, options).await,
+            Benchmark::Faults(options) => faults::run(bench, options).await,
+            Benchmark::Crowd(options) => crowd::run(bench, options).await,
+            Benchmark::Rivals(options) => rivals::run(bench, options).await,
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! The built-in guests, their recordings, and the events in those.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use rand::Rng;
+use serde::{Deserialize, Deserializer};
+use tempfile::TempDir;
+
+use crate::Bench;
+use crate::cluster::Cluster;
+use crate::program::Program;
+
+#[derive(Debug)]
+pub(crate) struct Guest {
+    pub(crate) name: &'static str,
+    /// A text in those replies that draw on much of the guest's state.
+    pub(crate) report: &'static str,
+    /// So many of its instructions stay alive that linking may give up, and the oracle is slow.
+    pub(crate) is_dense: bool,
+}
+
+/// In the order of their popularity in the mix.
+const GUESTS: &[Guest] = &[
+    Guest { name: "routing", report: "REPORT", is_dense: false },
+    Guest { name: "compactor", report: "HASH", is_dense: false },
+    Guest { name: "duktape", report: "INVOICE", is_dense: false },
+    Guest { name: "mixer", report: "SEAL", is_dense: false },
+    Guest { name: "chains", report: "DIGEST", is_dense: false },
+    Guest { name: "skew", report: "PARITY", is_dense: false },
+    Guest { name: "blowup", report: "LOAD", is_dense: true },
+    Guest { name: "learner", report: "SCORE", is_dense: true },
+];
+
+#[derive(Debug)]
+pub(crate) struct Recording {
+    pub(crate) guest: &'static Guest,
+    pub(crate) facts: Facts,
+    place: Place,
+    reference: Program,
+}
+
+#[derive(Debug)]
+enum Place {
+    /// It has the recording in `rec`, and the planted incidents in `incidents`. No measured
+    /// command is ever given it, since a query or `link` may leave a graph there.
+    Folder { path: PathBuf, _removal: Option<TempDir> },
+    /// Only the cluster with this `client.toml` has the recording.
+    Cluster(PathBuf),
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct Facts {
+    pub(crate) id: String,
+    pub(crate) instructions: u64,
+    pub(crate) inputs: u64,
+    pub(crate) outputs: u64,
+    pub(crate) output_sha256: String,
+    #[serde(deserialize_with = "digits")]
+    pub(crate) first_time: u64,
+    pub(crate) stored_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(crate) struct Event {
+    pub(crate) number: u64,
+    pub(crate) position: u64,
+    pub(crate) length: u64,
+    pub(crate) channel: u64,
+}
+
+impl Guest {
+    pub(crate) const ROUTING: &'static Guest = &GUESTS[0];
+
+    pub(crate) fn all() -> Vec<&'static Guest> {
+        GUESTS.iter().collect()
+    }
+
+    pub(crate) fn named(name: &str) -> Result<&'static Guest, String> {
+        let names: Vec<_> = GUESTS.iter().map(|guest| guest.name).collect();
+        let guest = GUESTS.iter().find(|guest| guest.name == name);
+        guest.ok_or_else(|| format!("the guests are {}", names.join(", ")))
+    }
+}
+
+impl Bench {
+    pub(crate) async fn generate(&mut self, guest: &'static Guest) -> Result<Arc<Recording>> {
+        Ok(self.generate_all(&[guest]).await?.remove(0))
+    }
+
+    /// Side by side, each with a seed of its own.
+    pub(crate) async fn generate_all(
+        &mut self,
+        guests: &[&'static Guest],
+    ) -> Result<Vec<Arc<Recording>>> {
+        let seeds: Vec<u32> = guests.iter().map(|_| self.random.random()).collect();
+        try_join_all(guests.iter().zip(seeds).map(|(guest, seed)| self.record(guest, seed, None)))
+            .await
+    }
+
+    /// Also returns the traffic file that repeats the run.
+    pub(crate) async fn generate_with_traffic(
+        &mut self,
+        guest: &'static Guest,
+    ) -> Result<(Arc<Recording>, PathBuf)> {
+        let seed = self.random.random();
+        let recording = self.record(guest, seed, Some("--traffic-out=traffic")).await?;
+        let traffic = recording.file("traffic").context("a generated recording has a folder")?;
+        Ok((recording, traffic))
+    }
+
+    async fn record(
+        &self,
+        guest: &'static Guest,
+        seed: u32,
+        option: Option<&str>,
+    ) -> Result<Arc<Recording>> {
+        let name = format!("{}-{:e}-{seed}", guest.name, self.instructions);
+        let kept = self.keep.as_ref().map(|keep| keep.join(&name));
+        let (path, removal) = match kept {
+            Some(kept) if kept.exists() => (kept, None),
+            kept => {
+                eprintln!("generating {name}");
+                let folder = tempfile::tempdir_in(self.keep.as_ref().unwrap_or(&self.scratch))?;
+                let size =
+                    [format!("--instructions={}", self.instructions), format!("--seed={seed}")];
+                let call = self.reference.call(["generate", guest.name]).args(size);
+                let call = call.args(["--out=rec", "--incidents=incidents"]).args(option);
+                call.with(|command| command.current_dir(folder.path())).text().await?;
+                match kept {
+                    Some(kept) => fs::rename(folder.keep(), &kept).map(|()| (kept, None))?,
+                    None => (folder.path().to_owned(), Some(folder)),
+                }
+            }
+        };
+        let facts = self.reference.call(["info"]).arg(path.join("rec")).json().await?;
+        let place = Place::Folder { path, _removal: removal };
+        Ok(Arc::new(Recording { guest, facts, place, reference: self.reference.clone() }))
+    }
+
+    /// A generated recording that `cluster` has already, under this ID or name.
+    pub(crate) async fn uploaded(
+        &self,
+        cluster: &Cluster,
+        guest: &'static Guest,
+        id: &str,
+    ) -> Result<Arc<Recording>> {
+        let client_file = cluster.client_file().to_owned();
+        let facts = self.reference.call(["info", id, "--cluster"]).arg(&client_file).json().await?;
+        let place = Place::Cluster(client_file);
+        Ok(Arc::new(Recording { guest, facts, place, reference: self.reference.clone() }))
+    }
+}
+
+impl Recording {
+    pub(crate) fn is_local(&self) -> bool {
+        matches!(self.place, Place::Folder { .. })
+    }
+
+    /// Where `generate` left one of its other outputs, such as `incidents`.
+    pub(crate) fn file(&self, name: &str) -> Option<PathBuf> {
+        match &self.place {
+            Place::Folder { path, .. } => Some(path.join(name)),
+            Place::Cluster(_) => None,
+        }
+    }
+
+    /// A folder that holds the recording and nothing derived from it. Its files are hard links.
+    pub(crate) fn fresh_copy(&self) -> Result<TempDir> {
+        let Place::Folder { path, .. } = &self.place else {
+            anyhow::bail!("only the cluster has the recording {}", self.facts.id);
+        };
+        let copy = tempfile::tempdir_in(path)?;
+        link_files(&path.join("rec"), copy.path()).context("cannot copy a recording")?;
+        Ok(copy)
+    }
+
+    /// At most `limit` of the events that the options of `contrail events` choose.
+    pub(crate) async fn events(&self, options: &[&str], limit: usize) -> Result<Vec<Event>> {
+        #[derive(Deserialize)]
+        struct Listing {
+            events: Vec<Event>,
+        }
+        let target: Vec<OsString> = match &self.place {
+            Place::Folder { path, .. } => vec![path.join("rec").into()],
+            Place::Cluster(file) => vec![(&self.facts.id).into(), "--cluster".into(), file.into()],
+        };
+        let call = self.reference.call(["events"]).args(target).args(options);
+        Ok(call.arg(format!("--limit={limit}")).json::<Listing>().await?.events)
+    }
+}
+
+fn link_files(from: &Path, to: &Path) -> std::io::Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        match entry.file_type()?.is_dir() {
+            true => link_files(&entry.path(), &to.join(entry.file_name()))?,
+            false => fs::hard_link(entry.path(), to.join(entry.file_name()))?,
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn bytes_in(path: &Path) -> std::io::Result<u64> {
+    match path.is_dir() {
+        true => fs::read_dir(path)?.map(|entry| bytes_in(&entry?.path())).sum(),
+        false => Ok(path.metadata()?.len()),
+    }
+}
+
+/// A time is written as a string, since it is too large for JavaScript's numbers.
+fn digits<'a, D: Deserializer<'a>>(deserializer: D) -> Result<u64, D::Error> {
+    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+}
