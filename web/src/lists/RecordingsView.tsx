@@ -61,7 +61,7 @@ export function RecordingsView() {
             {fitting
               .toReversed()
               .map(({ id, name, owner, uploaded_unix_seconds: uploaded, stored_bytes, facts }) => (
-                <tr key={id}>
+                <tr key={name}>
                   <td>
                     <a href={link(`/recordings/${id}`)}>{name || "unnamed"}</a>
                   </td>

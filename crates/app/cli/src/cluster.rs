@@ -9,9 +9,6 @@ use contrail_settings::ClientSettings;
 
 use crate::{exit::bad_input, values};
 
-/// A shorter start of an ID might be a slip of the hand.
-const ID_DIGITS_MIN: usize = 6;
-
 #[derive(Debug, clap::Args)]
 pub(crate) struct Cluster {
     /// The cluster's client.toml, with its addresses and your token
@@ -44,13 +41,22 @@ pub(crate) async fn find_recording(client: &Client, wanted: &str) -> anyhow::Res
         return Ok(id);
     }
     let mut found = client.recordings().await?;
-    let is_long_enough = wanted.len() >= ID_DIGITS_MIN;
+    let is_long_enough = wanted.len() >= RecordingId::DIGITS_MIN;
     found.retain(|each| each.name == wanted || is_long_enough && each.id.starts_with(wanted));
+    found.sort_by(|left, right| left.id.cmp(&right.id));
+    found.dedup_by(|left, right| left.id == right.id);
     match &found[..] {
         [only] => only.id.parse().map_err(anyhow::Error::msg),
         [] => Err(bad_input(anyhow!(
             "there is no recording {wanted} on this cluster; `contrail recordings` lists them"
         ))),
         _ => Err(bad_input(anyhow!("{} recordings go by {wanted}; give its ID", found.len()))),
+    }
+}
+
+/// Tells the user if the recording could not have the name that was asked for.
+pub(crate) fn mention_other_name(wanted: &str, given: &str) {
+    if given != wanted && !wanted.is_empty() {
+        eprintln!("The name {wanted} is taken, so the recording is saved as {given}.");
     }
 }

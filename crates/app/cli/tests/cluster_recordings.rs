@@ -88,9 +88,10 @@ async fn a_recording_is_the_same_on_the_cluster_and_bad_ones_are_refused() {
     site.fails("contrail upload nowhere", 2, "not a recording");
     refuses_bad_requests(&site.client).await;
     let listed = site.ok("contrail recordings");
-    assert!(listed.lines().count() == 2 && listed.contains("monday"), "{listed}");
+    assert!(listed.lines().count() == 3 && listed.contains("monday"), "{listed}");
 
-    site.ok("contrail recordings delete monday && contrail recordings rebuild");
+    site.ok("contrail recordings delete monday && contrail replay again");
+    site.ok(&format!("contrail recordings delete {id} && contrail recordings rebuild"));
     site.fails(&format!("contrail info {id}"), 2, "no recording");
     assert_eq!(site.ok(streamed).trim(), id);
     site.ok("contrail replay again");

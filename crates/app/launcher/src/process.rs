@@ -31,7 +31,7 @@ pub struct Status {
     pub address: String,
     pub namespace: Option<String>,
     pub state: State,
-    /// What it waits for, or why it went down.
+    /// What it waits for, why it went down, or that it is full.
     pub detail: String,
 }
 
@@ -128,6 +128,8 @@ impl Process {
         let progress = self.progress();
         let is_up = self.has_supervisor() && progress.daemon.is_none_or(is_alive);
         let state = if is_up { progress.state } else { State::Down };
+        let detail = if state == progress.state { progress.detail } else { String::new() };
+        let warning = crate::ceph::space_warning(self).filter(|_| state == State::Ready);
         Status {
             name: self.name.clone(),
             role: self.role,
@@ -137,7 +139,7 @@ impl Process {
             address: self.host().address().to_owned(),
             namespace: self.host().namespace.clone(),
             state,
-            detail: if state == progress.state { progress.detail } else { String::new() },
+            detail: warning.unwrap_or(detail),
         }
     }
 

@@ -76,19 +76,29 @@ impl TestCluster {
 
     /// Starts everything. The nodes are processes of the program `contrail`.
     pub fn whole(contrail: &Path, nodes: u8) -> Result<TestCluster> {
-        let mut cluster = TestCluster::etcd_and_store(nodes)?;
+        TestCluster::whole_with_storage_size(contrail, nodes, local::DEFAULT_STORAGE_SIZE)
+    }
+
+    /// `size` is that of each storage daemon, such as `"1GiB"`.
+    pub fn whole_with_storage_size(contrail: &Path, nodes: u8, size: &str) -> Result<TestCluster> {
+        let roles = [Role::Etcd, Role::Monitor, Role::Storage, Role::Gateway];
+        let mut cluster = TestCluster::create(nodes, &roles, size)?;
         cluster.contrail = contrail.canonicalize()?;
         cluster.start_roles(&[Role::Node])?;
         Ok(cluster)
     }
 
     pub fn with_roles(nodes: u8, roles: &[Role]) -> Result<TestCluster> {
+        TestCluster::create(nodes, roles, local::DEFAULT_STORAGE_SIZE)
+    }
+
+    fn create(nodes: u8, roles: &[Role], storage_size: &str) -> Result<TestCluster> {
         let folder = tempfile::Builder::new().prefix("contrail-cluster-").tempdir()?;
         let shape = Shape {
             nodes,
             cores_per_node: Some(CORES_PER_NODE),
             memory_per_node: None,
-            storage_size: local::DEFAULT_STORAGE_SIZE.parse().map_err(anyhow::Error::msg)?,
+            storage_size: storage_size.parse().map_err(anyhow::Error::msg)?,
             namespaces: false,
         };
         local::create(folder.path(), &shape)?;

@@ -58,6 +58,8 @@ pub enum Error {
     /// Only computing it again will help.
     #[error("the stored answer is {0}")]
     Lost(&'static str),
+    #[error("the answer cannot be kept, because the store is full; select less, or make room")]
+    StoreFull,
     #[error("the store failed: {0}")]
     Store(String),
     #[error("the answer's writer stopped before its end")]

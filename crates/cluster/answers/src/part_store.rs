@@ -32,8 +32,11 @@ impl PartStore {
     pub(crate) async fn put(self, part: usize, text: Bytes) -> Result<(), Error> {
         let packed = spawn_blocking(move || compress(&text).expect("writing to memory")).await;
         let packed = packed.map_err(|error| Error::Store(error.to_string()))?;
-        let outcome = self.store.put(&self.name(part), packed.into()).await;
-        outcome.map(drop).map_err(|error| Error::Store(error.to_string()))
+        match self.store.put(&self.name(part), packed.into()).await {
+            Ok(_) => Ok(()),
+            Err(error) if contrail_store::is_full(&error) => Err(Error::StoreFull),
+            Err(error) => Err(Error::Store(error.to_string())),
+        }
     }
 
     pub(crate) async fn get(self, part: usize, hash: [u8; 32]) -> Result<Bytes, Error> {

@@ -57,6 +57,8 @@ pub enum ErrorCode {
     Crashed,
     /// The store stayed out of reach for so long that the query was given up.
     StoreFailed,
+    /// The store has no room for the upload or the answer. Deleting recordings makes room.
+    StoreFull,
     /// The stored answer is lost, and so is the recording from which to compute it again.
     AnswerLost,
     Cancelled,
@@ -90,6 +92,7 @@ impl ErrorCode {
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             BadRecording | AnswerTooLarge | OverBudget => StatusCode::UNPROCESSABLE_ENTITY,
+            StoreFull => StatusCode::INSUFFICIENT_STORAGE,
             AnswerLost => StatusCode::GONE,
             Crashed | StoreFailed | Internal => StatusCode::INTERNAL_SERVER_ERROR,
         }

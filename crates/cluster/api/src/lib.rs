@@ -24,7 +24,9 @@ pub use queries::{
     NewQuery, Note, Progress, QueryFilter, QueryPage, QueryState, QueryStatus, ResultsFormat,
     ResultsRequest, Warmth,
 };
-pub use recordings::{NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload};
+pub use recordings::{
+    ClaimChoice, NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload,
+};
 pub use spec::Spec;
 pub use tokens::{IssuedToken, NewToken, Token, TokenList};
 pub use views::{

@@ -1,17 +1,17 @@
 //! Recordings, and the uploads that make them.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::Big;
 
-/// A saved recording.
+/// One user's claim on a saved recording. Several may have the same ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SavedRecording {
     /// BLAKE3 of the manifest, in hex.
     pub id: String,
+    /// No other claim has it.
     pub name: String,
-    /// The user who uploaded it first.
     pub owner: String,
     pub uploaded_unix_seconds: u64,
     pub chunks: u64,
@@ -41,7 +41,8 @@ pub struct RecordingList {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewUpload {
-    /// For people: up to 200 bytes, with no control characters. It need not be unique.
+    /// For people: up to 200 bytes, with no control characters. If it is empty or taken, the
+    /// recording is saved under it with a suffix.
     #[serde(default)]
     pub name: String,
     /// The recording's ID, if it is known already. An earlier upload of it is then resumed.
@@ -62,4 +63,13 @@ pub struct Rebuild {
     pub restored: Vec<SavedRecording>,
     /// One sentence for each folder of the store that could not be dealt with.
     pub problems: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ClaimChoice {
+    /// The one claim that is meant, which for an administrator may be another user's. With no name,
+    /// all of the caller's own are meant.
+    pub name: Option<String>,
 }

@@ -6,12 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use contrail_etcd::{PutOptions, TxnOp};
-use futures::TryStreamExt;
+use contrail_settings::Fullness;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use crate::state::{CLEANER_KEY, Folder, Seen, Stage, absent, entry_key};
+use crate::state::{CLEANER_KEY, Folder, Seen, Stage};
 use crate::uploading::Contents;
 use crate::{Catalog, Entry, Error, UploadId, layout};
 
@@ -37,7 +36,13 @@ impl Catalog {
         let idle_rounds_max = abandoned_after.div_duration_f64(round).ceil() as u32;
         loop {
             tokio::time::sleep(round.mul_f64(rand::random_range(0.25..0.75))).await;
-            match self.take_turn(round, idle_rounds_max).await {
+            let turn = async {
+                match self.take_turn(CLEANER_KEY, round).await? {
+                    true => self.clean(idle_rounds_max).await,
+                    false => Ok(Findings::default()),
+                }
+            };
+            match turn.await {
                 Ok(findings) => findings.log(),
                 Err(error) => tracing::warn!(%error, "cannot clean the catalog now"),
             }
@@ -61,6 +66,11 @@ impl Catalog {
             findings.note(name, outcome);
         }
         self.remove_orphaned_derived().await?;
+        if let Some(space) =
+            self.space().await.filter(|space| space.fullness() >= Fullness::NoCaches)
+        {
+            self.evict_derived(space).await?;
+        }
         Ok(findings)
     }
 
@@ -68,21 +78,28 @@ impl Catalog {
     /// one that was. This mends a catalog that was lost, or restored from an old backup.
     pub async fn rebuild(&self) -> Result<Findings, Error> {
         let stored = self.store.list_with_delimiter(Some(&layout::FOLDERS.into())).await?;
-        let tombstones = self.store.list(Some(&layout::TOMBSTONES.into()));
-        let tombstones: Vec<Path> = tombstones.map_ok(|found| found.location).try_collect().await?;
-        let deleted = names(&tombstones);
+        let deleted = names(&self.paths_under(&layout::TOMBSTONES.into()).await?);
+        let labels = self.stored_label_versions().await?;
         let mut findings = Findings::default();
         let mut strays = names(&stored.common_prefixes);
+        strays.extend(labels.keys().filter(|name| deleted.contains(name)));
         for (name, _) in self.folders().await? {
             strays.remove(&name);
         }
         for name in strays {
             findings.note(name, self.register_stray(name).await);
         }
+        // Labels come first, since a folder that is restored below asks for the name in its label.
+        for (name, folder) in self.folders().await? {
+            let stored_version = labels.get(&name).copied().unwrap_or(0);
+            findings.note(name, self.reconcile_label(name, &folder, stored_version).await);
+        }
         for (name, folder) in self.folders().await? {
             match folder.value.stage {
                 Stage::Doomed => {}
-                _ if deleted.contains(&name) => findings.note(name, self.condemn(&folder).await),
+                _ if deleted.contains(&name) => {
+                    findings.note(name, self.condemn(name, &folder).await)
+                }
                 Stage::Saved => {}
                 Stage::Open { .. } => {
                     let restored = self.restore(name).await;
@@ -94,52 +111,23 @@ impl Catalog {
         Ok(findings)
     }
 
-    /// Gives a doomed folder its tombstone, and empties it in the background.
-    pub(crate) async fn bury(&self, name: UploadId) -> Result<(), Error> {
-        self.store.put(&name.tombstone(), PutPayload::new()).await?;
-        let catalog = self.clone();
-        tokio::spawn(async move {
-            if let Err(error) = catalog.empty(name).await {
-                tracing::warn!(%error, upload = %name, "leaving a folder to the cleaner");
-            }
-        });
-        Ok(())
-    }
-
-    async fn take_turn(&self, round: Duration, idle_rounds_max: u32) -> Result<Findings, Error> {
-        if self.etcd.get(CLEANER_KEY).await?.is_none() {
-            let lease = PutOptions::new().with_lease(self.etcd.grant(round).await?.0);
-            if self
-                .change([absent(CLEANER_KEY)], [TxnOp::put(CLEANER_KEY, "", Some(lease))])
-                .await?
-            {
-                return self.clean(idle_rounds_max).await;
-            }
-        }
-        Ok(Findings::default())
-    }
-
     /// Makes a folder that etcd does not know into an open upload, to be finished or abandoned.
     async fn register_stray(&self, name: UploadId) -> Result<(), Error> {
         let label = self.read(&name.label()).await?;
         // A recording is worth more than its label.
         let label = label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
-        self.register(name, &Folder { stage: Stage::ACTIVE, recording: None, label }).await
+        self.register(name, &Folder::new(None, label)).await
     }
 
     async fn restore(&self, name: UploadId) -> Result<Option<Entry>, Error> {
         let Some(manifest) = self.read(&name.manifest()).await? else { return Ok(None) };
-        let entry = self.save(name, &Contents::parse(manifest)?).await?;
+        let entry = self.save(name, &Contents::parse(manifest).await?).await?;
         Ok((entry.folder == name).then_some(entry))
     }
 
     /// Catches up with a deletion that only the store remembers.
-    pub(crate) async fn condemn(&self, folder: &Seen<Folder>) -> Result<(), Error> {
-        let mut changes = vec![folder.at(Stage::Doomed)];
-        if let (Stage::Saved, Some(id)) = (folder.value.stage, folder.value.recording) {
-            changes.push(TxnOp::delete(entry_key(id), None));
-        }
-        self.change([folder.unchanged()], changes).await.map(drop)
+    pub(crate) async fn condemn(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {
+        self.change([folder.unchanged()], folder.doom(name)).await.map(drop)
     }
 
     async fn abandon(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {
@@ -157,19 +145,6 @@ impl Catalog {
         self.store.put(&name.tombstone(), PutPayload::new()).await?;
         self.empty(name).await
     }
-
-    /// Only for a folder that has its tombstone. A write that lands later makes a stray of it.
-    async fn empty(&self, name: UploadId) -> Result<(), Error> {
-        let folder = self.folder(name).await?;
-        let Some(folder) = folder.filter(|folder| folder.value.stage == Stage::Doomed) else {
-            return Ok(());
-        };
-        self.remove_under(&name.folder()).await?;
-        if let Some(recording) = folder.value.recording {
-            self.remove_derived_if_deleted(recording).await?;
-        }
-        self.change([folder.unchanged()], [folder.remove()]).await.map(drop)
-    }
 }
 
 impl Findings {
@@ -179,7 +154,7 @@ impl Findings {
 
     fn log(&self) {
         for entry in &self.restored {
-            tracing::info!(recording = %entry.id, "entered a recording that the catalog lacked");
+            tracing::info!(recording = %entry.length.id, "entered a recording that the catalog lacked");
         }
         for problem in &self.problems {
             tracing::warn!(problem, "cannot clean a folder of the store");

@@ -1,20 +1,53 @@
 //! Derived objects: caches, such as linked graphs, that nodes compute from a recording.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use contrail_recording::RecordingId;
-use futures::{StreamExt, TryStreamExt};
-use object_store::ObjectStore;
-use object_store::path::Path;
+use contrail_settings::Fullness;
+use futures::TryStreamExt;
 use object_store::prefix::PrefixStore;
+use object_store::{ObjectMeta, ObjectStore};
 
-use crate::{Catalog, Error, layout};
+use crate::space::{Admitting, Purpose};
+use crate::state::{EVICTOR_KEY, RECLAIMING_KEY};
+use crate::{Catalog, Error, Space, layout};
+
+/// Eviction goes this far below the ratio at which it begins.
+const EVICTION_MARGIN: f64 = 0.05;
+const EVICTION_PERIOD: Duration = Duration::from_secs(5);
+/// Ceph's gateways free the space of a large object this long after its deletion.
+const RECLAIMING_TIME: Duration = Duration::from_secs(45);
 
 impl Catalog {
     /// A store for the recording's derived objects: see the crate's documentation. Making it asks
     /// neither etcd nor the store.
     pub fn derived_store(&self, recording: &RecordingId) -> Arc<dyn ObjectStore> {
-        Arc::new(PrefixStore::new(self.store.clone(), layout::derived(*recording)))
+        let store = Admitting { catalog: self.clone(), purpose: Purpose::Derived };
+        Arc::new(PrefixStore::new(store, layout::derived(*recording)))
+    }
+
+    /// Removes the oldest derived objects from a store that is nearly full, unless some node has
+    /// just looked. True while the space of any that were removed may not show in the reports.
+    pub(crate) async fn evict_derived(&self, space: Space) -> Result<bool, Error> {
+        if self.take_turn(EVICTOR_KEY, EVICTION_PERIOD).await? {
+            let listing = self.store.list(Some(&layout::DERIVED.into()));
+            let mut objects: Vec<ObjectMeta> = listing.try_collect().await?;
+            objects.sort_by_key(|object| object.last_modified);
+            let target = Fullness::NoCaches.begins_at() - EVICTION_MARGIN;
+            let mut excess = (space.used_ratio - target) * space.capacity_bytes as f64;
+            objects.retain(|object| {
+                let is_evicted = excess > 0.0;
+                excess -= object.size as f64;
+                is_evicted
+            });
+            if !objects.is_empty() {
+                tracing::info!(objects = objects.len(), "evicting caches from a nearly full store");
+                self.take_turn(RECLAIMING_KEY, RECLAIMING_TIME).await?;
+                self.remove(objects.into_iter().map(|object| object.location).collect()).await?;
+            }
+        }
+        Ok(self.etcd.get(RECLAIMING_KEY).await?.is_some())
     }
 
     /// Removes the derived objects of every recording that is not in the catalog.
@@ -29,14 +62,9 @@ impl Catalog {
     }
 
     pub(crate) async fn remove_derived_if_deleted(&self, id: RecordingId) -> Result<(), Error> {
-        if self.entry(id).await?.is_none() {
+        if self.folders_of(id).await?.is_empty() {
             self.remove_under(&layout::derived(id)).await?;
         }
         Ok(())
-    }
-
-    pub(crate) async fn remove_under(&self, prefix: &Path) -> Result<(), Error> {
-        let objects = self.store.list(Some(prefix)).map_ok(|object| object.location);
-        Ok(self.store.delete_stream(objects.boxed()).try_for_each(async |_| Ok(())).await?)
     }
 }

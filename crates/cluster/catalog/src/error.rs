@@ -16,20 +16,30 @@ pub enum Error {
     BadManifest(String),
     #[error("upload {upload} is of recording {expected}, but this is the manifest of {actual}")]
     OtherRecording { upload: UploadId, expected: RecordingId, actual: RecordingId },
+    #[error("upload {upload} is saved already, and its manifest does not name chunk {chunk}")]
+    ForeignChunk { upload: UploadId, chunk: ChunkHash },
     #[error(
-        "the upload lacks {missing} of the {total} chunks that its manifest names, such as {first}"
+        "the upload lacks {} of the {total} chunks that its manifest names, such as {}",
+        missing.len(),
+        missing[0]
     )]
-    Incomplete { missing: usize, total: usize, first: ChunkHash },
+    Incomplete { missing: Vec<ChunkHash>, total: usize },
     #[error("the store's copy of chunk {object} of recording {recording} does not match its hash")]
     Damaged { recording: RecordingId, object: ChunkHash },
     #[error("this belongs to {0}; only that user or an administrator may change it")]
     NotOwner(String),
+    #[error("you have no claim on it; an administrator can delete {owner}'s by its name, {name}")]
+    NoClaim { owner: String, name: String },
     #[error("recording {recording} is in use by query {query}; wait for it to end, or cancel it")]
     InUse { recording: RecordingId, query: String },
     #[error("this user has {0} unfinished uploads already; finish some, or wait until they expire")]
     TooManyUploads(usize),
     #[error("nothing can be saved, because {0}")]
     NotDurable(String),
+    #[error("{0}")]
+    Full(String),
+    #[error("the store is nearly full, and is dropping caches to make room; try again")]
+    Reclaiming,
     #[error("the catalog kept changing under this request; try again")]
     Contended,
     #[error("{key} is unreadable: {problem}")]
@@ -37,7 +47,16 @@ pub enum Error {
     #[error(transparent)]
     Etcd(#[from] contrail_etcd::Error),
     #[error("the store failed: {}", reason(.0))]
-    Store(#[from] object_store::Error),
+    Store(#[source] object_store::Error),
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Error {
+        match contrail_store::is_full(&error) {
+            true => Error::Full(reason(&error)),
+            false => Error::Store(error),
+        }
+    }
 }
 
 /// Leaves out the library's opening words, which tell a user nothing.

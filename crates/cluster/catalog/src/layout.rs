@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! recordings/UPLOAD/manifest, chunks/HASH    as in a recording's folder on a disk
-//! recordings/UPLOAD/label.json               its name and owner, for a rebuild
+//! recordings/UPLOAD/label.json               its owner and first name, for a rebuild
+//! labels/UPLOAD/VERSION                      its label, once that has changed
 //! deleted/UPLOAD                             a tombstone
 //! derived/RECORDING/...                      caches computed from a recording
 //! ```
 
 use bytes::Bytes;
 use contrail_recording::{ChunkHash, MANIFEST_NAME, RecordingId};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
@@ -16,6 +18,9 @@ use crate::{Catalog, Error, UploadId};
 
 pub(crate) const FOLDERS: &str = "recordings";
 pub(crate) const TOMBSTONES: &str = "deleted";
+pub(crate) const LABELS: &str = "labels";
+/// Is written only to see that writing works.
+pub(crate) const WRITE_PROBE: &str = "probe/write";
 pub(crate) const DERIVED: &str = "derived";
 
 pub(crate) fn derived(recording: RecordingId) -> Path {
@@ -43,6 +48,15 @@ impl UploadId {
         format!("{FOLDERS}/{self}/label.json").into()
     }
 
+    pub(crate) fn later_labels(self) -> Path {
+        format!("{LABELS}/{self}").into()
+    }
+
+    /// Each version has a name of its own, so that a late write cannot bring back an older one.
+    pub(crate) fn later_label(self, version: u64) -> Path {
+        format!("{LABELS}/{self}/{version:020}").into()
+    }
+
     pub(crate) fn tombstone(self) -> Path {
         format!("{TOMBSTONES}/{self}").into()
     }
@@ -55,6 +69,23 @@ impl Catalog {
 
     pub(crate) async fn size(&self, path: &Path) -> Result<Option<u64>, Error> {
         Ok(optional(self.store.head(path).await)?.map(|object| object.size))
+    }
+
+    /// In ascending order.
+    pub(crate) async fn paths_under(&self, prefix: &Path) -> Result<Vec<Path>, Error> {
+        let objects = self.store.list(Some(prefix)).map_ok(|object| object.location);
+        let mut paths: Vec<Path> = objects.try_collect().await?;
+        paths.sort();
+        Ok(paths)
+    }
+
+    pub(crate) async fn remove(&self, paths: Vec<Path>) -> Result<(), Error> {
+        let removals = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        Ok(removals.try_for_each(async |_| Ok(())).await?)
+    }
+
+    pub(crate) async fn remove_under(&self, prefix: &Path) -> Result<(), Error> {
+        self.remove(self.paths_under(prefix).await?).await
     }
 }
 

@@ -2,19 +2,30 @@
 
 use std::fmt;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use contrail_etcd::{GetOptions, Txn, TxnOp};
 use contrail_recording::{ChunkHash, InBulk, Recording, RecordingId};
 use contrail_store::{CacheError, ChunkCache, WholeObjects};
+use moka::policy::EvictionPolicy;
 use object_store::Extensions;
 use object_store::path::Path;
 use tokio::sync::Semaphore;
 
+use crate::state::lengths_key;
 use crate::{Catalog, Error, UploadId};
 
-/// An open recording holds its manifest, which is about a megabyte at 100 GB.
+/// Recordings that are kept open may take this part of a node's memory together,
+const OPEN_MEMORY_DIVISOR: u64 = 16;
+/// and one that would take more than this part by itself is refused.
+const HEAVIEST_MEMORY_DIVISOR: u64 = 8;
+/// Even a small node opens a guest of this weight, such as an interpreter.
+const HEAVIEST_BYTES_MIN: u64 = 128 << 20;
+/// However light they are, so that one request to etcd can ask about them all.
 const OPEN_RECORDINGS_MAX: u64 = 64;
+const DELETION_CHECK_PERIOD: Duration = Duration::from_secs(10);
 /// How many fetches a node has under way for each core: for restores, and for all else. Sixteen at
 /// once filled the link of a machine of eight cores. More would only wait in the store, where a
 /// queue looks like a fault and nothing urgent can pass it.
@@ -23,13 +34,14 @@ const OTHER_FETCHES_PER_CORE: usize = 2;
 /// A small node has as long a round trip to fill.
 const LEAST_CORES_COUNTED: usize = 4;
 
-/// A worker's recordings. Cheap to clone.
+/// A node's open recordings, which are weighed by [`Recording::memory_bytes`]. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Shelf {
     catalog: Catalog,
     chunks: ChunkCache,
     turns: Arc<Turns>,
     open: moka::future::Cache<RecordingId, Recording>,
+    heaviest_bytes: u64,
 }
 
 /// Fetches wait here in two lines, so that the one chunk which a running replay or a warm query
@@ -66,42 +78,53 @@ impl Catalog {
         (ChunkHash::of(&bytes) == hash).then_some(bytes).ok_or_else(damaged)
     }
 
-    /// Reads the manifest or a chunk, unchecked, and asks etcd only if it is not in `guess`.
+    /// Reads the manifest or a chunk, unchecked, from any folder that has it. It asks etcd only if
+    /// `guess` has not.
     async fn find(
         &self,
         id: RecordingId,
         guess: Option<UploadId>,
         hash: ChunkHash,
     ) -> Result<(UploadId, Bytes), Error> {
-        let mut folder = match guess {
-            Some(folder) => folder,
-            None => self.describe(id).await?.folder,
-        };
-        for _ in 0..crate::ATTEMPTS_MAX {
+        let mut tried = Vec::new();
+        loop {
+            let folder = match guess.filter(|_| tried.is_empty()) {
+                Some(folder) => folder,
+                None => {
+                    let folders = self.folders_of(id).await?;
+                    if folders.is_empty() {
+                        return Err(Error::UnknownRecording(id));
+                    }
+                    let untried = folders.into_iter().find(|(folder, _)| !tried.contains(folder));
+                    untried.ok_or(Error::UnknownChunk { recording: id, object: hash })?.0
+                }
+            };
             let path = if hash.0 == id.0 { folder.manifest() } else { folder.chunk(hash) };
             if let Some(bytes) = self.read(&path).await? {
                 return Ok((folder, bytes));
             }
-            let current = self.describe(id).await?.folder;
-            if std::mem::replace(&mut folder, current) == current {
-                return Err(Error::UnknownChunk { recording: id, object: hash });
-            }
+            tried.push(folder);
         }
-        Err(Error::Contended)
     }
 }
 
 impl Shelf {
-    pub fn new(catalog: Catalog, chunks: ChunkCache, cores: u32) -> Shelf {
+    pub fn new(catalog: Catalog, chunks: ChunkCache, cores: u32, memory_bytes: u64) -> Shelf {
         let line = |per_core| Semaphore::new(per_core * LEAST_CORES_COUNTED.max(cores as usize));
         let turns =
             Turns { bulk: line(BULK_FETCHES_PER_CORE), others: line(OTHER_FETCHES_PER_CORE) };
-        Shelf {
-            catalog,
-            chunks,
-            turns: turns.into(),
-            open: moka::future::Cache::new(OPEN_RECORDINGS_MAX),
-        }
+        let capacity_kib = (memory_bytes / OPEN_MEMORY_DIVISOR) >> 10;
+        let weigh = move |_: &RecordingId, recording: &Recording| {
+            let kib = (recording.memory_bytes() >> 10).max(capacity_kib / OPEN_RECORDINGS_MAX);
+            u32::try_from(kib).unwrap_or(u32::MAX)
+        };
+        let open = moka::future::Cache::builder()
+            .max_capacity(capacity_kib)
+            .weigher(weigh)
+            .eviction_policy(EvictionPolicy::lru())
+            .build();
+        let heaviest_bytes = (memory_bytes / HEAVIEST_MEMORY_DIVISOR).max(HEAVIEST_BYTES_MIN);
+        Shelf { catalog, chunks, turns: turns.into(), open, heaviest_bytes }
     }
 
     /// A recording that is cached may open even after its deletion: it is [`exists`](crate::exists)
@@ -110,14 +133,55 @@ impl Shelf {
         if let Some(recording) = self.open.get(&id).await {
             return Ok(recording);
         }
-        let Shelf { catalog, chunks, turns, .. } = self.clone();
-        let objects = Cached { id, catalog, chunks, turns, folder: Mutex::new(None) };
-        let recording = Recording::open(objects.into_store()).await?;
-        if recording.id() != id {
-            let (place, problem) = ("the manifest".into(), "is that of another recording".into());
-            return Err(contrail_recording::Error::Damaged { place, problem });
+        let load = async {
+            let Shelf { catalog, chunks, turns, heaviest_bytes, .. } = self.clone();
+            let objects = Cached { id, catalog, chunks, turns, folder: Mutex::new(None) };
+            let recording = Recording::open_within(objects.into_store(), heaviest_bytes).await?;
+            if recording.id() != id {
+                let (place, problem) =
+                    ("the manifest".into(), "is that of another recording".into());
+                return Err(contrail_recording::Error::Damaged { place, problem });
+            }
+            Ok(recording)
+        };
+        let outcome = self.open.try_get_with(id, load).await.map_err(Arc::unwrap_or_clone);
+        // The cache would otherwise evict only at some later call.
+        self.open.run_pending_tasks().await;
+        outcome
+    }
+
+    /// Closes recordings soon after their deletion. Never returns.
+    pub async fn keep_closing_deleted(self) {
+        loop {
+            tokio::time::sleep(DELETION_CHECK_PERIOD).await;
+            if let Err(error) = self.close_deleted().await {
+                tracing::debug!(%error, "cannot look for deleted recordings now");
+            }
         }
-        Ok(self.open.entry(id).or_insert(recording).await.into_value())
+    }
+
+    async fn close_deleted(&self) -> Result<(), Error> {
+        let ids = self.open.iter().map(|(id, _)| *id).take(OPEN_RECORDINGS_MAX as usize);
+        let ids: Vec<RecordingId> = ids.collect();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let any_key = GetOptions::new().with_prefix().with_keys_only().with_limit(1);
+        let gets = ids.iter().map(|&id| TxnOp::get(lengths_key(id), Some(any_key.clone())));
+        let response = self.catalog.etcd.txn(Txn::new().and_then(gets.collect::<Vec<_>>())).await?;
+        for (id, found) in ids.iter().zip(contrail_etcd::reads(&response)) {
+            if found.is_empty() {
+                self.open.invalidate(id).await;
+            }
+        }
+        self.open.run_pending_tasks().await;
+        Ok(())
+    }
+
+    /// How many recordings are kept open, and their weight in bytes.
+    pub fn load(&self) -> (u64, u64) {
+        let weights = self.open.iter().map(|(_, recording)| recording.memory_bytes());
+        weights.fold((0, 0), |(count, bytes), weight| (count + 1, bytes + weight))
     }
 
     /// After this, whatever is read comes from the store.

@@ -3,43 +3,61 @@
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
+use std::time::Duration;
 
-use contrail_etcd::{Compare, CompareOp, KeyValue, Txn, TxnOp};
+use contrail_etcd::{Compare, CompareOp, GetOptions, KeyValue, PutOptions, Txn, TxnOp};
 use contrail_recording::{Facts, RecordingId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Error};
 
-const ENTRIES: &str = "/contrail/catalog/recordings/";
-const FOLDERS: &str = "/contrail/catalog/folders/";
+/// `UPLOAD`: a [`Folder`].
+const FOLDERS: &str = "/contrail/catalog/uploads/";
+/// `RECORDING/UPLOAD`: a [`Length`], for each folder from which the recording can be read.
+const LENGTHS: &str = "/contrail/catalog/lengths/";
+/// `NAME`: the upload that has it.
+const NAMES: &str = "/contrail/catalog/names/";
+/// `RECORDING/QUERY`: nothing.
 const PINS: &str = "/contrail/catalog/pins/";
 pub(crate) const CLEANER_KEY: &str = "/contrail/catalog/cleaner";
+pub(crate) const EVICTOR_KEY: &str = "/contrail/catalog/evictor";
+pub(crate) const RECLAIMING_KEY: &str = "/contrail/catalog/reclaiming";
 
 /// Names an upload, and its folder in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct UploadId(u128);
 
-/// A saved recording.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// One user's claim on a saved recording, under one name.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
-    pub id: RecordingId,
     pub folder: UploadId,
     pub label: Label,
+    pub length: Length,
+}
+
+/// What the catalog knows of one manifest, which is a run up to some length.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Length {
+    pub id: RecordingId,
     pub facts: Facts,
     pub chunks: u64,
     /// The size of one copy.
     pub stored_bytes: u64,
 }
 
-/// What is known of a recording apart from its content.
+/// What is known of a claim apart from the recording's content.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Label {
+    /// No two saved claims have the same.
     pub name: String,
     pub owner: String,
     /// For people only. No decision rests on it.
     pub uploaded_unix_seconds: u64,
+    /// How often the label has changed since the upload began.
+    pub version: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +66,8 @@ pub(crate) struct Folder {
     /// Set at most once, and before the manifest is written, so that a folder has one manifest.
     pub(crate) recording: Option<RecordingId>,
     pub(crate) label: Label,
+    /// Set from the moment that the folder is saved.
+    pub(crate) newest: Option<Length>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,12 +91,55 @@ pub(crate) struct Seen<T> {
 }
 
 impl Catalog {
-    pub(crate) async fn entry(&self, id: RecordingId) -> Result<Option<Seen<Entry>>, Error> {
-        self.etcd.get(&entry_key(id)).await?.as_ref().map(Seen::decode).transpose()
+    /// The folders from which a recording can be read, the first to be saved first.
+    pub(crate) async fn folders_of(
+        &self,
+        id: RecordingId,
+    ) -> Result<Vec<(UploadId, Length)>, Error> {
+        let mut found = self.etcd.list(&lengths_key(id)).await?;
+        found.sort_by_key(KeyValue::create_revision);
+        let named = |found: &KeyValue| {
+            let name = found.key_str().ok()?.rsplit('/').next()?.parse().ok()?;
+            Some(Seen::decode(found).map(|length| (name, length.value)))
+        };
+        found.iter().filter_map(named).collect()
     }
 
-    pub(crate) async fn entries(&self) -> Result<Vec<Entry>, Error> {
-        self.etcd.list(ENTRIES).await?.iter().map(|found| Ok(Seen::decode(found)?.value)).collect()
+    /// Every claim on a recording, the oldest first.
+    pub(crate) async fn claims(
+        &self,
+        id: RecordingId,
+    ) -> Result<Vec<(Entry, Seen<Folder>)>, Error> {
+        let mut claims = Vec::new();
+        for (name, length) in self.folders_of(id).await? {
+            let folder = self.folder(name).await?;
+            if let Some(folder) = folder.filter(|folder| folder.value.stage == Stage::Saved) {
+                claims.push((
+                    Entry { folder: name, label: folder.value.label.clone(), length },
+                    folder,
+                ));
+            }
+        }
+        Ok(claims)
+    }
+
+    /// Whether commands would already take `name` for some recording: by its name or by its ID.
+    pub(crate) async fn is_taken(&self, name: &str) -> Result<bool, Error> {
+        if name.is_empty() || self.etcd.get(&name_key(name)).await?.is_some() {
+            return Ok(true);
+        }
+        let (ids, first) =
+            (format!("{LENGTHS}{name}"), GetOptions::new().with_prefix().with_limit(1));
+        Ok(name.len() >= RecordingId::DIGITS_MIN && self.etcd.range(&ids, first).await?.count() > 0)
+    }
+
+    /// True for one caller in the cluster at a time, whose turn lasts for `period`.
+    pub(crate) async fn take_turn(&self, key: &str, period: Duration) -> Result<bool, Error> {
+        if self.etcd.get(key).await?.is_some() {
+            return Ok(false);
+        }
+        let lease = PutOptions::new().with_lease(self.etcd.grant(period).await?.0);
+        self.change([absent(key)], [TxnOp::put(key, "", Some(lease))]).await
     }
 
     pub(crate) async fn folder(&self, name: UploadId) -> Result<Option<Seen<Folder>>, Error> {
@@ -129,12 +192,44 @@ impl<T> Seen<T> {
 }
 
 impl Seen<Folder> {
+    pub(crate) fn replace(&self, folder: &Folder) -> TxnOp {
+        put(self.key.clone(), folder)
+    }
+
     pub(crate) fn at(&self, stage: Stage) -> TxnOp {
-        put(self.key.clone(), &Folder { stage, ..self.value.clone() })
+        self.replace(&Folder { stage, ..self.value.clone() })
     }
 
     pub(crate) fn holding(&self, recording: RecordingId) -> TxnOp {
-        put(self.key.clone(), &Folder { recording: Some(recording), ..self.value.clone() })
+        self.replace(&Folder { recording: Some(recording), ..self.value.clone() })
+    }
+
+    /// Dooms the folder, and takes its claim out of the catalog if it has one.
+    pub(crate) fn doom(&self, name: UploadId) -> Vec<TxnOp> {
+        let mut changes = vec![self.at(Stage::Doomed)];
+        if let Some(entry) = self.value.entry(name) {
+            changes.push(TxnOp::delete(length_key(entry.length.id, name), None));
+            changes.push(TxnOp::delete(name_key(&entry.label.name), None));
+        }
+        changes
+    }
+}
+
+impl Folder {
+    pub(crate) fn new(recording: Option<RecordingId>, label: Label) -> Folder {
+        Folder { stage: Stage::ACTIVE, recording, label, newest: None }
+    }
+
+    pub(crate) fn entry(&self, name: UploadId) -> Option<Entry> {
+        let length = self.newest.clone().filter(|_| self.stage == Stage::Saved)?;
+        Some(Entry { folder: name, label: self.label.clone(), length })
+    }
+}
+
+impl Entry {
+    /// The name less the suffix that it got if it was taken.
+    pub fn requested_name(&self) -> &str {
+        self.label.name.strip_suffix(&self.folder.name_suffix()).unwrap_or(&self.label.name)
     }
 }
 
@@ -146,8 +241,16 @@ impl Stage {
     }
 }
 
-pub(crate) fn entry_key(id: RecordingId) -> String {
-    format!("{ENTRIES}{id}")
+pub(crate) fn lengths_key(id: RecordingId) -> String {
+    format!("{LENGTHS}{id}/")
+}
+
+pub(crate) fn length_key(id: RecordingId, folder: UploadId) -> String {
+    format!("{LENGTHS}{id}/{folder}")
+}
+
+pub(crate) fn name_key(name: &str) -> String {
+    format!("{NAMES}{name}")
 }
 
 pub(crate) fn pins_key(id: RecordingId) -> String {
@@ -173,6 +276,11 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 impl UploadId {
     pub(crate) fn random() -> UploadId {
         UploadId(rand::random())
+    }
+
+    /// What makes a name that is taken into one that is not.
+    pub(crate) fn name_suffix(self) -> String {
+        format!("~{:08x}", self.0 >> 96)
     }
 }
 

@@ -1,5 +1,6 @@
 //! From the first chunk to the acknowledgement.
 
+use std::collections::HashSet;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -7,14 +8,18 @@ use contrail_recording::{Chunk, ChunkHash, Manifest, RecordingId};
 use contrail_settings::{ATTESTED_COPIES_KEY, Durability};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
+use tokio::sync::Semaphore;
 
-use crate::state::{Folder, Seen, Stage, absent, encode, entry_key, put};
-use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, UploadId};
+use crate::space::Purpose;
+use crate::state::{Folder, Stage, absent, encode, length_key, name_key, put};
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, Length, UploadId};
 
 /// The promise: a recording is acknowledged only once it is on this many machines.
 const COPIES_MIN: u32 = 3;
 const OPEN_UPLOADS_PER_USER_MAX: usize = 256;
 const CHECKS_AT_ONCE: usize = 64;
+/// That of a recording of 100 GB is about half of this.
+const USUAL_MANIFEST_BYTES_MAX: usize = 2 << 20;
 
 /// Who asks for a change.
 #[derive(Clone, Debug)]
@@ -27,14 +32,15 @@ pub struct User {
 pub(crate) struct Contents {
     pub(crate) id: RecordingId,
     manifest: Manifest,
+    chunks: Vec<Chunk>,
     bytes: Bytes,
 }
 
 impl Catalog {
     /// Begins an upload, or finds one to resume if the recording's ID is known beforehand.
     ///
-    /// For a recording that is saved already this gives its own folder, so that uploading it again
-    /// checks it and replaces any chunk that the store has lost.
+    /// If the user has saved the recording under this name already, this gives that folder, so that
+    /// uploading it again checks it and replaces any chunk that the store has lost.
     pub async fn begin(
         &self,
         user: &User,
@@ -43,15 +49,17 @@ impl Catalog {
     ) -> Result<UploadId, Error> {
         self.check_durability().await?;
         if let Some(id) = recording
-            && let Some(entry) = self.entry(id).await?
+            && let Some(entry) = self.claim_of(id, &user.name, Some(&name)).await?
         {
-            return Ok(entry.value.folder);
+            return Ok(entry.folder);
         }
         let mut own = self.folders().await?;
         own.retain(|(_, folder)| {
             folder.value.stage.is_open() && folder.value.label.owner == user.name
         });
-        let resumes = |folder: &Folder| recording.is_some() && folder.recording == recording;
+        let resumes = |folder: &Folder| {
+            recording.is_some() && folder.recording == recording && folder.label.name == name
+        };
         if let Some((upload, _)) = own.iter().find(|(_, folder)| resumes(&folder.value)) {
             return Ok(*upload);
         }
@@ -59,20 +67,22 @@ impl Catalog {
             return Err(Error::TooManyUploads(own.len()));
         }
         let uploaded_unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let label = Label { name, owner: user.name.clone(), uploaded_unix_seconds };
+        let label =
+            Label { name, owner: user.name.clone(), uploaded_unix_seconds, ..Label::default() };
         let upload = UploadId::random();
-        self.register(upload, &Folder { stage: Stage::ACTIVE, recording, label }).await?;
+        self.register(upload, &Folder::new(recording, label)).await?;
         Ok(upload)
     }
 
     /// The chunks that need not be sent again.
     pub async fn received(&self, upload: UploadId, user: &User) -> Result<Vec<ChunkHash>, Error> {
         self.admit(upload, user).await?;
-        let objects = self.store.list(Some(&upload.chunks()));
-        let hash = async |object: object_store::ObjectMeta| {
-            Ok(object.location.filename().and_then(|name| name.parse::<ChunkHash>().ok()))
-        };
-        Ok(objects.try_filter_map(hash).try_collect().await?)
+        self.chunks_in(upload).await
+    }
+
+    async fn chunks_in(&self, upload: UploadId) -> Result<Vec<ChunkHash>, Error> {
+        let paths = self.paths_under(&upload.chunks()).await?;
+        Ok(paths.iter().filter_map(|path| path.filename()?.parse().ok()).collect())
     }
 
     pub async fn put_chunk(
@@ -82,11 +92,22 @@ impl Catalog {
         claimed: ChunkHash,
         chunk: Bytes,
     ) -> Result<(), Error> {
-        tokio::try_join!(self.admit(upload, user), self.check_durability())?;
+        let (folder, ()) = tokio::try_join!(self.admit(upload, user), self.check_durability())?;
         let actual = ChunkHash::of(&chunk);
         if actual != claimed {
             return Err(Error::WrongHash { claimed, actual });
         }
+        // If the store has lost the manifest too, `finish` removes any chunk that does not belong.
+        if folder.stage == Stage::Saved
+            && let Some(manifest) = self.read(&upload.manifest()).await?
+        {
+            let named = Contents::parse(manifest).await?.chunks;
+            if !named.iter().any(|named| named.hash == actual) {
+                return Err(Error::ForeignChunk { upload, chunk: actual });
+            }
+        }
+        self.admit_write(&Purpose::Upload { owner: folder.label.owner }, chunk.len() as u64)
+            .await?;
         self.store.put(&upload.chunk(actual), chunk.into()).await?;
         Ok(())
     }
@@ -98,74 +119,136 @@ impl Catalog {
         user: &User,
         manifest: Bytes,
     ) -> Result<Entry, Error> {
-        let contents = Contents::parse(manifest)?;
-        // A repeat may find its upload gone, because an equal recording was saved first.
+        let contents = Contents::parse(manifest).await?;
         match self.admit(upload, user).await {
-            Ok(()) | Err(Error::UnknownUpload(_)) => self.save(upload, &contents).await,
+            Ok(folder) => {
+                if folder.stage != Stage::Saved {
+                    let purpose = Purpose::Upload { owner: folder.label.owner };
+                    self.admit_write(&purpose, contents.bytes.len() as u64).await?;
+                }
+                self.save(upload, &contents).await
+            }
+            // A repeat may find its upload gone, because the user had saved an equal one before.
+            Err(Error::UnknownUpload(_)) => {
+                let entry = self.claim_of(contents.id, &user.name, None).await?;
+                let entry = entry.ok_or(Error::UnknownUpload(upload))?;
+                self.seal(entry.folder, &contents).await.map(|()| entry)
+            }
             Err(error) => Err(error),
         }
     }
 
     pub(crate) async fn save(&self, upload: UploadId, contents: &Contents) -> Result<Entry, Error> {
         for _ in 0..ATTEMPTS_MAX {
-            let own = self.folder(upload).await?.filter(|own| own.value.stage.is_open());
-            if let Some(expected) = own.as_ref().and_then(|own| own.value.recording)
-                && expected != contents.id
-            {
-                return Err(Error::OtherRecording { upload, expected, actual: contents.id });
-            }
-            let rival = self.entry(contents.id).await?;
-            if let Some(Seen { value: entry, .. }) = &rival {
-                match self.seal(entry.folder, &entry.label, contents).await {
-                    Ok(()) if entry.folder == upload || self.discard(upload).await? => {
-                        return Ok(entry.clone());
-                    }
-                    Ok(()) => continue,
-                    // The saved copy is being deleted, or has lost a chunk: ours takes its place.
-                    Err(Error::Incomplete { .. } | Error::UnknownUpload(_))
-                        if entry.folder != upload => {}
-                    Err(error) => return Err(error),
+            let own = self.folder(upload).await?.filter(|own| own.value.stage != Stage::Doomed);
+            let own = own.ok_or(Error::UnknownUpload(upload))?;
+            match own.value.recording {
+                Some(expected) if expected != contents.id => {
+                    return Err(Error::OtherRecording { upload, expected, actual: contents.id });
+                }
+                Some(_) => {}
+                None => {
+                    self.change([own.unchanged()], [own.holding(contents.id)]).await?;
+                    continue;
                 }
             }
-            let own = own.ok_or(Error::UnknownUpload(upload))?;
-            if own.value.recording.is_none() {
-                self.change([own.unchanged()], [own.holding(contents.id)]).await?;
+            let label = &own.value.label;
+            if let Some(entry) = own.value.entry(upload) {
+                self.seal(upload, contents).await?;
+                self.store_label(upload, label).await?;
+                return Ok(entry);
+            }
+            if let Some(twin) = self.claim_of(contents.id, &label.owner, Some(&label.name)).await? {
+                if twin.folder != upload
+                    && self.mend(twin.folder, upload, contents).await?
+                    && self.discard(upload).await?
+                {
+                    return Ok(twin);
+                }
                 continue;
             }
-            self.seal(upload, &own.value.label, contents).await?;
-            if let Some(entry) = self.commit(upload, own.created, rival, contents).await? {
+            self.store.put(&upload.label(), encode(label).into()).await?;
+            self.seal(upload, contents).await?;
+            if let Some(entry) = self.commit(upload, own.created, contents).await? {
+                self.store_label(upload, &entry.label).await?;
                 return Ok(entry);
             }
         }
         Err(Error::Contended)
     }
 
-    /// Sees that the folder holds the whole recording, and then completes it with its manifest.
-    async fn seal(&self, name: UploadId, label: &Label, contents: &Contents) -> Result<(), Error> {
+    /// The claim that `owner` has on a recording, for which that user asked for `name`.
+    async fn claim_of(
+        &self,
+        id: RecordingId,
+        owner: &str,
+        name: Option<&str>,
+    ) -> Result<Option<Entry>, Error> {
+        let mut claims = self.claims(id).await?.into_iter().map(|(entry, _)| entry);
+        Ok(claims.find(|entry| {
+            entry.label.owner == owner && name.is_none_or(|name| name == entry.requested_name())
+        }))
+    }
+
+    /// Gives a saved folder the chunks that it has lost, from a second copy. False means that the
+    /// saved one is being deleted.
+    async fn mend(
+        &self,
+        saved: UploadId,
+        copy: UploadId,
+        contents: &Contents,
+    ) -> Result<bool, Error> {
+        let mut outcome = self.seal(saved, contents).await;
+        if let Err(Error::Incomplete { missing, .. }) = &outcome {
+            for &hash in missing {
+                if let Some(chunk) = self.read(&copy.chunk(hash)).await? {
+                    self.store.put(&saved.chunk(hash), chunk.into()).await?;
+                }
+            }
+            outcome = self.seal(saved, contents).await;
+        }
+        match outcome {
+            Err(Error::UnknownUpload(_)) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// Sees that the folder holds the whole recording and nothing else, and then completes it with
+    /// its manifest.
+    async fn seal(&self, name: UploadId, contents: &Contents) -> Result<(), Error> {
+        self.check_writable(name).await?;
+        // The listing comes first, so that a forged manifest cannot cause a million requests.
+        let mut unnamed: HashSet<ChunkHash> = self.chunks_in(name).await?.into_iter().collect();
+        let hashes = contents.chunks.iter().map(|chunk| chunk.hash);
+        let missing: Vec<ChunkHash> = hashes.filter(|hash| !unnamed.remove(hash)).collect();
+        if !missing.is_empty() {
+            return Err(Error::Incomplete { missing, total: contents.chunks.len() });
+        }
+        self.check_chunks(name, &contents.chunks).await?;
+        self.remove(unnamed.into_iter().map(|hash| name.chunk(hash)).collect()).await?;
+        self.store.put(&name.manifest(), contents.bytes.clone().into()).await?;
+        Ok(())
+    }
+
+    async fn check_writable(&self, name: UploadId) -> Result<(), Error> {
         self.check_durability().await?;
         if self.size(&name.tombstone()).await?.is_some() {
             if let Some(folder) = self.folder(name).await? {
-                self.condemn(&folder).await?;
+                self.condemn(name, &folder).await?;
             }
             return Err(Error::UnknownUpload(name));
         }
-        // A listing would be cheaper, but it reads only the bucket's index. Ceph does not answer
-        // for an object itself while it has too few copies, so this also finds a machine that was
-        // lost after the chunk was written.
-        let check = async |Chunk { hash, size }| {
-            Ok::<_, Error>((self.size(&name.chunk(hash)).await? != Some(size)).then_some(hash))
-        };
-        let chunks = contents.manifest.chunks();
-        let total = chunks.len();
-        let checks = stream::iter(chunks).map(check).buffered(CHECKS_AT_ONCE);
-        let missing: Vec<ChunkHash> =
-            checks.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
-        if let Some(&first) = missing.first() {
-            return Err(Error::Incomplete { missing: missing.len(), total, first });
-        }
-        self.store.put(&name.label(), encode(label).into()).await?;
-        self.store.put(&name.manifest(), contents.bytes.clone().into()).await?;
         Ok(())
+    }
+
+    /// A listing reads only the bucket's index. Ceph does not answer for an object itself while it
+    /// has too few copies, so this also finds a machine that was lost after a chunk was written.
+    async fn check_chunks(&self, name: UploadId, chunks: &[Chunk]) -> Result<(), Error> {
+        let check = async |Chunk { hash, size }| match self.size(&name.chunk(hash)).await? {
+            Some(stored) if stored == size => Ok(()),
+            _ => Err(Error::Incomplete { missing: vec![hash], total: chunks.len() }),
+        };
+        stream::iter(chunks.to_vec()).map(check).buffered(CHECKS_AT_ONCE).try_collect().await
     }
 
     /// Enters a sealed folder, if it has been open ever since it was `created`, and so cannot have
@@ -174,7 +257,6 @@ impl Catalog {
         &self,
         upload: UploadId,
         created: i64,
-        rival: Option<Seen<Entry>>,
         contents: &Contents,
     ) -> Result<Option<Entry>, Error> {
         let own = self.folder(upload).await?;
@@ -182,22 +264,15 @@ impl Catalog {
         else {
             return Ok(None);
         };
-        let entry = Entry {
-            id: contents.id,
-            folder: upload,
-            label: own.value.label.clone(),
-            facts: contents.manifest.facts().clone(),
-            chunks: contents.manifest.chunks().len() as u64,
-            stored_bytes: contents.manifest.stored_bytes(),
-        };
-        let key = entry_key(entry.id);
-        let conditions = [own.unchanged(), rival.as_ref().map_or(absent(&key), Seen::unchanged)];
-        let mut changes = vec![own.at(Stage::Saved), put(key, &entry)];
-        if let Some(rival) = rival {
-            let replaced = self.folder(rival.value.folder).await?;
-            changes.extend(replaced.map(|replaced| replaced.at(Stage::Doomed)));
-        }
-        Ok(self.change(conditions, changes).await?.then_some(entry))
+        let label = self.with_free_name(upload, &own.value.label).await?;
+        let (length, name_key) = (contents.length(), name_key(&label.name));
+        let conditions = [own.unchanged(), absent(&name_key)];
+        let mut changes = vec![put(length_key(length.id, upload), &length), put(name_key, &upload)];
+        let saved =
+            Folder { stage: Stage::Saved, label, newest: Some(length), ..own.value.clone() };
+        changes.push(own.replace(&saved));
+        let is_saved = self.change(conditions, changes).await?;
+        Ok(saved.entry(upload).filter(|_| is_saved))
     }
 
     /// Drops an upload that turned out to be a second copy. False means: look again.
@@ -216,19 +291,19 @@ impl Catalog {
     }
 
     /// Checks that the user may add to the folder, and notes that the upload is alive.
-    async fn admit(&self, upload: UploadId, user: &User) -> Result<(), Error> {
+    async fn admit(&self, upload: UploadId, user: &User) -> Result<Folder, Error> {
         let folder = self.folder(upload).await?.ok_or(Error::UnknownUpload(upload))?;
         match folder.value.stage {
-            Stage::Doomed => Err(Error::UnknownUpload(upload)),
-            Stage::Open { .. } if !user.may_change(&folder.value.label) => {
-                Err(Error::NotOwner(folder.value.label.owner))
+            Stage::Doomed => return Err(Error::UnknownUpload(upload)),
+            _ if !user.may_change(&folder.value.label) => {
+                return Err(Error::NotOwner(folder.value.label.owner));
             }
-            // Chunks are named by their hash, so nobody can spoil a saved recording by adding one.
-            Stage::Saved | Stage::ACTIVE => Ok(()),
+            Stage::Saved | Stage::ACTIVE => {}
             Stage::Open { .. } => {
-                self.change([folder.unchanged()], [folder.at(Stage::ACTIVE)]).await.map(drop)
+                self.change([folder.unchanged()], [folder.at(Stage::ACTIVE)]).await?;
             }
         }
+        Ok(folder.value)
     }
 
     async fn check_durability(&self) -> Result<(), Error> {
@@ -257,9 +332,28 @@ impl User {
 }
 
 impl Contents {
-    pub(crate) fn parse(bytes: Bytes) -> Result<Contents, Error> {
-        let manifest =
-            Manifest::parse(&bytes).map_err(|error| Error::BadManifest(error.to_string()))?;
-        Ok(Contents { id: manifest.id(), manifest, bytes })
+    /// A large manifest takes a second and several times its size, so few are parsed at once.
+    pub(crate) async fn parse(bytes: Bytes) -> Result<Contents, Error> {
+        static LARGE_PARSES: Semaphore = Semaphore::const_new(1);
+        let permit = match bytes.len() > USUAL_MANIFEST_BYTES_MAX {
+            true => LARGE_PARSES.acquire().await.ok(),
+            false => None,
+        };
+        let parse = move || {
+            let _permit = permit;
+            let manifest =
+                Manifest::parse(&bytes).map_err(|error| Error::BadManifest(error.to_string()))?;
+            Ok(Contents { id: manifest.id(), chunks: manifest.chunks(), manifest, bytes })
+        };
+        tokio::task::spawn_blocking(parse).await.expect("parsing does not panic")
+    }
+
+    fn length(&self) -> Length {
+        Length {
+            id: self.id,
+            facts: self.manifest.facts().clone(),
+            chunks: self.chunks.len() as u64,
+            stored_bytes: self.chunks.iter().map(|chunk| chunk.size).sum(),
+        }
     }
 }

@@ -12,7 +12,7 @@ mod tokens;
 
 use contrail_api::{ApiError, ErrorCode};
 pub use failover::{Client, Node};
-pub use recordings::TransferProgress;
+pub use recordings::{Destination, TransferProgress};
 pub use reqwest::Method;
 pub use results::{Piece, Results};
 

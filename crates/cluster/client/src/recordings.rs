@@ -3,11 +3,13 @@
 use std::collections::HashSet;
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use contrail_api::{ErrorCode, NewUpload, Rebuild, RecordingList, SavedRecording, Upload};
+use contrail_api::{
+    ClaimChoice, ErrorCode, NewUpload, Rebuild, RecordingList, SavedRecording, Upload,
+};
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, Manifest, RecordingId};
 use contrail_store::WholeObjects;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,8 +32,20 @@ pub type TransferProgress<'a> = &'a (dyn Fn(u64, u64) + Sync);
 struct Remote {
     lanes: Vec<Client>,
     turn: AtomicUsize,
-    upload: Option<String>,
-    recording: OnceLock<String>,
+    role: Role,
+}
+
+#[derive(Debug)]
+enum Role {
+    Reading(RecordingId),
+    Uploading { upload: String, saved: Arc<Mutex<Option<SavedRecording>>> },
+}
+
+/// An upload that is under way.
+#[derive(Debug)]
+pub struct Destination {
+    pub store: Arc<dyn ObjectStore>,
+    saved: Arc<Mutex<Option<SavedRecording>>>,
 }
 
 impl Client {
@@ -42,6 +56,16 @@ impl Client {
         name: &str,
         progress: TransferProgress<'_>,
     ) -> Result<RecordingId, Error> {
+        Ok(self.upload_claim(source, name, progress).await?.0)
+    }
+
+    /// Like [`Client::upload`], and also gives the name under which the recording was saved.
+    pub async fn upload_claim(
+        &self,
+        source: &dyn ObjectStore,
+        name: &str,
+        progress: TransferProgress<'_>,
+    ) -> Result<(RecordingId, String), Error> {
         let (manifest, bytes) = read_manifest(source).await?;
         let request = NewUpload { name: name.into(), recording: Some(manifest.id().to_string()) };
         let mut attempts = 0;
@@ -49,8 +73,10 @@ impl Client {
             let attempt = async {
                 let Upload { id, received } = self.begin_upload(&request).await?;
                 let received = received.iter().filter_map(|hash| hash.parse().ok()).collect();
-                let target = Remote::new(self, Some(id), OnceLock::new()).into_store();
-                copy((&manifest, bytes.clone()), source, &*target, &received, progress).await
+                let target = Destination::new(self, id);
+                copy((&manifest, bytes.clone()), source, &*target.store, &received, progress)
+                    .await?;
+                Ok::<_, Error>(target.saved().expect("the manifest was written").name)
             };
             attempts += 1;
             let outcome = attempt.await;
@@ -58,20 +84,20 @@ impl Client {
             let starts_over =
                 matches!(code, Some(ErrorCode::UnknownUpload | ErrorCode::IncompleteUpload));
             if !starts_over || attempts == UPLOAD_ATTEMPTS_MAX {
-                return outcome.map(|()| manifest.id());
+                return outcome.map(|name| (manifest.id(), name));
             }
         }
     }
 
     /// A store to record into. The recording is saved once its manifest has been written there.
-    pub async fn streamed_upload(&self, name: &str) -> Result<Arc<dyn ObjectStore>, Error> {
+    pub async fn streamed_upload(&self, name: &str) -> Result<Destination, Error> {
         let upload = self.begin_upload(&NewUpload { name: name.into(), recording: None }).await?;
-        Ok(Remote::new(self, Some(upload.id), OnceLock::new()).into_store())
+        Ok(Destination::new(self, upload.id))
     }
 
     /// A store to open a saved recording from. It fetches only the chunks that are read.
     pub fn recording_store(&self, id: RecordingId) -> Arc<dyn ObjectStore> {
-        Remote::new(self, None, id.to_string().into()).into_store()
+        Remote::new(self, Role::Reading(id)).into_store()
     }
 
     /// Copies a whole recording into `target`, checking every chunk, and the manifest last.
@@ -99,10 +125,20 @@ impl Client {
         self.json(|node| node.request(Method::GET, &format!("/v1/recordings/{id}"))).await
     }
 
+    /// Gives up all of the caller's claims on a recording.
     pub async fn delete_recording(&self, id: RecordingId) -> Result<SavedRecording, Error> {
+        self.delete_claims(id, &ClaimChoice::default()).await
+    }
+
+    pub async fn delete_claims(
+        &self,
+        id: RecordingId,
+        choice: &ClaimChoice,
+    ) -> Result<SavedRecording, Error> {
         let recording = self.recording(id).await?;
         let path = format!("/v1/recordings/{id}");
-        match self.exchange(|node| node.bulk(Method::DELETE, &path), Response::bytes).await {
+        let delete = |node: &crate::Node| node.bulk(Method::DELETE, &path).query(choice);
+        match self.exchange(delete, Response::bytes).await {
             // It was there a moment ago, so this is the repeat of a request that worked.
             Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => Ok(recording),
             outcome => outcome.map(|_| recording),
@@ -118,10 +154,23 @@ impl Client {
     }
 }
 
+impl Destination {
+    fn new(client: &Client, upload: String) -> Destination {
+        let saved = Arc::<Mutex<_>>::default();
+        let role = Role::Uploading { upload, saved: saved.clone() };
+        Destination { store: Remote::new(client, role).into_store(), saved }
+    }
+
+    /// The cluster's latest acknowledgement.
+    pub fn saved(&self) -> Option<SavedRecording> {
+        self.saved.lock().expect("no holder panics").clone()
+    }
+}
+
 impl Remote {
-    fn new(client: &Client, upload: Option<String>, recording: OnceLock<String>) -> Remote {
+    fn new(client: &Client, role: Role) -> Remote {
         let lanes = (0..LANES).map(|lane| client.spread(lane)).collect();
-        Remote { lanes, turn: AtomicUsize::new(0), upload, recording }
+        Remote { lanes, turn: AtomicUsize::new(0), role }
     }
 
     fn lane(&self) -> &Client {
@@ -134,7 +183,13 @@ impl Remote {
 impl WholeObjects for Remote {
     async fn read(&self, path: &Path, _: &object_store::Extensions) -> object_store::Result<Bytes> {
         let not_found = |source| object_store::Error::NotFound { path: path.to_string(), source };
-        let id = self.recording.get().ok_or_else(|| not_found("it is not saved yet".into()))?;
+        let id = match &self.role {
+            Role::Reading(id) => id.to_string(),
+            Role::Uploading { saved, .. } => {
+                let saved = saved.lock().expect("no holder panics").clone();
+                saved.ok_or_else(|| not_found("it is not saved yet".into()))?.id
+            }
+        };
         let route = format!("/v1/recordings/{id}/{path}");
         let bytes = self.lane().exchange(|node| node.bulk(Method::GET, &route), Response::bytes);
         bytes.await.map_err(|error| match error.code() {
@@ -144,15 +199,15 @@ impl WholeObjects for Remote {
     }
 
     async fn write(&self, path: &Path, bytes: Bytes) -> object_store::Result<()> {
-        let Some(upload) = &self.upload else {
+        let Role::Uploading { upload, saved } = &self.role else {
             let source = "a saved recording cannot be changed".into();
             return Err(object_store::Error::NotSupported { source });
         };
         let route = format!("/v1/uploads/{upload}/{path}");
         let put = |node: &crate::Node| node.bulk(Method::PUT, &route).body(bytes.clone());
         if path.as_ref() == MANIFEST_NAME {
-            let saved: SavedRecording = self.lane().json(put).await.map_err(through_store)?;
-            self.recording.get_or_init(|| saved.id);
+            let acknowledgement = self.lane().json(put).await.map_err(through_store)?;
+            *saved.lock().expect("no holder panics") = Some(acknowledgement);
         } else {
             self.lane().exchange(put, Response::bytes).await.map_err(through_store)?;
         }

@@ -75,6 +75,7 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
         () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
         () = node.watchdog.feed() => {}
         () = node.storage.catalog.clone().keep_clean(abandoned_after) => {}
+        () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
         () = roster.attend(|| engine::bury_the_dead(engine, roster)) => {}
         () = queries.run_reaper() => {}
@@ -123,7 +124,7 @@ impl Node {
             roster: roster.clone(),
             dialer: dialer.clone(),
             health: health.clone(),
-            store: Arc::new(storage.gateways.clone()),
+            store: storage.catalog.answer_store(),
             spare_parts: SpareParts::new(settings.memory.as_u64() / SPARE_PARTS_MEMORY_DIVISOR),
             limits: settings.limits.clone(),
             quotas: quotas.clone(),

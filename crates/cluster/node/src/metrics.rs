@@ -76,7 +76,8 @@ impl QueryMetrics {
     }
 }
 
-pub(crate) fn render(node: &Node) -> String {
+pub(crate) async fn render(node: &Node) -> String {
+    let space = node.storage.catalog.space().await;
     let mut sheet = Sheet::default();
     sheet.process();
     node.queries.metrics.register(sheet.0.sub_registry_with_prefix("contrail"));
@@ -99,6 +100,15 @@ pub(crate) fn render(node: &Node) -> String {
     sheet.counter("chunk_fetch_milliseconds", "Of all fetches", chunks.fetch_milliseconds);
     sheet.gauge("chunk_cache_bytes", "On disk", chunks.disk_bytes);
     sheet.counter("gateway_failovers", "Failed or overtaken", node.storage.gateways.failovers());
+    let (open, open_bytes) = node.storage.shelf.load();
+    sheet.gauge("open_recordings", "Kept open here", open);
+    sheet.gauge("open_recording_bytes", "Their programs, manifests and code", open_bytes);
+    if let Some(space) = space {
+        let is_full = space.fullness() >= contrail_settings::Fullness::NoUploads;
+        sheet.gauge("store_full", "1 while all uploads are refused", is_full.into());
+        let ratio = ConstGauge::new(space.used_ratio);
+        sheet.0.register("contrail_store_used_ratio", "Of the fullest storage daemon", ratio);
+    }
 
     sheet.engine(&node.engine.statistics());
     let mut text = String::new();

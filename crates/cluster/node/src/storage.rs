@@ -27,7 +27,7 @@ impl Storage {
             settings.chunk_cache.as_u64(),
             settings.memory.as_u64() / CHUNK_MEMORY_DIVISOR,
         );
-        let shelf = Shelf::new(catalog.clone(), chunks, settings.cores);
+        let shelf = Shelf::new(catalog.clone(), chunks, settings.cores, settings.memory.as_u64());
         Ok(Storage { gateways, shelf, catalog })
     }
 }

@@ -4,6 +4,7 @@
 mod client;
 mod node;
 mod secret;
+mod space;
 
 use std::fs::OpenOptions;
 use std::io::{self, Write};
@@ -20,6 +21,7 @@ pub use crate::node::{
     NodeSettings, POOL_MARK, StoreSettings, TlsFiles,
 };
 pub use crate::secret::Secret;
+pub use crate::space::{Fullness, SPACE_REPORTS_PREFIX, SpaceReport};
 
 /// A settings file that cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -327,7 +327,7 @@ fn is_answer(error: &Error) -> bool {
             | Error::NotModified { .. }
             | Error::Precondition { .. }
             | Error::InvalidPath { .. }
-    )
+    ) || crate::is_full(error)
 }
 
 fn unavailable(problem: Option<Error>) -> Error {

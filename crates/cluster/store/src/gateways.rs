@@ -19,6 +19,7 @@ use object_store::{
 use reqwest::Url;
 
 use crate::failover::{Failover, Pulse};
+use crate::full;
 use crate::reach::{self, Watched};
 
 /// Ceph's gateway gives up a connection that has been idle for 65 s. A request that is then sent on
@@ -119,7 +120,7 @@ impl ObjectStore for Gateways {
         }
         let put = |store: Arc<dyn ObjectStore>, _| {
             let (payload, options) = (payload.clone(), options.clone());
-            async move { store.put_opts(location, payload, options).await }
+            async move { store.put_opts(location, payload, options).await.map_err(recognise_full) }
         };
         self.failover.run(&self.failover.writes, put).await
     }
@@ -210,6 +211,15 @@ async fn get_whole(
     Ok(result)
 }
 
+/// The client library keeps a refusal's status and code only as text.
+fn recognise_full(error: Error) -> Error {
+    let text = error.to_string();
+    if ["507 Insufficient Storage", "<Code>QuotaExceeded<"].iter().any(|sign| text.contains(sign)) {
+        return full("the store is full: it refuses to take more");
+    }
+    error
+}
+
 fn address_of(endpoint: &str) -> Option<String> {
     let url = Url::parse(endpoint).ok()?;
     Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?))
@@ -229,10 +239,8 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_silent_store_is_reported_and_not_flooded_with_probes() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let gateways = Gateways::connect(&StoreSettings {
+    fn gateways_at(listener: &TcpListener) -> Gateways {
+        Gateways::connect(&StoreSettings {
             endpoints: vec![format!("http://{}", listener.local_addr().unwrap())],
             bucket: "bucket".into(),
             region: "region".into(),
@@ -241,7 +249,29 @@ mod tests {
             ca: None,
             durability: Durability::Vouched,
         })
-        .unwrap();
+        .unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_store_that_says_that_it_is_full_is_believed_at_once() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (gateways, object) = (gateways_at(&listener), "a".into());
+        let refuse = async {
+            let (connection, _) = listener.accept().await.unwrap();
+            connection.peek(&mut [0]).await.unwrap();
+            let refusal = b"HTTP/1.1 507 Insufficient Storage\r\ncontent-length: 0\r\n\r\n";
+            connection.writable().await.unwrap();
+            connection.try_write(refusal).unwrap();
+            connection
+        };
+        let (outcome, _connection) = tokio::join!(gateways.put(&object, "b".into()), refuse);
+        assert!(crate::is_full(&outcome.unwrap_err()) && gateways.failovers() == 0);
+    }
+
+    #[tokio::test]
+    async fn a_silent_store_is_reported_and_not_flooded_with_probes() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let gateways = gateways_at(&listener);
         let (reports, mut connections, object) = (RefCell::new(Vec::new()), Vec::new(), "a".into());
         let accept = async {
             loop {

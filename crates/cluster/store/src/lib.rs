@@ -9,7 +9,21 @@ mod gateways;
 mod reach;
 mod whole;
 
+use std::io;
+
 pub use crate::cache::{CacheError, CacheStatistics, ChunkCache};
 pub use crate::failover::STORE_DEADLINE;
 pub use crate::gateways::Gateways;
 pub use crate::whole::WholeObjects;
+
+/// The error of a write for which the store has no room. Trying again soon will not help.
+pub fn full(message: impl Into<String>) -> object_store::Error {
+    let cause = io::Error::new(io::ErrorKind::StorageFull, message.into());
+    object_store::Error::Generic { store: "store", source: cause.into() }
+}
+
+/// Whether the error was made by [`full`].
+pub fn is_full(error: &object_store::Error) -> bool {
+    let cause = std::error::Error::source(error).and_then(|cause| cause.downcast_ref());
+    cause.is_some_and(|cause: &io::Error| cause.kind() == io::ErrorKind::StorageFull)
+}

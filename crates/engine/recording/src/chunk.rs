@@ -86,6 +86,11 @@ pub struct Chunk {
     pub size: u64,
 }
 
+impl RecordingId {
+    /// Commands take this many first digits for the whole. Fewer might be a slip of the hand.
+    pub const DIGITS_MIN: usize = 6;
+}
+
 impl ChunkHash {
     /// The object's name, below the root of the recording.
     pub fn name(self) -> String {

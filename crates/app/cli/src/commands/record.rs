@@ -17,7 +17,7 @@ use indicatif::{HumanCount, ProgressBar};
 use object_store::ObjectStore;
 
 use super::info;
-use crate::{cluster::Cluster, exit::bad_input, output, progress, values};
+use crate::{cluster, cluster::Cluster, exit::bad_input, output, progress, values};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -135,7 +135,12 @@ impl Destination {
             Some(folder) => (record_into(folder, record), folder.display().to_string()),
             None => {
                 let name = self.upload.as_deref().unwrap_or_default();
-                (record(self.cluster.client()?.streamed_upload(name).await?), "the cluster".into())
+                let upload = self.cluster.client()?.streamed_upload(name).await?;
+                let outcome = record(upload.store.clone());
+                if let Some(saved) = upload.saved() {
+                    bar.suspend(|| cluster::mention_other_name(name, &saved.name));
+                }
+                (outcome, "the cluster".into())
             }
         };
         bar.finish_and_clear();

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use contrail_api::{RecordingList, SavedRecording};
+use contrail_api::{ClaimChoice, RecordingList, SavedRecording};
 use contrail_machine::Time;
 use indicatif::HumanCount;
 
@@ -24,9 +24,9 @@ pub(crate) struct Arguments {
 
 #[derive(Debug, clap::Subcommand)]
 enum Action {
-    /// Delete a recording for good; refused while a query on it runs
+    /// Give up a claim on a recording, which goes for good with its last claim
     Delete {
-        /// Its ID, the start of that, or its name
+        /// The name of one claim; or an ID or its start, for all of your own claims
         recording: String,
     },
     /// Rebuild the catalog from the store, after etcd's data was lost
@@ -39,7 +39,11 @@ pub(crate) async fn run(Arguments { action, json, cluster }: Arguments) -> anyho
         None => print(client.recordings().await?, json),
         Some(Action::Delete { recording }) => {
             let id = cluster::find_recording(&client, &recording).await?;
-            let deleted = client.delete_recording(id).await?;
+            let mut claims = client.recordings().await?.into_iter();
+            let named = claims.find(|claim| claim.name == recording);
+            let choice = ClaimChoice { name: named.as_ref().map(|claim| claim.name.clone()) };
+            let deleted = client.delete_claims(id, &choice).await?;
+            let deleted = named.unwrap_or(deleted);
             match json {
                 true => output::json(&deleted),
                 false => output::line(format!("Deleted {id}.")),

@@ -17,7 +17,7 @@ pub(crate) struct Upload {
     /// What to call it on the cluster [default: the folder's name]
     #[arg(long)]
     name: Option<String>,
-    /// Print the ID in a JSON object
+    /// Print the ID and the name in a JSON object
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -42,10 +42,15 @@ pub(crate) async fn upload(Upload { folder, name, json, cluster }: Upload) -> an
     let own_name = || Some(folder.canonicalize().ok()?.file_name()?.to_string_lossy().into_owned());
     let name = name.or_else(own_name).unwrap_or_default();
     let bar = progress::bar("uploading", Some(0));
-    let id = client.upload(&*source, &name, &|done, total| show(&bar, done, total)).await;
+    let saved = client.upload_claim(&*source, &name, &|done, total| show(&bar, done, total)).await;
     drop(bar);
-    let id = id.with_context(failed)?.to_string();
-    if json { output::json(&serde_json::json!({ "id": id })) } else { output::line(id) }
+    let (id, given) = saved.with_context(failed)?;
+    cluster::mention_other_name(&name, &given);
+    if json {
+        output::json(&serde_json::json!({ "id": id, "name": given }))
+    } else {
+        output::line(id)
+    }
 }
 
 pub(crate) async fn download(Download { recording, out, cluster }: Download) -> anyhow::Result<()> {

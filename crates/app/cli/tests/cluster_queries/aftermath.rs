@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_api::{ErrorCode, QueryState};
+use contrail_api::{ErrorCode, NewUpload, QueryState};
 use contrail_launcher::testing::TestCluster;
 use contrail_settings::Limits;
 use contrail_store::Gateways;
@@ -87,15 +87,20 @@ async fn a_recording_that_is_deleted_under_a_reader_is_not_called_damaged() {
     get("timeline").await.unwrap();
     // Damage stands in for the chunks' removal, which would race with the readers.
     damage_chunks(&site).await;
+    let resumed = NewUpload { name: "test".into(), recording: Some(recording.clone()) };
+    let folder = client.begin_upload(&resumed).await.unwrap().id;
     site.on(GATEWAYS, TestCluster::pause);
+    // A deletion would wait for the paused store, so the test takes its one step in etcd by hand.
+    let doom = || {
+        let key = format!("/contrail/catalog/uploads/{folder}");
+        let saved = site.cluster.etcd_get(&key).unwrap().unwrap();
+        site.cluster.etcd_put(&key, &saved.replace("\"saved\"", "\"doomed\"")).unwrap();
+    };
     let deletion = async {
         tokio::time::sleep(Duration::from_millis(500)).await;
-        let resumption = async {
-            eventually("it is unlisted", async || client.recordings().await.unwrap().is_empty())
-                .await;
-            site.on(GATEWAYS, TestCluster::resume);
-        };
-        tokio::join!(client.delete_recording(recording.parse().unwrap()), resumption).0.unwrap();
+        std::thread::scope(|scope| scope.spawn(doom).join().unwrap());
+        assert_eq!(client.recordings().await.unwrap(), []);
+        site.on(GATEWAYS, TestCluster::resume);
     };
     let explanation = get("explanation?input_position=5&output_position=5");
     let (explanation, search, ()) = tokio::join!(explanation, get("events?contains=00"), deletion);

@@ -8,6 +8,7 @@ mod attacks;
 mod exactness;
 mod explanations;
 mod faults;
+mod greedy_users;
 mod half_alive;
 mod harness;
 mod stalls;

@@ -4,6 +4,7 @@ mod gateway;
 mod monitor;
 mod pools;
 mod rados;
+mod space;
 mod storage;
 mod upkeep;
 
@@ -22,6 +23,7 @@ use serde_json::{Value, json};
 pub(crate) use self::gateway::supervise as supervise_gateway;
 pub(crate) use self::monitor::supervise as supervise_monitor;
 use self::rados::Session;
+pub(crate) use self::space::warning as space_warning;
 pub(crate) use self::storage::supervise as supervise_storage;
 use crate::cluster_file::{Port, Role};
 use crate::host_config::create_private_folder;

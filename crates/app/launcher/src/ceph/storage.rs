@@ -15,7 +15,7 @@ use contrail_settings::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, pools};
+use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, pools, space};
 use crate::cluster_file::{PORTS_PER_HOST, Port};
 use crate::host_config::create_private_folder;
 use crate::process::State;
@@ -93,7 +93,11 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
             Ok(()) => {
                 // On a full disk the mark stays, which only makes the next start more careful.
                 let _ = fs::remove_file(store.join(UNTRIED_MARK));
-                return serve(supervisor, &setup, daemon);
+                return std::thread::scope(|scope| {
+                    let (setup, (_running, ended)) = (&setup, std::sync::mpsc::channel());
+                    scope.spawn(move || space::report(setup, &ended));
+                    serve(supervisor, setup, daemon)
+                });
             }
             // A crash on a store that has never worked would only repeat on another new one.
             Err(error) if error.is::<Crashed>() && !store.join(UNTRIED_MARK).exists() => {

@@ -116,7 +116,21 @@ impl Sample {
 
     /// As `contrail upload` does it.
     pub(crate) async fn upload(&self, catalog: &Catalog) -> Result<Entry, Error> {
-        self.send(catalog, catalog.begin(&user("ada"), "whole".into(), Some(self.id)).await?).await
+        self.send(catalog, catalog.begin(&user("ada"), "run".into(), Some(self.id)).await?).await
+    }
+
+    pub(crate) async fn claim(
+        &self,
+        catalog: &Catalog,
+        owner: &str,
+        name: &str,
+    ) -> Result<Entry, Error> {
+        let owner = user(owner);
+        let upload = catalog.begin(&owner, name.into(), Some(self.id)).await?;
+        for (hash, chunk) in &self.chunks {
+            catalog.put_chunk(upload, &owner, *hash, chunk.clone()).await?;
+        }
+        catalog.finish(upload, &owner, self.manifest.clone()).await
     }
 
     pub(crate) async fn send(&self, catalog: &Catalog, upload: UploadId) -> Result<Entry, Error> {
@@ -126,7 +140,7 @@ impl Sample {
 
     /// As a recorder does it, up to the manifest.
     pub(crate) async fn stage(&self, catalog: &Catalog) -> UploadId {
-        let upload = catalog.begin(&user("ada"), "streamed".into(), None).await.unwrap();
+        let upload = catalog.begin(&user("ada"), "run".into(), None).await.unwrap();
         self.send_chunks(catalog, upload).await;
         upload
     }

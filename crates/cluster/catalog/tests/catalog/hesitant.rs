@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fmt;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use async_trait::async_trait;
@@ -26,6 +27,8 @@ pub(crate) struct Hesitant {
     /// Reads wait while this is locked for writing.
     pub(crate) barrier: RwLock<()>,
     pub(crate) reads_begun: AtomicUsize,
+    /// Writes fail if their paths begin with this.
+    pub(crate) unwritable: Mutex<Option<&'static str>>,
 }
 
 async fn hesitate<T>(request: impl Future<Output = T>) -> T {
@@ -42,6 +45,9 @@ async fn hesitate<T>(request: impl Future<Output = T>) -> T {
 #[async_trait]
 impl ObjectStore for Hesitant {
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
+        if self.unwritable.lock().unwrap().is_some_and(|start| path.as_ref().starts_with(start)) {
+            return Err(object_store::Error::Generic { store: "test", source: "no".into() });
+        }
         hesitate(self.objects.put_opts(path, body, how)).await
     }
 

@@ -1,9 +1,11 @@
 //! The catalog on a real etcd. The store is in memory, so that a test can look into it and damage
 //! it; the program's own tests use Ceph.
 
+mod claims;
 mod fixture;
 mod hesitant;
 mod races;
+mod space;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -34,17 +36,17 @@ async fn an_upload_resumes_and_is_saved_only_when_it_is_whole() {
     catalog.put_chunk(upload, &ada, hash, chunk).await.unwrap();
     let refused = catalog.finish(upload, &ada, sample.manifest.clone()).await;
     let lacking = sample.chunks.len() - 1;
-    assert!(matches!(refused, Err(Error::Incomplete { missing, .. }) if missing == lacking));
+    assert!(matches!(refused, Err(Error::Incomplete { missing, .. }) if missing.len() == lacking));
     let refused = catalog.finish(upload, &ada, sample.manifest.slice(..40)).await;
     assert!(matches!(refused, Err(Error::BadManifest(_))), "{refused:?}");
     let refused = catalog.finish(upload, &ada, other.manifest).await;
     assert!(matches!(refused, Err(Error::OtherRecording { .. })), "{refused:?}");
     assert_eq!(catalog.list().await.unwrap(), []);
 
-    assert_eq!(catalog.begin(&ada, "again".into(), Some(sample.id)).await.unwrap(), upload);
+    assert_eq!(catalog.begin(&ada, "monday".into(), Some(sample.id)).await.unwrap(), upload);
     assert_eq!(catalog.received(upload, &ada).await.unwrap(), [hash]);
     let entry = sample.send(catalog, upload).await.unwrap();
-    assert_eq!((entry.id, entry.label.name.as_str()), (sample.id, "monday"));
+    assert_eq!((entry.length.id, entry.label.name.as_str()), (sample.id, "monday"));
     assert_eq!(catalog.finish(upload, &ada, sample.manifest.clone()).await.unwrap(), entry);
     assert_eq!(catalog.list().await.unwrap(), [entry]);
     sample.assert_whole(catalog).await;
@@ -75,17 +77,22 @@ async fn only_its_owner_deletes_a_recording_and_only_while_no_query_runs() {
     let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
     let submit = || Txn::new().when([exists(sample.id)]).and_then([pin(sample.id, "q1")]);
     sample.upload(catalog).await.unwrap();
-    assert!(matches!(catalog.delete(sample.id, &user("eve")).await, Err(Error::NotOwner(_))));
+    assert!(matches!(
+        catalog.delete(sample.id, None, &user("eve")).await,
+        Err(Error::NoClaim { .. })
+    ));
+    let refused = catalog.delete(sample.id, Some("run"), &user("eve")).await;
+    assert!(matches!(refused, Err(Error::NotOwner(_))), "{refused:?}");
     assert!(fixture.etcd.txn(submit()).await.unwrap().succeeded());
-    let refused = catalog.delete(sample.id, &ada).await;
+    let refused = catalog.delete(sample.id, None, &ada).await;
     assert!(matches!(refused, Err(Error::InUse { query, .. }) if query == "q1"));
 
     fixture.etcd.txn(Txn::new().and_then([unpin(sample.id, "q1")])).await.unwrap();
-    catalog.delete(sample.id, &ada).await.unwrap();
+    catalog.delete(sample.id, None, &ada).await.unwrap();
     assert!(!fixture.etcd.txn(submit()).await.unwrap().succeeded());
     catalog.clean(1).await.unwrap();
     assert_eq!(fixture.objects().await, []);
-    assert!(matches!(catalog.delete(sample.id, &ada).await, Err(Error::UnknownRecording(_))));
+    assert!(matches!(catalog.delete(sample.id, None, &ada).await, Err(Error::UnknownRecording(_))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -137,7 +144,7 @@ async fn a_rebuild_finds_what_was_saved_but_nothing_partial_or_deleted() {
     deleted.upload(catalog).await.unwrap();
     let (backup, deleted_objects) = (fixture.back_up().await, fixture.contents().await);
     let entry = kept.finish(catalog, kept_upload).await.unwrap();
-    catalog.delete(deleted.id, &user("ada")).await.unwrap();
+    catalog.delete(deleted.id, None, &user("ada")).await.unwrap();
     catalog.clean(9).await.unwrap();
     partial.stage(catalog).await;
     let folder = maimed.upload(catalog).await.unwrap().folder;
@@ -165,7 +172,7 @@ async fn an_old_catalog_saves_nothing_into_a_folder_that_is_being_removed() {
     let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
     let first = sample.upload(catalog).await.unwrap();
     let backup = fixture.back_up().await;
-    catalog.delete(sample.id, &ada).await.unwrap();
+    catalog.delete(sample.id, None, &ada).await.unwrap();
     catalog.clean(9).await.unwrap();
     fixture.restore(backup).await;
     assert!(matches!(sample.upload(catalog).await, Err(Error::UnknownUpload(_))));
@@ -190,7 +197,7 @@ async fn uploading_again_keeps_one_copy_and_replaces_a_lost_chunk() {
 
     fixture.store.delete(&sample.first_chunk_in(entry.folder)).await.unwrap();
     let streamed = sample.stage(catalog).await;
-    assert_eq!(sample.finish(catalog, streamed).await.unwrap().folder, streamed);
+    assert_eq!(sample.finish(catalog, streamed).await.unwrap(), entry);
     catalog.clean(9).await.unwrap();
     sample.assert_whole(catalog).await;
     assert_eq!(fixture.objects().await.len(), sample.chunks.len() + 2);
@@ -201,7 +208,8 @@ async fn a_cold_start_has_few_fetches_under_way_in_each_of_its_two_lines() {
     const BULK_AND_OTHERS: usize = 12 + 8;
     let Fixture { catalog, store, .. } = &Fixture::start().await;
     let folder = tempfile::tempdir().unwrap();
-    let shelf = Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1);
+    let shelf =
+        Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1, 1 << 30);
     let mut recordings = Vec::new();
     for seed in 0..30 {
         let sample = Sample::with_options(seed, &Options::checkpoint_every(100));
@@ -233,7 +241,8 @@ async fn a_worker_follows_a_recording_to_its_new_folder_and_names_damage() {
     let fixture = Fixture::start().await;
     let (catalog, sample) = (&fixture.catalog, Sample::new(1));
     let folder = tempfile::tempdir().unwrap();
-    let shelf = Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1);
+    let shelf =
+        Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1, 1 << 30);
     let replay = async || {
         let recording = shelf.open(sample.id).await?;
         tokio::task::spawn_blocking(move || Sample::replay(&recording)).await.unwrap()
@@ -241,7 +250,7 @@ async fn a_worker_follows_a_recording_to_its_new_folder_and_names_damage() {
     assert!(!replay().await.unwrap_err().is_transient());
     sample.upload(catalog).await.unwrap();
     replay().await.unwrap();
-    catalog.delete(sample.id, &user("ada")).await.unwrap();
+    catalog.delete(sample.id, None, &user("ada")).await.unwrap();
     catalog.clean(9).await.unwrap();
     let entry = sample.upload(catalog).await.unwrap();
     replay().await.unwrap();
@@ -268,7 +277,7 @@ async fn derived_objects_go_with_their_recording_even_if_written_late() {
         sample.upload(catalog).await.unwrap();
         store.put(&block, "0123456789".into()).await.unwrap();
     }
-    catalog.delete(deleted.id, &user("ada")).await.unwrap();
+    catalog.delete(deleted.id, None, &user("ada")).await.unwrap();
     for _ in 0..2 {
         catalog.clean(9).await.unwrap();
         assert_eq!(doomed.list(None).count().await, 0);

@@ -99,7 +99,7 @@ async fn a_paused_removal_never_harms_a_new_upload_of_the_same_recording() {
         let catalog = &fixture.catalog;
         let first = sample.upload(catalog).await.unwrap();
         let remove = async {
-            catalog.delete(sample.id, &ada).await.unwrap();
+            catalog.delete(sample.id, None, &ada).await.unwrap();
             catalog.clean(9).await.unwrap();
         };
         let upload = async { sample.finish(catalog, sample.stage(catalog).await).await.unwrap() };
@@ -124,7 +124,7 @@ async fn a_paused_rebuild_never_revives_a_deleted_recording() {
         fixture.restore(Vec::new()).await;
         let delete = async {
             catalog.rebuild().await.unwrap();
-            catalog.delete(sample.id, &ada).await.unwrap();
+            catalog.delete(sample.id, None, &ada).await.unwrap();
             catalog.clean(9).await.unwrap();
         };
         // The rebuild may run into its deadline while it is paused.

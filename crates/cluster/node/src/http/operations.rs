@@ -68,7 +68,7 @@ async fn cluster_load(
     responses((status = OK, body = String), (status = "default", body = ApiError)))]
 async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&node))
+    ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&node).await)
 }
 
 /// Empties this node's caches of chunks and summaries, apart from the summaries that running

@@ -9,15 +9,15 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
 use contrail_api::{
-    ApiError, Big, ErrorCode, NewUpload, QueryState, Rebuild, RecordingList, RunFacts,
+    ApiError, Big, ClaimChoice, ErrorCode, NewUpload, QueryState, Rebuild, RecordingList, RunFacts,
     SavedRecording, Upload,
 };
-use contrail_catalog::{Entry, Error, User};
+use contrail_catalog::{Entry, Error, Length, User};
 use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
 use utoipa_axum::routes;
 
 use super::admission::Allowance;
-use super::extract::{Administrator, Caller, JsonBody, Path, RawBody, malformed};
+use super::extract::{Administrator, Caller, JsonBody, Parameters, Path, RawBody, malformed};
 use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
 
@@ -87,18 +87,18 @@ async fn put_manifest(
 ) -> Result<Json<SavedRecording>, ApiError> {
     let (upload, user) = (parse("upload ID", &id)?, user(caller));
     let entry = node.storage.catalog.finish(upload, &user, manifest).await.map_err(refusal)?;
-    tracing::info!(recording = %entry.id, %upload, user = user.name, "saved a recording");
+    tracing::info!(recording = %entry.length.id, %upload, user = user.name, "saved a recording");
     Ok(Json(saved(entry)))
 }
 
-/// Lists the recordings, the oldest first.
+/// Lists every claim on a recording, the oldest first.
 #[utoipa::path(get, path = "/v1/recordings", tag = "recordings",
     responses((status = OK, body = RecordingList), (status = "default", body = ApiError)))]
 async fn list_recordings(State(service): Shared) -> Result<Json<RecordingList>, ApiError> {
     Ok(Json(RecordingList { recordings: service.recordings().await? }))
 }
 
-/// Describes a recording.
+/// Describes a recording, with its oldest claim.
 #[utoipa::path(get, path = "/v1/recordings/{id}", tag = "recordings", params(("id" = String, Path)),
     responses((status = OK, body = SavedRecording), (status = "default", body = ApiError)))]
 async fn describe_recording(
@@ -108,24 +108,26 @@ async fn describe_recording(
     Ok(Json(service.describe(parse("recording ID", &id)?).await?))
 }
 
-/// Deletes a recording that no running query uses. For its owner, and for administrators.
+/// Gives up claims on a recording, which goes with its last claim. That one is kept while a query on
+/// the recording runs.
 #[utoipa::path(delete, path = "/v1/recordings/{id}", tag = "recordings",
-    params(("id" = String, Path)),
+    params(("id" = String, Path), ClaimChoice),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
 async fn delete_recording(
     State(node): State<Arc<Node>>,
     caller: Caller,
     Path(id): Path<String>,
+    Parameters(ClaimChoice { name }): Parameters<ClaimChoice>,
 ) -> Result<StatusCode, ApiError> {
     let user = user(caller);
     let recording = parse("recording ID", &id)?;
-    let mut outcome = node.storage.catalog.delete(recording, &user).await;
+    let mut outcome = node.storage.catalog.delete(recording, name.as_deref(), &user).await;
     // The caller may have read that query's answer to its end while it was still being stored.
     if let Err(contrail_catalog::Error::InUse { query, .. }) = &outcome
         && let Ok(query) = query.parse()
         && node.queries.status(query).await.is_ok_and(|status| status.state != QueryState::Running)
     {
-        outcome = node.storage.catalog.delete(recording, &user).await;
+        outcome = node.storage.catalog.delete(recording, name.as_deref(), &user).await;
     }
     outcome.map_err(refusal)?;
     tracing::info!(recording = id, user = user.name, "deleted a recording");
@@ -179,16 +181,20 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         Error::UnknownUpload(_) => ErrorCode::UnknownUpload,
         Error::UnknownChunk { .. } => ErrorCode::UnknownChunk,
         Error::WrongHash { .. } => ErrorCode::WrongHash,
-        Error::BadManifest(_) | Error::OtherRecording { .. } | Error::Damaged { .. } => {
-            ErrorCode::BadRecording
-        }
+        Error::BadManifest(_)
+        | Error::OtherRecording { .. }
+        | Error::ForeignChunk { .. }
+        | Error::Damaged { .. } => ErrorCode::BadRecording,
         Error::Incomplete { .. } => ErrorCode::IncompleteUpload,
-        Error::NotOwner(_) => ErrorCode::Forbidden,
+        Error::Full(_) => ErrorCode::StoreFull,
+        Error::NotOwner(_) | Error::NoClaim { .. } => ErrorCode::Forbidden,
         Error::InUse { .. } => ErrorCode::RecordingInUse,
         Error::TooManyUploads(_) => ErrorCode::Busy,
-        Error::NotDurable(_) | Error::Contended | Error::Etcd(_) | Error::Store(_) => {
-            ErrorCode::Unavailable
-        }
+        Error::NotDurable(_)
+        | Error::Reclaiming
+        | Error::Contended
+        | Error::Etcd(_)
+        | Error::Store(_) => ErrorCode::Unavailable,
         Error::Unreadable { .. } => ErrorCode::Internal,
     };
     ApiError::new(code, error)
@@ -202,7 +208,8 @@ fn user(Caller(token): Caller) -> User {
     User { name: token.user, administrator: token.administrator }
 }
 
-pub(crate) fn saved(Entry { id, label, facts, chunks, stored_bytes, .. }: Entry) -> SavedRecording {
+pub(crate) fn saved(Entry { label, length, .. }: Entry) -> SavedRecording {
+    let Length { id, facts, chunks, stored_bytes } = length;
     SavedRecording {
         id: id.to_string(),
         name: label.name,

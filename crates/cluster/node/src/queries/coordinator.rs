@@ -332,6 +332,9 @@ impl From<contrail_answers::Error> for Stop {
             contrail_answers::Error::TooLarge(_) => {
                 Stop::Failed(ApiError::new(ErrorCode::AnswerTooLarge, error))
             }
+            contrail_answers::Error::StoreFull => {
+                Stop::Failed(ApiError::new(ErrorCode::StoreFull, error))
+            }
             // The fault may be this node's alone, so another gets a turn.
             _ => Stop::TransientFailure(unavailable(error)),
         }

@@ -1,0 +1,178 @@
+//! One user's recordings, however made, cost the others neither data nor service.
+
+use std::{cell::Cell, ops::ControlFlow, sync::Arc};
+
+use contrail_api::{ErrorCode, NewToken, NewUpload, QueryState};
+use contrail_client::{Client, Error, Method};
+use contrail_launcher::testing::TestCluster;
+use contrail_machine::{Channel, Time};
+use contrail_recording::{ChunkHash, Message, Messages, Options, RecordingId, record};
+use contrail_testkit::{echo_elf, padded_echo_elf};
+use object_store::{ObjectStoreExt, memory::InMemory};
+use rand::{RngCore, SeedableRng, rngs::StdRng};
+use tokio::task::block_in_place;
+
+use crate::api::code;
+use crate::harness::{ECHO_MESSAGE_BYTES, PROGRAM, Site, assert_answer, echo, ended, eventually};
+
+/// A user who does ordinary work while another misbehaves.
+struct Bystander {
+    client: Client,
+    uploads: Cell<u64>,
+}
+
+impl Bystander {
+    async fn uploads_and_queries(&self) {
+        let seed = 1_000_000 + self.uploads.replace(self.uploads.get() + 1);
+        let id = upload(&self.client, &echo_of_noise(seed, 3), "ordinary").await.unwrap();
+        assert_answers(&self.client, id).await;
+    }
+}
+
+async fn assert_answers(client: &Client, id: RecordingId) {
+    let (query, expected) = echo(3);
+    let query = client.submit(&id.to_string(), &query).await.unwrap().id;
+    assert_answer(client, &query, &expected).await;
+    assert_eq!(ended(client, &query).await.state, QueryState::Done);
+}
+
+async fn user(site: &Site, name: &str) -> Client {
+    let request = NewToken { user: name.into(), administrator: false };
+    site.through_as(0, &site.client.issue_token(&request).await.unwrap().secret)
+}
+
+/// A recording of about twice `messages` kilobytes.
+fn echo_of_noise(seed: u64, messages: u64) -> Arc<InMemory> {
+    run_on_noise(&echo_elf(ECHO_MESSAGE_BYTES as u32), seed, messages)
+}
+
+fn run_on_noise(elf: &[u8], seed: u64, messages: u64) -> Arc<InMemory> {
+    let (store, mut random) = (Arc::new(InMemory::new()), StdRng::seed_from_u64(seed));
+    let mut traffic = Messages::new((0..messages).map(|time| {
+        let mut bytes = vec![0; ECHO_MESSAGE_BYTES as usize];
+        random.fill_bytes(&mut bytes);
+        Message { time: Time(time), channel: Channel(1), bytes }
+    }));
+    let go_on = &mut |_| ControlFlow::Continue(());
+    block_in_place(|| record(store.clone(), elf, &mut traffic, &Options::default(), go_on))
+        .unwrap();
+    store
+}
+
+async fn upload(client: &Client, store: &InMemory, name: &str) -> Result<RecordingId, Error> {
+    client.upload(store, name, &|_, _| ()).await
+}
+
+async fn metric(site: &Site, name: &str) -> Option<f64> {
+    let text = site.through(0).metrics().await.unwrap();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nobody_takes_or_spoils_the_recording_of_another() {
+    let site = Site::start(1).await;
+    let (eve, bob) = (user(&site, "eve").await, user(&site, "bob").await);
+    let run = echo_of_noise(1, 3);
+    let id = upload(&eve, &run, "first").await.unwrap();
+    assert_eq!(upload(&bob, &run, "second").await.unwrap(), id);
+    eve.delete_recording(id).await.unwrap();
+    assert_answers(&bob, id).await;
+    assert_eq!(code(eve.delete_recording(id).await), ErrorCode::Forbidden);
+
+    // Asking to resume Bob's upload gives Eve one of her own.
+    let resumed = NewUpload { name: "second".into(), recording: Some(id.to_string()) };
+    let bobs = bob.begin_upload(&resumed).await.unwrap().id;
+    assert_ne!(eve.begin_upload(&resumed).await.unwrap().id, bobs);
+    let route = format!("/v1/uploads/{bobs}/chunks/{}", ChunkHash::of(b"junk"));
+    let junk = |node: &contrail_client::Node| node.bulk(Method::PUT, &route).body("junk");
+    assert_eq!(code(eve.json::<()>(junk).await), ErrorCode::Forbidden);
+    assert_eq!(code(bob.json::<()>(junk).await), ErrorCode::BadRecording);
+
+    // Neither its name nor the start of its ID can be made to mean another recording.
+    let short_id = &id.to_string()[..8];
+    for (seed, name) in [(2, "second"), (3, short_id)] {
+        upload(&eve, &echo_of_noise(seed, 3), name).await.unwrap();
+        assert!(site.ok(&format!("info {name}"), "").await.contains(&id.to_string()), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forged_manifests_and_bloated_programs_stop_nobody() {
+    let site = Site::start(1).await;
+    let eve = user(&site, "eve").await;
+    let bob = Bystander { client: user(&site, "bob").await, uploads: 0.into() };
+
+    let mut padded = Vec::new();
+    for seed in 0..3 {
+        let run = run_on_noise(&padded_echo_elf(1000, 255 << 20, 0), seed, 3);
+        padded.push(upload(&eve, &run, "zeros").await.unwrap());
+        assert_answers(&eve, padded[seed as usize]).await;
+    }
+    let peak = metric(&site, "process_resident_memory_peak_bytes").await.unwrap();
+    assert!(peak < f64::from(500 << 20), "the node has held {peak} bytes");
+    bob.uploads_and_queries().await;
+    assert_eq!(metric(&site, "contrail_open_recordings ").await, Some(4.0));
+    for id in padded {
+        eve.delete_recording(id).await.unwrap();
+    }
+    let are_closed = async || metric(&site, "contrail_open_recordings ").await == Some(1.0);
+    eventually("deleted recordings are closed", are_closed).await;
+
+    // The count of instructions is the first number of the manifest's body.
+    let run = echo_of_noise(4, 3);
+    let manifest = run.get(&"manifest".into()).await.unwrap().bytes().await.unwrap();
+    let (header, body) = manifest[..manifest.len() - 32].split_at(12);
+    assert!(body[0] < 0x80, "the count takes one byte");
+    let body = [&[0x80; 8][..], &[0x40], &body[1..]].concat();
+    let forged = [header, &body, &ChunkHash::of(&body).0].concat();
+    let upload = eve.begin_upload(&NewUpload { name: "forged".into(), recording: None }).await;
+    let route = format!("/v1/uploads/{}/manifest", upload.unwrap().id);
+    let put = eve.json::<()>(|node| node.bulk(Method::PUT, &route).body(forged.clone()));
+    assert_eq!(code(put.await), ErrorCode::BadRecording);
+    bob.uploads_and_queries().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_store_says_so_serves_small_users_and_can_be_emptied() {
+    let start = || TestCluster::whole_with_storage_size(PROGRAM.as_ref(), 1, "1GiB");
+    let site = Site::around(block_in_place(start).unwrap(), 1).await;
+    let bob = Bystander { client: user(&site, "bob").await, uploads: 0.into() };
+    let wide = site.record_echo(700).await;
+    let (mut seeds, mut saved) = (0.., Vec::new());
+    let mut fill = async |client: &Client| loop {
+        match upload(client, &echo_of_noise(seeds.next().unwrap(), 16_000), "large").await {
+            Ok(id) => saved.push((client.clone(), id)),
+            Err(error) => break assert!(error.to_string().contains("full"), "{error}"),
+        }
+    };
+
+    fill(&user(&site, "eve").await).await;
+    bob.uploads_and_queries().await;
+
+    // Many users together can fill it for everybody.
+    for accomplice in 0..6 {
+        fill(&user(&site, &format!("eve-{accomplice}")).await).await;
+    }
+    let says_full = |daemon| {
+        site.cluster.status(&format!("storage-{daemon}")).unwrap().detail.starts_with("full")
+    };
+    assert!((0..5).any(says_full));
+    assert_eq!(metric(&site, "contrail_store_full ").await, Some(1.0));
+    let refusal = upload(&bob.client, &echo_of_noise(u64::MAX, 3), "late").await.unwrap_err();
+    assert!(refusal.to_string().contains("full"), "{refusal}");
+    assert_answers(&bob.client, wide.parse().unwrap()).await;
+    let query = bob.client.submit(&wide, &echo(700).0).await.unwrap().id;
+    let error = ended(&bob.client, &query).await.error.unwrap();
+    assert!(error.message.contains("full"), "{error}");
+
+    for (owner, id) in saved {
+        owner.delete_recording(id).await.unwrap();
+    }
+    let has_room = async || metric(&site, "contrail_store_used_ratio ").await < Some(0.6);
+    eventually("the space is free again", has_room).await;
+    bob.uploads_and_queries().await;
+    let (query, expected) = echo(700);
+    let query = bob.client.submit(&wide, &query).await.unwrap().id;
+    assert_eq!(ended(&bob.client, &query).await.state, QueryState::Done);
+    assert_answer(&bob.client, &query, &expected).await;
+}

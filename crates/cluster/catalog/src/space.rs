@@ -1,0 +1,265 @@
+//! Keeps the store from filling up, so that deleting always works.
+//!
+//! Every large write first asks [`Catalog::admit_write`], which goes by the fullest storage daemon's
+//! latest report: see [`Fullness`] for who is refused when. A store that sends no reports is never
+//! full, unless it says so itself.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use contrail_settings::{Fullness, SPACE_REPORTS_PREFIX, SpaceReport};
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::state::Stage;
+use crate::{Catalog, Error};
+
+/// How long a node goes by the reports that it has read.
+const READING_LIFETIME: Duration = Duration::from_millis(500);
+/// A write goes by an older reading rather than wait longer for etcd.
+const READING_TIMEOUT: Duration = Duration::from_millis(300);
+/// From a write until the reports show it.
+const REPORT_LAG: Duration = Duration::from_secs(3);
+/// Within the lag, one node writes at most this part of the room that is left. So eight nodes can
+/// write as fast as they are allowed, and the store still stays short of Ceph's own limit.
+const UNREPORTED_PART_OF_ROOM: f64 = 1.0 / 8.0;
+const CEPH_FULL_RATIO: f64 = 0.95;
+const PACING_PAUSE: Duration = Duration::from_millis(100);
+/// A user who holds more than this part of the store is large.
+const LARGE_USER_PART: f64 = 0.1;
+const SMALL_ANSWER_BYTES_MAX: u64 = 64 << 10;
+const USERS_CACHED_MAX: u64 = 1024;
+
+/// How full the store is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Space {
+    /// Of the fullest storage daemon.
+    pub used_ratio: f64,
+    /// How much the whole store could hold, counting each object once.
+    pub capacity_bytes: u64,
+}
+
+/// What one node knows of the store's space.
+#[derive(Debug)]
+pub(crate) struct SpaceTracker {
+    reading: tokio::sync::Mutex<Option<(Instant, Option<Space>)>>,
+    /// The times and sizes of this node's writes within [`REPORT_LAG`].
+    unreported: Mutex<VecDeque<(Instant, u64)>>,
+    bytes_by_user: moka::future::Cache<String, u64>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Purpose {
+    Derived,
+    Answer,
+    Upload { owner: String },
+}
+
+/// The catalog's store, with [`Catalog::admit_write`] before each put.
+#[derive(Debug)]
+pub(crate) struct Admitting {
+    pub(crate) catalog: Catalog,
+    pub(crate) purpose: Purpose,
+}
+
+impl Space {
+    pub fn fullness(&self) -> Fullness {
+        Fullness::of(self.used_ratio)
+    }
+}
+
+impl SpaceTracker {
+    pub(crate) fn new() -> SpaceTracker {
+        let users = moka::future::Cache::builder().max_capacity(USERS_CACHED_MAX);
+        SpaceTracker {
+            reading: tokio::sync::Mutex::default(),
+            unreported: Mutex::default(),
+            bytes_by_user: users.time_to_live(READING_LIFETIME).build(),
+        }
+    }
+
+    /// False if the write must wait until the reports show this node's earlier ones.
+    fn try_write(&self, space: Space, bytes: u64) -> bool {
+        let room = (CEPH_FULL_RATIO - space.used_ratio) * space.capacity_bytes as f64;
+        let mut unreported = self.unreported.lock().expect("no holder panics");
+        while unreported.pop_front_if(|(time, _)| time.elapsed() > REPORT_LAG).is_some() {}
+        let total = bytes + unreported.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        if !unreported.is_empty() && total as f64 > room * UNREPORTED_PART_OF_ROOM {
+            return false;
+        }
+        unreported.push_back((Instant::now(), bytes));
+        true
+    }
+}
+
+impl Catalog {
+    /// `None` if no storage daemon reports.
+    pub async fn space(&self) -> Option<Space> {
+        let mut reading = self.space.reading.lock().await;
+        if reading.is_none_or(|(time, _)| time.elapsed() >= READING_LIFETIME) {
+            let space = match timeout(READING_TIMEOUT, self.read_space()).await {
+                Ok(Ok(space)) => space,
+                _ => reading.and_then(|(_, space)| space),
+            };
+            *reading = Some((Instant::now(), space));
+        }
+        reading.and_then(|(_, space)| space)
+    }
+
+    /// The whole store, for the answers of queries. A put for which there is no room fails in the
+    /// way that [`contrail_store::is_full`] recognises.
+    pub fn answer_store(&self) -> Arc<dyn ObjectStore> {
+        Arc::new(Admitting { catalog: self.clone(), purpose: Purpose::Answer })
+    }
+
+    async fn read_space(&self) -> Result<Option<Space>, Error> {
+        let found = self.etcd.list(SPACE_REPORTS_PREFIX).await?;
+        let reports: Vec<SpaceReport> =
+            found.iter().filter_map(|each| serde_json::from_slice(each.value()).ok()).collect();
+        let capacity_bytes = reports.iter().map(|each| each.size_bytes / each.copies.max(1)).sum();
+        let fullest = reports.iter().map(SpaceReport::used_ratio).max_by(f64::total_cmp);
+        Ok(fullest.map(|used_ratio| Space { used_ratio, capacity_bytes }))
+    }
+
+    pub(crate) async fn admit_write(&self, purpose: &Purpose, bytes: u64) -> Result<(), Error> {
+        while let Some(space) = self.space().await {
+            if space.fullness() >= Fullness::NoCaches {
+                let is_reclaiming = self.evict_derived(space).await?;
+                match self.refusal(space, purpose, bytes).await? {
+                    Some(_) if is_reclaiming && !matches!(purpose, Purpose::Derived) => {
+                        return Err(Error::Reclaiming);
+                    }
+                    Some(refusal) => return Err(Error::Full(refusal)),
+                    None => {}
+                }
+            }
+            if self.space.try_write(space, bytes) {
+                break;
+            }
+            sleep(PACING_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    async fn refusal(
+        &self,
+        space: Space,
+        purpose: &Purpose,
+        bytes: u64,
+    ) -> Result<Option<String>, Error> {
+        let limit = match purpose {
+            Purpose::Derived => Fullness::NoCaches,
+            Purpose::Answer if bytes > SMALL_ANSWER_BYTES_MAX => Fullness::NoLargeAnswers,
+            Purpose::Answer => Fullness::NoWrites,
+            Purpose::Upload { .. } => Fullness::NoUploads,
+        };
+        let percent = 100.0 * space.used_ratio;
+        if space.fullness() >= limit {
+            return Ok(Some(format!(
+                "the store is full ({percent:.0}% is used); delete recordings or add storage"
+            )));
+        }
+        if let Purpose::Upload { owner } = purpose
+            && space.fullness() >= Fullness::NoLargeUsers
+            && self.bytes_held_by(owner).await? as f64
+                > LARGE_USER_PART * space.capacity_bytes as f64
+        {
+            return Ok(Some(format!(
+                "the store is nearly full ({percent:.0}% is used), and the rest is kept for users \
+                 who hold less of it than {owner}; delete recordings or add storage"
+            )));
+        }
+        Ok(None)
+    }
+
+    /// Unfinished uploads count too.
+    async fn bytes_held_by(&self, owner: &str) -> Result<u64, Error> {
+        if let Some(bytes) = self.space.bytes_by_user.get(owner).await {
+            return Ok(bytes);
+        }
+        let mut bytes = 0;
+        for (name, folder) in self.folders().await? {
+            let folder = folder.value;
+            if folder.label.owner != owner || folder.stage == Stage::Doomed {
+                continue;
+            }
+            bytes += match folder.newest {
+                Some(newest) => newest.stored_bytes,
+                None => {
+                    let objects = self.store.list(Some(&name.folder()));
+                    objects.try_fold(0, async |sum, object| Ok(sum + object.size)).await?
+                }
+            };
+        }
+        self.space.bytes_by_user.insert(owner.into(), bytes).await;
+        Ok(bytes)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Admitting {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> object_store::Result<PutResult> {
+        match self.catalog.admit_write(&self.purpose, payload.content_length() as u64).await {
+            Ok(()) => self.catalog.store.put_opts(path, payload, options).await,
+            Err(Error::Full(refusal)) => Err(contrail_store::full(refusal)),
+            Err(error) => {
+                Err(object_store::Error::Generic { store: "store", source: error.into() })
+            }
+        }
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> object_store::Result<Box<dyn MultipartUpload>> {
+        Err(size_unknown())
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> object_store::Result<()> {
+        Err(size_unknown())
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
+        self.catalog.store.get_opts(path, options).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, object_store::Result<Path>>,
+    ) -> BoxStream<'static, object_store::Result<Path>> {
+        self.catalog.store.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+        self.catalog.store.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> object_store::Result<ListResult> {
+        self.catalog.store.list_with_delimiter(prefix).await
+    }
+}
+
+impl fmt::Display for Admitting {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.catalog.store.fmt(formatter)
+    }
+}
+
+fn size_unknown() -> object_store::Error {
+    object_store::Error::NotSupported { source: "objects must be written in one piece".into() }
+}

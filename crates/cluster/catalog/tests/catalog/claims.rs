@@ -1,0 +1,108 @@
+//! Several claims on one recording, and their names.
+
+use contrail_catalog::{Catalog, Error, User, pin};
+use contrail_etcd::Txn;
+use contrail_recording::ChunkHash;
+use object_store::ObjectStoreExt;
+
+use crate::fixture::{Fixture, Sample, user};
+
+async fn names(catalog: &Catalog) -> Vec<String> {
+    let mut names =
+        Vec::from_iter(catalog.list().await.unwrap().into_iter().map(|it| it.label.name));
+    names.sort();
+    names
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recording_goes_with_its_last_claim_and_no_rebuild_revives_another() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    let root = User { name: "root".into(), administrator: true };
+    for (owner, name) in [("root", "r"), ("ada", "a1"), ("ada", "a2"), ("ada", "a3"), ("bob", "b")]
+    {
+        sample.claim(catalog, owner, name).await.unwrap();
+    }
+    let (backup, graph) = (fixture.back_up().await, "graph".into());
+    catalog.derived_store(&sample.id).put(&graph, "edges".into()).await.unwrap();
+    fixture.etcd.txn(Txn::new().and_then([pin(sample.id, "q1")])).await.unwrap();
+
+    catalog.delete(sample.id, Some("a2"), &user("ada")).await.unwrap();
+    assert_eq!(names(catalog).await, ["a1", "a3", "b", "r"]);
+    catalog.delete(sample.id, None, &user("ada")).await.unwrap();
+    catalog.delete(sample.id, None, &root).await.unwrap();
+    catalog.clean(9).await.unwrap();
+    assert!(matches!(catalog.delete(sample.id, None, &root).await, Err(Error::NoClaim { .. })));
+    assert!(matches!(catalog.delete(sample.id, Some("b"), &root).await, Err(Error::InUse { .. })));
+
+    for backup in [backup, Vec::new()] {
+        fixture.restore(backup).await;
+        catalog.clean(0).await.unwrap();
+        assert_eq!(names(catalog).await, ["b"]);
+        sample.assert_whole(catalog).await;
+        catalog.derived_store(&sample.id).head(&graph).await.unwrap();
+    }
+    catalog.delete(sample.id, Some("b"), &root).await.unwrap();
+    catalog.clean(9).await.unwrap();
+    assert_eq!(fixture.objects().await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_stays_with_its_first_holder_even_through_a_rebuild() {
+    let fixture = Fixture::start().await;
+    let catalog = &fixture.catalog;
+    let mut claims = Vec::new();
+    for seed in 0..8 {
+        claims.push(Sample::new(seed).claim(catalog, "ada", "monday").await.unwrap());
+    }
+    assert_eq!(claims[0].label.name, "monday");
+    assert!(claims[1..].iter().all(|claim| claim.label.name.starts_with("monday~")));
+    assert_eq!(Sample::new(5).claim(catalog, "ada", "monday").await.unwrap(), claims[5]);
+
+    fixture.restore(Vec::new()).await;
+    catalog.clean(0).await.unwrap();
+    for claim in &claims {
+        assert_eq!(catalog.describe(claim.length.id).await.unwrap(), *claim);
+    }
+    catalog.delete(claims[0].length.id, None, &user("ada")).await.unwrap();
+    assert_eq!(Sample::new(9).claim(catalog, "bob", "monday").await.unwrap().label.name, "monday");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_saved_folder_holds_only_what_its_manifest_names() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    let upload = sample.stage(catalog).await;
+    let add_junk = async |who| {
+        catalog.put_chunk(upload, &user(who), ChunkHash::of(b"junk"), "junk".into()).await
+    };
+    add_junk("ada").await.unwrap();
+    sample.finish(catalog, upload).await.unwrap();
+    assert!(matches!(add_junk("eve").await, Err(Error::NotOwner(_))));
+    assert!(matches!(add_junk("ada").await, Err(Error::ForeignChunk { .. })));
+    assert_eq!(fixture.objects().await.len(), sample.chunks.len() + 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_changes_nothing_or_is_completed() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    let refuse = |paths| *fixture.store.unwritable.lock().unwrap() = paths;
+    sample.upload(catalog).await.unwrap();
+    refuse(Some(""));
+    catalog.delete(sample.id, None, &ada).await.unwrap_err();
+    sample.assert_whole(catalog).await;
+
+    for is_repeated in [true, false] {
+        refuse(Some("deleted/"));
+        catalog.delete(sample.id, None, &ada).await.unwrap_err();
+        refuse(None);
+        if is_repeated {
+            catalog.delete(sample.id, None, &ada).await.unwrap();
+            fixture.restore(Vec::new()).await;
+        }
+        catalog.clean(9).await.unwrap();
+        assert_eq!((names(catalog).await, fixture.objects().await), (vec![], vec![]));
+        sample.upload(catalog).await.unwrap();
+    }
+}

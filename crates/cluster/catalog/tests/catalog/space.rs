@@ -1,0 +1,72 @@
+//! A store that fills up, with its reports written by the test.
+
+use std::time::Duration;
+
+use contrail_catalog::Error;
+use contrail_etcd::{Txn, TxnOp};
+use contrail_recording::ChunkHash;
+use contrail_settings::{SPACE_REPORTS_PREFIX, SpaceReport};
+use contrail_store::is_full;
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+
+use crate::fixture::{Fixture, Sample, user};
+
+const SIZE_BYTES: u64 = 100 << 20;
+
+async fn report(fixture: &Fixture, percent: u64) {
+    let report = SpaceReport { size_bytes: SIZE_BYTES, used_bytes: percent << 20, copies: 1 };
+    let key = format!("{SPACE_REPORTS_PREFIX}storage-0");
+    let put = TxnOp::put(key, serde_json::to_vec(&report).unwrap(), None);
+    fixture.etcd.txn(Txn::new().and_then([put])).await.unwrap();
+    while fixture.catalog.space().await.map(|space| space.used_ratio) != Some(report.used_ratio()) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_filling_store_refuses_writes_in_order_and_never_a_deletion() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    // An unfinished upload makes Eve a large user.
+    let hoard = catalog.begin(&user("eve"), "hoard".into(), None).await.unwrap();
+    for filler in 0..2 {
+        let chunk = vec![filler; 6 << 20];
+        catalog.put_chunk(hoard, &user("eve"), ChunkHash::of(&chunk), chunk.into()).await.unwrap();
+    }
+    let (derived, answers) = (catalog.derived_store(&sample.id), catalog.answer_store());
+    let refuses = |outcome: object_store::Result<_>| outcome.is_err_and(|error| is_full(&error));
+    let refuses_upload =
+        async |owner| matches!(sample.claim(catalog, owner, owner).await, Err(Error::Full(_)));
+    for (step, percent) in [69, 70, 75, 80, 85, 89].into_iter().enumerate() {
+        report(&fixture, percent).await;
+        let refused = [
+            refuses(derived.put(&"block".into(), "x".into()).await),
+            refuses_upload("eve").await,
+            refuses(answers.put(&"large".into(), vec![0; 100_000].into()).await),
+            refuses_upload("bob").await,
+            refuses(answers.put(&"small".into(), "x".into()).await),
+        ];
+        assert_eq!(refused, std::array::from_fn(|kind| kind < step), "at {percent}%");
+        derived.delete(&"block".into()).await.unwrap();
+    }
+    catalog.delete(sample.id, None, &user("bob")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_oldest_derived_objects_make_room_and_uploads_wait_for_it() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    sample.upload(catalog).await.unwrap();
+    let derived = catalog.derived_store(&sample.id);
+    for name in ["e", "d", "a", "c", "b"] {
+        derived.put(&name.into(), vec![0; 8 << 20].into()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    report(&fixture, 86).await;
+    assert!(matches!(Sample::new(2).claim(catalog, "bob", "new").await, Err(Error::Reclaiming)));
+    let left = derived.list(None).map_ok(|object| object.location.to_string());
+    assert_eq!(left.try_collect::<Vec<_>>().await.unwrap(), ["b", "c"]);
+    report(&fixture, 62).await;
+    Sample::new(2).claim(catalog, "bob", "new").await.unwrap();
+}
