@@ -59,6 +59,7 @@ test("a wrong reply leads to its cause, and a colleague sees the same", async ({
     await expect(steps.first()).toContainText("read the input");
     await expect(steps.last()).toContainText("sent the output");
     await expect(region(page, "Path")).toContainText(/lay for 4 h/);
+    await expect(region(page, "Path")).toContainText(/arc->seconds = seconds;.*= 36200/);
     await photograph(page, "answer", 650);
   });
 

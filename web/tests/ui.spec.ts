@@ -55,10 +55,36 @@ test("a guest's bytes are only ever text", async ({ page }) => {
 
 test("an empty answer points to the policy that finds the flow", async ({ page }) => {
   await button(page, "output 1").click();
+  await expect(region(page, "Event")).toContainText("after input 1 looked up");
+  await button(page, "data").click();
   await button(page, /Where did this output come from/).click();
   await expect(page.getByText("A table look-up hides a flow from data")).toBeVisible();
   await button(page, "Ask again under table").click();
   await expectSpelled(region(page, "inputs"), "marked", "looked up");
+});
+
+test("a question that runs backward in time is not sent to another policy", async ({ page }) => {
+  await button(page, "What did the inputs touch?").click();
+  await button(page, "Edit").click();
+  await region(page, "Query").fill(
+    '{"sources": [{"events": [9, 9]}], "sinks": [{"events": [8, 8]}]}',
+  );
+  await button(page, "Ask").click();
+  await expect(page.getByText("Nothing flows backward in time")).toBeVisible();
+  await expect(button(page, /Ask again under|Why this reply/)).toHaveCount(0);
+});
+
+test("a large answer is called large, and is grouped, searched and sorted", async ({ page }) => {
+  await button(page, "What did the inputs touch?").click();
+  await expect(page.getByRole("note")).toContainText("nearly every input");
+  await expect(region(page, "output 2")).toContainText("after input 2 parcel P0 ");
+  await button(page, "sift inputs").click();
+  await button(page, "word").click();
+  await expect(region(page, "Groups").getByRole("row").first()).toContainText("30,000parcel");
+  await search(page, { text: "P77" });
+  await button(page, "latest").click();
+  await expect(region(page, "inputs")).toContainText("111 of 30,002 inputs");
+  await expect(region(page, "inputs").getByRole("article").first()).toContainText("parcel P7799 ");
 });
 
 test("a click on a byte turns the inputs to its sources", async ({ page }) => {
@@ -87,7 +113,7 @@ test("a refused query is sent again under the same key, and a bad one is explain
   await expect(page.getByRole("alert")).toContainText("Nothing was started");
   isBusy = false;
   await button(page, "Try again").click();
-  await expect(page.getByText("30,001 rows")).toBeVisible();
+  await expect(page.getByText("30,002 rows")).toBeVisible();
   expect(keys.size).toBe(1);
 
   await button(page, "Edit").click();

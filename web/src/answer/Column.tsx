@@ -5,9 +5,9 @@ import { amended, useAddress } from "../address";
 import type { Excerpt, Side } from "../api/client";
 import { Bytes } from "../bytes/Bytes";
 import { EventTitle } from "../bytes/EventTitle";
+import { InReplyTo, inContext } from "../bytes/Shown";
 import { keyOf, type Offsets, shown } from "../bytes/selection";
 import { Working } from "../parts/Notice";
-import { inContext } from "../recording/Inspector";
 import type { Controls } from "./Answer";
 import { excerptsOf, type Page, type Spot } from "./ties";
 
@@ -44,6 +44,7 @@ export function Column({ side, recording, page, lit, controls }: Props) {
             key={`${keyOf(excerpt)}+${excerpt.offset}`}
             recording={recording}
             excerpt={excerpt}
+            request={isInput ? undefined : page.requests[index]}
             spot={{ side, excerpt: index, offsets: shown(excerpt) }}
             lit={lit?.get(index)}
             isFirstLit={!!lit && index === Math.min(...lit.keys())}
@@ -71,13 +72,14 @@ export function Column({ side, recording, page, lit, controls }: Props) {
 type CardProps = {
   recording: string;
   excerpt: Excerpt;
+  request?: Excerpt | null;
   spot: Spot;
   lit?: Offsets[];
   isFirstLit: boolean;
   controls: Controls;
 };
 
-function Card({ recording, excerpt, spot, lit, isFirstLit, controls }: CardProps) {
+function Card({ recording, excerpt, request, spot, lit, isFirstLit, controls }: CardProps) {
   const { selected, isSelected, select, point, followUp, showPath } = controls;
   const card = useRef<HTMLElement>(null);
   const isOwn = isSelected(spot);
@@ -117,6 +119,7 @@ function Card({ recording, excerpt, spot, lit, isFirstLit, controls }: CardProps
         onSelect={(offsets) => select({ ...spot, offsets })}
         onPoint={(at) => point(at === undefined ? undefined : { ...spot, offsets: [at, at] })}
       />
+      {request && <InReplyTo recording={recording} request={request} />}
     </article>
   );
 }

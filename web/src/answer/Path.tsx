@@ -1,17 +1,20 @@
 // One real path from an input byte to an output byte, function by function.
 
 import { useQuery } from "@tanstack/react-query";
-import { Fragment } from "react";
 import { adjust } from "../address";
 import { api, body, type QueryStatus, type Schemas } from "../api/client";
 import { questionOf } from "../api/question";
 import { Awaiting, Notice } from "../parts/Notice";
+import { address, lineOf } from "../parts/Source";
 import { counted, digits, duration, moment, secondsBetween } from "../words";
 
 type Step = Schemas["Step"];
+type Steps = [Step, ...Step[]];
 
 /** A shorter rest between two steps is not worth a line. */
 const SLEEP_SECONDS_MIN = 1;
+/** A path through more functions starts with them folded. */
+const OPEN_VISITS_MAX = 12;
 
 export function Path({ status, ends }: { status: QueryStatus; ends: [string, string] }) {
   const { policy } = questionOf(status);
@@ -21,7 +24,7 @@ export function Path({ status, ends }: { status: QueryStatus; ends: [string, str
     queryKey: ["path", params],
     queryFn: ({ signal }) => body(api.GET("/v1/recordings/{id}/explanation", { params, signal })),
   });
-  const steps = request.data?.steps ?? [];
+  const visits = runsOf(request.data?.steps ?? [], isOneVisit);
   return (
     <section className="panel column path" aria-label="Path">
       <div className="column-head row">
@@ -37,16 +40,19 @@ export function Path({ status, ends }: { status: QueryStatus; ends: [string, str
         <Awaiting request={request} doing="Replaying the epochs in which the value moved" />
         {request.data?.flows === false && (
           <Notice title={`No path under ${policy}`}>
-            This input byte does not reach this output byte. Choose a marked byte, or a looser
-            policy.
+            This input byte does not reach this output byte. Choose a marked byte.
           </Notice>
         )}
         <ol>
-          {steps.map((step, index) => (
-            <Fragment key={step.instruction}>
-              <Prelude before={steps[index - 1]} step={step} />
-              <Line step={step} />
-            </Fragment>
+          {visits.map((visit, index) => (
+            <Visit
+              key={visit[0].instruction}
+              before={visits[index - 1]?.at(-1)}
+              steps={visit}
+              isOpen={
+                visits.length <= OPEN_VISITS_MAX || index === 0 || index === visits.length - 1
+              }
+            />
           ))}
         </ol>
       </div>
@@ -54,51 +60,77 @@ export function Path({ status, ends }: { status: QueryStatus; ends: [string, str
   );
 }
 
-/** Says that the value lay still for a while, or has come to another function. */
-function Prelude({ before, step }: { before?: Step; step: Step }) {
-  const slept = before ? secondsBetween(before.repeats?.last_time ?? before.time, step.time) : 0;
-  const hasSlept = slept >= SLEEP_SECONDS_MIN;
-  const name = step.code.function ?? "unknown code";
-  const isElsewhere = !before || hasSlept || before.code.function !== step.code.function;
-  return (
-    <>
-      {hasSlept && (
-        <li className="sleep">
-          lay for {duration(slept)} in <code>{step.from && placeName(step.from)}</code>
-        </li>
-      )}
-      {isElsewhere && (
-        <li className="function row">
-          <code>{name}</code>
-          <span className="dim grows">
-            {step.caller?.function && `from ${step.caller.function}`}
-          </span>
-          <time className="dim">{moment(step.time)}</time>
-        </li>
-      )}
-    </>
-  );
+/** Cuts steps into runs, between any two that do not belong together. */
+function runsOf(steps: Step[], isJoined: (before: Step, next: Step) => boolean): Steps[] {
+  const runs: Steps[] = [];
+  steps.forEach((step, index) => {
+    const before = steps[index - 1];
+    if (before && isJoined(before, step)) runs.at(-1)?.push(step);
+    else runs.push([step]);
+  });
+  return runs;
 }
 
-function Line({ step }: { step: Step }) {
-  const { kind, code, repeats, to } = step;
-  const action =
-    { input: "read the input", output: "sent the output" }[kind as string] ?? step.assembly;
-  const where = code.file ? `${code.file.split("/").at(-1)}:${code.line ?? "?"}` : address(step.pc);
-  const details = `${kind} at ${address(step.pc)}, after ${digits(step.instruction)} instructions`;
+const sleep = (before: Step, next: Step) =>
+  secondsBetween(before.repeats?.last_time ?? before.time, next.time);
+
+const isOneVisit = (before: Step, next: Step) =>
+  before.code.function === next.code.function && sleep(before, next) < SLEEP_SECONDS_MIN;
+
+const isOneLine = (before: Step, next: Step) =>
+  !!next.code.line && before.code.line === next.code.line && !!before.from && !!next.to;
+
+/** The steps in one function, after a note if the value had lain still for a while. */
+function Visit({ before, steps, isOpen }: { before?: Step; steps: Steps; isOpen: boolean }) {
+  const [first] = steps;
+  const slept = before ? sleep(before, first) : 0;
   return (
-    <li
-      className={`step ${kind}`}
-      title={`${details}\n${repeats?.functions.join(", ") ?? code.file ?? ""}`}
-    >
-      <code>{repeats ? `loop of ${counted(repeats.count, "step")}` : action}</code>
-      <code className="place">{to && placeName(to)}</code>
-      <span className="dim">{where}</span>
+    <li>
+      {slept >= SLEEP_SECONDS_MIN && (
+        <p className="sleep">
+          lay for {duration(slept)} in <code>{first.from && placeName(first.from)}</code>
+        </p>
+      )}
+      <details open={isOpen}>
+        <summary className="function">
+          <code>{first.code.function ?? "unknown code"}</code>{" "}
+          <span className="dim">
+            {first.caller?.function && `from ${first.caller.function} · `}
+            <time>{moment(first.time)}</time>
+          </span>
+        </summary>
+        {runsOf(steps, isOneLine).map((line) => (
+          <Line key={line[0].instruction} steps={line} />
+        ))}
+      </details>
     </li>
   );
 }
 
-const address = (value: number) => `0x${value.toString(16)}`;
+function Line({ steps }: { steps: Steps }) {
+  const [first] = steps;
+  const [{ kind, code }, to] = [first, steps.at(-1)?.to];
+  const call = { input: "read the input", output: "sent the output" }[kind as string];
+  const rounds = steps.reduce((sum, { repeats }) => sum + Number(repeats?.count ?? 0), 0);
+  const action = call ?? code.text ?? steps.map((step) => step.assembly).join("; ");
+  const details = steps.map(
+    (step) =>
+      `${step.assembly} at ${address(step.pc)}, after ${digits(step.instruction)} instructions`,
+  );
+  return (
+    <div className={`step ${rounds ? "loop" : kind}`} title={[code.text, ...details].join("\n")}>
+      <code>{action}</code>
+      <span className="dim">{lineOf(code, first.pc)}</span>
+      <code className="place dim">
+        {to && `${placeName(to)} = ${valueText(to.value)}`}
+        {rounds > 0 && `, in a loop of ${counted(rounds, "step")}`}
+      </code>
+    </div>
+  );
+}
 
 const placeName = ({ variable, register, byte }: Schemas["Place"]) =>
   variable ?? register ?? address(byte);
+
+const valueText = (value: number) =>
+  value > 32 && value < 127 ? `${value} '${String.fromCharCode(value)}'` : `${value | 0}`;

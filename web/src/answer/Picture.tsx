@@ -8,6 +8,7 @@ import { useAsk } from "../parts/Asking";
 import { Awaiting } from "../parts/Notice";
 import { percent, TimeAxis, timeAt, timesOf, useBrush } from "../parts/time";
 import { channelName, counted, moment } from "../words";
+import { NearlyAll } from "./Sift";
 
 type Drawing = Schemas["Picture"];
 type Lane = Schemas["Lane"];
@@ -36,6 +37,10 @@ export function Picture({ status }: { status: QueryStatus }) {
         {drawn && <a href={drawFrom("")}>First part</a>}
         {next && <a href={drawFrom(next)}>Next part</a>}
       </div>
+      {picture.inputs.nearly_all && <NearlyAll status={status} side="input" />}
+      {picture.outputs.nearly_all && !picture.inputs.nearly_all && (
+        <NearlyAll status={status} side="output" />
+      )}
       <div className="lanes">
         {(["input", "output"] as const).flatMap((side) =>
           picture[`${side}s`].lanes.map((lane) => (
@@ -80,7 +85,7 @@ function LaneRow({ status, picture, side, lane }: LaneProps) {
       time: [`${timeAt(times, from)}`, `${timeAt(times, to)}`],
       channels: [`${lane.first_channel}`, `${lane.last_channel}`],
     };
-    const terms = question[selectorOf(side)].flatMap((term) => within(term, box));
+    const terms = (question[selectorOf(side)] ?? []).flatMap((term) => within(term, box));
     ask(status.recording, { ...question, [selectorOf(side)]: terms });
   };
   const { at, handlers, brush } = useBrush(narrow, jump);

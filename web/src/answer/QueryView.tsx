@@ -1,19 +1,23 @@
 import { useMutation, useQuery } from "@tanstack/react-query";
 import { useState } from "react";
-import { link } from "../address";
+import { adjust, link, useAddress } from "../address";
 import { api, body, type QueryStatus } from "../api/client";
-import { isEverything, type Question, questionOf, sentence } from "../api/question";
+import { type Question, questionOf, sentence } from "../api/question";
 import { State, secondsTaken } from "../lists/QueryTable";
 import { useAsk } from "../parts/Asking";
 import { Choice, PolicyChoice } from "../parts/Choice";
-import { Awaiting, Notice, Problem } from "../parts/Notice";
+import { Awaiting, Problem } from "../parts/Notice";
+import { sideIn } from "../recording/filter";
 import { useRecording } from "../recording/RecordingView";
 import { counted, duration } from "../words";
 import { Answer } from "./Answer";
+import { Decisions } from "./Decisions";
 import { Download } from "./Download";
 import { Editor } from "./Editor";
+import { Empty } from "./Empty";
 import { Picture } from "./Picture";
 import { Running } from "./Running";
+import { Sift } from "./Sift";
 
 /** A warm query is over in moments, so the first looks come quickly. */
 const pollMilliseconds = (looks: number) => Math.min(500, 50 * looks);
@@ -47,7 +51,10 @@ function Heading({ status }: { status: QueryStatus }) {
   const [isEditing, setEditing] = useState(false);
   const [isDownloading, setDownloading] = useState(false);
   const name = useRecording(status.recording).data?.name || status.recording.slice(0, 12);
-  const vary = (changes: Partial<Question>) => ask(status.recording, { ...question, ...changes });
+  const { about, list } = useAddress().settings;
+  const title = about ?? sentence(question);
+  const vary = (changes: Partial<Question>) =>
+    ask(status.recording, { ...question, ...changes }, about);
   const { progress, answer, attempts } = status;
   const facts = [
     `asked by ${status.user}`,
@@ -57,10 +64,10 @@ function Heading({ status }: { status: QueryStatus }) {
   ];
   return (
     <>
-      <title>{`${sentence(question)} · Contrail`}</title>
+      <title>{`${title} · Contrail`}</title>
       <div className="row">
         <div className="grows">
-          <h1>{sentence(question)}</h1>
+          <h1>{title}</h1>
           <p className="dim facts">
             <State status={status} /> <a href={link(`/recordings/${status.recording}`)}>{name}</a> ·{" "}
             {facts.filter(Boolean).join(" · ")}
@@ -88,6 +95,16 @@ function Heading({ status }: { status: QueryStatus }) {
           </button>
         )}
       </div>
+      {question.sinks && answer && answer.rows !== "0" && (
+        <div className="row">
+          <Choice
+            label="View"
+            options={["side by side", "sift inputs", "sift outputs"]}
+            value={sideIn(list) ? `sift ${list}s` : "side by side"}
+            onChange={(view) => adjust({ list: /sift (.*)s/.exec(view)?.[1] })}
+          />
+        </div>
+      )}
       {isDownloading && answer && <Download status={status} />}
       {isEditing && <Editor status={status} />}
     </>
@@ -108,49 +125,20 @@ function Outcome({ status }: { status: QueryStatus }) {
       : offer("Ask again", {});
     return <Problem thrown={status.error} actions={next} />;
   }
-  if (status.answer?.rows === "0") {
-    const { looser, reason } = WHY_EMPTY[question.policy];
-    const isNarrowed = !isEverything(question.sources) && !isEverything(question.sinks);
-    const actions = (
-      <>
-        {looser && offer(`Ask again under ${looser}`, { policy: looser })}
-        {isNarrowed && offer("Ask about all inputs", { sources: [{}] })}
-        <a href={link(`/recordings/${status.recording}`)}>Choose other bytes</a>
-      </>
-    );
-    return (
-      <Notice title={`Nothing flows here under ${question.policy}`} actions={actions}>
-        {reason}
-      </Notice>
-    );
-  }
+  if (status.answer?.rows === "0") return <Empty status={status} />;
+  if (question.sinks) return <OfOutputs status={status} />;
+  if (!status.answer) return null;
+  const isByLine = question.branches && question.grain === "event";
+  return isByLine ? <Decisions status={status} /> : <Sift status={status} side="input" />;
+}
+
+function OfOutputs({ status }: { status: QueryStatus }) {
+  const { list } = useAddress().settings;
+  const side = status.answer && sideIn(list);
   return (
     <>
-      {status.answer && <Picture status={status} />}
-      <Answer status={status} />
+      {status.answer && !side && <Picture status={status} />}
+      {side ? <Sift status={status} side={side} /> : <Answer status={status} />}
     </>
   );
 }
-
-const WHY_EMPTY = {
-  copy: {
-    looser: "data",
-    reason:
-      "Under copy a byte must arrive unchanged, so even a number that was parsed and printed again leaves no trace. The policy data follows arithmetic too.",
-  },
-  data: {
-    looser: "table",
-    reason:
-      "A table look-up hides a flow from data: the input picks an entry, but none of its bytes are in that entry. The policy table follows it. The bytes may also be the program's own constants.",
-  },
-  table: {
-    looser: undefined,
-    reason:
-      "Branches were not followed, nor look-ups in anything but constants. An input that only decides what happens leaves no trace. The bytes may also be the program's own constants.",
-  },
-  index: {
-    looser: undefined,
-    reason:
-      "No policy follows more than this one. An input that only decides a branch leaves no trace, and neither do the program's own constants. Try the bytes around these, or the whole event.",
-  },
-} as const;

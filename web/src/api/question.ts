@@ -1,6 +1,6 @@
-// A query as in docs/spec/machine.md, section 3, and how to say it in words.
+// A query as in docs/spec/machine.md, section 3, and docs/spec/questions.md, and how to say it in words.
 
-import { channelName, moment, span } from "../words";
+import { channelName, digits, moment, span } from "../words";
 import type { Excerpt, QueryStatus, Side } from "./client";
 
 export const POLICIES = ["copy", "data", "table", "index"] as const;
@@ -10,7 +10,10 @@ type Bounds = [first: string, last: string];
 export type Term = { events?: Bounds; channels?: Bounds; time?: Bounds; bytes?: Bounds };
 export type Question = {
   sources: Term[];
-  sinks: Term[];
+  /** A query has exactly one of these three. */
+  sinks?: Term[];
+  state?: { at?: string; registers?: Bounds[]; memory?: Bounds[] };
+  branches?: Bounds;
   policy: Policy;
   grain: "byte" | "event";
 };
@@ -18,7 +21,37 @@ export type Question = {
 export const UNBOUNDED = "18446744073709551615";
 const EVERYTHING: Question = { sources: [{}], sinks: [{}], policy: "data", grain: "byte" };
 
-export const questionOf = (status: QueryStatus): Question => ({ ...EVERYTHING, ...status.query });
+/** A query that names no policy means `data`. The page always names one. */
+export const USUAL_POLICY: Policy = "table";
+/** The most instructions that a question about branches may cover. */
+export const BRANCH_INSTRUCTIONS_MAX = 2n ** 26n;
+
+/** A node writes every key of a query, and only one of `sinks`, `state` and `branches`. */
+export const questionOf = (status: QueryStatus) => status.query as Question;
+
+export const aboutState = (state: Question["state"], policy: Policy): Question => ({
+  sources: [{}],
+  state,
+  policy,
+  grain: "byte",
+});
+
+export const aboutBranches = (
+  branches: Bounds,
+  policy: Policy,
+  sources: Term[] = [{}],
+): Question => ({
+  sources,
+  branches,
+  policy,
+  grain: "event",
+});
+
+/** The number of the one event that these terms are about, if there is just one. */
+export function onlyEvent(terms: Term[] = []): string | undefined {
+  const number = terms[0]?.events?.[0];
+  return terms.every(({ events }) => events?.every((end) => end === number)) ? number : undefined;
+}
 
 export const selectorOf = (side: Side) => (side === "input" ? "sources" : "sinks");
 
@@ -43,7 +76,18 @@ export const aboutEvents = (side: Side, term: Term, policy: Policy): Question =>
 
 export const isEverything = (terms: Term[]) => terms.some((term) => !Object.keys(term).length);
 
-export function sentence({ sources, sinks }: Question): string {
+export function sentence({ sources, sinks = [], state, branches }: Question): string {
+  if (branches) {
+    const range = `instructions ${span(digits(branches[0]), digits(branches[1]))}`;
+    return isEverything(sources)
+      ? `What did the decisions in ${range} read?`
+      : `Which decisions in ${range} read ${selection("input", sources)}?`;
+  }
+  if (state) {
+    const what = state.memory?.length ? "this memory" : "these registers";
+    const when = state.at ? `after ${digits(state.at)} instructions` : "at the end";
+    return `Where did ${what} come from, ${when}?`;
+  }
   const [inputs, outputs] = [selection("input", sources), selection("output", sinks)];
   if (isEverything(sources) && isEverything(sinks)) return "Which inputs influenced each output?";
   if (isEverything(sources)) return `Where did ${outputs} come from?`;

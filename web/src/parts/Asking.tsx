@@ -7,8 +7,9 @@ import { api, body, isPassing } from "../api/client";
 import type { Question } from "../api/question";
 import { Problem, Working } from "./Notice";
 
-type Ask = (recording: string, query: Question) => void;
-type Submission = { recording: string; query: Question; key: string };
+/** `about` says what is asked about, where the query itself has only an address. */
+type Ask = (recording: string, query: Question, about?: string) => void;
+type Submission = { recording: string; query: Question; about?: string; key: string };
 
 const Context = createContext<Ask>(() => {});
 
@@ -17,20 +18,26 @@ export const useAsk = () => useContext(Context);
 export function Asking({ children }: { children: ReactNode }) {
   const { mutate, reset, variables, isPending, failureReason } = useMutation({
     // All tries have one key, so they make one query.
-    mutationFn: ({ key, ...request }: Submission) =>
+    mutationFn: ({ key, recording, query }: Submission) =>
       body(
-        api.POST("/v1/queries", { params: { header: { "Idempotency-Key": key } }, body: request }),
+        api.POST("/v1/queries", {
+          params: { header: { "Idempotency-Key": key } },
+          body: { recording, query },
+        }),
       ),
   });
   const submit = useCallback(
     (submission: Submission) =>
       mutate(submission, {
-        onSuccess: ({ id }) => go(link(`/queries/${id}`, { hex: currentAddress().settings.hex })),
+        onSuccess: ({ id }) =>
+          go(
+            link(`/queries/${id}`, { hex: currentAddress().settings.hex, about: submission.about }),
+          ),
       }),
     [mutate],
   );
   const ask = useCallback<Ask>(
-    (recording, query) => submit({ recording, query, key: crypto.randomUUID() }),
+    (recording, query, about) => submit({ recording, query, about, key: crypto.randomUUID() }),
     [submit],
   );
   const actions = isPending ? (

@@ -1,40 +1,33 @@
 // The chosen event, and the questions that can be asked about it or about the time in view.
 
 import { useQuery } from "@tanstack/react-query";
-import { adjust, link, pair, useAddress, whole } from "../address";
+import { adjust, pair, useAddress, whole } from "../address";
 import { api, body, type Excerpt, type Side } from "../api/client";
-import { aboutBytes, aboutEvents, POLICIES, type Policy } from "../api/question";
+import { aboutBytes, aboutEvents, POLICIES, type Policy, USUAL_POLICY } from "../api/question";
 import { Bytes } from "../bytes/Bytes";
 import { EventTitle } from "../bytes/EventTitle";
-import { describe, keyOf, type Offsets, offsetsIn, selectionKeys, shown } from "../bytes/selection";
+import { InReplyTo, inContext } from "../bytes/Shown";
+import { describe, type Offsets, offsetsIn, selectionKeys, shown } from "../bytes/selection";
 import { useKeys } from "../keys";
 import { useAsk } from "../parts/Asking";
 import { POLICY_HINTS, PolicyChoice } from "../parts/Choice";
+import { ComparedButton, useReply, WhyButton } from "../parts/Next";
 import { Awaiting } from "../parts/Notice";
-import { counted, digits, MILLISECOND } from "../words";
+import { counted, digits } from "../words";
 import { sideIn, termIn } from "./filter";
+import { Crash, VariableForm } from "./State";
 
-const CONTEXT = 1000n * MILLISECOND;
-
-/** The recording's view of the moments around an event, on its channel. */
-export function inContext(recording: string, event: Excerpt): string {
-  const time = BigInt(event.time);
-  const from = `${time > CONTEXT ? time - CONTEXT : 0n}`;
-  const place = { event: keyOf(event), offset: event.offset ? `${event.offset}` : "" };
-  return link(`/recordings/${recording}`, { from, channel: `${event.channel}`, ...place });
-}
-
-export function Inspector({ id }: { id: string }) {
+export function Inspector({ id, hasCrashed }: { id: string; hasCrashed: boolean }) {
   const { settings } = useAddress();
   const [kind, written] = settings.event?.split("-") ?? [];
   const [side, number] = [sideIn(kind), whole(written)];
-  const policy = POLICIES.find((one) => one === settings.policy) ?? "data";
+  const policy = POLICIES.find((one) => one === settings.policy) ?? USUAL_POLICY;
   return (
     <aside className="panel inspector" aria-label="Event">
       {side && number ? (
         <Chosen id={id} side={side} number={number} policy={policy} />
       ) : (
-        <InView id={id} policy={policy} />
+        <InView id={id} policy={policy} hasCrashed={hasCrashed} />
       )}
       <div className="row">
         <PolicyChoice value={policy} onChange={(next) => adjust({ policy: next })} />
@@ -44,18 +37,22 @@ export function Inspector({ id }: { id: string }) {
   );
 }
 
-function InView({ id, policy }: { id: string; policy: Policy }) {
+function InView({ id, policy, hasCrashed }: { id: string; policy: Policy; hasCrashed: boolean }) {
   const [ask, term] = [useAsk(), termIn(useAddress().settings)];
   return (
     <>
-      <div className="grows guide">
-        <h3>Start from what looks wrong</h3>
-        <ol>
-          <li>Find the event, by its text or its time.</li>
-          <li>Select the bytes that puzzle you.</li>
-          <li>Ask where they came from, or what they touched.</li>
-        </ol>
-      </div>
+      {hasCrashed ? (
+        <Crash id={id} policy={policy} />
+      ) : (
+        <div className="grows guide">
+          <h3>Start from what looks wrong</h3>
+          <ol>
+            <li>Find the event, by its text or its time.</li>
+            <li>Select the bytes that puzzle you.</li>
+            <li>Ask where they came from, or what they touched.</li>
+          </ol>
+        </div>
+      )}
       <p className="dim">
         Or ask about all the events of this time and channel, whatever their text.
       </p>
@@ -67,6 +64,7 @@ function InView({ id, policy }: { id: string; policy: Policy }) {
           What did the inputs touch?
         </button>
       </div>
+      <VariableForm id={id} policy={policy} />
     </>
   );
 }
@@ -115,6 +113,7 @@ function Opened({ id, event, policy }: { id: string; event: Excerpt; policy: Pol
       <div className="scrolls grows well">
         <Bytes excerpt={event} isHex={!!settings.hex} selection={selection} onSelect={select} />
       </div>
+      {event.side === "output" && <RequestOf id={id} number={event.number} />}
       <p className="row dim">
         <span className="grows">
           {counted(event.length, "byte")}, at instruction {digits(event.instruction)}.{" "}
@@ -135,6 +134,21 @@ function Opened({ id, event, policy }: { id: string; event: Excerpt; policy: Pol
         {event.side === "output" ? `Where did ${subject} come from?` : `What did ${subject} touch?`}
         <kbd>a</kbd>
       </button>
+      {event.side === "output" ? (
+        <WhyButton id={id} number={event.number} policy={policy} />
+      ) : (
+        <ComparedButton
+          id={id}
+          number={event.number}
+          policy={policy}
+          sources={aboutBytes(event, [asked], policy).sources}
+        />
+      )}
     </>
   );
+}
+
+function RequestOf({ id, number }: { id: string; number: string }) {
+  const request = useReply(id, number).data?.request;
+  return request && <InReplyTo recording={id} request={request} />;
 }

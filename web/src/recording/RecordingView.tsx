@@ -72,7 +72,7 @@ export function RecordingView({ id }: { id: string }) {
       <SearchBar all={times} />
       <div className="split">
         <EventList search={search} instructions={facts.instructions} />
-        <Inspector id={id} />
+        <Inspector id={id} hasCrashed={facts.end === "fault"} />
       </div>
     </main>
   );

@@ -15,7 +15,7 @@ export function channelsIn(setting?: string): [string, string] | undefined {
 }
 
 /** The bytes that a text stands for, in hex. It may have the escapes that the page itself shows. */
-function encode(text: string): string {
+export function encode(text: string): string {
   const escapes: Record<string, string> = { "\\n": "0a", "\\r": "0d", "\\t": "09", "\\\\": "5c" };
   const plain = (part: string) => Array.from(new TextEncoder().encode(part), hexOf).join("");
   const parts = text.split(/(\\x[0-9a-fA-F]{2}|\\[nrt\\])/);

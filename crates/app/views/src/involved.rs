@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Instant;
 
 use contrail_api::{AnswerEvents, Big, EventGroup, Grouping, Order};
-use contrail_machine::{CLOCK_CHANNEL, Event, InstructionCount, RANDOM_CHANNEL, Time};
+use contrail_machine::{CLOCK_CHANNEL, Event, RANDOM_CHANNEL, Span, Time};
 use contrail_query::{Grain, Observed, Query, Range, Row, RunSet};
 use contrail_recording::{Error, Recording, Side, identities};
 
@@ -74,6 +74,26 @@ pub async fn is_backward(recording: &Recording, query: &Query) -> Result<bool, E
     Ok(sources.zip(sinks).is_none_or(|(sources, sinks)| sinks.end <= sources.span.start))
 }
 
+/// Whether an answer's `events` are nearly all the inputs before its last sink, or nearly all the
+/// outputs after its first source. `span` runs from that source to that sink.
+pub(crate) fn is_nearly_all(
+    recording: &Recording,
+    side: Side,
+    events: u64,
+    span: Option<Span>,
+) -> Result<bool, Error> {
+    let Some(span) = span.filter(|_| events >= NEARLY_ALL_EVENTS_MIN) else { return Ok(false) };
+    let count_before = |moment| {
+        let last = last_before(recording, side, moment, |_| true)?;
+        Ok::<_, Error>(last.map_or(0, |event| event.number.0 + 1))
+    };
+    let possible = match side {
+        Side::Inputs => count_before(span.end)?,
+        Side::Outputs => recording.facts().outputs.saturating_sub(count_before(span.start)?),
+    };
+    Ok(events >= possible.saturating_mul(NEARLY_ALL_PERCENT) / 100)
+}
+
 impl Ends {
     pub fn add(&mut self, row: &Row) {
         self.sources.add(&row.sources);
@@ -103,24 +123,20 @@ impl Ends {
             let event = recording.events_among(side, query.grain, &runs).next().transpose()?;
             Ok::<_, Error>(event.map(|event| event.instruction))
         };
-        let count_before = |side, moment: Option<InstructionCount>| {
-            let last = last_before(recording, side, moment.unwrap_or_default(), |_| true)?;
-            Ok::<_, Error>(last.map_or(0, |event| event.number.0 + 1))
+        if let Some(last) = sinks.last() {
+            end = moment(Side::Outputs, last.last)?;
+        }
+        let Some(first) = sources.first() else { return Ok(Default::default()) };
+        let span =
+            moment(Side::Inputs, first.first)?.zip(end).map(|(start, end)| Span { start, end });
+        let find = |side, runs, sifting: Option<&Sifting>| {
+            let Some(sifting) = sifting else { return Ok::<_, Error>(Involved::default()) };
+            let involved = Involved::find(recording, side, query.grain, runs, sifting)?;
+            let nearly_all = is_nearly_all(recording, side, involved.events, span)?;
+            Ok(Involved { nearly_all, ..involved })
         };
-
-        let (mut inputs, mut outputs) = Default::default();
-        if let Some(sifting) = for_inputs {
-            if let Some(last) = sinks.last() {
-                end = moment(Side::Outputs, last.last)?;
-            }
-            inputs = Involved::find(recording, Side::Inputs, query.grain, &sources, sifting)?
-                .out_of(count_before(Side::Inputs, end)?);
-        }
-        if let Some((sifting, first)) = for_outputs.zip(sources.first()) {
-            let earlier = count_before(Side::Outputs, moment(Side::Inputs, first.first)?)?;
-            outputs = Involved::find(recording, Side::Outputs, query.grain, &sinks, sifting)?
-                .out_of(recording.facts().outputs.saturating_sub(earlier));
-        }
+        let inputs = find(Side::Inputs, &sources, for_inputs)?;
+        let outputs = find(Side::Outputs, &sinks, for_outputs)?;
         Ok([inputs, outputs])
     }
 
@@ -131,6 +147,7 @@ impl Ends {
         query: &Query,
         (side, sifting): (Side, &Sifting),
         stop: Stop,
+        backward: bool,
     ) -> Result<AnswerEvents, Error> {
         let siftings = [Side::Inputs, Side::Outputs].map(|one| (one == side).then_some(sifting));
         let [inputs, outputs] = self.finish(recording, query, siftings)?;
@@ -145,7 +162,7 @@ impl Ends {
         Ok(AnswerEvents {
             events: Big(involved.events),
             nearly_all: involved.nearly_all,
-            backward: false,
+            backward,
             matching: Big(involved.matching),
             listed: involved.listed.iter().map(read).collect::<Result<_, _>>()?,
             groups: involved.groups,
@@ -202,11 +219,6 @@ impl Involved {
         }
         sifting.keep_the_first(&mut involved.listed);
         Ok(Involved { channels: channels.len(), groups: groups.largest(sifting.limit), ..involved })
-    }
-
-    fn out_of(self, possible: u64) -> Involved {
-        let is_most = self.events >= possible.saturating_mul(NEARLY_ALL_PERCENT) / 100;
-        Involved { nearly_all: is_most && self.events >= NEARLY_ALL_EVENTS_MIN, ..self }
     }
 }
 

@@ -23,7 +23,7 @@ pub use excerpt::event;
 pub use involved::{Ends, Involved, Marked, Sifting, is_backward};
 pub use page::PageReader;
 pub use picture::PictureReader;
-pub use requests::{last_message_before, request_excerpt, requests_of};
+pub use requests::{reply, requests_of};
 pub use search::{Search, search};
 pub use state::{VariableError, crash, moment_of, variable};
 pub use timeline::timeline;

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use contrail_api::{Big, Cell, Lane, Panel, Picture};
-use contrail_machine::RANDOM_CHANNEL;
+use contrail_machine::{RANDOM_CHANNEL, Span};
 use contrail_query::{Grain, Range};
 use contrail_recording::{Error, Recording, Side, identities};
 
 use crate::columns::Columns;
+use crate::involved::is_nearly_all;
 use crate::{AnswerReader, Ends, Stop};
 
 const COLUMNS: usize = 180;
@@ -38,13 +39,17 @@ struct Counts {
 impl PictureReader {
     pub fn finish(self, recording: &Recording, grain: Grain, stop: Stop) -> Result<Picture, Error> {
         let (sources, sinks) = self.0.into_runs();
-        let time_of = |side, identity: Option<u64>| {
+        let event_of = |side, identity: Option<u64>| {
             let runs = Vec::from_iter(identity.map(Range::only));
-            let event = recording.events_among(side, grain, &runs).next().transpose()?;
-            Ok::<_, Error>(event.map_or(0, |event| event.time.0))
+            recording.events_among(side, grain, &runs).next().transpose()
         };
-        let first = time_of(Side::Inputs, sources.first().map(|run| run.first))?;
-        let last = time_of(Side::Outputs, sinks.last().map(|run| run.last))?.max(first);
+        let source = event_of(Side::Inputs, sources.first().map(|run| run.first))?;
+        let sink = event_of(Side::Outputs, sinks.last().map(|run| run.last))?;
+        let span = source
+            .zip(sink)
+            .map(|(source, sink)| Span { start: source.instruction, end: sink.instruction });
+        let first = source.map_or(0, |event| event.time.0);
+        let last = sink.map_or(0, |event| event.time.0).max(first);
         let columns = Columns { times: Range { first, last }, count: COLUMNS };
 
         let next_sink = sinks.last().filter(|_| stop != Stop::End).map(|run| Big(run.last + 1));
@@ -65,7 +70,8 @@ impl PictureReader {
                     break;
                 }
             }
-            Ok::<_, Error>(tally.into_panel())
+            let nearly_all = is_nearly_all(recording, side, tally.events, span)?;
+            Ok::<_, Error>(tally.into_panel(nearly_all))
         };
         let (inputs, outputs) = (panel(Side::Inputs, &sources)?, panel(Side::Outputs, &sinks)?);
         let (from, to, columns) = (Big(first), Big(last), COLUMNS as u32);
@@ -102,7 +108,7 @@ impl Tally {
         self.lanes.entry(key).or_insert_with(empty)
     }
 
-    fn into_panel(self) -> Panel {
+    fn into_panel(self, nearly_all: bool) -> Panel {
         let cell = |(column, (events, first)): (u32, (u64, u64))| {
             (events > 0).then_some(Cell { column, events: Big(events), first: Big(first) })
         };
@@ -111,7 +117,11 @@ impl Tally {
             last_channel,
             cells: (0..).zip(cells).filter_map(cell).collect(),
         };
-        Panel { events: Big(self.events), lanes: self.lanes.into_values().map(lane).collect() }
+        Panel {
+            events: Big(self.events),
+            nearly_all,
+            lanes: self.lanes.into_values().map(lane).collect(),
+        }
     }
 }
 

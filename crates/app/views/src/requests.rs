@@ -3,8 +3,8 @@
 
 use std::collections::HashMap;
 
-use contrail_api::Excerpt;
-use contrail_machine::{Channel, Event, InstructionCount, RANDOM_CHANNEL};
+use contrail_api::RequestOfReply;
+use contrail_machine::{Channel, Event, EventNumber, InstructionCount, RANDOM_CHANNEL};
 use contrail_query::{Grain, Range, RunSet};
 use contrail_recording::{Error, Recording, Side};
 
@@ -43,17 +43,23 @@ pub fn requests_of(recording: &Recording, replies: &[Event]) -> Result<Vec<Optio
     Ok(requests)
 }
 
-/// The reply's request, or else the last message on any channel, as for a line of a log.
-pub fn request_excerpt(recording: &Recording, reply: &Event) -> Result<Option<Excerpt>, Error> {
-    let request = match requests_of(recording, &[*reply])?[0] {
+/// An output with its request, or else with the last message on any channel, as for a line of a log.
+pub fn reply(recording: &Recording, number: EventNumber) -> Result<Option<RequestOfReply>, Error> {
+    let Some(reply) = recording.event(Side::Outputs, number)? else { return Ok(None) };
+    let request = match requests_of(recording, &[reply])?[0] {
         Some(request) => Some(request),
         None => last_message_before(recording, reply.instruction)?,
     };
-    request.map(|request| excerpt::listed(recording, Side::Inputs, &request)).transpose()
+    Ok(Some(RequestOfReply {
+        reply: excerpt::listed(recording, Side::Outputs, &reply)?,
+        request: request
+            .map(|input| excerpt::listed(recording, Side::Inputs, &input))
+            .transpose()?,
+    }))
 }
 
 /// A message is an input that is no clock reading and no random bytes.
-pub fn last_message_before(
+pub(crate) fn last_message_before(
     recording: &Recording,
     moment: InstructionCount,
 ) -> Result<Option<Event>, Error> {
@@ -93,8 +99,6 @@ fn window(recording: &Recording, side: Side, moment: InstructionCount) -> Option
 
 #[cfg(test)]
 mod tests {
-    use contrail_machine::EventNumber;
-
     use super::*;
     use crate::testing::echo;
 
@@ -109,6 +113,5 @@ mod tests {
         let requests = requests_of(&recording, &replies).unwrap();
         let numbers: Vec<_> = requests.iter().map(|one| one.map(|input| input.number.0)).collect();
         assert_eq!(numbers, [Some(20), Some(3), None, Some(18)]);
-        assert_eq!(request_excerpt(&recording, &replies[2]).unwrap().unwrap().number.0, 1);
     }
 }

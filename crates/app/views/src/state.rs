@@ -7,7 +7,8 @@ use contrail_query::{Range, Selector, Term};
 use contrail_recording::{Error, Recording, Replay, Side};
 use contrail_symbols::{Global, GlobalError, REGISTER_NAMES, Symbols, assembly, call_stack};
 
-use crate::{excerpt, last_message_before};
+use crate::excerpt;
+use crate::requests::last_message_before;
 
 const VARIABLE_BYTES_SHOWN_MAX: u32 = 64;
 

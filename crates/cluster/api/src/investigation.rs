@@ -61,6 +61,7 @@ pub struct Variable {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RequestOfReply {
+    pub reply: Excerpt,
     /// The last input on the output's channel before it. Failing that, the last message on any.
     pub request: Option<Excerpt>,
 }

@@ -161,6 +161,8 @@ pub struct Picture {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Panel {
     pub events: Big,
+    /// Whether they are nearly all that could have taken part, so that the answer says little.
+    pub nearly_all: bool,
     /// In order of channel. Many channels are grouped by their magnitude.
     pub lanes: Vec<Lane>,
 }

@@ -84,7 +84,8 @@ fn ends(
     };
     let term = Term { events: Range::only(number), ..Term::EVERYTHING };
     let reply = first_selected(recording, Side::Outputs, term)?.event;
-    Ok((contrail_views::request_excerpt(recording, &reply)?, reply.instruction))
+    let request = contrail_views::reply(recording, reply.number)?.and_then(|pair| pair.request);
+    Ok((request, reply.instruction))
 }
 
 fn tell(decisions: &Decisions, instructions: u64, style: &Style) -> String {

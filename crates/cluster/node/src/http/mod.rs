@@ -4,6 +4,7 @@ mod admission;
 mod delivery;
 mod explanations;
 mod extract;
+mod investigation;
 mod operations;
 mod queries;
 pub(crate) mod recordings;
@@ -18,7 +19,7 @@ use axum::extract::{OriginalUri, State};
 use axum::http::{Method, header};
 use axum::routing::get;
 use axum::{Router, middleware};
-use contrail_api::{ApiError, ErrorCode, EventSide, Note, QueryState};
+use contrail_api::{ApiError, ErrorCode, EventSide, Grouping, Note, Order, QueryState};
 pub(crate) use server::serve;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -36,7 +37,7 @@ type Shared = State<Arc<dyn Service>>;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Contrail", description = "Taint queries over recorded program runs."),
-    components(schemas(EventSide, Note, QueryState)),
+    components(schemas(EventSide, Grouping, Order, Note, QueryState)),
     security(("token" = []))
 )]
 struct Document;
@@ -68,6 +69,7 @@ fn shared_routes() -> SharedRoutes {
         .merge(queries::routes())
         .merge(explanations::routes())
         .merge(views::routes())
+        .merge(investigation::routes())
         .merge(operations::shared_routes())
 }
 

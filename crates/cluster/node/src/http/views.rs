@@ -8,7 +8,7 @@ use contrail_api::{
 };
 use contrail_machine::EventNumber;
 use contrail_peers::Piece;
-use contrail_query::{Grain, Range};
+use contrail_query::{Grain, Observed, Query, Range};
 use contrail_recording::{Recording, RecordingId, Side};
 use contrail_views::{AnswerReader, PageReader, PictureReader, Search, Stop};
 use tokio::runtime::Handle;
@@ -24,15 +24,15 @@ use crate::service::{Pieces, Service, unless_deleted, unreadable};
 const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
 
 /// The right to make one view.
-struct Turn {
+pub(super) struct Turn {
     slot: Permit,
     user: String,
 }
 
 /// An answer, from some row on, and what is needed to tell it in events.
-struct Reading {
-    recording: Recording,
-    grain: Grain,
+pub(super) struct Reading {
+    pub(super) recording: Recording,
+    pub(super) query: Query,
     pieces: Pieces,
     is_running: bool,
 }
@@ -77,10 +77,7 @@ async fn search_events(
     Parameters(request): Parameters<EventSearch>,
 ) -> Result<Json<EventPage>, ApiError> {
     let EventSearch { side, contains, from, to, first_channel, last_channel, start } = request;
-    let text = hex::decode(contains.unwrap_or_default()).ok();
-    let text = text.filter(|text| text.len() <= SEARCHED_TEXT_BYTES_MAX).ok_or_else(|| {
-        malformed(format!("`contains` takes up to {SEARCHED_TEXT_BYTES_MAX} bytes, in hex"))
-    })?;
+    let text = searched_text(contains)?;
     let [first_channel, last_channel] =
         [first_channel.unwrap_or(0), last_channel.unwrap_or(u32::MAX)].map(u64::from);
     let search = Search {
@@ -133,7 +130,7 @@ async fn answer_page(
     let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, &id, request.first_sink, &turn).await?;
     turn.make(&*service, reading.recording.id(), move || {
-        let mut reader = PageReader::new(reading.grain);
+        let mut reader = PageReader::new(reading.grain_of_outputs()?);
         let stop = reading.feed(&mut reader)?;
         let first_source = request.first_source.unwrap_or_default().0;
         reader.finish(&reading.recording, first_source, stop).map_err(unreadable)
@@ -154,16 +151,16 @@ async fn answer_picture(
     let turn = Turn::wait(&*service, caller).await?;
     let mut reading = Reading::start(&*service, &id, first_sink, &turn).await?;
     turn.make(&*service, reading.recording.id(), move || {
-        let mut reader = PictureReader::default();
+        let (mut reader, grain) = (PictureReader::default(), reading.grain_of_outputs()?);
         let stop = reading.feed(&mut reader)?;
-        reader.finish(&reading.recording, reading.grain, stop).map_err(unreadable)
+        reader.finish(&reading.recording, grain, stop).map_err(unreadable)
     })
     .await
 }
 
 impl Reading {
     /// Views that are only waiting must not use up the streams that queries' clients need.
-    async fn start(
+    pub(super) async fn start(
         service: &dyn Service,
         id: &str,
         first_sink: Option<Big>,
@@ -174,7 +171,7 @@ impl Reading {
         let status = service.status(id).await?;
         Ok(Reading {
             recording: service.open(parse("recording ID", &status.recording)?).await?,
-            grain: status.query.parse().map_err(malformed)?.grain,
+            query: status.query.parse().map_err(malformed)?,
             pieces: service
                 .results(id, first_sink.and_then(|first| first.0.checked_sub(1)), memory)
                 .await?,
@@ -182,9 +179,18 @@ impl Reading {
         })
     }
 
+    fn grain_of_outputs(&self) -> Result<Grain, ApiError> {
+        match self.query.observed {
+            Observed::Outputs => Ok(self.query.grain),
+            _ => Err(malformed(
+                "this query's sinks are not outputs; ask for its `events` or `decisions`",
+            )),
+        }
+    }
+
     /// Blocks. A running query sends its progress a few times a second, so a note with no rows
     /// since the one before shows that there are no more yet.
-    fn feed(&mut self, reader: &mut impl AnswerReader) -> Result<Stop, ApiError> {
+    pub(super) fn feed(&mut self, reader: &mut impl AnswerReader) -> Result<Stop, ApiError> {
         let mut is_flowing = false;
         loop {
             match Handle::current().block_on(self.pieces.next()) {
@@ -207,14 +213,17 @@ impl Reading {
 }
 
 impl Turn {
-    async fn wait(service: &dyn Service, Caller(token): Caller) -> Result<Turn, ApiError> {
+    pub(super) async fn wait(
+        service: &dyn Service,
+        Caller(token): Caller,
+    ) -> Result<Turn, ApiError> {
         let slot = service.quotas().views.empty_permit(&token.user);
         slot.resize(1).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
         Ok(Turn { slot, user: token.user })
     }
 
     /// The thread keeps the turn even if the client goes away.
-    async fn make<T: Send + 'static>(
+    pub(super) async fn make<T: Send + 'static>(
         self,
         service: &dyn Service,
         recording: RecordingId,
@@ -226,12 +235,19 @@ impl Turn {
     }
 }
 
+pub(super) fn searched_text(contains: Option<String>) -> Result<Vec<u8>, ApiError> {
+    let text = hex::decode(contains.unwrap_or_default()).ok();
+    text.filter(|text| text.len() <= SEARCHED_TEXT_BYTES_MAX).ok_or_else(|| {
+        malformed(format!("`contains` takes up to {SEARCHED_TEXT_BYTES_MAX} bytes, in hex"))
+    })
+}
+
 fn range(what: &str, first: u64, last: u64) -> Result<Range, ApiError> {
     let backward = || malformed(format!("the first {what}, {first}, is after the last, {last}"));
     (first <= last).then_some(Range { first, last }).ok_or_else(backward)
 }
 
-fn side_of(side: EventSide) -> Side {
+pub(super) fn side_of(side: EventSide) -> Side {
     match side {
         EventSide::Input => Side::Inputs,
         EventSide::Output => Side::Outputs,

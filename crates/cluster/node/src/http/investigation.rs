@@ -1,0 +1,150 @@
+//! Routes for the further questions: a crash, a variable, decisions, and a large answer's events.
+
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::State;
+use contrail_api::{
+    AnswerEvents, AnswerEventsRequest, ApiError, Big, Crash, Decisions, ErrorCode, RequestOfReply,
+    Variable, VariableRequest,
+};
+use contrail_machine::{EventNumber, Time};
+use contrail_query::{Grain, Observed};
+use contrail_recording::Side;
+use contrail_views::{DecisionReader, Ends, Sifting, Stop, VariableError};
+use utoipa_axum::routes;
+
+use super::extract::{Caller, Parameters, Path, malformed};
+use super::recordings::parse;
+use super::views::{Reading, Turn, searched_text, side_of};
+use super::{Shared, SharedRoutes};
+use crate::service::unreadable;
+
+/// For events, groups, suspects and lines.
+const LISTED_MAX: usize = 50;
+const SIFTING_TIME_MAX: Duration = Duration::from_secs(10);
+
+pub(super) fn routes() -> SharedRoutes {
+    SharedRoutes::new()
+        .routes(routes!(crash))
+        .routes(routes!(variable))
+        .routes(routes!(request_of_reply))
+        .routes(routes!(answer_events))
+        .routes(routes!(answer_decisions))
+}
+
+/// The instruction and the call stack of the fault that ended a run. It replays the last epoch.
+#[utoipa::path(get, path = "/v1/recordings/{id}/crash", tag = "views",
+    params(("id" = String, Path)),
+    responses((status = OK, body = Crash), (status = "default", body = ApiError)))]
+async fn crash(
+    State(service): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+) -> Result<Json<Crash>, ApiError> {
+    let recording = service.open(parse("recording ID", &id)?).await?;
+    let turn = Turn::wait(&*service, caller).await?;
+    turn.make(&*service, recording.id(), move || {
+        let no_fault = || ApiError::new(ErrorCode::UnknownEvent, "the run did not end in a fault");
+        contrail_views::crash(&recording).map_err(unreadable)?.ok_or_else(no_fault)
+    })
+    .await
+}
+
+/// Where a global variable lies, and what it held at some time. It replays one epoch.
+#[utoipa::path(get, path = "/v1/recordings/{id}/variable", tag = "views",
+    params(("id" = String, Path), VariableRequest),
+    responses((status = OK, body = Variable), (status = "default", body = ApiError)))]
+async fn variable(
+    State(service): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+    Parameters(VariableRequest { name, time }): Parameters<VariableRequest>,
+) -> Result<Json<Variable>, ApiError> {
+    let (recording, time) =
+        (service.open(parse("recording ID", &id)?).await?, time.map(|time| Time(time.0)));
+    let turn = Turn::wait(&*service, caller).await?;
+    turn.make(&*service, recording.id(), move || {
+        contrail_views::variable(&recording, &name, time).map_err(|error| match error {
+            VariableError::Name(error) => ApiError::new(ErrorCode::InvalidQuery, error),
+            VariableError::Recording(error) => unreadable(error),
+        })
+    })
+    .await
+}
+
+/// An output, and the input that it is taken to answer.
+#[utoipa::path(get, path = "/v1/recordings/{id}/replies/{number}", tag = "views",
+    params(("id" = String, Path), ("number" = Big, Path)),
+    responses((status = OK, body = RequestOfReply), (status = "default", body = ApiError)))]
+async fn request_of_reply(
+    State(service): Shared,
+    caller: Caller,
+    Path((id, number)): Path<(String, u64)>,
+) -> Result<Json<RequestOfReply>, ApiError> {
+    let recording = service.open(parse("recording ID", &id)?).await?;
+    let turn = Turn::wait(&*service, caller).await?;
+    turn.make(&*service, recording.id(), move || {
+        let missing =
+            || ApiError::new(ErrorCode::UnknownEvent, format!("there is no output {number}"));
+        contrail_views::reply(&recording, EventNumber(number))
+            .map_err(unreadable)?
+            .ok_or_else(missing)
+    })
+    .await
+}
+
+/// The inputs or the outputs of an answer, searched, sorted and grouped.
+#[utoipa::path(get, path = "/v1/queries/{id}/events", tag = "views",
+    params(("id" = String, Path), AnswerEventsRequest),
+    responses((status = OK, body = AnswerEvents), (status = "default", body = ApiError)))]
+async fn answer_events(
+    State(service): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+    Parameters(request): Parameters<AnswerEventsRequest>,
+) -> Result<Json<AnswerEvents>, ApiError> {
+    let AnswerEventsRequest { side, contains, order, group: grouping } = request;
+    let (side, contains): (Side, _) = (side_of(side), searched_text(contains)?);
+    let turn = Turn::wait(&*service, caller).await?;
+    let mut reading = Reading::start(&*service, &id, None, &turn).await?;
+    let backward = contrail_views::is_backward(&reading.recording, &reading.query).await;
+    turn.make(&*service, reading.recording.id(), move || {
+        let mut ends = Ends::default();
+        let stop = reading.feed(&mut ends)?;
+        let (order, deadline) =
+            (order.unwrap_or_default(), Some(Instant::now() + SIFTING_TIME_MAX));
+        let sifting = Sifting { contains, order, grouping, limit: LISTED_MAX, deadline };
+        let Reading { recording, query, .. } = &reading;
+        let view = |backward| ends.into_view(recording, query, (side, &sifting), stop, backward);
+        backward.and_then(view).map_err(unreadable)
+    })
+    .await
+}
+
+/// The answer to a query about `branches` at the grain of events, by source line. It replays that
+/// range.
+#[utoipa::path(get, path = "/v1/queries/{id}/decisions", tag = "views",
+    params(("id" = String, Path)),
+    responses((status = OK, body = Decisions), (status = "default", body = ApiError)))]
+async fn answer_decisions(
+    State(service): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+) -> Result<Json<Decisions>, ApiError> {
+    let turn = Turn::wait(&*service, caller).await?;
+    let mut reading = Reading::start(&*service, &id, None, &turn).await?;
+    let query = &reading.query;
+    let (Observed::Branches { .. }, Grain::Event, Some(span)) =
+        (&query.observed, query.grain, query.observed.span())
+    else {
+        return Err(malformed("this query is not about `branches` at the grain of events"));
+    };
+    turn.make(&*service, reading.recording.id(), move || {
+        let mut reader =
+            DecisionReader::new(&reading.recording, span, LISTED_MAX).map_err(unreadable)?;
+        let stop = reading.feed(&mut reader)?;
+        reader.finish(stop != Stop::End).map_err(unreadable)
+    })
+    .await
+}

@@ -1,0 +1,41 @@
+// Events that are there to be read, and not to be selected in.
+
+import type { ReactNode } from "react";
+import { link, useAddress } from "../address";
+import type { Excerpt } from "../api/client";
+import { MILLISECOND } from "../words";
+import { Bytes } from "./Bytes";
+import { EventTitle } from "./EventTitle";
+import { bytesOf, glyphOf, keyOf } from "./selection";
+
+const CONTEXT = 1000n * MILLISECOND;
+
+/** The recording's view of the moments around an event, on its channel. */
+export function inContext(recording: string, event: Excerpt): string {
+  const time = BigInt(event.time);
+  const from = `${time > CONTEXT ? time - CONTEXT : 0n}`;
+  const place = { event: keyOf(event), offset: event.offset ? `${event.offset}` : "" };
+  return link(`/recordings/${recording}`, { from, channel: `${event.channel}`, ...place });
+}
+
+type Props = { recording: string; event: Excerpt; children?: ReactNode };
+
+export const Shown = ({ recording, event, children }: Props) => (
+  <article className="card" aria-label={`${event.side} ${event.number}`}>
+    <div className="row">
+      <a className="grows" href={inContext(recording, event)} title="Show it among its neighbours">
+        <EventTitle event={event} />
+      </a>
+      {children}
+    </div>
+    <Bytes excerpt={event} isHex={!!useAddress().settings.hex} onSelect={() => {}} />
+  </article>
+);
+
+/** One line, to stand beside the reply. */
+export const InReplyTo = ({ recording, request }: { recording: string; request: Excerpt }) => (
+  <p className="dim request">
+    after <a href={inContext(recording, request)}>input {request.number}</a>{" "}
+    <code>{Array.from(bytesOf(request), glyphOf).join("")}</code>
+  </p>
+);
