@@ -4,7 +4,7 @@
 //! stretch of keys, and a reader scans those blocks. A long run is filed under wider cells, of a
 //! higher *level*, so that it costs no more entries than a short one.
 
-use crate::keys::{Run, TIER_SHIFT, number_of};
+use crate::keys::{Run, TIER_SHIFT, TIERS, number_of};
 
 /// A segment sorts its entries into this many slices, and each bucket takes some of the slices.
 pub(crate) const SLICES: usize = 64;
@@ -12,7 +12,7 @@ pub(crate) const SLICES: usize = 64;
 const CELLS_TOGETHER: u64 = 64;
 
 /// By tier, the base-2 logarithm of the keys in a cell of level 0.
-const FINEST: [u32; 3] = [6, 0, 2];
+const FINEST: [u32; TIERS] = [6, 0, 2, 2];
 const LEVEL_STEP: u32 = 4;
 const LEVEL_SHIFT: u32 = TIER_SHIFT + 2;
 pub(crate) const LEVELS: u32 = TIER_SHIFT / LEVEL_STEP + 1;

@@ -4,15 +4,19 @@ use std::cell::RefCell;
 
 use serde::{Serialize, de::DeserializeOwned};
 use twox_hash::XxHash3_128;
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::{
+    bulk::{Compressor, Decompressor},
+    zstd_safe::CParameter,
+};
 
 use crate::{
     Error,
     error::{damaged, ensure},
 };
 
-/// Higher levels save under 2% on these columns, which gain mostly from entropy coding.
+/// These columns gain mostly from entropy coding, and short matches in them are chance.
 const ZSTD_LEVEL: i32 = 1;
+const LEAST_MATCH: u32 = 7;
 /// A shorter column cannot pay for a frame's header.
 const LEAST_COMPRESSED: usize = 48;
 
@@ -21,8 +25,14 @@ pub(crate) type Hash = [u8; 16];
 thread_local! {
     // Making a context costs more than coding a column.
     static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+        RefCell::new(compressor());
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+fn compressor() -> Compressor<'static> {
+    let mut compressor = Compressor::new(ZSTD_LEVEL).expect("the level is valid");
+    compressor.set_parameter(CParameter::MinMatch(LEAST_MATCH)).expect("the length is valid");
+    compressor
 }
 
 pub(crate) fn hash(bytes: &[u8]) -> Hash {

@@ -1,16 +1,21 @@
 //! Keys, which number everything that a set can be made from.
 //!
-//! A key's top bits give its *tier*: an input position, a list or a union. Lists and unions are the
-//! graph's *nodes*. A node refers only to lower keys, so ascending order is topological.
+//! A key's top bits give its *tier*: an input position, a list, a lasting union or a transient one.
+//! Lists and unions are the graph's *nodes*. A node refers only to lower keys, so ascending order is
+//! topological.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
-pub(crate) const TIER_SHIFT: u32 = 48;
+pub(crate) const TIERS: usize = 4;
+pub(crate) const TIER_SHIFT: u32 = 46;
 /// From here on, nodes that hold only input positions. Lower keys are input positions.
 pub(crate) const LISTS: u64 = 1 << TIER_SHIFT;
-/// From here on, nodes that may hold any lower keys.
-pub(crate) const UNIONS: u64 = 2 << TIER_SHIFT;
+/// From here on, unions that a later segment may reach.
+pub(crate) const LASTING: u64 = 2 << TIER_SHIFT;
+/// From here on, unions that only their own segment's rows reach. A search that follows a running
+/// total through the whole run need not read them.
+pub(crate) const TRANSIENT: u64 = 3 << TIER_SHIFT;
 
 /// A key without its tier.
 pub(crate) fn number_of(key: u64) -> u64 {

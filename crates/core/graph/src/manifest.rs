@@ -13,7 +13,7 @@ use crate::{
 
 const MAGIC: &[u8; 8] = b"CTRGRAPH";
 /// Raise this with any change to what is stored.
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
 /// Raise this with any change to the taint rules of an existing policy.
 const RULES_VERSION: u16 = 1;
 
@@ -32,7 +32,7 @@ pub(crate) struct Segment {
     /// The numbers that its lists, and its unions, may have. Many are not used.
     pub(crate) nodes: Run,
     /// By [`Kind`].
-    pub(crate) streams: [Stream; 3],
+    pub(crate) streams: [Stream; 4],
     /// By side. The tables list [`EventBlock`]s.
     pub(crate) events: [(Outline, Stream); 2],
     /// A bit for each level of cell under which it has filed a reference.
@@ -46,11 +46,13 @@ pub(crate) struct Bucket {
     pub(crate) stream: Stream,
 }
 
-/// The kinds of record. A segment's blocks are numbered in this order.
+/// The kinds of record: the tiers of node, and rows.
+/// A segment's blocks are numbered in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Kind {
     Lists,
-    Unions,
+    Lasting,
+    Transient,
     Rows,
 }
 
@@ -116,11 +118,12 @@ impl Manifest {
     }
 
     /// The stored bytes of each kind of block.
-    pub fn sizes(&self) -> [(&'static str, u64); 5] {
+    pub fn sizes(&self) -> [(&'static str, u64); 6] {
         let sum = |bytes: &dyn Fn(&Segment) -> u64| self.segments.iter().map(bytes).sum();
         [
             ("lists", sum(&|segment| segment.stream(Kind::Lists).bytes)),
-            ("unions", sum(&|segment| segment.stream(Kind::Unions).bytes)),
+            ("lasting", sum(&|segment| segment.stream(Kind::Lasting).bytes)),
+            ("transient", sum(&|segment| segment.stream(Kind::Transient).bytes)),
             ("rows", sum(&|segment| segment.stream(Kind::Rows).bytes)),
             ("events", sum(&|segment| segment.events.iter().map(|side| side.1.bytes).sum())),
             ("index", self.buckets.iter().map(|bucket| bucket.stream.bytes).sum()),
@@ -160,7 +163,7 @@ impl Segment {
 }
 
 impl Kind {
-    pub(crate) const ALL: [Kind; 3] = [Kind::Lists, Kind::Unions, Kind::Rows];
+    pub(crate) const ALL: [Kind; 4] = [Kind::Lists, Kind::Lasting, Kind::Transient, Kind::Rows];
 }
 
 impl Folder {

@@ -11,7 +11,7 @@ use crate::{
         zigzag,
     },
     error::{damaged, ensure},
-    keys::{Run, TIER_SHIFT},
+    keys::{Run, TIER_SHIFT, TIERS},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +37,7 @@ pub(crate) struct Records {
 pub(crate) struct Encoder {
     columns: Columns,
     /// For each tier, the first key that is of the class of recent keys.
-    recent: [u64; 3],
+    recent: [u64; TIERS],
     /// For each class, where its last run ended.
     last: [u64; CLASSES],
     covered: Option<Run>,
@@ -62,7 +62,7 @@ const LENGTHS: usize = 3;
 const NEAR: usize = 4;
 const FAR: usize = 5;
 
-const CLASSES: usize = 8;
+const CLASSES: usize = 2 * TIERS;
 const WIDTH_SHIFT: u8 = 3;
 const IS_LAST: u8 = 1 << 6;
 const IS_LONG: u8 = 1 << 7;
@@ -80,7 +80,7 @@ impl Head {
 }
 
 impl Encoder {
-    pub(crate) fn new(recent: [u64; 3]) -> Encoder {
+    pub(crate) fn new(recent: [u64; TIERS]) -> Encoder {
         Encoder { columns: Columns::default(), recent, last: [0; CLASSES], covered: None }
     }
 
@@ -132,7 +132,7 @@ impl Encoder {
 }
 
 impl SeriesEncoder {
-    pub(crate) fn new(recent: [u64; 3], block_bytes: usize) -> SeriesEncoder {
+    pub(crate) fn new(recent: [u64; TIERS], block_bytes: usize) -> SeriesEncoder {
         SeriesEncoder { encoder: Encoder::new(recent), block_bytes, bytes: Vec::new() }
     }
 
@@ -165,8 +165,14 @@ impl Records {
 
     #[inline]
     pub(crate) fn runs_of(&self, index: usize) -> &[Run] {
-        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
-        &self.runs[start as usize..self.ends[index] as usize]
+        self.runs_in(index..index + 1)
+    }
+
+    /// The runs of some records, at least one.
+    #[inline]
+    pub(crate) fn runs_in(&self, records: std::ops::Range<usize>) -> &[Run] {
+        let start = records.start.checked_sub(1).map_or(0, |before| self.ends[before]);
+        &self.runs[start as usize..self.ends[records.end - 1] as usize]
     }
 
     #[inline]
@@ -282,12 +288,12 @@ mod tests {
         fn numbers_of_every_width_read_back(
             records in prop::collection::vec(
                 (any_width(50), any_width(31), any::<bool>(),
-                 prop::collection::vec((0..3_u64, any_width(48), any_width(46)), 1..9)),
+                 prop::collection::vec((0..TIERS as u64, any_width(TIER_SHIFT), any_width(TIER_SHIFT)), 1..9)),
                 0..200,
             ),
             block_bytes in 1..4000_usize,
         ) {
-            let (mut encoder, mut end) = (SeriesEncoder::new([1 << 20; 3], block_bytes), 0);
+            let (mut encoder, mut end) = (SeriesEncoder::new([1 << 20; TIERS], block_bytes), 0);
             let mut expected = Vec::new();
             for (gap, len, steps, runs) in records {
                 let head = Head { start: end + gap, len: len as u32 + 1, steps };

@@ -54,6 +54,7 @@ fn random_layout(random: &mut StdRng) -> Layout {
         events_per_block: *[1, 3, 20, 1 << 14].choose(random).unwrap(),
         object_bytes: *[1, 2000, 32 << 20].choose(random).unwrap(),
         most_inputs_in_union: *[0, 1, 3, 32].choose(random).unwrap(),
+        runs_per_part: *[1, 2, 5, 2048].choose(random).unwrap(),
         bucket_bytes: *[1, 500, 1 << 20].choose(random).unwrap(),
     }
 }

@@ -19,7 +19,7 @@ use crate::{
     cells::{self, SLICES},
     coding::{Hash, deserialize, hash, serialize},
     error::ensure,
-    keys::{Run, normalize},
+    keys::{Run, TIERS, normalize},
     manifest::{Bucket, Folder, Kind, Stored, Stream},
     records::{Head, Records, SeriesEncoder},
 };
@@ -75,7 +75,7 @@ impl References {
         self.levels |= 1 << level;
         for cell in cells::covering(run, level).iter() {
             let entry = (cell, (kind as u32) << KIND_SHIFT | block);
-            let recent = &mut self.recent[(cell as usize * 3 + kind as usize) % RECENT_REFERENCES];
+            let recent = &mut self.recent[(cell as usize * 5 + kind as usize) % RECENT_REFERENCES];
             if std::mem::replace(recent, entry) != entry {
                 self.slices[cells::slice_of(cell)].push(entry);
             }
@@ -85,16 +85,18 @@ impl References {
     /// Stores each slice as a series of records from cells to the segment's own numbers of blocks.
     pub(super) fn store(
         self,
-        streams: &[Stream; 3],
+        streams: &[Stream; 4],
         layout: &Layout,
         mut folder: FolderWriter<'_>,
     ) -> Result<(Folder, Stream), Error> {
-        let firsts = [0, streams[0].blocks, streams[0].blocks + streams[1].blocks];
+        let firsts =
+            Kind::ALL.map(|kind| streams[..kind as usize].iter().map(|it| it.blocks).sum::<u32>());
         let number = |code: u32| firsts[(code >> KIND_SHIFT) as usize] + code % (1 << KIND_SHIFT);
         let (mut table, mut runs, mut bytes) = (Vec::new(), Vec::new(), 0);
         for mut entries in self.slices {
             entries.sort_unstable_by_key(|entry| entry.0);
-            let mut series = SeriesEncoder::new([0; 3], layout.block_bytes / SLICE_BLOCK_DIVISOR);
+            let mut series =
+                SeriesEncoder::new([0; TIERS], layout.block_bytes / SLICE_BLOCK_DIVISOR);
             for same in entries.chunk_by(|left, right| left.0 == right.0) {
                 runs.clear();
                 runs.extend(same.iter().map(|entry| Run::at(number(entry.1).into(), 1)));
@@ -151,7 +153,7 @@ impl Layout {
             next: 0,
             first_block,
         });
-        let mut stream = StreamWriter::new([0; 3], self.block_bytes / INDEX_BLOCK_DIVISOR);
+        let mut stream = StreamWriter::new([0; TIERS], self.block_bytes / INDEX_BLOCK_DIVISOR);
         merge(cursors.collect(), &mut stream)?;
 
         let mut folder = FolderWriter::new(objects, prefix, self.object_bytes);

@@ -63,30 +63,18 @@ pub fn extract(summary: &Summary) -> Vec<u8> {
             words_of(port.places_of(vertices)).for_each(|word| append(&mut transferred, word));
         }
     }
-    // Every word with an entry is listed, with the bits of those that the epoch's outputs use.
     for port in summary.entries.by_place().iter() {
         let sent = summary.reach.in_block(Reach::TO_OUTPUT, port.vertex.0 / BLOCK);
-        let mut place = port.places().start;
-        for places in vertices_among(&port, sent).map(|vertices| port.places_of(vertices)) {
-            append_unset(&mut read, place..places.start);
-            place = places.end;
-            words_of(places).for_each(|word| append(&mut read, word));
+        for vertices in vertices_among(&port, sent) {
+            words_of(port.places_of(vertices)).for_each(|word| append(&mut read, word));
         }
-        append_unset(&mut read, place..port.places().end);
     }
     encode(summary.span, [&written, &transferred, &read])
 }
 
-#[inline]
-fn append_unset(words: &mut Vec<Word>, places: std::ops::Range<u32>) {
-    if !places.is_empty() {
-        words_of(places).for_each(|word| append(words, Word { bits: 0, ..word }));
-    }
-}
-
 impl LiveSet {
     /// Moves from the end of the epoch to its start. Returns the epoch's marks: the written
-    /// locations that were live, and those beside its entries that stay live throughout.
+    /// locations that were live, and, in no order, the entries whose last use it is.
     pub fn cross(&mut self, summary: &Summary, extracted: &[u8]) -> Result<Vec<u8>, Error> {
         let [written, transferred, read] = decode(summary.span, extracted)?;
         let mut vertices = Vertices::none(summary);
@@ -97,24 +85,16 @@ impl LiveSet {
 
         let live_exits = self.among(written);
         live_exits.iter().for_each(|word| *self.word_mut(word.index) &= !word.bits);
-        let mut passing = Vec::new();
-        for &Word { index, bits } in read {
-            let live = self.word(index);
-            if live != 0 {
-                passing.push(Word { index, bits: live });
-            }
-            if bits != 0 {
-                *self.word_mut(index) = live | bits;
-            }
-        }
+        let mut retired = Vec::new();
+        read.iter().for_each(|&word| self.insert(word, &mut retired));
         let entries = summary.entries.by_place();
         for (block, &bits) in (0..).zip(&vertices.0).filter(|(_, bits)| **bits != 0) {
             for port in summary.entries.in_block(block).map(|index| entries.get(index as usize)) {
                 let places = vertices_among(&port, bits).map(|vertices| port.places_of(vertices));
-                places.flat_map(words_of).for_each(|word| *self.word_mut(word.index) |= word.bits);
+                places.flat_map(words_of).for_each(|word| self.insert(word, &mut retired));
             }
         }
-        Ok(encode(summary.span, [&live_exits, &passing]))
+        Ok(encode(summary.span, [&live_exits, &retired]))
     }
 
     /// Equal sets pack to equal bytes.
@@ -139,6 +119,16 @@ impl LiveSet {
             *set.page_mut(number as usize) = pod_read_unaligned(&page);
         }
         Ok(set)
+    }
+
+    /// Adds to `new` those of the locations that were not live.
+    #[inline]
+    fn insert(&mut self, word: Word, new: &mut Vec<Word>) {
+        let live = self.word_mut(word.index);
+        if word.bits & !*live != 0 {
+            append(new, Word { bits: word.bits & !*live, ..word });
+            *live |= word.bits;
+        }
     }
 
     /// The live locations among `words`.

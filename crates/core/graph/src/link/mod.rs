@@ -44,13 +44,15 @@ use crate::{
 pub struct Layout {
     /// A block of records is closed when it has this many bytes before compression.
     pub block_bytes: usize,
-    /// At most 65,536.
+
     pub events_per_block: usize,
     /// An object is closed when the next block would take it past this.
     pub object_bytes: usize,
     /// A union with more runs of inputs than this keeps them in lists, so that a reader who follows
     /// only its other edges need not read them.
     pub most_inputs_in_union: usize,
+    /// A list, or a part of a long union, has about this many runs.
+    pub runs_per_part: usize,
     /// The forward index has one bucket for about this many bytes of the segments' entries.
     pub bucket_bytes: u64,
 }
@@ -62,6 +64,7 @@ impl Default for Layout {
             events_per_block: 1 << 14,
             object_bytes: 32 << 20,
             most_inputs_in_union: 32,
+            runs_per_part: 2048,
             bucket_bytes: 1 << 20,
         }
     }

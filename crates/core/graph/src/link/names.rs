@@ -8,13 +8,13 @@ use rustc_hash::FxHashMap;
 
 use super::{
     pieces::{Name, Piece, Slots},
-    pruned::{Named, Pruned, SLOTS, Stretch, numbers},
+    pruned::{Named, Pruned, SLOTS, Stretch, UNIONS, numbers},
 };
 use crate::{
     Error,
     coding::{put_varint, take_varint},
     error::ensure,
-    keys::{LISTS, Run, UNIONS},
+    keys::{LASTING, LISTS, Run, TIERS},
     records::{Records, SeriesEncoder},
 };
 
@@ -43,7 +43,7 @@ impl Names {
         let pieces = self.look_up(pruned.used);
         let slots = Slots::new(&pieces);
         let mut carried = Vec::with_capacity(pruned.carried.len());
-        for (&union, key) in pruned.carried.iter().zip(UNIONS + first_node..) {
+        for (&union, key) in pruned.carried.iter().zip(LASTING + first_node..) {
             let name = common_name(pruned.parents_of(union), &slots, &carried);
             carried.push(name.unwrap_or(Name::single(key)));
         }
@@ -55,7 +55,7 @@ impl Names {
     pub fn pack(&self) -> Vec<u8> {
         let mut pages = Vec::from_iter(&self.pages);
         pages.sort_unstable_by_key(|(number, _)| **number);
-        let mut series = SeriesEncoder::new([0; 3], PACKED_BLOCK_BYTES);
+        let mut series = SeriesEncoder::new([0; TIERS], PACKED_BLOCK_BYTES);
         for piece in pages.into_iter().flat_map(|(_, pieces)| pieces) {
             series.push(piece.head(), &[piece.name.run()]);
         }
@@ -85,12 +85,6 @@ impl Names {
     fn look_up(&self, used: &[Stretch]) -> Vec<Piece> {
         let mut found: Vec<Piece> = Vec::with_capacity(2 * used.len());
         let (mut page, mut pieces, mut slot) = (u32::MAX, &[][..], 0);
-        let clean_until = |found: &mut Vec<Piece>, end: u32| {
-            let start = found.last().map_or(0, |last| last.end());
-            if start < end {
-                found.push(Piece::new(start..end, Name::CLEAN, false));
-            }
-        };
         for places in used.iter().flat_map(|stretch| by_page(stretch.start..stretch.end)) {
             if page != places.start / PAGE {
                 page = places.start / PAGE;
@@ -99,13 +93,11 @@ impl Names {
             pieces = &pieces[gallop(pieces, |piece| piece.end() <= places.start)..];
             for piece in pieces.iter().take_while(|piece| piece.start < places.end) {
                 let piece = piece.within(&places);
-                let piece = piece.moved_to(slot + (piece.start - places.start));
-                clean_until(&mut found, piece.start);
-                found.push(piece);
+                found.push(piece.moved_to(slot + (piece.start - places.start)));
             }
             slot += places.len() as u32;
         }
-        clean_until(&mut found, slot);
+
         found
     }
 
@@ -179,7 +171,7 @@ fn common_name(parents: &[Name], slots: &Slots<'_>, carried: &[Name]) -> Option<
         let hull = so_far.map_or(run, |so_far| so_far.hull(run));
         let has_gap = hull.len() > run.len() + so_far.map_or(0, Run::len);
         so_far = Some(hull);
-        (!has_gap && hull.len() <= Name::MOST_KEYS).then_some(())
+        Name::for_short(hull).filter(|_| !has_gap).map(drop)
     };
     for parent in parents {
         let Range { start, end } = numbers(parent.run());
@@ -221,7 +213,7 @@ fn name_exits(
         } else {
             let len = if exit.steps() { 1 } else { exit.len() };
             for (number, start) in keys.zip(places) {
-                let own = Name::single(UNIONS + first_node + u64::from(number));
+                let own = Name::single(LASTING + first_node + u64::from(number));
                 let name = carried.get(number as usize).copied().unwrap_or(own);
                 if name != Name::CLEAN {
                     add(Piece::new(start..start + len, name, false));

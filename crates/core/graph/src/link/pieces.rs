@@ -3,8 +3,12 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use contrail_summary::prefetch;
 
-use crate::{keys::Run, records::Head};
+use crate::{
+    keys::{LISTS, Run},
+    records::Head,
+};
 
 /// A short run of keys in one word. It stands for the union of their sets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -12,6 +16,9 @@ use crate::{keys::Run, records::Head};
 pub(super) struct Name(u64);
 
 const LEN_BITS: u32 = 14;
+/// A reader visits each node of a run, so a longer run in a name, which every user repeats, would
+/// make a wide stencil cost its width at every edge.
+const MOST_NODES_IN_NAME: u64 = 2;
 
 impl Name {
     pub(super) const CLEAN: Name = Name(0);
@@ -21,6 +28,13 @@ impl Name {
     pub(super) fn of(run: Run) -> Name {
         debug_assert!((1..=Name::MOST_KEYS).contains(&run.len()));
         Name(run.start << LEN_BITS | run.len())
+    }
+
+    /// The name for a run of the graph's keys, unless it is better stored as a node.
+    #[inline]
+    pub(super) fn for_short(run: Run) -> Option<Name> {
+        let most = if run.start < LISTS { Name::MOST_KEYS } else { MOST_NODES_IN_NAME };
+        (run.len() <= most).then(|| Name::of(run))
     }
 
     #[inline]
@@ -137,7 +151,7 @@ impl Piece {
 
 /// What an epoch's slots hold, with a search that takes constant time.
 pub(super) struct Slots<'a> {
-    /// They cover every slot, clean or not.
+    /// A clean slot is in none.
     pieces: &'a [Piece],
     /// For each 64 slots, a bit for each at which a piece starts, and how many start earlier.
     starts: Vec<(u64, u32)>,
@@ -158,13 +172,44 @@ impl<'a> Slots<'a> {
         Slots { pieces, starts }
     }
 
+    /// A hint that these slots will soon be looked up.
+    #[inline]
+    pub(super) fn prefetch(&self, slots: impl Iterator<Item = u32> + Clone) {
+        slots.clone().for_each(|slot| prefetch(&self.starts, (slot / u64::BITS) as usize));
+        slots.for_each(|slot| prefetch(self.pieces, (self.begun(slot) as usize).wrapping_sub(1)));
+    }
+
+    /// How many pieces start at or before `slot`.
+    #[inline]
+    fn begun(&self, slot: u32) -> u32 {
+        self.starts
+            .get((slot / u64::BITS) as usize)
+            .map_or(self.pieces.len() as u32, |(bits, before)| {
+                before + (bits << (u64::BITS - 1 - slot % u64::BITS)).count_ones()
+            })
+    }
+
     /// The parts of `slots` that are not clean.
     #[inline]
-    pub(super) fn within(&self, slots: Range<u32>) -> impl Iterator<Item = Piece> + use<'a> {
-        let (bits, before) = self.starts[(slots.start / u64::BITS) as usize];
-        let first = before + (bits << (u64::BITS - 1 - slots.start % u64::BITS)).count_ones() - 1;
-        let pieces = self.pieces[first as usize..].iter();
-        let pieces = pieces.take_while(move |piece| piece.start < slots.end);
-        pieces.filter(|piece| piece.name != Name::CLEAN).map(move |piece| piece.within(&slots))
+    pub(super) fn within(&self, slots: Range<u32>) -> Within<'a> {
+        let begun = self.begun(slots.start);
+        let has_ended = |last: u32| self.pieces[last as usize].end() <= slots.start;
+        let first = begun.checked_sub(1).map_or(0, |last| last + u32::from(has_ended(last)));
+        Within { pieces: &self.pieces[first as usize..], slots }
+    }
+}
+
+pub(super) struct Within<'a> {
+    pieces: &'a [Piece],
+    slots: Range<u32>,
+}
+
+impl Iterator for Within<'_> {
+    type Item = Piece;
+
+    #[inline]
+    fn next(&mut self) -> Option<Piece> {
+        let piece = self.pieces.split_off_first().filter(|piece| piece.start < self.slots.end)?;
+        Some(piece.within(&self.slots))
     }
 }

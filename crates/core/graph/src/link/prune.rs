@@ -2,25 +2,31 @@
 
 use std::ops::Range;
 
-use contrail_summary::{BLOCK, Port, Ports, Reach, Summary};
+use contrail_summary::{BLOCK, Port, Ports, Reach, Summary, prefetch};
 
 use super::{
     Layout, live,
     pieces::{Name, Piece},
-    pruned::{EXPORTED, Header, Pruned, SHARED, SLOTS, Stretch, encode_events, numbers},
-    vertices::{Vertices, Word, for_each_port_in, runs_of, vertices_among, words_of},
+    pruned::{
+        EXPORTED, Header, LASTS, Pruned, SHARED, SLOTS, Stretch, UNIONS, USED, encode_events,
+        numbers,
+    },
+    vertices::{VertexSorter, Vertices, Word, for_each_port_in, runs_of, vertices_among},
 };
 use crate::{
     Error,
     coding::put_column,
     events::{self, INPUTS},
-    keys::{Run, UNIONS, normalize},
+    keys::{Run, TIERS, normalize},
     records::{Head, SeriesEncoder},
 };
 
 /// A segment keeps a number for a list for this many keys in its unions. If its lists need more,
 /// the rest of their runs stay in the unions.
 const KEYS_PER_LIST_NUMBER: u64 = 16;
+
+/// The names of this many ports are asked for together.
+const PORTS_AHEAD: usize = 128;
 
 struct Pruner<'a> {
     summary: &'a Summary,
@@ -32,8 +38,9 @@ struct Pruner<'a> {
     parents: Vec<Name>,
     first_plain: u32,
     unions: SeriesEncoder,
-    uses: Vec<u8>,
+    flags: Vec<u8>,
     keys_in_unions: u64,
+    runs_per_part: usize,
 }
 
 impl Layout {
@@ -45,41 +52,42 @@ impl Layout {
         marks: &[u8],
     ) -> Result<Vec<u8>, Error> {
         live::decode::<3>(summary.span, extracted)?;
-        let [live_exits, passing] = live::decode(summary.span, marks)?;
-        let mut needed = Vertices::none(summary);
+        let [live_exits, retired] = live::decode(summary.span, marks)?;
+        let mut lasting = Vertices::none(summary);
         for_each_port_in(&summary.exits, live_exits, |port, places| {
-            needed.insert(port.vertices_at(places));
+            lasting.insert(port.vertices_at(places));
         });
         let reach = |kind, block| summary.reach.in_block(kind, block);
-        let mut carried = Vertices(needed.0.clone());
+        let mut carried = Vertices(lasting.0.clone());
         carried.add_ancestors(summary, |block| !reach(Reach::FROM_INPUT, block));
-        needed.add_ancestors(summary, |block| !reach(Reach::TO_OUTPUT, block));
-        (0..).zip(&mut needed.0).for_each(|(block, bits)| *bits |= reach(Reach::TO_OUTPUT, block));
+        lasting.add_ancestors(summary, |_| u64::MAX);
+        let needed =
+            (0..).zip(&lasting.0).map(|(block, bits)| bits | reach(Reach::TO_OUTPUT, block));
 
         let sides = [&summary.input_events, &summary.output_events];
         let positions = sides.map(|events| events.position(0).0);
-        let recent = [positions[INPUTS], SLOTS, UNIONS];
-        let mut pruner = Pruner::new(summary, needed, SeriesEncoder::new(recent, self.block_bytes));
+        let recent = [positions[INPUTS], SLOTS, UNIONS, 0];
+        let mut pruner = Pruner::new(summary, needed, recent, self);
         let used = pruner.name_leaves(positions[INPUTS]);
-        pruner.name_unions(&carried, live_exits);
+        pruner.name_unions(&carried, &lasting, live_exits);
         let rows = pruner.rows(SeriesEncoder::new(recent, self.block_bytes));
         let exits = pruner.exits(live_exits);
 
-        let Pruner { carried, parents, first_plain, unions, uses, keys_in_unions, .. } = pruner;
-        let numbers = u64::from(first_plain) + uses.len() as u64;
+        let Pruner { carried, parents, first_plain, unions, flags, keys_in_unions, .. } = pruner;
+        let numbers = u64::from(first_plain) + flags.len() as u64;
         let numbers = numbers.max(keys_in_unions.div_ceil(KEYS_PER_LIST_NUMBER));
-        let mut stored_uses = Vec::new();
-        put_column(&mut stored_uses, &uses);
+        let mut stored_flags = Vec::new();
+        put_column(&mut stored_flags, &flags);
         let pruned = Pruned {
             header: Header { span: summary.span, first_plain, numbers, positions },
             used: &used,
-            retired: &without(&used, passing),
+            retired: &stretches_of(retired),
             carried: &carried,
             parents: &parents,
             exits: &exits,
             unions: &unions.finish(),
             rows: &rows,
-            uses: &stored_uses,
+            flags: &stored_flags,
             events: &encode_events(&sides.map(|side| events::encode(side, self.events_per_block))),
         };
         Ok(pruned.encode())
@@ -87,7 +95,12 @@ impl Layout {
 }
 
 impl<'a> Pruner<'a> {
-    fn new(summary: &'a Summary, needed: Vertices, unions: SeriesEncoder) -> Pruner<'a> {
+    fn new(
+        summary: &'a Summary,
+        needed: impl Iterator<Item = u64>,
+        recent: [u64; TIERS],
+        layout: &Layout,
+    ) -> Pruner<'a> {
         let mut count = 0;
         let rank = |bits: u64| {
             count += bits.count_ones();
@@ -95,13 +108,14 @@ impl<'a> Pruner<'a> {
         };
         Pruner {
             summary,
-            needed: needed.0.into_iter().map(rank).collect(),
+            needed: needed.map(rank).collect(),
             names: bytemuck::zeroed_vec(count as usize),
             carried: Vec::new(),
             parents: Vec::new(),
             first_plain: 0,
-            unions,
-            uses: Vec::new(),
+            unions: SeriesEncoder::new(recent, layout.block_bytes),
+            runs_per_part: layout.runs_per_part,
+            flags: Vec::new(),
             keys_in_unions: 0,
         }
     }
@@ -111,6 +125,13 @@ impl<'a> Pruner<'a> {
     fn rank(&self, vertex: u32) -> usize {
         let (bits, before) = self.needed[(vertex / BLOCK) as usize];
         (before + (bits & ((1 << (vertex % BLOCK)) - 1)).count_ones()) as usize
+    }
+
+    /// A hint that the names of these vertices will soon be read.
+    #[inline]
+    fn prefetch(&self, vertices: impl Iterator<Item = u32> + Clone) {
+        vertices.clone().for_each(|vertex| prefetch(&self.needed, (vertex / BLOCK) as usize));
+        vertices.for_each(|vertex| prefetch(&self.names, self.rank(vertex)));
     }
 
     /// Returns the locations of the slots.
@@ -139,7 +160,7 @@ impl<'a> Pruner<'a> {
         }
     }
 
-    fn name_unions(&mut self, carried: &Vertices, live_exits: &[Word]) {
+    fn name_unions(&mut self, carried: &Vertices, lasting: &Vertices, live_exits: &[Word]) {
         // Each carried vertex becomes at most one union. Of the leaves, only exits' words do.
         let summary = self.summary;
         let inner =
@@ -148,22 +169,34 @@ impl<'a> Pruner<'a> {
         let all = carried.0.iter().map(|bits| bits.count_ones()).sum::<u32>();
         self.first_plain = all.min(inner.map(u64::count_ones).sum::<u32>() + exit_words);
 
-        let mut runs = Vec::new();
+        let (mut runs, mut sorter) = (Vec::new(), VertexSorter::new(summary));
         for block in 0..self.needed.len() as u32 {
             let inner = self.needed[block as usize].0 & summary.parents.filled_in(block);
             for vertex in runs_of(inner, block * BLOCK).flatten() {
-                runs.clear();
-                let parents = summary.parents.of(vertex);
-                runs.extend(parents.map(|parent| self.names[self.rank(parent)].run()));
-                normalize(&mut runs);
+                self.gather_parents(vertex, &mut sorter, &mut runs);
                 let rank = self.rank(vertex);
                 self.names[rank] = match runs[..] {
                     [run] if run.len() <= most_keys_in_name(run) => Name::of(run),
                     _ if carried.contains(vertex) => self.add_carried(&runs),
-                    _ => self.add_plain(&runs),
+                    _ => self.add_plain(&runs, lasting.contains(vertex)),
                 };
             }
         }
+    }
+
+    /// Replaces `runs` by the keys of the vertex's parents, normalized.
+    #[inline]
+    fn gather_parents(&self, vertex: u32, sorter: &mut VertexSorter, runs: &mut Vec<Run>) {
+        runs.clear();
+        // The keys of each tier ascend with the leaves, so this leaves little to sort.
+        for &parent in sorter.sort(self.summary.parents.of(vertex)) {
+            let run = self.names[self.rank(parent)].run();
+            match runs.last_mut() {
+                Some(last) if last.end == run.start => last.end = run.end,
+                _ => runs.push(run),
+            }
+        }
+        normalize(runs);
     }
 
     fn add_carried(&mut self, runs: &[Run]) -> Name {
@@ -179,34 +212,44 @@ impl<'a> Pruner<'a> {
         Name::single(UNIONS + self.carried.len() as u64 - 1)
     }
 
-    fn add_plain(&mut self, runs: &[Run]) -> Name {
+    fn add_plain(&mut self, runs: &[Run], lasts: bool) -> Name {
+        let mut keys = 0;
         for &run in runs {
-            self.keys_in_unions += if run.start < SLOTS { 1 } else { run.len() };
-            self.count_use(run, |uses| SHARED.min(uses + 1));
+            keys += if run.start < SLOTS { 1 } else { run.len() };
+            self.flag(run, used_again);
         }
-        let key = UNIONS + u64::from(self.first_plain) + self.uses.len() as u64;
+        self.keys_in_unions += keys;
+        if runs.len() > self.runs_per_part {
+            // The last stage stores a long union in parts, which need numbers below its own.
+            self.flags.resize(self.flags.len() + (keys as usize).div_ceil(self.runs_per_part), 0);
+        }
+        let key = UNIONS + u64::from(self.first_plain) + self.flags.len() as u64;
         self.unions.push(Head::single(key), runs);
-        self.uses.push(0);
+        self.flags.push(if lasts { LASTS } else { 0 });
         Name::single(key)
     }
 
     #[inline]
-    fn count_use(&mut self, keys: Run, count: impl Fn(u8) -> u8) {
+    fn flag(&mut self, keys: Run, more: impl Fn(u8) -> u8) {
         if keys.start >= UNIONS {
             let Range { start, end } = numbers(keys);
             let [start, end] = [start, end].map(|at| at.saturating_sub(self.first_plain) as usize);
-            self.uses[start..end].iter_mut().for_each(|uses| *uses = count(*uses));
+            self.flags[start..end].iter_mut().for_each(|flags| *flags |= more(*flags));
         }
     }
 
     fn rows(&mut self, mut rows: SeriesEncoder) -> Vec<u8> {
         let mut pieces = Vec::new();
         let mut write = |pruner: &mut Pruner<'_>, piece: Piece| {
-            pruner.count_use(piece.keys(), |uses| SHARED.min(uses + 1));
+            pruner.flag(piece.keys(), used_again);
             rows.push(piece.head(), &[piece.name.run()]);
         };
-        for port in self.summary.outputs.by_place().iter() {
-            self.append_pieces(&port, port.places(), &mut pieces);
+        let (ports, mut ahead) = (self.summary.outputs.by_place(), Vec::new());
+        for first in (0..ports.len()).step_by(PORTS_AHEAD) {
+            ahead.clear();
+            ahead.extend(ports.part(first..ports.len().min(first + PORTS_AHEAD)).iter());
+            self.prefetch(ahead.iter().map(|port| port.vertex.0));
+            ahead.iter().for_each(|port| self.append_pieces(port, port.places(), &mut pieces));
             // The last piece may yet grow.
             pieces.drain(..pieces.len() - 1).for_each(|piece| write(self, piece));
         }
@@ -228,7 +271,7 @@ impl<'a> Pruner<'a> {
             }
             self.append_pieces(port, places, &mut pieces);
         });
-        pieces.iter().for_each(|piece| self.count_use(piece.keys(), |_| EXPORTED));
+        pieces.iter().for_each(|piece| self.flag(piece.keys(), |_| EXPORTED));
         pieces
     }
 
@@ -247,6 +290,11 @@ impl<'a> Pruner<'a> {
     }
 }
 
+#[inline]
+fn used_again(flags: u8) -> u8 {
+    if flags & USED == 0 { USED } else { SHARED }
+}
+
 /// A name has only one union, so that the uses of each can be counted.
 #[inline]
 fn most_keys_in_name(run: Run) -> u64 {
@@ -261,15 +309,13 @@ fn append(stretches: &mut Vec<Stretch>, Range { start, end }: Range<u32>) {
     }
 }
 
-fn without(stretches: &[Stretch], mut words: &[Word]) -> Vec<Stretch> {
-    let mut rest = Vec::new();
-    for word in stretches.iter().flat_map(|stretch| words_of(stretch.start..stretch.end)) {
-        while words.first().is_some_and(|first| first.index < word.index) {
-            words = &words[1..];
-        }
-        let same = words.first().filter(|first| first.index == word.index);
-        let bits = word.bits & !same.map_or(0, |same| same.bits);
-        runs_of(bits, word.index * u64::BITS).for_each(|places| append(&mut rest, places));
+/// The words are in no order, and have no location in common.
+fn stretches_of(words: &[Word]) -> Vec<Stretch> {
+    let (mut words, mut stretches) = (words.to_vec(), Vec::new());
+    words.sort_by_key(|word| word.index);
+    for same in words.chunk_by(|left, right| left.index == right.index) {
+        let bits = same.iter().fold(0, |bits, word| bits | word.bits);
+        runs_of(bits, same[0].index * u64::BITS).for_each(|places| append(&mut stretches, places));
     }
-    rest
+    stretches
 }

@@ -15,15 +15,20 @@ use crate::{
     coding::{deserialize, put_section, serialize, take_array, take_section},
     error::ensure,
     events::Outline,
-    keys::{LISTS, Run, number_of},
+    keys::{LASTING, LISTS, Run, number_of},
 };
 
 pub(super) const SLOTS: u64 = LISTS;
 
-/// A union's uses are counted up to this.
+pub(super) const UNIONS: u64 = LASTING;
+
+/// The flags of a union that is not carried: it has a use, and a second one.
+pub(super) const USED: u8 = 1;
 pub(super) const SHARED: u8 = 2;
-/// The count of a union that a live exit holds, which must be stored under its own key.
-pub(super) const EXPORTED: u8 = 3;
+/// A live exit is made from it.
+pub(super) const LASTS: u8 = 4;
+/// A live exit holds it, so it must be stored under its own key.
+pub(super) const EXPORTED: u8 = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {
@@ -61,8 +66,8 @@ pub(super) struct Pruned<'a> {
     /// The sections that the scan does not read. The first two are series of records.
     pub(super) unions: &'a [u8],
     pub(super) rows: &'a [u8],
-    /// A column with the uses of each union that is not carried.
-    pub(super) uses: &'a [u8],
+    /// A column with the flags of each union that is not carried.
+    pub(super) flags: &'a [u8],
     /// For each side, a section with the outlines, and then a section for each column.
     pub(super) events: &'a [u8],
 }
@@ -78,7 +83,7 @@ impl<'a> Pruned<'a> {
             cast_slice(self.exits),
             self.unions,
             self.rows,
-            self.uses,
+            self.flags,
             self.events,
         ];
         let room = sections.iter().map(|section| section.len() + size_of::<u64>()).sum();
@@ -98,7 +103,7 @@ impl<'a> Pruned<'a> {
             exits: take_array(bytes)?,
             unions: take_section(bytes)?,
             rows: take_section(bytes)?,
-            uses: take_section(bytes)?,
+            flags: take_section(bytes)?,
             events: take_section(bytes)?,
         })
     }

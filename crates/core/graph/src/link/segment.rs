@@ -1,33 +1,36 @@
 //! Turns a pruned epoch's local keys into the graph's, and stores its unions, rows and events.
 
+use contrail_summary::prefetch;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Layout,
     bucket::References,
     pieces::{Name, Piece, Slots},
-    pruned::{EXPORTED, Named, Pruned, SHARED, SLOTS, numbers},
+    pruned::{EXPORTED, LASTS, Named, Pruned, SHARED, SLOTS, UNIONS, numbers},
     writer::{FolderWriter, StreamWriter},
 };
 use crate::{
     Error, Objects,
     coding::{Hash, deserialize, hash, serialize, take_column, take_section},
     events::{INPUTS, OUTPUTS, Outline},
-    keys::{LISTS, Run, TIER_SHIFT, UNIONS, normalize},
+    keys::{LASTING, LISTS, Run, TIER_SHIFT, TIERS, TRANSIENT, normalize},
     manifest::{EventBlock, Folder, Kind, Segment, Stream},
     records::{Head, Records},
 };
 
 /// A set of no more runs than this, all of inputs, is written out wherever it is used.
 const MOST_RUNS_REPEATED: usize = 2;
-/// A set that is used once is written out there, unless it has more runs than this.
-const MOST_RUNS_INLINED: usize = 32;
-/// About how many bytes a run takes before compression.
-const RUN_BYTES: usize = 4;
+/// A set that is used once is written out there, unless it has more nodes and runs of inputs than
+/// this.
+const MOST_EDGES_INLINED: u64 = 32;
+/// How far ahead the names that records refer to are asked for.
+const RECORDS_AHEAD: usize = 64;
+const RUNS_AHEAD: usize = 512;
 /// How many stored unions are remembered, so that an equal one can share the key.
 const MOST_REMEMBERED: usize = 1 << 16;
 /// A name from here on gives the place in `inlined` of a set that is written out where it is used.
-const INLINED: u64 = 3 << TIER_SHIFT;
+const INLINED: u64 = (TIERS as u64) << TIER_SHIFT;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct SegmentNote {
@@ -45,7 +48,7 @@ struct SegmentWriter<'a> {
     names: Vec<Name>,
     inlined: Vec<Run>,
     remembered: Vec<(Hash, Name)>,
-    streams: [StreamWriter; 3],
+    streams: [StreamWriter; 4],
     references: References,
     first_output: u64,
     /// The last row, which the next may lengthen.
@@ -70,17 +73,19 @@ impl Layout {
     ) -> Result<Vec<u8>, Error> {
         let pruned = Pruned::decode(pruned)?;
         let named = Named::decode(named, &pruned)?;
-        let mut uses = Vec::new();
-        take_column(&mut { pruned.uses }, &mut uses)?;
+        let mut flags = Vec::new();
+        take_column(&mut { pruned.flags }, &mut flags)?;
         let mut writer = SegmentWriter::new(self, &pruned, &named);
         writer.add_carried(&pruned, &named);
-        writer.add_plain(pruned.unions, &uses)?;
+        writer.add_plain(pruned.unions, &flags)?;
         writer.add_rows(pruned.rows)?;
 
-        let SegmentWriter { streams: [lists, unions, rows], references, nodes, .. } = writer;
+        let SegmentWriter { streams: writers, references, nodes, .. } = writer;
         let mut folder = FolderWriter::new(objects, prefix, self.object_bytes);
-        let streams =
-            [lists.finish(&mut folder)?, unions.finish(&mut folder)?, rows.finish(&mut folder)?];
+        let mut streams = [Stream::default(); 4];
+        for (stream, writer) in streams.iter_mut().zip(writers) {
+            *stream = writer.finish(&mut folder)?;
+        }
         let (mut events, positions) = (pruned.events, pruned.header.positions);
         let events = [
             store_events(&mut events, positions[INPUTS], &mut folder)?,
@@ -120,7 +125,7 @@ fn store_events(
 impl<'a> SegmentWriter<'a> {
     fn new(layout: &'a Layout, pruned: &Pruned<'_>, named: &Named<'a>) -> SegmentWriter<'a> {
         let nodes = Run::at(named.first_node, pruned.header.numbers);
-        let recent = [pruned.header.positions[INPUTS], LISTS, UNIONS + nodes.start];
+        let recent = [pruned.header.positions[INPUTS], LISTS, LASTING + nodes.start, TRANSIENT];
         let mut names = named.carried.to_vec();
         names.resize(pruned.header.first_plain as usize, Name::CLEAN);
         let remembered = (nodes.len() as usize).next_power_of_two().min(MOST_REMEMBERED);
@@ -144,6 +149,31 @@ impl<'a> SegmentWriter<'a> {
     #[inline]
     fn resolve(&self, local: impl IntoIterator<Item = Run>, runs: &mut Vec<Run>) {
         runs.clear();
+        self.append_resolved(local, runs);
+        normalize(runs);
+    }
+
+    /// Resolving is mostly waiting for memory, so every few records it is asked for in bulk.
+    #[inline]
+    fn look_ahead(&self, records: &Records, index: usize) {
+        if index.is_multiple_of(RECORDS_AHEAD) {
+            let runs = records.runs_in(index..records.len().min(index + RECORDS_AHEAD));
+            self.prefetch(&runs[..runs.len().min(RUNS_AHEAD)]);
+        }
+    }
+
+    #[inline]
+    fn prefetch(&self, local: &[Run]) {
+        let firsts = |tier: u64| {
+            let own = local.iter().filter(move |run| run.start >> TIER_SHIFT == tier >> TIER_SHIFT);
+            own.map(|&run| numbers(run).start)
+        };
+        firsts(UNIONS).for_each(|number| prefetch(&self.names, number as usize));
+        self.slots.prefetch(firsts(SLOTS));
+    }
+
+    #[inline]
+    fn append_resolved(&self, local: impl IntoIterator<Item = Run>, runs: &mut Vec<Run>) {
         for run in local {
             if run.start < SLOTS {
                 runs.push(run);
@@ -160,66 +190,88 @@ impl<'a> SegmentWriter<'a> {
                 }
             }
         }
-        normalize(runs);
     }
 
     fn add_carried(&mut self, pruned: &Pruned<'_>, named: &Named<'_>) {
-        let (mut runs, keys) = (Vec::new(), UNIONS + self.nodes.start..);
+        let (mut runs, keys) = (Vec::new(), LASTING + self.nodes.start..);
         for ((&union, &name), key) in pruned.carried.iter().zip(named.carried).zip(keys) {
             if name == Name::single(key) {
                 self.resolve(pruned.parents_of(union).iter().map(|name| name.run()), &mut runs);
-                self.store_union(key, &mut runs);
+                self.store_union(key, 0, &mut runs);
             }
         }
     }
 
-    fn add_plain(&mut self, mut series: &[u8], uses: &[u8]) -> Result<(), Error> {
-        let (mut records, mut runs, mut uses) = (Records::default(), Vec::new(), uses.iter());
-        self.names.reserve_exact(uses.len());
+    fn add_plain(&mut self, mut series: &[u8], flags: &[u8]) -> Result<(), Error> {
+        let (mut records, mut runs, first_plain) =
+            (Records::default(), Vec::new(), self.names.len());
+        self.names.reserve_exact(flags.len());
         while records.decode_next(&mut series)? {
-            for ((head, local), &uses) in records.iter().zip(&mut uses) {
-                self.resolve(local.iter().copied(), &mut runs);
-                let name = self.name_union(head.start + self.nodes.start, uses, &mut runs);
+            for (index, (head, local)) in records.iter().enumerate() {
+                self.look_ahead(&records, index);
+                runs.clear();
+                for part in local.chunks(RUNS_AHEAD) {
+                    if local.len() > RUNS_AHEAD {
+                        self.prefetch(part);
+                    }
+                    self.append_resolved(part.iter().copied(), &mut runs);
+                }
+                normalize(&mut runs);
+                // The numbers that were skipped before this union are its to use.
+                let spare = head.start - UNIONS - self.names.len() as u64;
+                self.names.resize(self.names.len() + spare as usize, Name::CLEAN);
+                let flags = flags[self.names.len() - first_plain];
+                let tier = if flags & LASTS == 0 { TRANSIENT } else { LASTING };
+                let key = tier + self.nodes.start + (head.start - UNIONS);
+                let name = self.name_union(key, flags, &runs);
+                if name == Name::single(key) {
+                    self.store_union(key, spare, &mut runs);
+                } else if flags & EXPORTED != 0 {
+                    if name.key() < INLINED {
+                        runs.splice(.., [name.run()]);
+                    }
+                    self.store_union(key, spare, &mut runs);
+                }
                 self.names.push(name);
             }
         }
         Ok(())
     }
 
-    /// Stores the union if that is needed, and returns what its users should refer to.
+    /// What the union's users should refer to, which is its own key if it has to be stored.
     #[inline]
-    fn name_union(&mut self, key: u64, uses: u8, runs: &mut Vec<Run>) -> Name {
+    fn name_union(&mut self, key: u64, flags: u8, runs: &[Run]) -> Name {
         let is_small = runs.len() <= MOST_RUNS_REPEATED && runs.iter().all(|run| run.start < LISTS);
-        let name = match runs[..] {
-            [] => Name::CLEAN,
-            [run] if run.len() <= Name::MOST_KEYS => Name::of(run),
-            _ if is_small || (uses < SHARED && runs.len() <= MOST_RUNS_INLINED) => {
-                self.inlined.extend_from_slice(runs);
-                let start = INLINED + (self.inlined.len() - runs.len()) as u64;
-                Name::of(Run::at(start, runs.len() as u64))
-            }
-            _ => {
-                let hash = hash(bytemuck::cast_slice(runs));
-                let slot = u128::from_le_bytes(hash) as usize & (self.remembered.len() - 1);
-                if self.remembered[slot].0 != hash {
-                    self.remembered[slot] = (hash, Name::single(key));
-                }
-                self.remembered[slot].1
-            }
-        };
-        if uses == EXPORTED && name != Name::single(key) && name.key() < INLINED {
-            *runs = vec![name.run()];
+        let edges = |run: &Run| if run.start < LISTS { 1 } else { run.len() };
+        let is_used_once = flags & (SHARED | EXPORTED) == 0;
+        if runs.is_empty() {
+            return Name::CLEAN;
+        } else if let [run] = runs
+            && let Some(name) = Name::for_short(*run)
+        {
+            return name;
+        } else if is_small
+            || (is_used_once && runs.iter().map(edges).sum::<u64>() <= MOST_EDGES_INLINED)
+        {
+            self.inlined.extend_from_slice(runs);
+            let start = INLINED + (self.inlined.len() - runs.len()) as u64;
+            return Name::of(Run::at(start, runs.len() as u64));
         }
-        if uses == EXPORTED || name == Name::single(key) {
-            self.store_union(key, runs);
+        let hash = hash(bytemuck::cast_slice(runs));
+        let slot = u128::from_le_bytes(hash) as usize & (self.remembered.len() - 1);
+        // A lasting union may not refer to a transient one, whose key is higher.
+        if self.remembered[slot].0 != hash || self.remembered[slot].1.key() > key {
+            self.remembered[slot] = (hash, Name::single(key));
         }
-        name
+        self.remembered[slot].1
     }
 
-    fn store_union(&mut self, key: u64, runs: &mut Vec<Run>) {
+    /// A long union is stored in parts, so that a search for one of its keys reads only a block.
+    /// The `spare` keys below its own are free for that.
+    fn store_union(&mut self, key: u64, spare: u64, runs: &mut Vec<Run>) {
         let inputs = runs.partition_point(|run| run.start < LISTS);
         if inputs > self.layout.most_inputs_in_union {
-            let per_list = (self.layout.block_bytes / RUN_BYTES).max(1);
+            let per_list = self.layout.runs_per_part;
             let lists = Run::at(self.next_list, inputs.div_ceil(per_list) as u64);
             if self.nodes.includes(lists) {
                 for (number, list) in lists.iter().zip(runs[..inputs].chunks(per_list)) {
@@ -229,7 +281,16 @@ impl<'a> SegmentWriter<'a> {
                 self.next_list = lists.end;
             }
         }
-        self.store(Kind::Unions, Head::single(key), runs);
+        let kind = if key < TRANSIENT { Kind::Lasting } else { Kind::Transient };
+        if runs.len() > self.layout.runs_per_part && spare > 1 {
+            let per_part = self.layout.runs_per_part.max(runs.len().div_ceil(spare as usize));
+            let parts = Run { start: key - runs.len().div_ceil(per_part) as u64, end: key };
+            for (key, part) in parts.iter().zip(runs.chunks(per_part)) {
+                self.store(kind, Head::single(key), part);
+            }
+            runs.splice(.., [parts]);
+        }
+        self.store(kind, Head::single(key), runs);
     }
 
     #[inline]
@@ -239,7 +300,7 @@ impl<'a> SegmentWriter<'a> {
             let run =
                 if head.steps && index == 0 { Run::at(run.start, head.len.into()) } else { run };
             // A reader scans a block in order, and so meets these without the index.
-            if kind != Kind::Unions || run.start < first_head {
+            if kind == Kind::Rows || run.start < first_head {
                 self.references.add(run, kind, block);
             }
         }
@@ -248,7 +309,8 @@ impl<'a> SegmentWriter<'a> {
     fn add_rows(&mut self, mut series: &[u8]) -> Result<(), Error> {
         let (mut records, mut runs) = (Records::default(), Vec::new());
         while records.decode_next(&mut series)? {
-            for (head, local) in records.iter() {
+            for (index, (head, local)) in records.iter().enumerate() {
+                self.look_ahead(&records, index);
                 let (start, key) = (self.first_output + head.start, local[0].start);
                 if !head.steps || key < SLOTS {
                     self.resolve([local[0]], &mut runs);

@@ -53,6 +53,43 @@ impl Vertices {
     }
 }
 
+/// Sorts lists of vertices. A long list has many in each block, so it is put through a bitmap.
+pub(super) struct VertexSorter {
+    members: Vertices,
+    blocks: Vec<u32>,
+    sorted: Vec<u32>,
+}
+
+impl VertexSorter {
+    const MOST_COMPARED: usize = 32;
+
+    pub(super) fn new(summary: &Summary) -> VertexSorter {
+        VertexSorter { members: Vertices::none(summary), blocks: Vec::new(), sorted: Vec::new() }
+    }
+
+    /// May drop repeated vertices.
+    #[inline]
+    pub(super) fn sort(&mut self, mut vertices: impl Iterator<Item = u32>) -> &[u32] {
+        self.sorted.clear();
+        self.sorted.extend(vertices.by_ref().take(VertexSorter::MOST_COMPARED));
+        if self.sorted.len() < VertexSorter::MOST_COMPARED {
+            self.sorted.sort_unstable();
+            return &self.sorted;
+        }
+        for vertex in self.sorted.drain(..).chain(vertices) {
+            let bits = &mut self.members.0[(vertex / BLOCK) as usize];
+            self.blocks.extend((*bits == 0).then_some(vertex / BLOCK));
+            *bits |= 1 << (vertex % BLOCK);
+        }
+        self.blocks.sort_unstable();
+        for block in self.blocks.drain(..) {
+            let bits = std::mem::take(&mut self.members.0[block as usize]);
+            runs_of(bits, block * BLOCK).for_each(|vertices| self.sorted.extend(vertices));
+        }
+        &self.sorted
+    }
+}
+
 /// The bits of a range that lies within one word and is not empty.
 #[inline]
 pub(super) fn mask(range: Range<u32>) -> u64 {

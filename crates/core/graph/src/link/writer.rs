@@ -5,7 +5,7 @@ use serde::Serialize;
 use crate::{
     Error, Objects,
     coding::{hash, serialize},
-    keys::Run,
+    keys::{Run, TIERS},
     manifest::{Folder, RecordBlock, Stored, Stream},
     records::{Encoder, Head},
 };
@@ -70,7 +70,7 @@ impl<'a> FolderWriter<'a> {
 }
 
 impl StreamWriter {
-    pub(super) fn new(recent: [u64; 3], block_bytes: usize) -> StreamWriter {
+    pub(super) fn new(recent: [u64; TIERS], block_bytes: usize) -> StreamWriter {
         let encoder = Encoder::new(recent);
         StreamWriter { encoder, block_bytes, blocks: Vec::new(), first_head: None }
     }

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Error,
     events::INPUTS,
-    keys::{LISTS, Run, TIER_SHIFT, UNIONS, normalize, number_of},
+    keys::{LASTING, LISTS, Run, TIER_SHIFT, normalize, number_of},
     manifest::Kind,
     records::Records,
 };
@@ -34,6 +34,8 @@ const UNREACHED: Owner = u32::MAX;
 /// In the state of a record: it is this owner's own node.
 const IS_OWNER: Owner = 1 << 31;
 
+const NODE_KINDS: usize = Kind::Rows as usize;
+
 type Owner = u32;
 
 /// An owner includes the sets of some keys.
@@ -47,8 +49,8 @@ struct Sweep<'r, 'a> {
     reader: &'r mut Reader<'a>,
     /// Nodes with lower numbers were made before the first source arrived.
     floor: u64,
-    /// For each stream, the edges into it that have not been sorted by block. Every segment's lists
-    /// come first, and then every segment's unions.
+    /// For each stream, the edges into it that have not been sorted by block. Streams are in
+    /// order of kind, and then of segment.
     loose: Vec<Vec<Edge>>,
     /// By stream and index, each block that is still to be visited.
     pending: BTreeMap<(usize, usize), (Place, Vec<Edge>)>,
@@ -93,7 +95,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
         let first = segments.iter().find(|segment| segment.positions(INPUTS).overlaps(sources));
         Sweep {
             floor: first.map_or(LISTS, |segment| segment.nodes.start),
-            loose: vec![Vec::new(); 2 * segments.len()],
+            loose: vec![Vec::new(); NODE_KINDS * segments.len()],
             reader,
             pending: BTreeMap::new(),
             inputs: Vec::new(),
@@ -136,7 +138,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
     }
 
     fn table(&self, stream: usize) -> Table {
-        let segments = self.loose.len() / 2;
+        let segments = self.loose.len() / NODE_KINDS;
         Table::Records { kind: Kind::ALL[stream / segments], segment: stream % segments }
     }
 
@@ -172,12 +174,17 @@ impl<'r, 'a> Sweep<'r, 'a> {
         Ok(())
     }
 
-    /// The streams of unions from `stream` down that may hold sources.
+    /// The streams of the same kind, from `stream` down, that a long chain may lead into.
     fn streams_ahead(&self, stream: usize) -> impl Iterator<Item = usize> + use<> {
         let segments = &self.reader.store.manifest.segments;
-        let first = segments.partition_point(|segment| segment.nodes.end <= self.floor);
-        let reads_ahead = self.misses >= READS_BEFORE_READING_AHEAD;
-        (segments.len() + first..=stream).rev().take(if reads_ahead { TABLES_AHEAD } else { 0 })
+        let floor = segments.partition_point(|segment| segment.nodes.end <= self.floor);
+        let first = match Kind::ALL[stream / segments.len()] {
+            _ if self.misses < READS_BEFORE_READING_AHEAD => stream + 1,
+            Kind::Lasting => segments.len() + floor,
+            Kind::Transient => stream,
+            Kind::Lists | Kind::Rows => stream + 1,
+        };
+        (first..=stream).rev().take(TABLES_AHEAD)
     }
 
     fn prefetch_tables(&mut self, stream: usize) -> Result<(), Error> {
@@ -207,9 +214,10 @@ impl<'r, 'a> Sweep<'r, 'a> {
 
     fn blocks_ahead(&mut self, stream: usize, block: usize) -> Result<Vec<Place>, Error> {
         let segments = &self.reader.store.manifest.segments;
-        let earlier = segments[..stream.saturating_sub(segments.len())].iter();
+        let (kind, earlier) =
+            (Kind::ALL[stream / segments.len()], &segments[..stream % segments.len()]);
         let miss =
-            earlier.map(|it| u64::from(it.stream(Kind::Unions).blocks)).sum::<u64>() + block as u64;
+            earlier.iter().map(|it| u64::from(it.stream(kind).blocks)).sum::<u64>() + block as u64;
         let has_paid =
             std::mem::replace(&mut self.last_miss, miss).abs_diff(miss) <= 2 * self.window;
         let mut places = Vec::new();
@@ -322,7 +330,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
             operands.extend_from_slice(constants.of(owner));
             operands.extend(links.of(owner).iter().map(|&other| values[other as usize]));
             values[owner as usize] = self.reader.values.unite(&[], &mut operands);
-            if key >= UNIONS {
+            if key >= LASTING {
                 self.reader.nodes.insert(key, values[owner as usize]);
             }
         }

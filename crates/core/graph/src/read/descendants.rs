@@ -36,40 +36,59 @@ impl Reader<'_> {
         let end =
             segments.partition_point(|segment| segment.positions(OUTPUTS).start < positions.end);
         let sources = self.list_sources(end)?;
-        let (mut blocks, mut reached) = (BTreeSet::new(), NodeValues::default());
-        let (mut frontier, mut spent, mut must_scan) = (sources.clone(), 0, false);
+        let mut blocks = BTreeSet::from_iter(self.blocks_that_refer_to(&sources, end)?);
+        for kind in [Kind::Lasting, Kind::Transient] {
+            self.search(kind, &sources, end, &mut blocks)?;
+        }
+        self.source_positions = Some(sources);
+        let is_wanted = |block: &Block| segments[block.1].positions(OUTPUTS).overlaps(positions);
+        self.places(blocks.into_iter().filter(is_wanted), Some(positions))
+    }
+
+    /// Finds the descendants of the kinds up to `kind`. Their blocks are taken out of `blocks`, and
+    /// those of later kinds that refer to them are put in.
+    fn search(
+        &mut self,
+        kind: Kind,
+        sources: &[Run],
+        end: usize,
+        blocks: &mut BTreeSet<Block>,
+    ) -> Result<(), Error> {
+        let segments = &self.store.manifest.segments;
+        let (mut reached, mut spent, mut scans) = (NodeValues::default(), 0, false);
+        let mut found = Vec::from_iter(blocks.iter().copied().take_while(|block| block.0 <= kind));
         for level in 0.. {
-            let mut found = self.blocks_that_refer_to(&frontier, end)?;
-            blocks.extend(&found);
-            found.retain(|block| block.0 != Kind::Rows);
             let Some(first) = found.iter().map(|block| block.1).min() else { break };
-            let unions = |segment: usize| segments[segment].stream(Kind::Unions);
-            if level >= LEAST_LEVELS && spent > (first..end).map(|at| unions(at).bytes).sum() {
-                let all = |at| {
-                    (0..unions(at).blocks as usize).map(move |index| (Kind::Unions, at, index))
-                };
-                blocks.extend((first..end).flat_map(all));
-                must_scan = true;
+            // Only its own segment refers to a transient union.
+            let rest = match kind {
+                Kind::Lasting => BTreeSet::from_iter(first..end),
+                _ => found.iter().map(|block| block.1).collect(),
+            };
+            let rest = rest.iter().map(|&segment| (segment, segments[segment].stream(kind)));
+            scans = level >= LEAST_LEVELS && spent > rest.clone().map(|it| it.1.bytes).sum();
+            if scans {
+                blocks.extend(rest.flat_map(|(at, stream)| {
+                    (0..stream.blocks as usize).map(move |index| (kind, at, index))
+                }));
                 break;
             }
             let places = self.places(found.into_iter(), None)?;
             spent +=
                 LEVEL_BYTES + places.iter().map(|it| 2 * u64::from(it.stored.len)).sum::<u64>();
-            frontier = self.spread(&places, &sources, &mut reached)?;
+            let frontier = self.spread(&places, sources, &mut reached)?;
+            found = self.blocks_that_refer_to(&frontier, end)?;
+            blocks.extend(&found);
+            found.retain(|block| block.0 <= kind);
         }
         drop(reached);
-        let nodes = blocks.iter().copied().filter(|block| block.0 != Kind::Rows);
-        let nodes = self.places(nodes, None)?;
-        let descendants = self.evaluate(&nodes, &sources)?;
-        if must_scan {
-            blocks.extend(self.blocks_that_refer_to(&descendants, end)?);
+        let later = blocks.split_off(&(Kind::ALL[kind as usize + 1], 0, 0));
+        let places = self.places(std::mem::replace(blocks, later).into_iter(), None)?;
+        let descendants = self.evaluate(&places, sources)?;
+        if scans {
+            let found = self.blocks_that_refer_to(&descendants, end)?;
+            blocks.extend(found.into_iter().filter(|block| block.0 > kind));
         }
-        self.source_positions = Some(sources);
-        let is_wanted = |block: &Block| segments[block.1].positions(OUTPUTS).overlaps(positions);
-        self.places(
-            blocks.split_off(&(Kind::Rows, 0, 0)).into_iter().filter(is_wanted),
-            Some(positions),
-        )
+        Ok(())
     }
 
     /// The selected input positions in the segments before `end`.
@@ -177,9 +196,11 @@ impl Reader<'_> {
         for index in 0..places.len() {
             self.store.decode_first(&places[index..], &mut records)?;
             for (head, runs) in records.iter() {
-                if runs.iter().any(|&run| holds_source(run, sources, reached))
-                    && reached.get(head.start).is_none()
-                {
+                let holds = |&run: &Run| {
+                    holds_source(run, sources, &self.nodes)
+                        || (run.start >= LISTS && reached.any_within(run))
+                };
+                if runs.iter().any(holds) && reached.get(head.start).is_none() {
                     reached.insert(head.start, Value::EMPTY);
                     append(&mut new, head.start);
                 }
@@ -199,7 +220,7 @@ impl Reader<'_> {
                 operands.clear();
                 for &run in runs {
                     if run.start >= LISTS {
-                        operands.extend(self.nodes.within(run).map(|(_, value)| value));
+                        self.nodes.append_within(run, &mut operands);
                     } else if holds_source(run, sources, &self.nodes) {
                         self.sources.identify(&mut self.store, run, &mut ids)?;
                     }
@@ -228,7 +249,7 @@ fn append(runs: &mut Vec<Run>, key: u64) {
 #[inline]
 pub(super) fn holds_source(keys: Run, sources: &[Run], descendants: &NodeValues) -> bool {
     if keys.start >= LISTS {
-        return descendants.within(keys).next().is_some();
+        return descendants.any_within(keys);
     }
     let (Some(first), Some(last)) = (sources.first(), sources.last()) else { return false };
     keys.overlaps(first.hull(*last))

@@ -5,6 +5,7 @@
 
 mod ancestors;
 mod descendants;
+mod event_starts;
 mod plan;
 mod rows;
 mod selection;

@@ -240,7 +240,7 @@ impl<'r, 'a> Rows<'r, 'a> {
             if keys.start < LISTS {
                 sources.identify(store, keys, &mut self.ids)?;
             } else {
-                self.operands.extend(nodes.within(keys).map(|(_, value)| value));
+                nodes.append_within(keys, &mut self.operands);
             }
         }
         Ok(())

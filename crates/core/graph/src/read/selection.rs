@@ -6,7 +6,10 @@ use contrail_machine::Span;
 use contrail_query::{Grain, Selector, Term};
 use rustc_hash::FxHashMap;
 
-use super::store::{Place, Store, Table};
+use super::{
+    event_starts::EventStarts,
+    store::{Place, Store, Table},
+};
 use crate::{
     Error, Manifest,
     error::damaged,
@@ -48,13 +51,11 @@ enum Terms {
 #[derive(Default)]
 struct Chunk {
     positions: Run,
+    is_all_selected: bool,
+    /// If not all.
     selected: Vec<Run>,
-    first_event: u64,
-    /// At the event grain, the offset at which each event ends.
-    ends: Vec<u32>,
-    /// For each `1 << shift` offsets, the index of the event that has the first of them.
-    shortcuts: Vec<u16>,
-    shift: u32,
+    /// At the event grain, unless nothing is selected.
+    events: Option<EventStarts>,
 }
 
 impl Terms {
@@ -207,14 +208,12 @@ impl<'a> Selection<'a> {
         mut visit: impl FnMut(Run, u64),
     ) -> Result<(), Error> {
         self.visit_parts(store, run, |chunk, mut part| {
-            if chunk.ends.is_empty() {
-                return visit(part, 0);
-            }
-            let mut index = chunk.index_at(part.start);
+            let Some(events) = &chunk.events else { return visit(part, 0) };
+            let mut number = events.number_at(part.start);
             while !part.is_empty() {
-                let end = part.end.min(chunk.positions.start + u64::from(chunk.ends[index]));
-                visit(Run { start: part.start, end }, chunk.first_event + index as u64);
-                (part.start, index) = (end, index + 1);
+                let end = events.end_of(number, part);
+                visit(Run { start: part.start, end }, number);
+                (part.start, number) = (end, number + 1);
             }
         })
     }
@@ -228,11 +227,8 @@ impl<'a> Selection<'a> {
         ids: &mut Vec<Run>,
     ) -> Result<(), Error> {
         self.visit_parts(store, run, |chunk, mut part| {
-            if !chunk.ends.is_empty() {
-                let first = chunk.index_at(part.start);
-                let is_one = part.end - chunk.positions.start <= chunk.ends[first].into();
-                let last = if is_one { first } else { chunk.index_at(part.end - 1) };
-                part = Run::at(chunk.first_event + first as u64, (last - first + 1) as u64);
+            if let Some(events) = &chunk.events {
+                part = events.numbers_of(part);
             }
             match ids.last_mut() {
                 Some(last) if (last.start..=last.end).contains(&part.start) => {
@@ -258,10 +254,8 @@ impl<'a> Selection<'a> {
             return Ok(position);
         }
         let chunk = self.chunk_at(store, position - 1)?;
-        Ok(match chunk.ends.is_empty() {
-            true => position,
-            false => chunk.positions.start + u64::from(chunk.ends[chunk.index_at(position - 1)]),
-        })
+        let rest = Run { start: position - 1, end: chunk.positions.end };
+        Ok(chunk.events.as_ref().map_or(position, |it| it.end_of(it.number_at(rest.start), rest)))
     }
 
     #[inline]
@@ -278,9 +272,13 @@ impl<'a> Selection<'a> {
         }
         while !run.is_empty() {
             let chunk = self.chunk_at(store, run.start)?;
-            let first = chunk.selected.partition_point(|part| part.end <= run.start);
-            let parts = chunk.selected[first..].iter().take_while(|part| part.start < run.end);
-            parts.for_each(|part| visit(chunk, part.within(run)));
+            if chunk.is_all_selected {
+                visit(chunk, run.within(chunk.positions));
+            } else {
+                let first = chunk.selected.partition_point(|part| part.end <= run.start);
+                let parts = chunk.selected[first..].iter().take_while(|part| part.start < run.end);
+                parts.for_each(|part| visit(chunk, part.within(run)));
+            }
             run.start = chunk.positions.end;
         }
         Ok(())
@@ -312,7 +310,7 @@ impl<'a> Selection<'a> {
         let chunk = match (&block, &self.terms[segment]) {
             (Some(block), _) => self.load(store, segment, block)?,
             (None, Terms::Nothing) => Chunk { positions, ..Chunk::default() },
-            (None, _) => Chunk { positions, selected: vec![positions], ..Chunk::default() },
+            (None, _) => Chunk { positions, is_all_selected: true, ..Chunk::default() },
         };
         if self.chunk_bytes > self.budget_bytes {
             self.chunks.truncate(1);
@@ -348,68 +346,48 @@ impl<'a> Selection<'a> {
         for (index, &column) in needed.iter().enumerate() {
             columns[column] = events::decode(outline, column, &store.first_of(&places[index..])?)?;
         }
-        let ends = columns[LENGTHS].iter().scan(0, |end, &len| {
-            *end += len as u32;
-            Some(*end)
-        });
-        let mut chunk = Chunk {
-            positions: outline.positions,
-            first_event: outline.numbers.start,
-            ends: ends.collect(),
-            ..Chunk::default()
-        };
+        let mut chunk = Chunk { positions: outline.positions, ..Chunk::default() };
         match terms {
             Terms::Nothing => {}
-            Terms::Everything => chunk.selected.push(outline.positions),
-            Terms::Some(terms) => {
-                terms.iter().for_each(|term| chunk.select(outline, term, &columns))
-            }
+            Terms::Everything => chunk.is_all_selected = true,
+            Terms::Some(terms) => chunk.selected = select(outline, &terms, &columns),
         }
-        normalize(&mut chunk.selected);
-        chunk.selected.shrink_to_fit();
-        if self.grain == Grain::Event && !chunk.selected.is_empty() {
-            chunk.add_shortcuts();
-        } else {
-            chunk.ends = Vec::new();
+        if self.grain == Grain::Event && (chunk.is_all_selected || !chunk.selected.is_empty()) {
+            chunk.events = Some(EventStarts::new(outline, &columns[LENGTHS]));
         }
         Ok(chunk)
     }
 }
 
-impl Chunk {
-    /// A column that was not read is empty, and every event fits the term in that respect.
-    fn select(&mut self, outline: &Outline, term: &Term, columns: &[Vec<u64>; 3]) {
-        for index in outline.numbers_in(term).iter().map(|at| (at - self.first_event) as usize) {
-            let len = columns[LENGTHS][index];
+/// A column that was not read is empty, and every event fits the terms in that respect.
+fn select(outline: &Outline, terms: &[Term], columns: &[Vec<u64>; 3]) -> Vec<Run> {
+    let events = columns[LENGTHS].iter().scan(outline.positions.start, |end, &len| {
+        *end += len;
+        Some(Run { start: *end - len, end: *end })
+    });
+    let (events, mut selected) = (Vec::from_iter(events), Vec::new());
+    for term in terms {
+        let numbers = outline.numbers_in(term).iter();
+        for index in numbers.map(|number| (number - outline.numbers.start) as usize) {
+            let event = events[index];
             if columns[CHANNELS].get(index).is_none_or(|&channel| term.channels.contains(channel))
                 && columns[TIMES].get(index).is_none_or(|&time| term.time.contains(time))
-                && term.bytes.first < len
+                && term.bytes.first < event.len()
             {
-                let start = self.positions.start + u64::from(self.ends[index]) - len;
-                let end = start + term.bytes.last.min(len - 1) + 1;
-                self.selected.push(Run { start: start + term.bytes.first, end });
+                let end = event.start + term.bytes.last.min(event.len() - 1) + 1;
+                selected.push(Run { start: event.start + term.bytes.first, end });
             }
         }
     }
+    normalize(&mut selected);
+    selected.shrink_to_fit();
+    selected
+}
 
-    fn add_shortcuts(&mut self) {
-        self.shift = (self.positions.len() / self.ends.len() as u64).max(1).ilog2();
-        for (index, end) in self.ends.iter().enumerate() {
-            self.shortcuts.resize(((end - 1) >> self.shift) as usize + 1, index as u16);
-        }
-    }
-
-    #[inline]
-    fn index_at(&self, position: u64) -> usize {
-        let offset = (position - self.positions.start) as u32;
-        let first = usize::from(self.shortcuts[(offset >> self.shift) as usize]);
-        first + contrail_summary::gallop(&self.ends[first..], |&end| end <= offset)
-    }
-
+impl Chunk {
     fn bytes(&self) -> usize {
         size_of::<Chunk>()
             + size_of_val(&self.selected[..])
-            + size_of_val(&self.ends[..])
-            + size_of_val(&self.shortcuts[..])
+            + self.events.as_ref().map_or(0, EventStarts::bytes)
     }
 }

@@ -3,7 +3,10 @@
 use std::io::Write;
 
 use super::sets::{Set, Sets};
-use crate::{Error, keys::Run};
+use crate::{
+    Error,
+    keys::{LISTS, Run},
+};
 
 const FLUSH_BYTES: usize = 256 << 10;
 
@@ -138,8 +141,43 @@ fn put_run(text: &mut Vec<u8>, run: Run) {
     put_number(text, run.end - 1, b',');
 }
 
-#[inline]
+/// Every position and event number has at most 14 digits, so it and `then` fit in 16 bytes.
+#[inline(always)]
 fn put_number(text: &mut Vec<u8>, number: u64, then: u8) {
-    text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
-    text.push(then);
+    const ASCII_ZEROS: u128 = u128::from_le_bytes([b'0'; 16]);
+    const { assert!(LISTS < 10_u64.pow(15)) };
+    let [high, low] = [number / 100_000_000, number % 100_000_000].map(eight_digits);
+    let digits = u128::from(high) | u128::from(low) << u64::BITS;
+    let zeros = (digits | 1 << 120).trailing_zeros() / 8;
+    let word = ((digits | ASCII_ZEROS) >> 8 | u128::from(then) << 120) >> (8 * (zeros - 1));
+    text.extend_from_slice(&word.to_le_bytes());
+    text.truncate(text.len() - (zeros - 1) as usize);
+}
+
+/// A digit in each byte, the most significant in the lowest. Each step halves every group of digits
+/// at once, dividing by a multiplication and a shift.
+#[inline(always)]
+fn eight_digits(number: u64) -> u64 {
+    let fours = (number / 10_000) | (number % 10_000) << 32;
+    let hundreds = (fours * 10_486) >> 20 & 0x0000_007F_0000_007F;
+    let twos = hundreds | (fours - 100 * hundreds) << 16;
+    let tens = (twos * 103) >> 10 & 0x000F_000F_000F_000F;
+    tens | (twos - 10 * tens) << 8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_every_length_are_written_in_decimal() {
+        let around =
+            |power: u32| [1, 7].map(|digit| digit * 10_u64.pow(power)).map(|at| at - 1..at + 2);
+        let groups = (0..10_000).map(|group| group * 1_0001_0001);
+        for number in (0..14).flat_map(around).flatten().chain(groups).chain([LISTS]) {
+            let mut text = b"x".to_vec();
+            put_number(&mut text, number, b',');
+            assert_eq!(text, format!("x{number},").as_bytes());
+        }
+    }
 }

@@ -44,9 +44,13 @@ pub(super) struct Values {
 }
 
 /// The values of some nodes, by key.
-#[derive(Default)]
-pub(super) struct NodeValues(FxHashMap<u64, [Value; PAGE as usize]>);
+pub(super) struct NodeValues {
+    pages: FxHashMap<u64, [Value; PAGE as usize]>,
+    /// A bit for the low bits of each page's number. A scan asks mostly for nodes that are absent.
+    filter: Box<[u64; FILTER_WORDS]>,
+}
 
+const FILTER_WORDS: usize = 1 << 11;
 const PAGE: u64 = 8;
 
 impl Value {
@@ -256,18 +260,25 @@ impl Values {
     }
 }
 
+impl Default for NodeValues {
+    fn default() -> NodeValues {
+        NodeValues { pages: FxHashMap::default(), filter: bytemuck::zeroed_box() }
+    }
+}
+
 impl NodeValues {
     const PAGE_BYTES: usize = 2 * size_of::<(u64, [Value; PAGE as usize])>();
 
     #[inline]
     pub(super) fn get(&self, key: u64) -> Option<Value> {
-        let value = self.0.get(&(key / PAGE))?[(key % PAGE) as usize];
+        let value = self.page(key / PAGE)?[(key % PAGE) as usize];
         (value != Value::UNKNOWN).then_some(value)
     }
 
     #[inline]
     pub(super) fn insert(&mut self, key: u64, value: Value) {
-        let page = self.0.entry(key / PAGE).or_insert([Value::UNKNOWN; PAGE as usize]);
+        self.filter[(key / PAGE / 64) as usize % FILTER_WORDS] |= 1 << (key / PAGE % 64);
+        let page = self.pages.entry(key / PAGE).or_insert([Value::UNKNOWN; PAGE as usize]);
         page[(key % PAGE) as usize] = value;
     }
 
@@ -276,7 +287,28 @@ impl NodeValues {
         keys.iter().filter_map(|key| Some((key, self.get(key)?)))
     }
 
+    #[inline]
+    pub(super) fn any_within(&self, keys: Run) -> bool {
+        keys.iter().any(|key| self.get(key).is_some())
+    }
+
+    #[inline]
+    pub(super) fn append_within(&self, keys: Run, values: &mut Vec<Value>) {
+        for key in keys.iter() {
+            if let Some(value) = self.get(key) {
+                values.push(value);
+            }
+        }
+    }
+
+    #[inline]
+    fn page(&self, number: u64) -> Option<&[Value; PAGE as usize]> {
+        let may_exist =
+            self.filter[(number / 64) as usize % FILTER_WORDS] >> (number % 64) & 1 == 1;
+        may_exist.then(|| self.pages.get(&number))?
+    }
+
     fn bytes(&self) -> usize {
-        self.0.len() * NodeValues::PAGE_BYTES
+        self.pages.len() * NodeValues::PAGE_BYTES
     }
 }
