@@ -65,6 +65,25 @@ fn upload(cluster: &Path) -> String {
     as_user(cluster, "generate routing --instructions 1e6 --upload day").trim().to_owned()
 }
 
+/// A question about an uploaded recording, as the words that follow `query`, and its known answer.
+struct Incident {
+    query: String,
+    answer: String,
+}
+
+impl Incident {
+    fn upload(scratch: &TempDir, cluster: &Path) -> Incident {
+        let folder = scratch.path().join("incidents").display().to_string();
+        let words =
+            format!("generate routing --instructions 1e8 --incidents {folder} --upload day");
+        let recording = as_user(cluster, &words);
+        Incident {
+            query: format!("{} --spec {folder}/leaked-card.query.json", recording.trim()),
+            answer: fs::read_to_string(format!("{folder}/leaked-card.answer")).unwrap(),
+        }
+    }
+}
+
 fn kill(pid: u64) {
     succeed(Command::new("sh").args(["-c", &format!("kill -KILL {pid}")]));
 }
@@ -115,8 +134,16 @@ fn a_local_cluster_keeps_a_killed_process_down_until_it_is_started() {
     assert_eq!(cluster.command("start etcd-9").output().unwrap().status.code(), Some(2));
 
     let pids = Vec::from_iter(cluster.processes().iter().map(|each| each["pid"].as_u64().unwrap()));
+    // A busy machine soon gives a number to another process, which has another start time.
+    let start_time = |pid: &u64| {
+        let facts = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        facts.rsplit_once(") ")?.1.split(' ').nth(19).map(str::to_owned)
+    };
+    let started = Vec::from_iter(pids.iter().map(|pid| start_time(pid).unwrap()));
     cluster.must("down");
-    assert!(pids.iter().all(|pid| !Path::new(&format!("/proc/{pid}")).exists()));
+    for (pid, started) in pids.iter().zip(started) {
+        assert_ne!(start_time(pid), Some(started), "process {pid} outlives `down`");
+    }
     cluster.must("up");
     as_user(&cluster.0, &format!("replay {recording}"));
 }
@@ -183,6 +210,97 @@ fn nodes_run_on_the_users_own_etcd_and_store() {
     let cluster = Folder(scratch.path().join("cluster"));
     cluster.must("up");
     as_user(&cluster.0, &format!("replay {}", upload(&cluster.0)));
+}
+
+/// A node of a pool, which is killed when the test ends.
+struct PoolNode(Child);
+
+impl Drop for PoolNode {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+#[test]
+fn nodes_that_have_only_addresses_join_a_cluster() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage";
+    let hosts = hosts(4, &[core, core, core, "storage gateway node", "gateway"]);
+    let network = hosts.split_once("address = '").unwrap().1.split_once(".65'").unwrap().0;
+    let data = scratch.path().join("caches");
+    let pool = format!(
+        "[[host]]\nname = 'pool'\nroles = ['node']\nnetwork = '{network}.72/29'\nresources.data = {data:?}"
+    );
+    assert!(init(&scratch, &format!("{hosts}{pool}")).status.success());
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.must("up");
+    let node = |last: u8| {
+        let mut command = contrail();
+        command.current_dir(cluster.0.join("hosts/pool")).stderr(Stdio::null());
+        let words = format!("node --settings node.toml --name n{last} --address {network}.{last}");
+        command.args(words.split(' ')).args(["--cores", "2"]);
+        command
+    };
+    assert_eq!(node(80).status().unwrap().code(), Some(2));
+    let _nodes = [73, 74].map(|last| PoolNode(node(last).spawn().unwrap()));
+    let listed = || {
+        let mut view: Value = serde_json::from_str(&as_user(&cluster.0, "nodes --json")).unwrap();
+        serde_json::from_value::<Vec<Value>>(view["nodes"].take()).unwrap()
+    };
+    eventually("both nodes", || listed().iter().filter(|node| node["cores"] == 2).count() == 2);
+
+    // A client can check such a node's certificate, and so can the other node.
+    let client_file = cluster.0.join("client.toml");
+    let text = fs::read_to_string(&client_file).unwrap();
+    fs::write(&client_file, text.replace(".68:", ".73:")).unwrap();
+    let settings = contrail_settings::ClientSettings::load(&client_file).unwrap();
+    assert_eq!(settings.nodes, [format!("https://{network}.73:6400")]);
+    kill(cluster.pid("node-h3").unwrap());
+    let incident = Incident::upload(&scratch, &cluster.0);
+    assert_eq!(
+        as_user(&cluster.0, &format!("query {} --format canonical", incident.query)),
+        incident.answer
+    );
+    let queries: Value = serde_json::from_str(&as_user(&cluster.0, "queries --json")).unwrap();
+    assert_eq!(queries["queries"][0]["progress"]["workers"], 2);
+}
+
+#[test]
+fn tokens_and_queries_come_back_from_a_backup_after_every_disk_of_etcd_is_lost() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.must("up --nodes 2 --cores-per-node 1");
+    let token = as_user(&cluster.0, "token issue marta");
+    let incident = Incident::upload(&scratch, &cluster.0);
+    let submit = || as_user(&cluster.0, &format!("submit {}", incident.query)).trim().to_owned();
+    let answer = |id: &str| as_user(&cluster.0, &format!("results {id} --format canonical"));
+    let ended = submit();
+    assert_eq!(answer(&ended), incident.answer);
+    let perhaps_running = submit();
+    let backup = scratch.path().join("backup");
+    fs::write(&backup, cluster.must("backup")).unwrap();
+    let later = as_user(&cluster.0, "generate routing --instructions 2e6 --upload later");
+
+    cluster.must("down");
+    (0..3).for_each(|n| fs::remove_dir_all(cluster.0.join(format!("data/etcd-{n}"))).unwrap());
+    let starts = [0, 1, 2].map(|n| cluster.command(&format!("start etcd-{n}")).spawn().unwrap());
+    assert!(starts.into_iter().all(|mut start| start.wait().unwrap().success()));
+    eventually("the question", || cluster.must("status").contains("for an operator"));
+    cluster.must("accept-loss etcd-0");
+    cluster.must("up");
+    assert!(!as_user(&cluster.0, "token list").contains("marta"));
+    as_user(&cluster.0, "recordings rebuild");
+    succeed(cluster.command("restore").stdin(fs::File::open(&backup).unwrap()));
+
+    assert_eq!([answer(&ended), answer(&perhaps_running)], [&incident.answer[..]; 2]);
+    let client_file = cluster.0.join("client.toml");
+    let mut settings = contrail_settings::ClientSettings::load(&client_file).unwrap();
+    settings.token = contrail_settings::Secret::new(token.trim());
+    contrail_settings::write(&client_file, &settings).unwrap();
+    let mut replay = contrail();
+    replay.args(["replay", later.trim()]).env("CONTRAIL_CLUSTER", &client_file);
+    eventually("the token work", || replay.output().unwrap().status.success());
 }
 
 #[test]

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use contrail_settings::{
     ByteSize, Durability, EtcdSettings, GATEWAYS_PER_NODE, Limits, POOL_MARK, StoreSettings,
 };
+use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
 /// The name under which a copy lies in a cluster's folder and in each host config.
@@ -51,6 +52,8 @@ pub(crate) struct Host {
     /// Makes this a pool: any number of nodes with one host config, each named by one label before
     /// `address`. Clients are told of this many, from `NAME-0` on.
     pub pool: Option<u32>,
+    /// Makes this a pool whose nodes have no names, but addresses in this network.
+    pub network: Option<Ipv4Net>,
     /// The name by which clients reach it, if that is another, such as a load balancer's.
     pub alias: Option<String>,
     /// The network namespace in which the host's processes run.
@@ -120,7 +123,7 @@ impl ClusterFile {
     /// nodes with none spread evenly over all. Each node of a pool makes its own choice.
     pub(crate) fn gateways_for(&self, host: &Host) -> Vec<&Host> {
         let mut gateways: Vec<_> = self.hosts_with(Role::Gateway).collect();
-        if host.pool.is_none() && !gateways.is_empty() {
+        if !host.is_pool() && !gateways.is_empty() {
             let is_here = |other: &Host| other.name == host.name;
             let first = (gateways.iter().copied().position(is_here))
                 .or_else(|| self.hosts_with(Role::Node).position(is_here));
@@ -158,6 +161,12 @@ impl ClusterFile {
                 ensure!(processes.insert(name.clone()), "two processes would be named `{name}`");
             }
         }
+        let is_reachable = |host: &Host| !host.client_urls().is_empty();
+        ensure!(
+            self.hosts.iter().all(|host| host.network.is_none())
+                || self.hosts_with(Role::Node).any(is_reachable),
+            "clients could find no node: give the pool an `alias`, or list some nodes by name"
+        );
         let (own_etcd, own_store) = (self.etcd.is_some(), self.store.is_some());
         for (role, least, replaced, section) in [
             (Role::Etcd, 3, own_etcd, "etcd"),
@@ -192,6 +201,10 @@ impl Host {
         if self.name.starts_with(&prefix) { self.name.clone() } else { prefix + &self.name }
     }
 
+    pub(crate) fn is_pool(&self) -> bool {
+        self.pool.is_some() || self.network.is_some()
+    }
+
     pub(crate) fn address(&self) -> &str {
         self.address.as_deref().unwrap_or(&self.name)
     }
@@ -214,7 +227,9 @@ impl Host {
 
     /// `host:port`, as others reach it.
     pub(crate) fn endpoint(&self, port: Port) -> String {
-        format!("{}:{}", self.certified_address(), self.port(port))
+        let address =
+            if self.network.is_some() { POOL_MARK.into() } else { self.certified_address() };
+        format!("{address}:{}", self.port(port))
     }
 
     /// Where clients may find its node or nodes.
@@ -224,6 +239,7 @@ impl Host {
         match (&self.alias, self.pool) {
             (Some(alias), _) => vec![format!("https://{alias}:{}", self.port(Port::Api))],
             (None, Some(count)) => (0..count).map(in_pool).collect(),
+            (None, None) if self.network.is_some() => Vec::new(),
             (None, None) => vec![url.clone()],
         }
     }
@@ -261,12 +277,18 @@ impl Host {
         ensure!(self.alias.as_deref().is_none_or(is_plain), "`alias` must be a DNS name");
         ensure!(!self.roles.is_empty(), "`roles` is empty");
         if let Some(count) = self.pool {
-            let Resources { cores, memory, data, .. } = &self.resources;
             let is_domain =
                 self.address().contains('.') && self.address().parse::<IpAddr>().is_err();
             ensure!((1..=POOL_MAX).contains(&count), "`pool` must be from 1 to {POOL_MAX}");
-            ensure!(self.roles == [Role::Node].into(), "a pool has only the role node");
             ensure!(is_domain, "a pool's `address` must be a domain, such as nodes.example.com");
+        }
+        ensure!(
+            self.network.is_none() || self.pool.is_none() && self.address.is_none(),
+            "`network` takes the place of `pool` and `address`"
+        );
+        if self.is_pool() {
+            let Resources { cores, memory, data, .. } = &self.resources;
+            ensure!(self.roles == [Role::Node].into(), "a pool has only the role node");
             ensure!(
                 cores.is_some()
                     && memory.is_some()

@@ -1,16 +1,17 @@
 //! `contrail cluster ...`
 
-use std::io::Write;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::slice;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use crate::ceph;
 use crate::cluster_file::{ClusterFile, FILE_NAME, Role};
-use crate::host_config::{self, CLIENT_FILE, HOSTS_FOLDER, IDENTITY_FILE};
+use crate::etcd::{self, backup};
+use crate::host_config::{self, CLIENT_FILE, HOSTS_FOLDER, HostConfig, IDENTITY_FILE};
 use crate::local::{self, Shape};
 use crate::process::{Order, Process, State};
 use crate::site::{self, Misuse, Site};
@@ -71,6 +72,12 @@ enum Action {
         /// A member that is waiting for them.
         name: String,
     },
+    /// Write a backup of etcd to standard output: the tokens, and the queries with their answers.
+    Backup,
+    /// Read a backup from standard input into an etcd that has lost its data.
+    ///
+    /// Run `contrail recordings rebuild` first, so that running queries find their recordings.
+    Restore,
     /// Succeed only if every object in the store has all four copies.
     CheckCopies,
     /// Send a command to Ceph's monitors, such as: "osd out" ids=3
@@ -101,6 +108,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Site::open(folder)?.run()
         }
         Action::AcceptLoss { name } => accept_loss(Site::open(folder)?.find(&name)?),
+        Action::Backup => {
+            let keys = backup::back_up(&etcd_client(folder)?, BufWriter::new(std::io::stdout()))?;
+            eprintln!("{keys} keys are backed up");
+            Ok(())
+        }
+        Action::Restore => {
+            let keys = backup::restore(&etcd_client(folder)?, std::io::stdin().lock())?;
+            eprintln!("{keys} keys are restored");
+            Ok(())
+        }
         Action::CheckCopies => {
             ceph::check_copies(&Site::open(folder)?)?;
             Ok(writeln!(std::io::stdout(), "every object has all its copies")?)
@@ -196,16 +213,30 @@ fn init(file: &Path, folder: &Path) -> Result<()> {
     host_config::generate(&cluster, folder)?;
     let configs = folder.join(HOSTS_FOLDER);
     eprintln!(
-        "Copy each of the {} configs in {} to its host.",
+        "Copy each of the {} host configs in {} to its host.",
         cluster.hosts.len(),
         configs.display()
     );
-    eprintln!("There, run: contrail cluster run --dir SHARE");
-    if cluster.hosts.iter().any(|host| host.pool.is_some()) {
-        eprintln!("In a pool, run: contrail node --settings SHARE/node.toml --name NAME");
+    eprintln!("There, run: contrail cluster run --dir HOST_CONFIG");
+    for pool in cluster.hosts.iter().filter(|host| host.is_pool()) {
+        let address = if pool.network.is_some() { " --address IP" } else { "" };
+        eprintln!(
+            "In the pool {}, run: contrail node --settings HOST_CONFIG/node.toml --name NAME{address}",
+            pool.name
+        );
     }
     eprintln!("The first administrator uses {}.", folder.join(CLIENT_FILE).display());
     Ok(())
+}
+
+/// Any host config can reach etcd, even a pool's.
+fn etcd_client(folder: &Path) -> Result<etcd::Client> {
+    if folder.join(IDENTITY_FILE).exists() {
+        return etcd::Client::for_cluster(&HostConfig::open(folder)?);
+    }
+    let hosts = ClusterFile::load(&folder.join(FILE_NAME))?.hosts;
+    let first = hosts.first().context("the cluster has no hosts")?;
+    etcd_client(&folder.join(HOSTS_FOLDER).join(&first.name))
 }
 
 fn accept_loss(process: &Process) -> Result<()> {

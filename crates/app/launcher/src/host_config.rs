@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster_file::{ClusterFile, FILE_NAME, Host, Port, Role};
 use crate::site::Misuse;
-use crate::{ceph, node, tls};
+use crate::{ceph, pool, tls};
 
 pub(crate) const HOSTS_FOLDER: &str = "hosts";
 pub(crate) const CLIENT_FILE: &str = "client.toml";
@@ -40,6 +40,7 @@ pub(crate) struct Identity {
     pub monitor_key: Option<Secret>,
     pub ceph_administrator_key: Option<Secret>,
     pub gateway_key: Option<Secret>,
+    pub pool_authority: Option<tls::Authority>,
 }
 
 /// Every secret of a cluster. The file stays with the operator, who needs it to add hosts.
@@ -95,14 +96,15 @@ pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
         let config = folder.join(HOSTS_FOLDER).join(&host.name);
         create_private_folder(&config)?;
         write(&config.join(FILE_NAME), &cluster.seen_from(host))?;
-        let (certificate, key) = secrets.authority.issue(host)?;
+        let names = [host.certified_address()].into_iter().chain(host.alias.clone());
+        let (certificate, key) = secrets.authority.issue(&host.name, names.collect())?;
         let files = tls_files(&config);
         write_private(&files.ca, secrets.authority.certificate.as_bytes())?;
         write_private(&files.certificate, certificate.as_bytes())?;
         write_private(&files.key, key.reveal().as_bytes())?;
-        write(&config.join(IDENTITY_FILE), &secrets.identity(cluster, host))?;
-        if host.pool.is_some() {
-            node::write_pool_settings(HostConfig::open(&config)?)?;
+        write(&config.join(IDENTITY_FILE), &secrets.identity(cluster, host)?)?;
+        if host.is_pool() {
+            pool::write_settings(HostConfig::open(&config)?)?;
         }
     }
     let mut nodes = Vec::from_iter(cluster.hosts_with(Role::Node).flat_map(Host::client_urls));
@@ -154,11 +156,12 @@ impl Secrets {
         })
     }
 
-    fn identity(&self, cluster: &ClusterFile, host: &Host) -> Identity {
+    fn identity(&self, cluster: &ClusterFile, host: &Host) -> Result<Identity> {
         let for_roles = |roles: &[Role], key: &Secret| {
             roles.iter().any(|role| host.roles.contains(role)).then(|| key.clone())
         };
-        Identity {
+        let delegate = |network| self.authority.delegate(network, host.alias.as_deref());
+        Ok(Identity {
             host: host.name.clone(),
             cluster_id: self.cluster_id.clone(),
             administrator_token_hash: self.administrator_token.hash(),
@@ -170,6 +173,7 @@ impl Secrets {
                 &self.ceph_administrator_key,
             ),
             gateway_key: for_roles(&[Role::Monitor, Role::Gateway], &self.gateway_key),
-        }
+            pool_authority: host.network.map(delegate).transpose()?,
+        })
     }
 }

@@ -14,6 +14,7 @@ mod guard;
 mod host_config;
 mod local;
 mod node;
+pub mod pool;
 mod process;
 mod site;
 mod supervisor;

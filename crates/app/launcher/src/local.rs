@@ -66,6 +66,7 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
         address: Some(Ipv4Addr::new(block[0], block[1], block[2], last).to_string()),
         roles: [role].into(),
         pool: None,
+        network: None,
         alias: None,
         namespace: shape.namespaces.then(|| format!("{}-{name}", bridge_name(block))),
         name,

@@ -6,16 +6,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use contrail_settings::{
-    ByteSize, Durability, Endpoint, EtcdSettings, NodeSettings, POOL_MARK, StoreSettings,
+    ByteSize, Durability, Endpoint, EtcdSettings, NodeSettings, StoreSettings,
 };
 
 use crate::cluster_file::{Port, Role};
-use crate::host_config::{self, HostConfig};
+use crate::host_config::HostConfig;
 use crate::process::{Process, State};
 use crate::supervisor::{Crashed, Daemon, Ended, Supervisor};
 use crate::{ceph, tls};
 
-const SETTINGS_FILE: &str = "node.toml";
+pub(crate) const SETTINGS_FILE: &str = "node.toml";
 const DEFAULT_SUMMARY_CACHE: ByteSize = ByteSize::gib(8);
 const DEFAULT_CHUNK_CACHE: ByteSize = ByteSize::gib(4);
 const READY_PROBE_LIMIT: Duration = Duration::from_secs(3);
@@ -83,19 +83,6 @@ pub(crate) fn settings(process: &Process) -> NodeSettings {
         store: store_settings(config),
         limits: config.cluster.limits.clone(),
     }
-}
-
-/// A pool's nodes have no supervisors. They all start from one file, which lies in their host config.
-pub(crate) fn write_pool_settings(config: HostConfig) -> anyhow::Result<()> {
-    let path = config.folder.join(SETTINGS_FILE);
-    let process = Process { config: config.into(), role: Role::Node, name: POOL_MARK.into() };
-    let mut settings = settings(&process);
-    // The host config will be somewhere else.
-    settings.tls = host_config::tls_files(Path::new(""));
-    if process.config.cluster.store.is_none() {
-        settings.store.ca = Some(settings.tls.ca.clone());
-    }
-    Ok(contrail_settings::write(&path, &settings)?)
 }
 
 pub(crate) fn etcd_settings(config: &HostConfig) -> EtcdSettings {

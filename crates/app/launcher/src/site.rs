@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal};
 
 use crate::cluster_file::{ClusterFile, FILE_NAME};
 use crate::host_config::{HOSTS_FOLDER, HostConfig, IDENTITY_FILE};
-use crate::process::{Order, Process, State};
+use crate::process::{Order, Process, Progress, State};
 use crate::supervisor::{self, POLL};
 
 /// How long a supervisor may take to end, once its daemon is dead or it has been told to stop.
@@ -34,13 +34,13 @@ impl Site {
             let config = HostConfig::open(folder)?;
             let problem =
                 "a pool has no supervisors: run `contrail node --settings node.toml --name NAME`";
-            ensure!(config.host.pool.is_none(), Misuse(problem.into()));
+            ensure!(!config.host.is_pool(), Misuse(problem.into()));
             return Ok(Site { processes: Process::all_in(config) });
         }
         let file = folder.join(FILE_NAME);
         ensure!(file.exists(), Misuse(format!("{} holds no cluster", folder.display())));
         let mut processes = Vec::new();
-        for host in ClusterFile::load(&file)?.hosts.into_iter().filter(|host| host.pool.is_none()) {
+        for host in ClusterFile::load(&file)?.hosts.into_iter().filter(|host| !host.is_pool()) {
             let config = HostConfig::open(&folder.join(HOSTS_FOLDER).join(host.name))?;
             processes.extend(Process::all_in(config));
         }
@@ -62,9 +62,11 @@ impl Site {
         for process in &self.processes {
             if !holds_within(SUPERVISOR_END_LIMIT, || !process.has_supervisor()) {
                 // The lock proves that the number is still the supervisor's. Its daemon dies with it.
-                let supervisor = process.progress().supervisor;
+                let Progress { supervisor, daemon, .. } = process.progress();
                 ensure!(supervisor != std::process::id(), "{} does not stop", process.name);
                 signal(supervisor, Signal::KILL)?;
+                let is_gone = |pid| !Path::new(&format!("/proc/{pid}")).exists();
+                holds_within(SUPERVISOR_END_LIMIT, || daemon.is_none_or(is_gone));
             }
         }
         Ok(())

@@ -203,7 +203,7 @@ impl TestCluster {
         self.etcd_client()?.on_any(|member| member.get(key))
     }
 
-    fn etcd_client(&self) -> Result<&etcd::Client> {
+    pub(crate) fn etcd_client(&self) -> Result<&etcd::Client> {
         if let Some(client) = self.etcd.get() {
             return Ok(client);
         }

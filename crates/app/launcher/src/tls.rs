@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use contrail_settings::{Secret, TlsFiles};
+use ipnet::Ipv4Net;
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
-
-use crate::cluster_file::Host;
 
 /// Certificates are valid from long ago, so that a clock set back breaks no connection.
 const VALIDITY: time::Duration = time::Duration::days(3650);
@@ -24,32 +23,62 @@ const VALIDITY: time::Duration = time::Duration::days(3650);
 pub(crate) struct Authority {
     pub certificate: String,
     key: Secret,
+    /// Whether the cluster's authority has certified it, for one pool.
+    #[serde(default)]
+    is_delegate: bool,
 }
 
 impl Authority {
     pub(crate) fn generate() -> Result<Authority> {
         let key = generate_key()?;
-        let certificate = Authority::parameters().self_signed(&key)?.pem();
-        Ok(Authority { certificate, key: Secret::new(key.serialize_pem()) })
+        let certificate = Authority::parameters(false).self_signed(&key)?.pem();
+        Ok(Authority { certificate, key: Secret::new(key.serialize_pem()), is_delegate: false })
     }
 
-    /// A certificate and its key, good for the host as a server and as a client.
-    pub(crate) fn issue(&self, host: &Host) -> Result<(String, Secret)> {
-        let mut parameters = named(&host.name);
-        let names = [host.certified_address()].into_iter().chain(host.alias.clone());
-        parameters.subject_alt_names =
-            CertificateParams::new(Vec::from_iter(names))?.subject_alt_names;
+    /// An authority that can certify only the addresses in `network`, and the name `alias`.
+    pub(crate) fn delegate(&self, network: Ipv4Net, alias: Option<&str>) -> Result<Authority> {
+        let addresses =
+            CidrSubnet::from_v4_prefix(network.network().octets(), network.prefix_len());
+        // With no name among the constraints, every name would be allowed.
+        let name = alias.unwrap_or("invalid").to_owned();
+        let mut parameters = Authority::parameters(true);
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.name_constraints = Some(NameConstraints {
+            permitted_subtrees: vec![
+                GeneralSubtree::IpAddress(addresses),
+                GeneralSubtree::DnsName(name),
+            ],
+            excluded_subtrees: Vec::new(),
+        });
+        let (certificate, key) = self.sign(&parameters)?;
+        Ok(Authority { certificate, key, is_delegate: true })
+    }
+
+    /// A certificate and its key, good as a client, and as a server at `addresses`.
+    pub(crate) fn issue(&self, name: &str, addresses: Vec<String>) -> Result<(String, Secret)> {
+        let mut parameters = named(name);
+        parameters.subject_alt_names = CertificateParams::new(addresses)?.subject_alt_names;
         parameters.use_authority_key_identifier_extension = true;
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let issuer = Issuer::new(Authority::parameters(), KeyPair::from_pem(self.key.reveal())?);
+        self.sign(&parameters)
+    }
+
+    fn sign(&self, parameters: &CertificateParams) -> Result<(String, Secret)> {
+        let own_key = KeyPair::from_pem(self.key.reveal())?;
+        let issuer = Issuer::new(Authority::parameters(self.is_delegate), own_key);
         let key = generate_key()?;
         Ok((parameters.signed_by(&key, &issuer)?.pem(), Secret::new(key.serialize_pem())))
     }
 
-    fn parameters() -> CertificateParams {
-        let mut parameters = named("Contrail cluster authority");
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    fn parameters(is_delegate: bool) -> CertificateParams {
+        let (name, delegations) = if is_delegate {
+            ("Contrail pool authority", 0)
+        } else {
+            ("Contrail cluster authority", 1)
+        };
+        let mut parameters = named(name);
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(delegations));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         parameters
     }
@@ -99,4 +128,37 @@ fn certificates(path: &std::path::Path) -> Result<Vec<CertificateDer<'static>>> 
     CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read certificates from {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::client::WebPkiServerVerifier;
+    use rustls::client::danger::ServerCertVerifier;
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+
+    #[test]
+    fn a_pools_authority_can_certify_only_its_network_and_its_alias() {
+        let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+        let cluster = Authority::generate().unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(parse(&cluster.certificate)).unwrap();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider);
+        let verifier = verifier.build().unwrap();
+        for (alias, address, is_trusted) in [
+            (None, "10.1.2.3", true),
+            (None, "10.2.2.3", false),
+            (None, "etcd.example.com", false),
+            (Some("api.example.com"), "api.example.com", true),
+            (Some("api.example.com"), "etcd.example.com", false),
+        ] {
+            let pool = cluster.delegate("10.1.0.0/16".parse().unwrap(), alias).unwrap();
+            let node = parse(&pool.issue("node", vec![address.to_owned()]).unwrap().0);
+            let (chain, name) = ([parse(&pool.certificate)], address.try_into().unwrap());
+            let verdict = verifier.verify_server_cert(&node, &chain, &name, &[], UnixTime::now());
+            assert_eq!(verdict.is_ok(), is_trusted, "{address}: {verdict:?}");
+        }
+    }
 }

@@ -1,8 +1,9 @@
 //! `contrail node`
 
-use std::{io::IsTerminal, path::PathBuf};
+use std::{io::IsTerminal, net::Ipv4Addr, path::PathBuf};
 
-use contrail_settings::NodeSettings;
+use contrail_launcher::{command::is_bad_input, pool};
+use contrail_settings::ByteSize;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
@@ -17,22 +18,26 @@ pub(crate) struct Arguments {
     /// This node's name, if the settings are a pool's
     #[arg(long)]
     name: Option<String>,
+    /// This node's address, if the settings are those of a pool with a `network`
+    #[arg(long, value_name = "IP")]
+    address: Option<Ipv4Addr>,
+    /// In place of the settings' `cores`, for what a cluster manager has granted
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    cores: Option<u32>,
+    /// In place of the settings' `memory`
+    #[arg(long)]
+    memory: Option<ByteSize>,
     /// Which messages to log, such as "debug" or "info,contrail_engine=debug"
     #[arg(long, env = "CONTRAIL_LOG", default_value = "info,object_store=warn")]
     log: String,
 }
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let settings = NodeSettings::load(&arguments.settings).map_err(bad_input)?;
-    let settings = match (settings.are_for_pool(), &arguments.name) {
-        (true, Some(name)) => settings.for_node(name),
-        (false, None) => settings,
-        _ => {
-            return Err(bad_input(anyhow::anyhow!(
-                "a pool's settings need --name, and no others take it"
-            )));
-        }
-    };
+    let (name, address) = (arguments.name.as_deref(), arguments.address);
+    let mut settings = pool::node_settings(&arguments.settings, name, address)
+        .map_err(|error| if is_bad_input(&error) { bad_input(error) } else { error })?;
+    settings.cores = arguments.cores.unwrap_or(settings.cores);
+    settings.memory = arguments.memory.unwrap_or(settings.memory);
     let logs = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(&arguments.log).map_err(bad_input)?)
         // A full disk must not stop the node, and complaining about it would panic.

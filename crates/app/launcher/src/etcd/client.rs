@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::host_config::HostConfig;
 use crate::{node, tls};
 
 const CALL_LIMIT: Duration = Duration::from_secs(3);
+const KEYS_PER_PAGE: usize = 100;
 
 #[derive(Debug)]
 pub(crate) struct Client {
@@ -44,6 +45,24 @@ pub(super) struct MemberStatus {
     pub id: String,
     pub is_learner: bool,
     pub has_leader: bool,
+}
+
+/// A key and its value, both in base 64 as etcd sends them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Pair {
+    pub key: String,
+    pub value: String,
+    /// When it was last written.
+    #[serde(skip)]
+    pub revision: u64,
+    #[serde(skip)]
+    pub is_leased: bool,
+}
+
+impl Pair {
+    pub(super) fn is_under(&self, prefix: &str) -> bool {
+        BASE64_STANDARD.decode(&self.key).is_ok_and(|key| key.starts_with(prefix.as_bytes()))
+    }
 }
 
 impl Client {
@@ -99,6 +118,52 @@ impl Connection<'_> {
         };
         let [key, value] = [key, value].map(|text| BASE64_STANDARD.encode(text));
         self.call("kv/put", json!({ "key": key, "value": value, "lease": lease })).map(drop)
+    }
+
+    /// The keys under `prefix`, which ends with a slash, all as they were at one revision.
+    pub(super) fn list(&self, prefix: &str) -> Result<Vec<Pair>> {
+        let end = BASE64_STANDARD.encode(format!("{}0", prefix.trim_end_matches('/')));
+        let from = BASE64_STANDARD.encode(prefix);
+        let mut request = json!({ "key": from, "range_end": end, "limit": KEYS_PER_PAGE });
+        let mut pairs = Vec::new();
+        loop {
+            let page = self.call("kv/range", request.clone())?;
+            for found in page["kvs"].as_array().into_iter().flatten() {
+                // Etcd leaves out a field that is empty or zero.
+                let text = |field| found[field].as_str().unwrap_or_default().to_owned();
+                let (revision, is_leased) =
+                    (text("mod_revision").parse()?, found["lease"].is_string());
+                pairs.push(Pair { key: text("key"), value: text("value"), revision, is_leased });
+            }
+            let Some(last) = pairs.last().filter(|_| page["more"] == true) else {
+                return Ok(pairs);
+            };
+            let next = [BASE64_STANDARD.decode(&last.key)?, vec![0]].concat();
+            request["key"] = BASE64_STANDARD.encode(next).into();
+            if request["revision"].is_null() {
+                request["revision"] = page["header"]["revision"].clone();
+            }
+        }
+    }
+
+    /// Writes `pairs` and changes `key` from `old` to `new`, or does nothing if it is not `old`.
+    pub(super) fn put_all_if(
+        &self,
+        key: &str,
+        old: Option<&str>,
+        new: &str,
+        pairs: &[Pair],
+    ) -> Result<()> {
+        let [key, new] = [key, new].map(|text| BASE64_STANDARD.encode(text));
+        let condition = match old {
+            Some(old) => {
+                json!({ "key": key, "target": "VALUE", "value": BASE64_STANDARD.encode(old) })
+            }
+            None => json!({ "key": key, "target": "VERSION", "version": 0 }),
+        };
+        let mut puts = Vec::from_iter(pairs.iter().map(|pair| json!({ "request_put": pair })));
+        puts.push(json!({ "request_put": { "key": key, "value": new } }));
+        self.call("kv/txn", json!({ "compare": [condition], "success": puts })).map(drop)
     }
 
     pub(super) fn has_quorum(&self) -> bool {

@@ -1,5 +1,6 @@
 //! One etcd member, under the rejoin guard.
 
+pub(crate) mod backup;
 mod client;
 mod log;
 

@@ -1,0 +1,155 @@
+//! A backup of what only etcd holds: tokens, and queries with their answers.
+//!
+//! It is a list of keys rather than a snapshot of etcd's files. So it also works on an etcd that
+//! belongs to the user, and restoring it is ordinary writing, which the rejoin guard need not know of.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::client::{Client, Pair};
+use crate::site::Misuse;
+
+const FORMAT: u32 = 1;
+const EVERYTHING: &str = "/contrail/";
+/// Left out, as is every key under a lease.
+const NOT_KEPT: [&str; 4] = [
+    // The store is the catalog's backup, and knows of later uploads and deletions too.
+    "/contrail/catalog/",
+    // This counts time in revisions, and another etcd's revisions would expire every query at once.
+    "/contrail/expiry/",
+    "/contrail/joined/",
+    "/contrail/launcher/",
+];
+/// These belong to running queries.
+const KEPT_ALL_THE_SAME: &str = "/contrail/catalog/pins/";
+/// To overwrite one of these could bring back a revoked token, or undo a query's end.
+const NEVER_OVERWRITTEN: [&str; 2] = ["/contrail/tokens/", "/contrail/queries/"];
+/// Below etcd's limits on one transaction, which are 128 operations and 1.5 MiB.
+const BATCH_KEYS_MAX: usize = 100;
+const BATCH_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Backup {
+    format: u32,
+    /// Tells this backup's unfinished restoration from another's.
+    id: String,
+    checksum: u32,
+    /// Keys that were last written together are restored together, and in the order of those
+    /// writes, by which queries expire.
+    writes: Vec<Vec<Pair>>,
+}
+
+/// Returns the number of keys, which are all from one moment.
+pub(crate) fn back_up(client: &Client, mut output: impl Write) -> Result<usize> {
+    let is_kept = |pair: &Pair| {
+        let is_left_out = NOT_KEPT.iter().any(|prefix| pair.is_under(prefix));
+        !pair.is_leased && (!is_left_out || pair.is_under(KEPT_ALL_THE_SAME))
+    };
+    let mut pairs = client.on_any(|member| member.list(EVERYTHING))?;
+    pairs.retain(is_kept);
+    pairs.sort_by_key(|pair| pair.revision);
+    let id = uuid::Uuid::new_v4().to_string();
+    let writes = pairs.chunk_by(|one, other| one.revision == other.revision).map(<[_]>::to_vec);
+    let writes = Vec::from_iter(writes);
+    let backup = Backup { format: FORMAT, id, checksum: checksum(&writes), writes };
+    serde_json::to_writer(&mut output, &backup)?;
+    output.flush()?;
+    Ok(pairs.len())
+}
+
+/// Returns the number of keys. If it is cut short, running it again goes on where it stopped.
+pub(crate) fn restore(client: &Client, input: impl Read) -> Result<usize> {
+    let not_whole = || Misuse("the input is not a whole backup".to_owned());
+    let Backup { format, id, checksum: stated, writes } =
+        serde_json::from_reader(input).with_context(not_whole)?;
+    ensure!(format == FORMAT && stated == checksum(&writes), not_whole());
+    let progress_key = format!("/contrail/launcher/restored/{id}");
+    loop {
+        let progress = client.on_any(|member| member.get(&progress_key))?;
+        if progress.is_none() {
+            check_none_is_present(client, &writes)?;
+        }
+        let done: usize = progress.as_deref().map_or(Ok(0), str::parse)?;
+        let batch = first_batch(writes.get(done..).context("etcd's note of progress is wrong")?);
+        if batch.is_empty() {
+            return Ok(writes.iter().map(Vec::len).sum());
+        }
+        let next = (done + batch.len()).to_string();
+        client.on_any(|member| {
+            member.put_all_if(&progress_key, progress.as_deref(), &next, &batch.concat())
+        })?;
+    }
+}
+
+fn check_none_is_present(client: &Client, writes: &[Vec<Pair>]) -> Result<()> {
+    let keys = BTreeSet::from_iter(writes.iter().flatten().map(|pair| &pair.key));
+    for prefix in NEVER_OVERWRITTEN {
+        let present = client.on_any(|member| member.list(prefix))?;
+        ensure!(
+            present.iter().all(|pair| !keys.contains(&pair.key)),
+            Misuse(format!(
+                "etcd has not lost its data: keys of this backup are still in {prefix}"
+            ))
+        );
+    }
+    Ok(())
+}
+
+fn first_batch(writes: &[Vec<Pair>]) -> &[Vec<Pair>] {
+    let (mut keys, mut bytes) = (0, 0);
+    let fits = |write: &&Vec<Pair>| {
+        keys += write.len();
+        bytes += write.iter().map(|pair| pair.key.len() + pair.value.len()).sum::<usize>();
+        keys <= BATCH_KEYS_MAX && bytes <= BATCH_BYTES_MAX
+    };
+    let count = writes.iter().take_while(fits).count();
+    &writes[..count.max(1).min(writes.len())]
+}
+
+fn checksum(writes: &[Vec<Pair>]) -> u32 {
+    let texts = writes.iter().flatten().flat_map(|pair| [&pair.key, &pair.value]);
+    texts.fold(0, |sum, text| crc32c::crc32c_append(sum, text.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn a_backup_of_many_pages_is_restored_in_order_without_leases_or_the_catalog() {
+        let [old, new] = [(); 2].map(|()| TestCluster::etcd(0).unwrap());
+        let (from, to) = (old.etcd_client().unwrap(), new.etcd_client().unwrap());
+        let put = |key: &str, value: &str, lifetime| {
+            from.on_any(|member| member.put(key, value, lifetime)).unwrap();
+        };
+        let keys = Vec::from_iter((0..250).rev().map(|n| format!("/contrail/queries/{n:03}")));
+        // The first five fill more than one transaction by their size alone.
+        let value = |index: usize| "x".repeat(if index < 5 { 400_000 } else { index });
+        keys.iter().enumerate().for_each(|(index, key)| put(key, &value(index), None));
+        put("/contrail/owners/1", "leased", Some(Duration::from_secs(3600)));
+        put("/contrail/catalog/names/day", "rebuilt", None);
+        let mut file = Vec::new();
+        assert_eq!(back_up(from, &mut file).unwrap(), keys.len());
+
+        assert!(restore(from, &file[..]).unwrap_err().to_string().contains("has not lost"));
+        let changed = String::from_utf8(file.clone()).unwrap().replacen("eHh4", "eXl5", 1);
+        for damaged in [&file[..file.len() - 1], changed.as_bytes()] {
+            assert!(restore(to, damaged).unwrap_err().to_string().contains("not a whole backup"));
+        }
+        restore(to, &file[..]).unwrap();
+        new.etcd_put(&keys[249], "changed since").unwrap();
+        restore(to, &file[..]).unwrap();
+        for (index, key) in keys[..249].iter().enumerate() {
+            assert!(new.etcd_get(key).unwrap() == Some(value(index)));
+        }
+        assert_eq!(new.etcd_get(&keys[249]).unwrap().unwrap(), "changed since");
+        let restored = to.on_any(|member| member.list("/contrail/queries/")).unwrap();
+        assert!(restored.is_sorted_by(|low, high| low.revision >= high.revision));
+    }
+}
