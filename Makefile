@@ -53,6 +53,12 @@ test-rust-guest:
 	guests/kit/examples/rust/build target/rust-guest.elf
 	guests/kit/examples/check-concordance target/debug/contrail target/rust-guest.elf
 
+# What is in deploy/, under the real thing. These need root, and keep their tools in target/deploy-tools.
+.PHONY: test-kubernetes test-systemd test-slurm
+test-kubernetes test-systemd test-slurm: test-%: build
+	@scripts/set-up cluster $*
+	tests/deploy/run $* target/release/contrail
+
 # Starts a cluster on this machine, in cluster/, and asks it a question.
 cluster: build
 	@scripts/set-up cluster

@@ -14,13 +14,12 @@ connection to that node, so a node now closes any on which it has answered `unav
 
 ## Kubernetes
 
-The launcher knew only hosts that are listed by name, each with its own certificate, and a StatefulSet's pods must all be alike.
-Hence *pools*. Ceph's monitors are known by address, so the store's pods use the machines' network, and pick their share by the
-machine's name. I first meant to unpack the share into a folder that dies with the pod. But the rejoin guard keeps its
+The launcher knew only hosts that are listed by name, each with its own certificate, and a Deployment's pods must all be alike.
+Hence *pools*. Ceph's monitors are known by address, so the store's pods use the machines' network, and pick their host config by the
+machine's name. I first meant to unpack the host config into a folder that dies with the pod. But the rejoin guard keeps its
 mark there that a member has served, so it must last.
 
-There is no Kubernetes to try this on. Schemas alone would pass a command that cannot run, so `tests/deploy` also runs each pod under
-bubblewrap. A misspelt field, a misspelt key in a unit, and a share mounted read-only were each planted, and each failed it.
+[elastic-pools.md](elastic-pools.md) has the chart, and how it is tested.
 
 ## The manager's two jobs
 

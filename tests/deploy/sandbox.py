@@ -9,11 +9,15 @@ from itertools import count
 from pathlib import Path
 
 SUBNET = "198.18.0"
-#: Beside the C library, this is all that the bundle and the manifests may need of a system.
-TOOLS = ["sh", "readlink", "tar", "gzip"]
+#: Beside the C library, this is all that the bundle may need of a system.
+TOOLS = ["sh", "readlink"]
 USER = "10001"
 #: Only a check that is going to fail waits this long.
 PATIENCE_SECONDS = 300
+
+
+def output(*command, **options):
+    return subprocess.check_output(list(map(str, command)), text=True, timeout=PATIENCE_SECONDS, **options)
 
 
 def ip(words):
@@ -21,10 +25,11 @@ def ip(words):
 
 
 def eventually(what, holds):
-    deadline = time.monotonic() + PATIENCE_SECONDS
+    started = time.monotonic()
     while not holds():
-        assert time.monotonic() < deadline, f"never saw {what}"
+        assert time.monotonic() < started + PATIENCE_SECONDS, f"never saw {what}"
         time.sleep(0.2)
+    print(f"{time.monotonic() - started:5.1f} s until {what}")
 
 
 class Network:
@@ -37,6 +42,7 @@ class Network:
         self.hosts.write_text("127.0.0.1 localhost\n")
         subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
         subprocess.run(["mount", "--bind", self.hosts, "/etc/hosts"], check=True)
+        ip("link set lo up")
         ip("link add bridge0 up type bridge")
         ip(f"address add {SUBNET}.254/24 dev bridge0")
 
@@ -51,9 +57,24 @@ class Network:
             print(address, *names, file=hosts)
         return name
 
-    def forget(self, name):
-        lines = self.hosts.read_text().splitlines(keepends=True)
-        self.hosts.write_text("".join(line for line in lines if name not in line.split()))
+    def start(self, name, *command, **options):
+        """Starts a program, whose output goes to NAME.log. It ends with the check at the latest."""
+        with open(self.folder / f"{name}.log", "a") as log:
+            words = list(map(str, command))
+            return subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, **options)
+
+    def control_groups(self, name):
+        """Makes a group below our own in every hierarchy. Returns what a child calls to enter them."""
+        groups = []
+        for line in Path("/proc/self/cgroup").read_text().splitlines():
+            _, controller, own = line.split(":")
+            root = Path("/sys/fs/cgroup", controller.removeprefix("name=") or "unified")
+            assert root.exists(), "this check is written for version 1 of control groups"
+            groups.append(root / own.lstrip("/") / f"{self.folder.name}-{name}")
+            groups[-1].mkdir(exist_ok=True)
+            for setting in ["cpuset.cpus", "cpuset.mems"] if controller == "cpuset" else []:
+                (groups[-1] / setting).write_text((groups[-1].parent / setting).read_text())
+        return lambda: [(group / "cgroup.procs").write_text("0") for group in groups]
 
     def new_folder(self):
         folder = self.folder / f"volume-{next(self.numbers)}"

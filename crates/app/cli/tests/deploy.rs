@@ -1,28 +1,13 @@
-//! The files in `deploy/`, checked and run by `tests/deploy`.
+//! The systemd units in `deploy/`. `make test-systemd`, `test-kubernetes` and `test-slurm` check the rest.
 
 use std::process::Command;
 
-fn check(system: &str) {
-    let output = Command::new("unshare")
-        .args(["--map-root-user", "--net", "--mount"])
-        // Debian's own Python, which is the one that has Kubernetes' types.
-        .args([
-            "/usr/bin/python3",
-            "-B",
-            concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/deploy"),
-        ])
-        .args([env!("CARGO_BIN_EXE_contrail"), system])
+#[test]
+fn the_systemd_units_are_valid_and_their_commands_answer_a_query() {
+    let _slot = contrail_launcher::testing::StartSlot::wait().unwrap();
+    let output = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/deploy/run"))
+        .args(["units", env!("CARGO_BIN_EXE_contrail")])
         .output()
         .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-}
-
-#[test]
-fn the_kubernetes_manifests_are_valid_and_their_pods_answer_a_query() {
-    check("kubernetes");
-}
-
-#[test]
-fn the_systemd_units_are_valid_and_their_commands_answer_a_query() {
-    check("systemd");
 }

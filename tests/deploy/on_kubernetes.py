@@ -1,0 +1,197 @@
+"""Installs the chart on a real Kubernetes as deploy/README.md says, scales it, and puts it under faults."""
+
+import json
+import re
+import ssl
+import threading
+import tomllib
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import helm_python as helm
+import kubernetes_validate
+import yaml
+
+from cluster import Cluster
+from kubelets import HERE, Kubernetes
+from sandbox import eventually, output
+
+STANDING, MOST, CORES = 2, 6, 1
+#: Instructions. A cold query must outlast the change of the pool, on the standing workers and on the most.
+RUN_WHILE_GROWING, RUN_WHILE_SHRINKING = "1e10", "2e10"
+SMALL = {"resources": {"requests": {"cpu": "100m", "memory": "1Gi"}, "limits": {"memory": "4Gi"}}}
+BACK_UP = "contrail cluster backup --dir /etc/contrail".split()
+VALUES = {
+    "image": {"tag": "test"},
+    "workers": {"cores": CORES, "memoryGiB": 4, "diskGiB": 0, "standing": STANDING, "drainSeconds": 2},
+    "autoscaling": {"most": MOST, "idleSeconds": 0},
+    "service": {"type": "ClusterIP"},
+}
+
+
+class MetricsAdapter:
+    """Stands in for Prometheus and its adapter: it tells Kubernetes whatever `cores_wanted` is set to."""
+
+    GROUP, VERSION, METRIC = "external.metrics.k8s.io", "v1beta1", "contrail_cores_wanted"
+
+    def __init__(self, kubernetes):
+        self.cores_wanted, adapter = 0, self
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self):
+                body = json.dumps(adapter.answer(self.path)).encode()
+                self.send_response(200)
+                self.send_header("Content-Type", "application/json")
+                self.end_headers()
+                self.wfile.write(body)
+
+            def log_message(self, *_):
+                pass
+
+        server = ThreadingHTTPServer((HERE, 8443), Handler)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(kubernetes.certificate, kubernetes.key)
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        kubernetes.kubectl("create", "service", "externalname", "adapter", "--external-name", HERE)
+        spec = {"group": self.GROUP, "version": self.VERSION, "groupPriorityMinimum": 1, "versionPriority": 1}
+        spec |= {"service": {"namespace": "default", "name": "adapter", "port": 8443}, "insecureSkipTLSVerify": True}
+        service = {"apiVersion": "apiregistration.k8s.io/v1", "kind": "APIService", "spec": spec}
+        service["metadata"] = {"name": f"{self.VERSION}.{self.GROUP}"}
+        kubernetes.kubectl("apply", "--filename=-", input=json.dumps(service))
+
+    def answer(self, path):
+        group = f"{self.GROUP}/{self.VERSION}"
+        if not path.partition("?")[0].endswith(self.METRIC):
+            return {"kind": "APIResourceList", "apiVersion": "v1", "groupVersion": group, "resources": []}
+        items = [{"metricName": self.METRIC, "value": str(self.cores_wanted)}]
+        return {"kind": "ExternalMetricValueList", "apiVersion": group, "items": items}
+
+
+class Release:
+    def __init__(self, kubernetes, folder, namespace, cluster, values, etcd_client=()):
+        self.kubernetes, self.namespace = kubernetes, namespace
+        self.kubectl("create", "namespace", namespace)
+        self.kubectl("apply", "--server-side", "--filename=-", input=output(folder / "secrets", cluster.folder))
+        if etcd_client:
+            self.kubectl("create", "secret", "generic", "etcd-client", *etcd_client)
+        config = helm.Config(kubeconfig_path=kubernetes.kubeconfig, namespace=namespace)
+        config.install(folder / "chart", "contrail", VALUES | values)
+        address = kubernetes.get("--namespace", namespace, "service", "api")["spec"]["clusterIP"]
+        with open(kubernetes.network.hosts, "a") as hosts:
+            print(address, cluster.pool["alias"], file=hosts)
+
+    def kubectl(self, *arguments, input=None):
+        return self.kubernetes.kubectl("--namespace", self.namespace, *arguments, input=input)
+
+    def pods(self, kind):
+        selector = f"--selector=app.kubernetes.io/name=contrail-{kind}"
+        return self.kubernetes.get("--namespace", self.namespace, "pods", selector)
+
+    def await_ready(self, **counts):
+        is_ready = lambda pod: Kubernetes.condition(pod, "Ready") and "deletionTimestamp" not in pod["metadata"]
+        has_all = lambda: all(sum(map(is_ready, self.pods(kind))) == counts[kind] for kind in counts)
+        eventually(f"these pods are ready: {counts}", has_all)
+
+
+def check(network, deploy):
+    folder = deploy / "kubernetes"
+    check_for_new_kubernetes(folder / "chart")
+    kubernetes = Kubernetes(network)
+    try:
+        adapter = MetricsAdapter(kubernetes)
+        bundled, store = install_with_the_bundled_store(kubernetes, folder)
+        check_store_faults(kubernetes, store, bundled)
+        # The same etcd and store now play the user's own, for a cluster with another authority.
+        store.kubectl("delete", "horizontalpodautoscaler,deployment", "worker")
+        cluster, release = install_on_own_services(kubernetes, folder, bundled)
+        check_scaling(adapter, cluster, release)
+    except BaseException:
+        print(kubernetes.kubectl("get", "--all-namespaces", "--output=wide", "nodes,pods,hpa,events"))
+        raise
+
+
+def check_for_new_kubernetes(chart):
+    """The Kubernetes that Debian has is 1.20, for which the chart makes older kinds of objects."""
+    assert not helm.lint(chart)["errors"]
+    for text in helm.Chart.load(chart).render({"store": {"enabled": True}}).values():
+        for thing in filter(None, yaml.safe_load_all(text)):
+            kubernetes_validate.validate(thing, "1.37", strict=True)
+
+
+def install_with_the_bundled_store(kubernetes, folder):
+    cluster = Cluster(kubernetes.network, (folder / "bundled-store.toml").read_text())
+    label = lambda host: f"contrail/role={'voter' if 'etcd' in host['roles'] else 'storage'}"
+    kubernetes.add_machines([(host["name"], host["address"], label(host)) for host in cluster.hosts])
+    for machine in kubernetes.machines.values():
+        for name in ["contrail", "contrail-config"]:
+            output("install", "--directory", "--owner=10001", machine / "lib" / name)
+    values = {"store": {"enabled": True, "voter": SMALL, "storage": SMALL}}
+    release = Release(kubernetes, folder, "bundled", cluster, values)
+    release.await_ready(voter=3, storage=5, worker=STANDING)
+    cluster.await_nodes(STANDING)
+    cluster.upload()
+    cluster.must_answer()
+    return cluster, release
+
+
+def check_store_faults(kubernetes, release, cluster):
+    release.kubectl("delete", "pod", "voter-0", "storage-0")
+    release.await_ready(voter=3, storage=5)
+
+    # A full disk evicts the worker on a machine, and leaves the storage pod beside it.
+    worker = release.pods("worker")[0]
+    machine = worker["spec"]["nodeName"]
+    identities = lambda: {pod["metadata"]["uid"] for pod in release.pods("storage")}
+    before = identities()
+    kubernetes.fill_disk(machine)
+    is_it = lambda pod: pod["metadata"]["uid"] == worker["metadata"]["uid"]
+    is_evicted = lambda: any(is_it(pod) and pod["status"].get("reason") == "Evicted" for pod in release.pods("worker"))
+    eventually("the worker is evicted", is_evicted)
+    log = kubernetes.network.folder / f"{machine}.log"
+    eventually("the kubelet finds nothing more to evict", lambda: "unable to evict any pods" in log.read_text())
+    assert identities() == before
+    # It can also come back to such a machine.
+    (neighbour,) = [pod for pod in release.pods("storage") if pod["spec"]["nodeName"] == machine]
+    release.kubectl("delete", "pod", neighbour["metadata"]["name"])
+    release.await_ready(storage=5, worker=STANDING)
+    cluster.await_nodes(STANDING)
+    cluster.must_be_exact(cluster.submit())
+    assert json.loads(release.kubectl("exec", "voter-0", "--container=supervisors", "--", *BACK_UP))["writes"]
+
+
+def install_on_own_services(kubernetes, folder, provider):
+    config = provider.config(provider.pool)
+    node = tomllib.loads((config / "node.toml").read_text())
+    text = (folder / "cluster.toml").read_text().replace("contrail.example.com", "own.example.com")
+    text = re.sub(r'\["https://etcd.*\]', json.dumps(node["etcd"]["endpoints"]), text)
+    text = re.sub(r'\["https://s3.*\]', json.dumps(node["store"]["endpoints"]) + '\nca = "/etc/etcd/ca.pem"', text)
+    for key in ["access_key", "secret_key"]:
+        text = text.replace(f"your {key.replace('_', ' ')}", node["store"][key])
+    cluster = Cluster(kubernetes.network, text)
+    files = {"ca.pem": "ca.pem", "client.pem": "certificate.pem", "client.key": "key.pem"}
+    secret = [f"--from-file={name}={config / source}" for name, source in files.items()]
+    release = Release(kubernetes, folder, "own", cluster, {}, etcd_client=secret)
+    release.await_ready(worker=STANDING)
+    cluster.await_nodes(STANDING)
+    assert json.loads(release.kubectl("exec", "deployment/worker", "--", *BACK_UP))["writes"]
+    return cluster, release
+
+
+def check_scaling(adapter, cluster, release):
+    def scale(count):
+        adapter.cores_wanted = count * CORES
+        cluster.await_nodes(max(count, STANDING))
+
+    def during_a_cold_query(instructions, seed, count):
+        cluster.upload(instructions, seed)
+        query = cluster.submit()
+        scale(count)
+        assert cluster.status(query)["state"] == "running", "the query ended too soon to show anything"
+        cluster.must_be_exact(query)
+        print("exact:", cluster.status(query)["progress"])
+
+    during_a_cold_query(RUN_WHILE_GROWING, 1, MOST)
+    voters = {node["metadata"]["name"] for node in release.kubernetes.get("nodes", "--selector=contrail/role=voter")}
+    assert not voters & {pod["spec"]["nodeName"] for pod in release.pods("worker")}
+    during_a_cold_query(RUN_WHILE_SHRINKING, 2, MOST // 2)
+    scale(0)
