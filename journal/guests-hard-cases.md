@@ -37,3 +37,8 @@ At 2e9 instructions, one cold query took 10 core-seconds on `routing`, 33 on `bl
 5e10 and 216 MB after 1e11; a run of 4e11 ended with 227 MB. The traffic keeps at most 900,000
 parcels, which levels it off. No run of 3e12 has been made; at 81 instructions a byte it would read 37 GB.
 picolibc's `malloc` searches one sorted list, so the kit has its own, with size classes.
+
+**SQLite.** Its source comes from the crate `libsqlite3-sys`, whose feature `bundled` tells a dependent's build script where the
+amalgamation is. That also compiles a native copy, unoptimised, which nothing links. Finding the folder in Cargo's home would
+save that, and break with vendored crates. Compiling for the machine takes 30 s, so it has a crate of its own, `sqlite-object`.
+The server prints integers itself, by arithmetic, so that a sum has sources under `data`. Prices that go through SQL's `printf` are in the traffic too.

@@ -28,6 +28,15 @@ fn build_all() -> Result<(), String> {
     for name in ["routing", "skew", "blowup", "chains", "compactor", "learner", "mixer"] {
         build(&guests, name, &out, &["-Wall", "-Wextra", "common/text.c"])?;
     }
+    let [include, object] = ["INCLUDE", "OBJECT"]
+        .map(|key| env::var(format!("DEP_CONTRAIL_SQLITE_{key}")).expect("cargo sets it"));
+    let map = format!("-fdebug-prefix-map={include}=.");
+    build(
+        &guests,
+        "sqlite",
+        &out,
+        &["-Wall", "-Wextra", "common/text.c", "-I", &include, &map, &object],
+    )?;
     let duktape = format!("{DUKTAPE_FOLDER}/duktape.c");
     if !Path::new(&duktape).exists() {
         return Err(format!("{duktape} is missing: install duktape-dev."));

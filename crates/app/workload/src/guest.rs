@@ -14,6 +14,7 @@ pub enum Guest {
     Compactor,
     Learner,
     Mixer,
+    Sqlite,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -21,7 +22,7 @@ pub enum Guest {
 pub struct UnknownGuest(String);
 
 impl Guest {
-    pub const ALL: [Guest; 8] = [
+    pub const ALL: [Guest; 9] = [
         Guest::Routing,
         Guest::Skew,
         Guest::Blowup,
@@ -30,6 +31,7 @@ impl Guest {
         Guest::Compactor,
         Guest::Learner,
         Guest::Mixer,
+        Guest::Sqlite,
     ];
 
     pub fn name(self) -> &'static str {
@@ -42,6 +44,7 @@ impl Guest {
             Guest::Compactor => "compactor",
             Guest::Learner => "learner",
             Guest::Mixer => "mixer",
+            Guest::Sqlite => "sqlite",
         }
     }
 
@@ -55,6 +58,7 @@ impl Guest {
             Guest::Compactor => "a store that keeps moving its records, under a running hash",
             Guest::Learner => "a recommender trained online, whose weights all stay live",
             Guest::Mixer => "a mail server with a short phase of heavy mixing",
+            Guest::Sqlite => "SQLite, keeping a shop's orders; a planted crash ends the run",
         }
     }
 
@@ -74,13 +78,16 @@ impl Guest {
             Guest::Compactor => built!("compactor.elf"),
             Guest::Learner => built!("learner.elf"),
             Guest::Mixer => built!("mixer.elf"),
+            Guest::Sqlite => built!("sqlite.elf"),
         }
     }
 
     /// Below this, starting up and single requests are too large a part of the run.
     pub fn fewest_instructions(self) -> InstructionCount {
         match self {
-            Guest::Duktape | Guest::Learner | Guest::Mixer => InstructionCount(10_000_000),
+            Guest::Duktape | Guest::Learner | Guest::Mixer | Guest::Sqlite => {
+                InstructionCount(10_000_000)
+            }
             _ => InstructionCount(1_000_000),
         }
     }

@@ -4,8 +4,8 @@
 //! which parts of the replies come from which parts of the requests. The machine's counters say
 //! where each request and reply lie among all inputs and outputs; no taint is tracked here.
 
-use contrail_machine::{Channel, Cpu, EventNumber, Position, Time};
-use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term};
+use contrail_machine::{Channel, Cpu, EventNumber, InstructionCount, Position, Register, Time};
+use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector, Term};
 
 use crate::clients::Outbox;
 
@@ -36,6 +36,9 @@ pub(crate) enum Question {
     Sources,
     /// Which of all outputs did this part of a request touch?
     Sinks(&'static str),
+    /// When the run ends, in a fault, which inputs are behind the register of the first argument?
+    /// It is computed from this part of a request.
+    FinalArgument(&'static str),
 }
 
 #[derive(Debug)]
@@ -144,14 +147,19 @@ impl Planting {
             }
         }
         answer.sort_by_key(|row| row.sink);
-        let (sources, sinks) = match question {
-            Question::Sources => (Selector::everything(), Selector { terms }),
-            Question::Sinks(text) => {
-                let terms = vec![self.origin(text, steps.len() - 1).term()];
-                (Selector { terms }, Selector::everything())
+        let mut query = Query { policy, grain: Grain::Byte, ..Query::default() };
+        let origin = |text| self.origin(text, steps.len() - 1);
+        match question {
+            Question::Sources => query.sinks = Selector { terms },
+            Question::Sinks(text) => query.sources = Selector { terms: vec![origin(text).term()] },
+            Question::FinalArgument(text) => {
+                let registers = [Range::only(Register::A0.index() as u64)];
+                query.observed = Observed::state(InstructionCount(u64::MAX), &registers, &[]);
+                let Range { first, last } = Observed::lanes_of(Register::A0);
+                let row = |sink| Row { sink, sources: vec![origin(text).positions()] };
+                answer.extend((first..=last).map(row));
             }
-        };
-        let query = Query { sources, sinks, policy, grain: Grain::Byte, ..Query::default() };
+        }
         Incident { name, story, query, answer }
     }
 

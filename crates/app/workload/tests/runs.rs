@@ -32,7 +32,8 @@ fn runs_have_the_size_asked_for_and_span_six_hours() {
             let history = generate(workload(guest, asked, seed)).1.history();
             let ratio = history.instructions.0 as f64 / asked as f64;
             assert!((1.0..1.0 + tolerance).contains(&ratio), "{guest} at {asked}: {ratio}");
-            assert_eq!(history.end, End::Exit { code: 0 }, "{guest}");
+            // The last of SQLite's incidents is a crash.
+            assert_eq!(history.end == End::Exit { code: 0 }, guest != Guest::Sqlite, "{guest}");
             let mut times = history.inputs.iter().map(|input| input.time.0);
             let (first, last) = (times.next().unwrap(), times.next_back().unwrap());
             assert_eq!(last - first, 6 * HOUR, "{guest}");
@@ -77,7 +78,9 @@ fn a_small_run_has_enough_checkpoints_to_share_out() {
 #[test]
 fn the_oracle_finds_exactly_the_planted_incidents() {
     use Guest::*;
-    for (guest, planted) in [(Routing, 4), (Chains, 1), (Compactor, 2), (Learner, 1), (Mixer, 2)] {
+    for (guest, planted) in
+        [(Routing, 4), (Chains, 1), (Compactor, 2), (Learner, 1), (Mixer, 2), (Sqlite, 4)]
+    {
         for (seed, instructions) in [(1, guest.fewest_instructions().0), (2, 20_000_000)] {
             let (Generated { incidents, .. }, run) = generate(workload(guest, instructions, seed));
             assert_eq!(incidents.len(), planted);

@@ -18,6 +18,7 @@ mod mixer;
 mod outbox;
 mod routing;
 mod skew;
+mod sqlite;
 mod words;
 
 use std::fmt::Debug;
@@ -50,6 +51,7 @@ pub(crate) fn of(workload: Workload) -> Box<dyn Clients> {
         Guest::Compactor => Box::new(compactor::Customers::new(instructions, seed)),
         Guest::Learner => Box::new(learner::Reviewers::new(instructions, seed)),
         Guest::Mixer => Box::new(mixer::Correspondents::new(instructions, seed)),
+        Guest::Sqlite => Box::new(sqlite::Shop::new(instructions, seed)),
     }
 }
 
