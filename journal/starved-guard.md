@@ -57,6 +57,10 @@ Each was run once, on a busy machine.
 Only then was the number of starts bounded. `StartSlot` allows one start for every six cores, by locks on files, so test programs and the
 page's tests share the slots. Bounding the clusters that *run* was set aside: a test that needs two could wait for itself.
 
+Since then the launcher's 32 cluster tests have passed on a quota of one core, and the 17 of `cluster_queries`, all started at once, on two.
+Those also passed on two cores that were frozen 45% of the time. The random faults ran 24 rounds for each of three seeds on both programs, and lost nothing. To imitate a host that steals time, do not freeze a
+control group more often than every 250 ms: each freeze restarts a wait of that length in `ceph-osd`, which then never ends.
+
 `nodes_of_two_editions_share_no_work_but_hand_queries_over` was flaky for another reason. It restarts a node inside the test program, on the
 same ports. Other tests fork daemons all the time, and a forked child holds every listener open until it runs its program. The new node
 then failed with "Address already in use", unseen. Alone, the test passed 18 times of 18. Beside a thread that forks, it failed 3 times

@@ -5,6 +5,7 @@ import re
 import ssl
 import threading
 import tomllib
+from http.client import HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import helm_python as helm
@@ -13,7 +14,7 @@ import yaml
 
 from cluster import Cluster
 from kubelets import HERE, Kubernetes
-from sandbox import eventually, output
+from sandbox import PATIENCE_SECONDS, eventually, output
 
 STANDING, MOST, CORES = 2, 6, 1
 #: Instructions. A cold query must outlast the change of the pool, on the standing workers and on the most.
@@ -29,12 +30,12 @@ VALUES = {
 
 
 class MetricsAdapter:
-    """Stands in for Prometheus and its adapter: it tells Kubernetes whatever `cores_wanted` is set to."""
+    """Stands in for Prometheus and its adapter: it tells Kubernetes what `cores_wanted()` returns."""
 
     GROUP, VERSION, METRIC = "external.metrics.k8s.io", "v1beta1", "contrail_cores_wanted"
 
     def __init__(self, kubernetes):
-        self.cores_wanted, adapter = 0, self
+        self.cores_wanted, adapter = (lambda: 0), self
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self):
@@ -63,8 +64,12 @@ class MetricsAdapter:
         group = f"{self.GROUP}/{self.VERSION}"
         if not path.partition("?")[0].endswith(self.METRIC):
             return {"kind": "APIResourceList", "apiVersion": "v1", "groupVersion": group, "resources": []}
-        items = [{"metricName": self.METRIC, "value": str(self.cores_wanted)}]
+        items = [{"metricName": self.METRIC, "value": str(self.cores_wanted())}]
         return {"kind": "ExternalMetricValueList", "apiVersion": group, "items": items}
+
+
+def is_ready(pod):
+    return Kubernetes.condition(pod, "Ready") and "deletionTimestamp" not in pod["metadata"]
 
 
 class Release:
@@ -88,7 +93,6 @@ class Release:
         return self.kubernetes.get("--namespace", self.namespace, "pods", selector)
 
     def await_ready(self, **counts):
-        is_ready = lambda pod: Kubernetes.condition(pod, "Ready") and "deletionTimestamp" not in pod["metadata"]
         has_all = lambda: all(sum(map(is_ready, self.pods(kind))) == counts[kind] for kind in counts)
         eventually(f"these pods are ready: {counts}", has_all)
 
@@ -177,9 +181,20 @@ def install_on_own_services(kubernetes, folder, provider):
     return cluster, release
 
 
+def scrape(cluster, release, metric):
+    """The metric's value on each worker that is ready, read at the pod's address."""
+    client = tomllib.loads((cluster.folder / "client.toml").read_text())
+    context, values = ssl.create_default_context(cadata=client["ca_certificate"]), []
+    for pod in filter(is_ready, release.pods("worker")):
+        connection = HTTPSConnection(pod["status"]["podIP"], 7400, context=context, timeout=PATIENCE_SECONDS)
+        connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {client['token']}"})
+        values += map(int, re.findall(rf"^{metric} (\d+)$", connection.getresponse().read().decode(), re.MULTILINE))
+    return values
+
+
 def check_scaling(adapter, cluster, release):
     def scale(count):
-        adapter.cores_wanted = count * CORES
+        adapter.cores_wanted = lambda: count * CORES
         cluster.await_nodes(max(count, STANDING))
 
     def during_a_cold_query(instructions, seed, count):
@@ -194,4 +209,8 @@ def check_scaling(adapter, cluster, release):
     voters = {node["metadata"]["name"] for node in release.kubernetes.get("nodes", "--selector=contrail/role=voter")}
     assert not voters & {pod["spec"]["nodeName"] for pod in release.pods("worker")}
     during_a_cold_query(RUN_WHILE_SHRINKING, 2, MOST // 2)
-    scale(0)
+
+    # Prometheus must be able to check the certificate that a worker has issued to itself.
+    assert len(scrape(cluster, release, "process_resident_memory_bytes")) == MOST // 2
+    adapter.cores_wanted = lambda: sum(scrape(cluster, release, adapter.METRIC))
+    cluster.await_nodes(STANDING)
