@@ -26,6 +26,8 @@ const POLL_PAUSE: Duration = Duration::from_millis(50);
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node's own CPU time, and that of its executors. A version that lacks one counts it as zero.
 const CPU_METRICS: [&str; 2] = ["process_cpu_seconds_total", "contrail_executor_cpu_seconds_total"];
+/// The engine's tasks alone. It is the larger only where a node does not count its executors.
+const TASK_CPU_METRIC: &str = "contrail_phase_cpu_seconds_total";
 
 /// The cluster that a benchmark starts on this machine.
 #[derive(Clone, Debug, clap::Args)]
@@ -271,7 +273,8 @@ impl Cluster {
                     .await;
             for (seen, sheet) in seen.iter_mut().zip(sheets) {
                 if let Ok(Ok(sheet)) = sheet {
-                    let now: f64 = CPU_METRICS.iter().map(|name| metric(&sheet, name)).sum();
+                    let processes: f64 = CPU_METRICS.iter().map(|name| metric(&sheet, name)).sum();
+                    let now = processes.max(metric(&sheet, TASK_CPU_METRIC));
                     let before = seen.replace(now).unwrap_or(now);
                     total += if now < before { now } else { now - before };
                 }

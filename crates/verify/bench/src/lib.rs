@@ -100,13 +100,7 @@ impl Arguments {
         let Arguments { benchmark, options } = self;
         tokio::runtime::Runtime::new()?.block_on(async {
             let mut bench = Bench::new(options, &benchmark, scratch.path()).await?;
-            let setting = format!(
-                "{}, {:e} instructions, seed {}",
-                bench.measured.path().display(),
-                bench.instructions,
-                bench.seed
-            );
-            eprintln!("measuring {setting}");
+            eprintln!("measuring {}", bench.setting());
             // An interruption unwinds like an error, so that clusters stop and their folders go.
             let mut terminate = signal(SignalKind::terminate())?;
             let outcome = tokio::select! {
@@ -115,7 +109,7 @@ impl Arguments {
                 _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
                 _ = terminate.recv() => Err(anyhow::anyhow!("terminated")),
             };
-            write!(out, "{setting}\n{}\n{}", bench.checker, bench.report)?;
+            write!(out, "{}\n{}\n{}", bench.setting(), bench.checker, bench.report)?;
             ensure!(bench.checker.wrong() == 0, "an answer was WRONG");
             outcome
         })
@@ -123,6 +117,11 @@ impl Arguments {
 }
 
 impl Bench {
+    fn setting(&self) -> String {
+        let Bench { instructions, seed, .. } = self;
+        format!("{}, {instructions:.1e} instructions, seed {seed}", self.measured.path().display())
+    }
+
     async fn new(options: Options, benchmark: &Benchmark, scratch: &Path) -> Result<Bench> {
         let beside = std::env::current_exe()?.with_file_name("contrail");
         let reference = options.reference.unwrap_or(beside);

@@ -68,7 +68,9 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
     for (guest, id) in &options.uploaded {
         recordings.push(bench.uploaded(&cluster, guest, id).await?);
     }
-    if recordings.is_empty() {
+    if let Some(longest) = recordings.iter().map(|it| it.facts.instructions).max() {
+        bench.instructions = longest;
+    } else {
         let count = options.recordings.unwrap_or(bench.guests.len());
         let guests: Vec<_> = bench.guests.iter().copied().cycle().take(count).collect();
         recordings = bench.generate_all(&guests).await?;
