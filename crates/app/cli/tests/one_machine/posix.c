@@ -36,7 +36,10 @@ int main(int count, char **arguments) {
     int listener = listen_on(arguments[2]), ends[2];
 
     /* At 1 s: a line on standard input. At 2 s: a connection, whose bytes come at 3 s. */
-    assert(fgets(text, sizeof text, stdin) && strcmp(text, "typed\n") == 0 && fileno(stdin) == 0);
+    char *line = NULL;
+    size_t capacity;
+    assert(getline(&line, &capacity, stdin) == 6 && strcmp(line, "typed\n") == 0);
+    assert(fileno(stdin) == 0);
     struct sockaddr_in peer;
     socklen_t length = sizeof peer;
     int client = accept4(listener, (struct sockaddr *)&peer, &length, SOCK_NONBLOCK);
@@ -65,7 +68,7 @@ int main(int count, char **arguments) {
     assert(fclose(file) == 0 && close(client) < 0 && errno == EBADF);
     signal(SIGTERM, stop);
     assert(accept(listener, NULL, NULL) < 0 && errno == EINTR && is_stopping);
-    puts("stopping");
+    dprintf(STDOUT_FILENO, "%s\n", "stopping");
     accept(listener, NULL, NULL);
     assert(!"the second wait after the traffic's end exits");
 }

@@ -70,3 +70,14 @@ fn a_file_is_replaced_only_by_a_complete_answer() {
     folder.fails(&format!("rm -r rec; {query} --format parquet --out answer"), 2, &["rec"]);
     assert_eq!(folder.ok("cat answer; ls -A | grep -c partial || true"), "0\t0\n0\n");
 }
+
+#[test]
+fn a_sink_that_is_no_output_has_no_event() {
+    let folder = with_sum_of([b"x".to_vec()]);
+    folder.write("q.json", r#"{"state": {"memory": [[0, 2147483647]]}}"#);
+    let table =
+        folder.ok("contrail query rec --spec q.json --sequential --format csv --with-events");
+    let (header, records) = table.split_once('\n').unwrap();
+    assert!(header.starts_with("sink,source_first,source_last,source_event,"), "{header}");
+    assert!(records.ends_with(",0,0,0,0,1970-01-01T00:00:01.500000000Z,7,\"x\"\n"), "{records}");
+}
