@@ -1,0 +1,173 @@
+//! The same demands on two implementations of S3: our own Ceph, and SeaweedFS.
+
+#[path = "one_machine/harness.rs"]
+#[expect(dead_code, reason = "these tests generate their recordings")]
+mod harness;
+
+use std::{
+    fs::File,
+    process::{Child, Command},
+    time::{Duration, Instant},
+};
+
+use contrail_client::Client;
+use contrail_launcher::testing::TestCluster;
+use contrail_settings::{Durability, NodeSettings, Secret, StoreSettings};
+use contrail_store::Gateways;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{Error, ObjectStore, ObjectStoreExt, path::Path};
+use serde_json::json;
+
+use crate::harness::Folder;
+
+/// More than S3 lists in one reply.
+const MANY_OBJECTS: usize = 1100;
+
+/// Killed when it is dropped.
+struct Process(Child);
+
+impl Process {
+    fn start(command: &mut Command, folder: &Folder, log: &str) -> Process {
+        let log = File::create(folder.path(log)).unwrap();
+        let command = command.current_dir(folder.path("")).stdout(log.try_clone().unwrap());
+        Process(command.stderr(log).spawn().unwrap())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(300);
+    while !holds().await {
+        assert!(Instant::now() < deadline, "timed out: {what}");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// SeaweedFS listens on the node's own loopback address, with the node's certificate.
+fn start_seaweed(node: &NodeSettings, folder: &Folder) -> (Process, StoreSettings) {
+    let tools = folder.ok(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/python-env"));
+    let (weed, ip) = (format!("{}/bin/weed", tools.trim()), node.api.listen.ip());
+    let credentials = [json!({ "accessKey": "contrail", "secretKey": "only-for-this-test" })];
+    let user = json!({ "name": "contrail", "credentials": credentials, "actions": ["Admin"] });
+    folder.write("s3.json", json!({ "identities": [user] }).to_string());
+    let mut server = Command::new(&weed);
+    server.args(["server", "-dir=.", "-master.telemetry=false", "-master.volumeSizeLimitMB=64"]);
+    server.args([&format!("-ip={ip}"), "-volume.minFreeSpace=0", "-s3", "-s3.config=s3.json"]);
+    server.arg("-s3.cert.file").arg(&node.tls.certificate).arg("-s3.key.file").arg(&node.tls.key);
+    let process = Process::start(&mut server, folder, "weed.log");
+    folder.ok(&format!(
+        "for try in $(seq 100); do echo s3.bucket.create -name contrail | \
+         timeout 20 {weed} shell -master={ip}:9333 2>&1 | grep 'created bucket' && exit; sleep 1; done; \
+         tail weed.log >&2; false"
+    ));
+    let settings = StoreSettings {
+        endpoints: vec![format!("https://{ip}:8333")],
+        bucket: "contrail".into(),
+        region: "us-east-1".into(),
+        access_key: "contrail".into(),
+        secret_key: Secret::new("only-for-this-test"),
+        ca: Some(node.tls.ca.clone()),
+        durability: Durability::Vouched,
+    };
+    (process, settings)
+}
+
+/// What the catalog and the answers assume of a store.
+async fn keeps_the_contract(settings: &StoreSettings) {
+    let store = Gateways::connect(settings).unwrap();
+    let large = Path::from("contract/large");
+    let bytes: Vec<u8> = (0..20_u32 << 20).map(|at| (at % 251) as u8).collect();
+    eventually("the store", async || store.put(&large, "old".into()).await.is_ok()).await;
+    store.put(&large, bytes.clone().into()).await.unwrap();
+    assert!(store.get(&large).await.unwrap().bytes().await.unwrap() == bytes);
+    assert_eq!(
+        store.get_range(&large, 9_000_000..9_000_009).await.unwrap(),
+        bytes[9_000_000..][..9]
+    );
+    assert_eq!(store.head(&large).await.unwrap().size, bytes.len() as u64);
+
+    let names: Vec<Path> = (0..MANY_OBJECTS).map(|n| format!("contract/a/{n:04}").into()).collect();
+    let puts = stream::iter(&names).map(|name| store.put(name, Vec::new().into()));
+    puts.buffer_unordered(8).try_collect::<Vec<_>>().await.unwrap();
+    store.put(&"contract/ab/neighbour".into(), "x".into()).await.unwrap();
+    let list = async || {
+        let objects = store.list(Some(&"contract/a".into())).map_ok(|object| object.location);
+        let mut listed: Vec<Path> = objects.try_collect().await.unwrap();
+        listed.sort();
+        listed
+    };
+    assert_eq!(list().await, names);
+    let top = store.list_with_delimiter(Some(&"contract".into())).await.unwrap();
+    assert_eq!(top.common_prefixes, ["contract/a".into(), "contract/ab".into()]);
+
+    let doomed = [&names[..], &[large.clone(), large.clone()]].concat();
+    store
+        .delete_stream(stream::iter(doomed).map(Ok).boxed())
+        .try_collect::<Vec<_>>()
+        .await
+        .unwrap();
+    assert_eq!(list().await, []);
+    assert!(matches!(store.get(&large).await, Err(Error::NotFound { .. })));
+    assert!(matches!(store.head(&large).await, Err(Error::NotFound { .. })));
+}
+
+/// A recording's and an answer's whole lives, with a node that starts afresh in the middle.
+async fn serves_a_cluster(cluster: &TestCluster, store: StoreSettings, folder: &Folder) {
+    let settings =
+        NodeSettings { store, data: folder.path("node"), ..cluster.node_settings(0).unwrap() };
+    contrail_settings::write(&folder.path("node.toml"), &settings).unwrap();
+    let client = Client::new(&cluster.client_settings().unwrap()).unwrap();
+    let start_node = async || {
+        let mut node = Command::new(env!("CARGO_BIN_EXE_contrail"));
+        let node = Process::start(node.args(["node", "--settings=node.toml"]), folder, "node.log");
+        eventually("the node", async || client.cluster().await.is_ok()).await;
+        node
+    };
+    let on_cluster = format!("export CONTRAIL_CLUSTER={}; set -e", cluster.client_file().display());
+    let run = |script: &str| folder.ok(&format!("{on_cluster}; {script}"));
+
+    let node = start_node().await;
+    folder.write("q.json", r#"{"sinks": [{"events": [0, 5000]}]}"#);
+    run("contrail generate routing --instructions 5e7 --out local
+         contrail query local --spec q.json --sequential >expected
+         contrail upload local >recording
+         contrail submit $(cat recording) --spec q.json >query
+         contrail results $(cat query) | cmp - expected");
+    assert!(std::fs::metadata(folder.path("expected")).unwrap().len() > 1 << 20);
+    let is_stored = async || run("contrail status $(cat query)").contains("done");
+    eventually("the stored answer", is_stored).await;
+    drop(node);
+
+    run("rm -r node");
+    let _node = start_node().await;
+    // With its recording gone, the answer can only come from the store.
+    run("contrail download $(cat recording) --out copy; diff -r local copy
+         contrail replay $(cat recording)
+         contrail recordings rebuild
+         contrail recordings delete $(cat recording)
+         contrail results $(cat query) | cmp - expected
+         contrail recordings rebuild");
+    assert_eq!(client.recordings().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ceph() {
+    let cluster = TestCluster::etcd_and_store(1).unwrap();
+    let store = cluster.node_settings(0).unwrap().store;
+    keeps_the_contract(&store).await;
+    serves_a_cluster(&cluster, store, &Folder::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seaweedfs() {
+    let (cluster, folder) = (TestCluster::etcd(1).unwrap(), Folder::new());
+    let (_server, store) = start_seaweed(&cluster.node_settings(0).unwrap(), &folder);
+    keeps_the_contract(&store).await;
+    serves_a_cluster(&cluster, store, &folder).await;
+}
