@@ -1,6 +1,6 @@
 # Each target first installs the Debian packages that it lacks (scripts/packages/), and says so.
 
-.PHONY: test-rust-guest test-python wheel
+.PHONY: test-rust-guest test-python wheel release
 .PHONY: page openapi bench bundle build campaign cluster demo test lint simulate fuzz audit
 
 # Leaves the program at target/release/contrail.
@@ -74,6 +74,11 @@ bundle: build
 	@scripts/set-up cluster
 	cargo build --release --locked --bin contrail-checker --bin contrail-bench
 	scripts/bundle target/release/contrail bundle
+
+# Leaves in dist/ the bundle as an archive, a .deb and an image, and the wheel. It needs root.
+release: bundle wheel
+	@scripts/set-up release
+	scripts/release bundle dist
 
 lint: web/node_modules
 	@scripts/set-up build

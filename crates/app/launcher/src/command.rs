@@ -13,7 +13,7 @@ use crate::cluster_file::{ClusterFile, FILE_NAME, Role};
 use crate::etcd::{self, backup};
 use crate::host_config::{self, CLIENT_FILE, HOSTS_FOLDER, HostConfig, IDENTITY_FILE};
 use crate::local::{self, Shape};
-use crate::process::{Order, Process, State};
+use crate::process::{Order, Process, State, Status};
 use crate::site::{self, Misuse, Site};
 use crate::supervisor::{Guarding, Supervisor};
 
@@ -48,6 +48,9 @@ enum Action {
     Status {
         #[arg(long)]
         json: bool,
+        /// Write Prometheus's text format, for the node exporter's textfile collector.
+        #[arg(long, conflicts_with = "json")]
+        metrics: bool,
         /// First wait until every process is ready, and fail if one is not in five minutes.
         #[arg(long)]
         wait: bool,
@@ -95,9 +98,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let folder = &arguments.dir;
     match arguments.action {
         Action::Up(shape) => up(folder, &shape),
-        Action::Status { json, wait, check } => {
+        Action::Status { json, metrics, wait, check } => {
             let patience = wait.then_some(READY_LIMIT).or(check.then_some(Duration::ZERO));
-            status(&Site::open(folder)?, json, patience)
+            let write = if json {
+                write_json
+            } else if metrics {
+                write_metrics
+            } else {
+                write_table
+            };
+            status(&Site::open(folder)?, write, patience)
         }
         Action::Start { name } => start(Site::open(folder)?.find(&name)?),
         Action::Down => down(folder),
@@ -186,26 +196,43 @@ fn start(process: &Process) -> Result<()> {
 }
 
 /// With `patience`, it fails unless all are ready within that time.
-fn status(site: &Site, json: bool, patience: Option<Duration>) -> Result<()> {
+fn status(site: &Site, write: fn(&[Status]) -> String, patience: Option<Duration>) -> Result<()> {
     let is_ready = |process: &Process| process.status().state == State::Ready;
     let in_time = patience
         .is_none_or(|limit| site::holds_within(limit, || site.processes.iter().all(is_ready)));
     let statuses: Vec<_> = site.processes.iter().map(Process::status).collect();
-    let mut output = std::io::stdout().lock();
-    if json {
-        writeln!(output, "{:#}", json!({ "processes": statuses }))?;
-    } else {
-        let width = statuses.iter().map(|status| status.name.len()).max().unwrap_or(0);
-        for status in statuses {
-            let pid = status.pid.map_or("-".to_owned(), |pid| pid.to_string());
-            let state = format!("{:?}", status.state).to_lowercase();
-            let (name, address, detail) = (status.name, status.address, status.detail);
-            let line = format!("{name:width$}  {address:15}  {pid:>7}  {state:8}  {detail}");
-            writeln!(output, "{}", line.trim_end())?;
-        }
-    }
+    std::io::stdout().write_all(write(&statuses).as_bytes())?;
     ensure!(in_time, "not every process is ready");
     Ok(())
+}
+
+fn write_json(statuses: &[Status]) -> String {
+    format!("{:#}\n", json!({ "processes": statuses }))
+}
+
+fn write_table(statuses: &[Status]) -> String {
+    let width = statuses.iter().map(|status| status.name.len()).max().unwrap_or(0);
+    let line = |Status { name, address, pid, state, detail, .. }: &Status| {
+        let pid = pid.map_or("-".to_owned(), |pid| pid.to_string());
+        let state = format!("{state:?}").to_lowercase();
+        let line = format!("{name:width$}  {address:15}  {pid:>7}  {state:8}  {detail}");
+        format!("{}\n", line.trim_end())
+    };
+    statuses.iter().map(line).collect()
+}
+
+fn write_metrics(statuses: &[Status]) -> String {
+    let gauge = |state: State, help: &str| {
+        let metric = format!("contrail_process_{state:?}").to_lowercase();
+        let sample = |status: &Status| {
+            let (name, role, value) = (&status.name, status.role, u8::from(status.state == state));
+            format!("{metric}{{name=\"{name}\",role=\"{role}\"}} {value}\n")
+        };
+        let samples: String = statuses.iter().map(sample).collect();
+        format!("# HELP {metric} {help}\n# TYPE {metric} gauge\n{samples}")
+    };
+    gauge(State::Ready, "1 while the process is ready.")
+        + &gauge(State::Waiting, "1 while the process is held back until others are there.")
 }
 
 fn init(file: &Path, folder: &Path) -> Result<()> {

@@ -9,6 +9,8 @@
 mod ceph;
 mod cluster_file;
 pub mod command;
+#[cfg(test)]
+mod documentation_tests;
 mod etcd;
 mod guard;
 mod host_config;

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use contrail_api::{Progress, QueryState};
+use contrail_api::{ErrorCode, Progress, QueryState};
 use contrail_engine::Statistics;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Node;
+use crate::health::HealthCondition;
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -22,11 +23,26 @@ pub(crate) struct QueryMetrics {
     pub(crate) refused: Counter,
     pub(crate) taken_over: Counter,
     pub(crate) streams: Gauge,
+    pub(crate) failed: FailureCounts,
     ended: Family<Label, Counter>,
     core_seconds: Counter<f64, AtomicU64>,
     answer_bytes: Counter,
     seconds: Family<Label, Histogram>,
 }
+
+/// Failed queries, by the code of their error.
+#[derive(Clone)]
+pub(crate) struct FailureCounts(Family<Label, Counter>);
+
+/// The codes that an operator may have to act on. The rest are counted as `other`.
+const FAILURE_CODES: [(ErrorCode, &str); 6] = [
+    (ErrorCode::AnswerTooLarge, "answer_too_large"),
+    (ErrorCode::BadRecording, "bad_recording"),
+    (ErrorCode::Crashed, "crashed"),
+    (ErrorCode::Internal, "internal"),
+    (ErrorCode::OverBudget, "over_budget"),
+    (ErrorCode::StoreFailed, "store_failed"),
+];
 
 /// A registry that lives for one scrape.
 #[derive(Default)]
@@ -45,11 +61,28 @@ impl Default for QueryMetrics {
             refused,
             taken_over,
             streams,
+            failed: FailureCounts::new(),
             ended,
             core_seconds,
             answer_bytes,
             seconds,
         }
+    }
+}
+
+impl FailureCounts {
+    /// Each count starts at 0, or Prometheus would not see its first increase.
+    fn new() -> FailureCounts {
+        let counts = Family::<Label, Counter>::default();
+        for name in FAILURE_CODES.map(|(_, name)| name).into_iter().chain(["other"]) {
+            counts.get_or_create(&[("code", name)]).inc_by(0);
+        }
+        FailureCounts(counts)
+    }
+
+    pub(crate) fn count(&self, code: ErrorCode) {
+        let named = FAILURE_CODES.iter().find(|(known, _)| *known == code);
+        self.0.get_or_create(&[("code", named.map_or("other", |(_, name)| name))]).inc();
     }
 }
 
@@ -70,6 +103,7 @@ impl QueryMetrics {
         registry.register("queries_refused", "Queries refused as busy", self.refused.clone());
         registry.register("queries_taken_over", "Later attempts begun", self.taken_over.clone());
         registry.register("queries_ended", "Queries ended", self.ended.clone());
+        registry.register("queries_failed", "Queries failed", self.failed.0.clone());
         registry.register("query_core_seconds", "CPU of ended queries", self.core_seconds.clone());
         registry.register("answer_bytes", "Text of ended queries", self.answer_bytes.clone());
         registry.register("query_seconds", "From submission to the end", self.seconds.clone());
@@ -97,7 +131,8 @@ pub(crate) async fn render(node: &Node) -> String {
     sheet.counter("chunk_reads", "From the cache or the store", chunks.reads);
     sheet.counter("chunk_fetches", "From the store", chunks.fetches);
     sheet.counter("chunk_fetched_bytes", "From the store", chunks.fetched_bytes);
-    sheet.counter("chunk_fetch_milliseconds", "Of all fetches", chunks.fetch_milliseconds);
+    let fetching = ConstCounter::new(chunks.fetch_milliseconds as f64 / 1000.0);
+    sheet.0.register("contrail_chunk_fetch_seconds", "Of all fetches", fetching);
     sheet.gauge("chunk_cache_bytes", "On disk", chunks.disk_bytes);
     sheet.counter("gateway_failovers", "Failed or overtaken", node.storage.gateways.failovers());
     let (open, open_bytes) = node.storage.shelf.load();
@@ -110,9 +145,10 @@ pub(crate) async fn render(node: &Node) -> String {
         sheet.0.register("contrail_store_used_ratio", "Of the fullest storage daemon", ratio);
     }
 
+    sheet.health(node);
     sheet.engine(&node.engine.statistics());
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &sheet.0)
+    prometheus_client::encoding::prometheus_text::encode(&mut text, &sheet.0)
         .expect("a string takes any text");
     text
 }
@@ -137,13 +173,27 @@ impl Sheet {
         }
     }
 
+    /// A node that lacks etcd cannot check a token, so it shows that by refusing the whole scrape.
+    fn health(&mut self, node: &Node) {
+        let conditions = Family::<Label, Gauge>::default();
+        for (condition, name) in [
+            (HealthCondition::NoStore, "no_store"),
+            (HealthCondition::NoPeers, "no_peers"),
+            (HealthCondition::Slow, "slow"),
+        ] {
+            let is_present = node.health.has(&[condition]);
+            conditions.get_or_create(&[("condition", name)]).set(is_present.into());
+        }
+        self.0.register("contrail_degraded", "1 while this node has the condition", conditions);
+    }
+
     fn engine(&mut self, statistics: &Statistics) {
         let load = statistics.load;
         self.gauge("queries_served", "Those with epochs here", load.queries as u64);
         self.gauge("epochs_replaying", "Not sealed yet", load.epochs_replaying as u64);
         self.gauge("summaries", "Held here", load.epochs_sealed as u64);
-        self.gauge("summary_bytes", "In memory or on disk", load.summary_bytes);
-        self.gauge("summary_memory_bytes", "In memory", statistics.summary_bytes_in_memory);
+        self.gauge("summaries_bytes", "In memory or on disk", load.summary_bytes);
+        self.gauge("summaries_memory_bytes", "In memory", statistics.summary_bytes_in_memory);
         self.counter("instructions_logged", "In sealed epochs", statistics.instructions_logged);
         let cpu = Family::<Label, Counter<f64, AtomicU64>>::default();
         for phase in &statistics.phases {

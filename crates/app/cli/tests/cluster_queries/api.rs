@@ -106,6 +106,12 @@ async fn an_answer_over_the_limit_fails(site: &Site, recording: &str) {
     assert_eq!(code(site.client.answer(&id).await), ErrorCode::AnswerTooLarge);
     let status = ended(&site.client, &id).await;
     assert_eq!((status.state, status.answer), (QueryState::Failed, None));
+    let coordinator = site.through(status.coordinator["node-".len()..].parse().unwrap());
+    let count = "contrail_queries_failed_total{code=\"answer_too_large\"} 1\n";
+    eventually("the failure is counted", async || {
+        coordinator.metrics().await.unwrap().contains(count)
+    })
+    .await;
 }
 
 /// The forged manifest is well-formed, but says that the run used one page fewer than it does.

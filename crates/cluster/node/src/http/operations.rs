@@ -67,7 +67,7 @@ async fn cluster_load(
 #[utoipa::path(get, path = "/metrics", tag = "operations",
     responses((status = OK, body = String), (status = "default", body = ApiError)))]
 async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    let content_type = "text/plain; version=0.0.4; charset=utf-8";
     ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&node).await)
 }
 

@@ -96,8 +96,9 @@ pub(crate) struct Dependencies {
 
 impl Queries {
     pub(crate) fn new(etcd: Etcd, parts: Dependencies) -> Arc<Queries> {
+        let metrics = QueryMetrics::default();
         Arc::new(Queries {
-            query_store: QueryStore::new(etcd.clone()),
+            query_store: QueryStore::new(etcd.clone(), metrics.failed.clone()),
             leases: Leases::new(etcd.clone()),
             etcd,
             parts,
@@ -106,7 +107,7 @@ impl Queries {
             quarantine: Quarantine::default(),
             suspect_slot: Arc::new(Semaphore::new(1)),
             lingering_room: Semaphore::new(LINGERING_BYTES_MAX),
-            metrics: QueryMetrics::default(),
+            metrics,
         })
     }
 

@@ -26,6 +26,7 @@ use contrail_peers::Peer;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Record, Share};
+use crate::metrics::FailureCounts;
 use crate::stored::{decode, encode, unavailable};
 
 const QUERIES: &str = "/contrail/queries/";
@@ -50,6 +51,7 @@ const ENDED_READ_MAX: i64 = 100_000;
 #[derive(Clone)]
 pub(super) struct QueryStore {
     etcd: Etcd,
+    failed: FailureCounts,
 }
 
 /// A query's entries at one moment.
@@ -96,8 +98,8 @@ pub(super) struct LargeQueries {
 }
 
 impl QueryStore {
-    pub(super) fn new(etcd: Etcd) -> QueryStore {
-        QueryStore { etcd }
+    pub(super) fn new(etcd: Etcd, failed: FailureCounts) -> QueryStore {
+        QueryStore { etcd, failed }
     }
 
     pub(super) async fn read(&self, id: QueryId) -> Result<QuerySnapshot, ApiError> {
@@ -279,7 +281,7 @@ impl QueryStore {
     ) -> Result<bool, ApiError> {
         let mut changes = end(claim.id, record);
         changes.extend(index.map(|index| TxnOp::put(key(ANSWERS, claim.id), index, None)));
-        self.fenced(claim, changes).await
+        Ok(self.count_failure(record, self.fenced(claim, changes).await?))
     }
 
     /// Ends the query over its owner's head, if nothing has changed since `snapshot` was read.
@@ -289,7 +291,16 @@ impl QueryStore {
         record: &Record,
     ) -> Result<bool, ApiError> {
         let txn = Txn::new().when(snapshot.unchanged()).and_then(end(snapshot.id, record));
-        Ok(self.txn(txn).await?.succeeded())
+        Ok(self.count_failure(record, self.txn(txn).await?.succeeded()))
+    }
+
+    /// Passes `is_saved` on.
+    fn count_failure(&self, record: &Record, is_saved: bool) -> bool {
+        let error = record.ending.as_ref().and_then(|ending| ending.outcome.as_ref().err());
+        if let Some(error) = error.filter(|error| is_saved && error.code != ErrorCode::Cancelled) {
+            self.failed.count(error.code);
+        }
+        is_saved
     }
 
     /// Saves `record` over its owner's head and leaves the query for another coordinator, if nothing

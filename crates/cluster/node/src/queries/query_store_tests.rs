@@ -30,7 +30,15 @@ impl Bench {
         let entry = TxnOp::put(format!("/contrail/catalog/recordings/{RECORDING}"), "", None);
         etcd.txn(Txn::new().and_then([entry])).await.unwrap();
         let peer = Peer { id: PeerId(1), address: "alpha:7401".into() };
-        Bench { _cluster: cluster, query_store: QueryStore::new(etcd.clone()), etcd, peer }
+        Bench {
+            _cluster: cluster,
+            query_store: QueryStore::new(
+                etcd.clone(),
+                crate::metrics::QueryMetrics::default().failed,
+            ),
+            etcd,
+            peer,
+        }
     }
 
     async fn lease(&self) -> Lease {

@@ -1,0 +1,135 @@
+# Alerts for the failures in docs/operating.md, "When things fail". Each `runbook` quotes the start of its rows there.
+# rules.test.yml tests them: promtool test rules rules.test.yml
+
+groups:
+  - name: contrail-processes
+    rules:
+      # A host that dies reports nothing, so a process that was seen within a day counts as not ready.
+      - record: name_role:contrail_process_ready:seen
+        expr: max by (name, role) (contrail_process_ready) or 0 * max by (name, role) (max_over_time(contrail_process_ready[1d]))
+
+      - alert: ContrailProcessDown
+        expr: name_role:contrail_process_ready:seen{role!="node"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.name }} is not ready."
+          runbook: a gateway dies; a storage host dies; it returns on an empty or damaged disk; an etcd member or monitor dies
+
+      - alert: ContrailStorageHostsDown
+        expr: count(name_role:contrail_process_ready:seen{role="storage"} == 0) >= 2
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} storage hosts are down. From three on, uploads may be refused and reads may wait."
+          runbook: two storage hosts die; three or more die
+
+      - alert: ContrailQuorumLost
+        expr: avg by (role) (name_role:contrail_process_ready:seen{role=~"etcd|monitor"}) <= 0.5
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Half or more of the processes with the role {{ $labels.role }} are not ready."
+          runbook: most etcd members or monitors are down; all hosts lose power
+
+      - alert: ContrailRejoinGuardWaiting
+        expr: contrail_process_waiting{role=~"etcd|monitor"} == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.name }} waits for other members. `contrail cluster status` says for which."
+          runbook: it returns, on any disk; most etcd members or monitors are down
+
+  - name: contrail-etcd
+    rules:
+      - alert: ContrailEtcdMemberDown
+        expr: up{job="contrail-etcd"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The etcd member at {{ $labels.instance }} does not answer."
+          runbook: an etcd member or monitor dies
+
+      - alert: ContrailEtcdHasNoLeader
+        expr: etcd_server_has_leader{job="contrail-etcd"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The etcd member at {{ $labels.instance }} has no leader."
+          runbook: the network splits; most etcd members or monitors are down
+
+  - name: contrail-nodes
+    rules:
+      - alert: ContrailNodeDown
+        expr: up{job="contrail-node"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node at {{ $labels.instance }} is down, or cannot reach etcd."
+          runbook: a node dies; the network splits
+
+      - alert: ContrailNoNodes
+        expr: absent(up{job="contrail-node"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No node answers.
+          runbook: all hosts lose power
+
+      - alert: ContrailNodeDegraded
+        expr: avg_over_time(contrail_degraded[5m]) > 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node at {{ $labels.instance }} has had {{ $labels.condition }} for most of five minutes."
+          runbook: a node logs that its `health has changed`; the network splits
+
+      - alert: ContrailNodeRestarting
+        expr: resets(process_cpu_seconds_total{job="contrail-node"}[30m]) >= 2
+        labels: { severity: warning }
+        annotations:
+          summary: "The node at {{ $labels.instance }} has started again {{ $value }} times in half an hour."
+          runbook: a node stops making progress
+
+  - name: contrail-store
+    rules:
+      - alert: ContrailGatewaysFailing
+        expr: sum(rate(contrail_gateway_failovers_total[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Requests to the store keep failing at one gateway, or being overtaken by another.
+          runbook: a gateway dies
+
+      - alert: ContrailStoreNearlyFull
+        expr: max(contrail_store_used_ratio) >= 0.7
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The fullest storage daemon is at {{ $value | humanizePercentage }}."
+          runbook: the store is full
+
+      - alert: ContrailStoreFull
+        expr: max(contrail_store_full) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The store refuses all uploads.
+          runbook: the store is full
+
+  - name: contrail-queries
+    rules:
+      - alert: ContrailQueriesRefused
+        expr: sum(rate(contrail_queries_refused_total[10m])) > 0.25 * sum(rate(contrail_queries_accepted_total[10m]))
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: More than a fifth of all submissions are refused as busy.
+          runbook: queries are refused as `busy`
+
+      - alert: ContrailQueriesFailed
+        expr: sum by (code) (increase(contrail_queries_failed_total{code!="answer_too_large"}[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A query failed with {{ $labels.code }}."
+          runbook: a query fails with
