@@ -142,7 +142,12 @@ fn link_all(
     let write = |at: usize| link::write_bucket(at, &notes, &format!("b{at}"), objects).unwrap();
     let buckets = in_parallel(link::buckets(&notes), |at| stages.time("6 buckets", || write(at)));
 
-    println!("{count} summaries, {} buckets", buckets.len());
+    let edges = pruned.iter().map(|pruned| link::edges(pruned)).sum::<Result<u64, _>>()? as f64;
+    println!(
+        "{count} summaries, {} buckets, {:.4} edges an instruction",
+        buckets.len(),
+        edges / end as f64
+    );
     for (stage, (seconds, bytes)) in &*stages.0.lock().unwrap() {
         println!("{stage:30} {seconds:8.3} s {:9.2} MB", megabytes(*bytes as u64));
     }

@@ -12,7 +12,7 @@ pub(crate) const SLICES: usize = 64;
 const CELLS_TOGETHER: u64 = 64;
 
 /// By tier, the base-2 logarithm of the keys in a cell of level 0.
-const FINEST: [u32; TIERS] = [6, 0, 2, 2];
+const FINEST: [u32; TIERS] = [6, 0, 0, 0];
 const LEVEL_STEP: u32 = 4;
 const LEVEL_SHIFT: u32 = TIER_SHIFT + 2;
 pub(crate) const LEVELS: u32 = TIER_SHIFT / LEVEL_STEP + 1;

@@ -13,7 +13,7 @@ use crate::{
 
 const MAGIC: &[u8; 8] = b"CTRGRAPH";
 /// Raise this with any change to what is stored.
-const FORMAT_VERSION: u16 = 2;
+const FORMAT_VERSION: u16 = 3;
 /// Raise this with any change to the taint rules of an existing policy.
 const RULES_VERSION: u16 = 1;
 
@@ -163,6 +163,7 @@ impl Segment {
 }
 
 impl Kind {
+    pub(crate) const NODES: [Kind; 3] = [Kind::Lists, Kind::Lasting, Kind::Transient];
     pub(crate) const ALL: [Kind; 4] = [Kind::Lists, Kind::Lasting, Kind::Transient, Kind::Rows];
 }
 

@@ -209,7 +209,7 @@ impl Records {
 
     /// Replaces the records by those of a block.
     pub(crate) fn decode(&mut self, mut block: &[u8]) -> Result<(), Error> {
-        self.clear();
+        self.heads.clear();
         for column in &mut self.columns {
             take_column(&mut block, column)?;
         }
@@ -236,6 +236,7 @@ impl Records {
         far.extend([0; size_of::<u64>()]);
         self.runs.resize(tags.len(), Run::default());
         self.ends.resize(tags.len(), 0);
+        let (lengths, near, far, ends) = (&lengths[..], &near[..], &far[..], &mut self.ends[..]);
         let (mut last, mut records) = ([0_u64; CLASSES], 0);
         let (mut length_at, mut near_at, mut far_at) = (0, 0, 0);
         for (index, (&tag, run)) in tags.iter().zip(&mut self.runs).enumerate() {
@@ -260,7 +261,7 @@ impl Records {
             let start = last.wrapping_add(unzigzag(code & ((1 << (8 * width)) - 1)));
             *last = start.wrapping_add(len);
             *run = Run { start, end: *last };
-            self.ends[records] = index as u32 + 1;
+            ends[records] = index as u32 + 1;
             records += usize::from(tag & IS_LAST != 0);
         }
         self.ends.truncate(records);

@@ -283,6 +283,7 @@ fn stages_refuse_what_belongs_to_another_epoch_or_attempt() {
     let pruned = [(0, early), (1, late)]
         .map(|(at, marks)| link::prune(&summaries[at], &extracted[at], &marks).unwrap());
 
+    assert!(pruned.iter().any(|pruned| link::edges(pruned).unwrap() > 0));
     let mut names = Names::default();
     assert!(is_refused(names.cross(&pruned[1])));
     let named = [0, 1].map(|at| names.cross(&pruned[at]).unwrap());

@@ -29,6 +29,7 @@ pub use column::Column;
 pub use events::Events;
 pub use live::{Moves, RawLog, RawShadow, RawTracker, RecentNode, Term};
 pub use logger::{EventTooLarge, Logger};
+pub use pages::empty_with_room;
 pub use port_list::{PortList, gallop};
 pub use ports::{BLOCK, Port, Ports};
 pub use prefetch::{STEPS_AHEAD, prefetch};

@@ -20,7 +20,7 @@ pub(crate) fn refill<T: Pod>(items: &mut Vec<T>, len: usize) {
 
 /// Growing keeps the pages that have been touched. Room that is never filled costs at most one
 /// huge page.
-pub(crate) fn empty_with_room<T>(items: &mut Vec<T>, capacity: usize) {
+pub fn empty_with_room<T>(items: &mut Vec<T>, capacity: usize) {
     items.clear();
     let bytes = capacity * size_of::<T>();
     if bytes < LEAST_BYTES || capacity <= items.capacity() {

@@ -76,6 +76,12 @@ pub fn prune(summary: &Summary, extracted: &[u8], marks: &[u8]) -> Result<Vec<u8
     Layout::default().prune(summary, extracted, marks)
 }
 
+/// How many edges lead into the unions of a pruned epoch. A regular dense graph compresses so well
+/// that its size says little of what reading it costs, and this says more.
+pub fn edges(pruned: &[u8]) -> Result<u64, Error> {
+    pruned::Pruned::decode(pruned).map(|pruned| pruned.header.edges)
+}
+
 /// Stores the epoch's objects as `prefix/...`, and returns a short note of them. No other call may
 /// be given the same prefix.
 pub fn write_segment(

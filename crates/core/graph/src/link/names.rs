@@ -3,7 +3,7 @@
 use std::{fmt, ops::Range};
 
 use contrail_machine::InstructionCount;
-use contrail_summary::gallop;
+use contrail_summary::{empty_with_room, gallop};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -20,6 +20,8 @@ use crate::{
 
 /// An epoch that changes a page copies all of that page's pieces.
 const PAGE: u32 = 1 << 12;
+/// Room that is kept for the pieces of each stretch of slots. Room that is not filled costs little.
+const PIECES_PER_STRETCH: usize = 4;
 const PACKED_BLOCK_BYTES: usize = 256 << 10;
 
 /// The names that the live locations hold at one cut. The default is the start of the run.
@@ -49,7 +51,7 @@ impl Names {
         }
         self.replace(pruned.retired, &name_exits(&pruned, &slots, &carried, first_node));
         (self.at, self.next_node) = (span.end, first_node + pruned.header.numbers);
-        Ok(Named { span, first_node, slots: &pieces, carried: &carried }.encode())
+        Ok(Named::encode(pieces, &carried, span, first_node))
     }
 
     pub fn pack(&self) -> Vec<u8> {
@@ -83,7 +85,8 @@ impl Names {
 
     /// The pieces of the slots whose locations are `used`.
     fn look_up(&self, used: &[Stretch]) -> Vec<Piece> {
-        let mut found: Vec<Piece> = Vec::with_capacity(2 * used.len());
+        let mut found = Vec::new();
+        empty_with_room(&mut found, PIECES_PER_STRETCH * used.len());
         let (mut page, mut pieces, mut slot) = (u32::MAX, &[][..], 0);
         for places in used.iter().flat_map(|stretch| by_page(stretch.start..stretch.end)) {
             if page != places.start / PAGE {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use contrail_summary::{BLOCK, Port, Ports, Reach, Summary, prefetch};
+use contrail_summary::{BLOCK, Port, Ports, Reach, Summary, empty_with_room, prefetch};
 
 use super::{
     Layout, live,
@@ -40,6 +40,7 @@ struct Pruner<'a> {
     unions: SeriesEncoder,
     flags: Vec<u8>,
     keys_in_unions: u64,
+    edges: u64,
     runs_per_part: usize,
 }
 
@@ -73,13 +74,14 @@ impl Layout {
         let rows = pruner.rows(SeriesEncoder::new(recent, self.block_bytes));
         let exits = pruner.exits(live_exits);
 
-        let Pruner { carried, parents, first_plain, unions, flags, keys_in_unions, .. } = pruner;
+        let Pruner { carried, parents, first_plain, unions, flags, keys_in_unions, edges, .. } =
+            pruner;
         let numbers = u64::from(first_plain) + flags.len() as u64;
         let numbers = numbers.max(keys_in_unions.div_ceil(KEYS_PER_LIST_NUMBER));
         let mut stored_flags = Vec::new();
         put_column(&mut stored_flags, &flags);
         let pruned = Pruned {
-            header: Header { span: summary.span, first_plain, numbers, positions },
+            header: Header { span: summary.span, first_plain, numbers, edges, positions },
             used: &used,
             retired: &stretches_of(retired),
             carried: &carried,
@@ -106,10 +108,13 @@ impl<'a> Pruner<'a> {
             count += bits.count_ones();
             (bits, count - bits.count_ones())
         };
+        let (needed, mut names) = (needed.map(rank).collect(), Vec::new());
+        empty_with_room(&mut names, count as usize);
+        names.resize(count as usize, Name::CLEAN);
         Pruner {
             summary,
-            needed: needed.map(rank).collect(),
-            names: bytemuck::zeroed_vec(count as usize),
+            needed,
+            names,
             carried: Vec::new(),
             parents: Vec::new(),
             first_plain: 0,
@@ -117,6 +122,7 @@ impl<'a> Pruner<'a> {
             runs_per_part: layout.runs_per_part,
             flags: Vec::new(),
             keys_in_unions: 0,
+            edges: 0,
         }
     }
 
@@ -203,6 +209,7 @@ impl<'a> Pruner<'a> {
         let start = self.parents.len() as u32;
         for run in runs {
             self.keys_in_unions += run.len();
+            self.edges += edges_in(*run);
             let starts = run.iter().step_by(Name::MOST_KEYS as usize);
             let parts = starts.map(|start| Run::at(start, Name::MOST_KEYS).within(*run));
             self.parents.extend(parts.map(Name::of));
@@ -216,6 +223,7 @@ impl<'a> Pruner<'a> {
         let mut keys = 0;
         for &run in runs {
             keys += if run.start < SLOTS { 1 } else { run.len() };
+            self.edges += edges_in(run);
             self.flag(run, used_again);
         }
         self.keys_in_unions += keys;
@@ -288,6 +296,11 @@ impl<'a> Pruner<'a> {
             Piece::new(own, name, false).within(&places).append_to(pieces);
         }
     }
+}
+
+#[inline]
+fn edges_in(run: Run) -> u64 {
+    if run.start < UNIONS { 1 } else { run.len() }
 }
 
 #[inline]

@@ -13,7 +13,7 @@ use super::pieces::{Name, Piece};
 use crate::{
     Error,
     coding::{deserialize, put_section, serialize, take_array, take_section},
-    error::ensure,
+    error::{damaged, ensure},
     events::Outline,
     keys::{LASTING, LISTS, Run, number_of},
 };
@@ -37,6 +37,8 @@ pub(super) struct Header {
     pub(super) first_plain: u32,
     /// How many numbers the segment takes for its unions, and for its lists.
     pub(super) numbers: u64,
+    /// How many runs its unions have, counting each union in a run of them.
+    pub(super) edges: u64,
     /// By side, the position at which its events start.
     pub(super) positions: [u64; 2],
 }
@@ -141,18 +143,32 @@ pub(super) struct Named<'a> {
 }
 
 impl<'a> Named<'a> {
-    pub(super) fn encode(&self) -> Vec<u8> {
-        let room = size_of_val(self.slots) + size_of_val(self.carried) + 4 * size_of::<Span>();
-        let mut bytes = Vec::with_capacity(room);
-        put_section(&mut bytes, &serialize(&(self.span, self.first_node)));
-        put_section(&mut bytes, cast_slice(self.slots));
-        put_section(&mut bytes, cast_slice(self.carried));
+    /// The slots are by far the largest part, so they come first, and are not copied.
+    pub(super) fn encode(
+        slots: Vec<Piece>,
+        carried: &[Name],
+        span: Span,
+        first_node: u64,
+    ) -> Vec<u8> {
+        let mut bytes: Vec<u8> = bytemuck::cast_vec(slots);
+        let slot_bytes = bytes.len() as u64;
+        put_section(&mut bytes, &serialize(&(span, first_node)));
+        put_section(&mut bytes, cast_slice(carried));
+        bytes.extend(slot_bytes.to_le_bytes());
         bytes
     }
 
-    pub(super) fn decode(mut bytes: &'a [u8], pruned: &Pruned<'_>) -> Result<Named<'a>, Error> {
-        let (span, first_node) = deserialize(take_section(&mut bytes)?)?;
-        let (slots, carried) = (take_array(&mut bytes)?, take_array(&mut bytes)?);
+    pub(super) fn decode(bytes: &'a [u8], pruned: &Pruned<'_>) -> Result<Named<'a>, Error> {
+        let split = |(bytes, slot_bytes): (&'a [u8], &[u8; 8])| {
+            let (slots, rest) = bytes.split_at_checked(u64::from_le_bytes(*slot_bytes) as usize)?;
+            Some((bytemuck::try_cast_slice(slots).ok()?, rest))
+        };
+        let (slots, mut rest) = bytes
+            .split_last_chunk()
+            .and_then(split)
+            .ok_or_else(|| damaged("the names are cut short"))?;
+        let (span, first_node) = deserialize(take_section(&mut rest)?)?;
+        let carried = take_array(&mut rest)?;
         let fits = span == pruned.header.span && carried.len() == pruned.carried.len();
         ensure(fits, "the names are those of another epoch")?;
         Ok(Named { span, first_node, slots, carried })

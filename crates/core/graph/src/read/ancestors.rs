@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use super::{
     Reader,
+    selection::RUNS_AHEAD,
     store::{Place, Table},
     values::Value,
 };
 use crate::{
     Error,
-    events::INPUTS,
     keys::{LASTING, LISTS, Run, TIER_SHIFT, normalize, number_of},
     manifest::Kind,
     records::Records,
@@ -34,7 +34,8 @@ const UNREACHED: Owner = u32::MAX;
 /// In the state of a record: it is this owner's own node.
 const IS_OWNER: Owner = 1 << 31;
 
-const NODE_KINDS: usize = Kind::Rows as usize;
+/// What a link takes by the time it is a value's operand, with its share of an owner.
+const BYTES_PER_LINK: usize = 48;
 
 type Owner = u32;
 
@@ -47,7 +48,7 @@ struct Edge {
 
 struct Sweep<'r, 'a> {
     reader: &'r mut Reader<'a>,
-    /// Nodes with lower numbers were made before the first source arrived.
+    /// Nodes with lower numbers hold no source.
     floor: u64,
     /// For each stream, the edges into it that have not been sorted by block. Streams are in
     /// order of kind, and then of segment.
@@ -76,7 +77,7 @@ impl Reader<'_> {
                 sweep.add_edge(Edge { keys, user: ROOT });
             }
         }
-        sweep.run().map(drop)
+        sweep.run()?.map_or_else(|| self.find_each_in_dense_graph(roots), |_| Ok(()))
     }
 
     /// The union of the nodes in `roots`. That is cheaper than finding each, if they share ancestors.
@@ -85,17 +86,15 @@ impl Reader<'_> {
         let user = sweep.new_owner();
         sweep.owners.push((user, 0));
         roots.iter().for_each(|&keys| sweep.add_edge(Edge { keys, user }));
-        Ok(sweep.run()?[user as usize])
+        Ok(sweep.run()?.expect("a sweep with one owner makes no links")[user as usize])
     }
 }
 
 impl<'r, 'a> Sweep<'r, 'a> {
     fn new(reader: &'r mut Reader<'a>) -> Sweep<'r, 'a> {
-        let (segments, sources) = (&reader.store.manifest.segments, reader.sources.hull());
-        let first = segments.iter().find(|segment| segment.positions(INPUTS).overlaps(sources));
         Sweep {
-            floor: first.map_or(LISTS, |segment| segment.nodes.start),
-            loose: vec![Vec::new(); NODE_KINDS * segments.len()],
+            floor: reader.first_node_with_sources(),
+            loose: vec![Vec::new(); Kind::NODES.len() * reader.store.manifest.segments.len()],
             reader,
             pending: BTreeMap::new(),
             inputs: Vec::new(),
@@ -109,8 +108,8 @@ impl<'r, 'a> Sweep<'r, 'a> {
         }
     }
 
-    /// Returns the value of each owner.
-    fn run(mut self) -> Result<Vec<Value>, Error> {
+    /// Returns the value of each owner, unless they share more ancestors than memory has room for.
+    fn run(mut self) -> Result<Option<Vec<Value>>, Error> {
         let (mut records, mut states) = (Records::default(), Vec::new());
         for stream in (0..self.loose.len()).rev() {
             loop {
@@ -128,17 +127,19 @@ impl<'r, 'a> Sweep<'r, 'a> {
                 let (_, edges) = self.pending.remove(&(stream, block)).expect("it is the last");
                 self.reader.store.decode_first(&[place], &mut records)?;
                 self.visit(&records, &edges, &mut states);
-                if size_of_val(&self.inputs[..]) > self.reader.batch_bytes {
+                if self.links.len() * BYTES_PER_LINK > self.reader.sets_bytes {
+                    return Ok(None);
+                } else if size_of_val(&self.inputs[..]) > self.reader.batch_bytes {
                     self.identify_inputs()?;
                 }
             }
         }
         self.identify_inputs()?;
-        Ok(self.evaluate())
+        Ok(Some(self.evaluate()))
     }
 
     fn table(&self, stream: usize) -> Table {
-        let segments = self.loose.len() / NODE_KINDS;
+        let segments = self.loose.len() / Kind::NODES.len();
         Table::Records { kind: Kind::ALL[stream / segments], segment: stream % segments }
     }
 
@@ -302,19 +303,24 @@ impl<'r, 'a> Sweep<'r, 'a> {
     fn identify_inputs(&mut self) -> Result<(), Error> {
         let Reader { store, sources, values, .. } = &mut *self.reader;
         sources.prefetch(store, self.inputs.iter().map(|edge| edge.keys))?;
-        let mut groups =
-            Vec::from_iter(self.inputs.chunk_by(|left, right| left.user == right.user));
         // Oldest first, so that each owner's runs are nearly sorted.
-        groups.reverse();
-        groups.sort_by_key(|group| group[0].user);
-        let mut ids = Vec::new();
-        for own in groups.chunk_by(|left, right| left[0].user == right[0].user) {
-            ids.clear();
-            for edge in own.iter().copied().flatten() {
+        let groups = self.inputs.chunk_by(|left, right| left.user == right.user).rev();
+        let mut groups = Vec::from_iter(groups.map(|group| (group[0].user, group)));
+        groups.sort_by_key(|&(user, _)| user);
+        let (mut ids, mut ahead) = (Vec::new(), Vec::<&Edge>::new());
+        let mut edges = groups.iter().flat_map(|&(_, group)| group).peekable();
+        while edges.peek().is_some() {
+            ahead.clear();
+            ahead.extend(edges.by_ref().take(RUNS_AHEAD));
+            sources.look_ahead(ahead.iter().map(|edge| edge.keys));
+            for (index, edge) in ahead.iter().enumerate() {
                 sources.identify(store, edge.keys, &mut ids)?;
+                if ahead.get(index + 1).or(edges.peek()).is_none_or(|next| next.user != edge.user) {
+                    normalize(&mut ids);
+                    self.constants.push((edge.user, values.unite(&ids, &mut Vec::new())));
+                    ids.clear();
+                }
             }
-            normalize(&mut ids);
-            self.constants.push((own[0][0].user, values.unite(&ids, &mut Vec::new())));
         }
         self.inputs.clear();
         Ok(())

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use contrail_summary::gallop;
+
 use super::{
     Reader,
     store::{Place, Table},
@@ -17,21 +19,22 @@ use crate::{
     events::{INPUTS, OUTPUTS},
     keys::{LISTS, Run, normalize},
     manifest::Kind,
-    records::Records,
+    records::{Head, Records},
 };
 
 /// What one level of the search is taken to cost, beyond its blocks, in bytes that a scan would read.
 const LEVEL_BYTES: u64 = 4 << 20;
-/// This many levels are always followed, since most searches end by then.
-const LEAST_LEVELS: u32 = 2;
+/// The waits for this many levels are not counted, since most searches end by then.
+const FREE_LEVELS: u64 = 2;
 
 /// A kind, a segment and an index in its table, so that ascending order is topological.
 type Block = (Kind, usize, usize);
 
 impl Reader<'_> {
     /// Adds the descendants' values to `self.nodes`, as far as the outputs at `positions` may use
-    /// them. Returns the blocks of rows to scan, in order.
-    pub(super) fn find_descendants(&mut self, positions: Run) -> Result<Vec<Place>, Error> {
+    /// them. Returns the blocks of rows to scan, in order, or `None` if the descendants are too many
+    /// for memory, and the part must go backward after all.
+    pub(super) fn find_descendants(&mut self, positions: Run) -> Result<Option<Vec<Place>>, Error> {
         let segments = &self.store.manifest.segments;
         let end =
             segments.partition_point(|segment| segment.positions(OUTPUTS).start < positions.end);
@@ -39,10 +42,18 @@ impl Reader<'_> {
         let mut blocks = BTreeSet::from_iter(self.blocks_that_refer_to(&sources, end)?);
         for kind in [Kind::Lasting, Kind::Transient] {
             self.search(kind, &sources, end, &mut blocks)?;
+            if self.is_full() {
+                self.forget_nodes();
+                return Ok(None);
+            }
         }
         self.source_positions = Some(sources);
         let is_wanted = |block: &Block| segments[block.1].positions(OUTPUTS).overlaps(positions);
-        self.places(blocks.into_iter().filter(is_wanted), Some(positions))
+        self.places(blocks.into_iter().filter(is_wanted), Some(positions)).map(Some)
+    }
+
+    fn is_full(&self) -> bool {
+        self.values.bytes() + self.nodes.bytes() > self.sets_bytes
     }
 
     /// Finds the descendants of the kinds up to `kind`. Their blocks are taken out of `blocks`, and
@@ -65,16 +76,17 @@ impl Reader<'_> {
                 _ => found.iter().map(|block| block.1).collect(),
             };
             let rest = rest.iter().map(|&segment| (segment, segments[segment].stream(kind)));
-            scans = level >= LEAST_LEVELS && spent > rest.clone().map(|it| it.1.bytes).sum();
+            let places = self.places(found.into_iter(), None)?;
+            // A block that the search follows is decoded again to be evaluated.
+            spent += places.iter().map(|place| 2 * u64::from(place.stored.len)).sum::<u64>();
+            let waited = LEVEL_BYTES * u64::saturating_sub(level, FREE_LEVELS);
+            scans = level > 0 && spent + waited > rest.clone().map(|it| it.1.bytes).sum();
             if scans {
                 blocks.extend(rest.flat_map(|(at, stream)| {
                     (0..stream.blocks as usize).map(move |index| (kind, at, index))
                 }));
                 break;
             }
-            let places = self.places(found.into_iter(), None)?;
-            spent +=
-                LEVEL_BYTES + places.iter().map(|it| 2 * u64::from(it.stored.len)).sum::<u64>();
             let frontier = self.spread(&places, sources, &mut reached)?;
             found = self.blocks_that_refer_to(&frontier, end)?;
             blocks.extend(&found);
@@ -84,7 +96,7 @@ impl Reader<'_> {
         let later = blocks.split_off(&(Kind::ALL[kind as usize + 1], 0, 0));
         let places = self.places(std::mem::replace(blocks, later).into_iter(), None)?;
         let descendants = self.evaluate(&places, sources)?;
-        if scans {
+        if scans && !self.is_full() {
             let found = self.blocks_that_refer_to(&descendants, end)?;
             blocks.extend(found.into_iter().filter(|block| block.0 > kind));
         }
@@ -163,10 +175,14 @@ impl Reader<'_> {
         let (mut records, mut is_found) = (Records::default(), vec![false; total as usize]);
         for index in 0..places.len() {
             self.store.decode_first(&places[index..], &mut records)?;
-            let heads = records.heads[0].run().hull(records.heads[records.len() - 1].run());
-            for &run in &cells[heads.among(&cells, |run| *run)] {
-                for blocks in records.overlapping(run).flat_map(|record| records.runs_of(record)) {
-                    is_found[blocks.start as usize..blocks.end as usize].fill(true);
+            let mut rest = &cells[..];
+            for (head, blocks) in records.iter() {
+                rest = &rest[gallop(rest, |run| run.end <= head.start)..];
+                if rest.first().is_some_and(|run| run.start <= head.start) {
+                    blocks
+                        .iter()
+                        .flat_map(|run| run.iter())
+                        .for_each(|block| is_found[block as usize] = true);
                 }
             }
         }
@@ -195,7 +211,10 @@ impl Reader<'_> {
         let (mut records, mut new) = (Records::default(), Vec::new());
         for index in 0..places.len() {
             self.store.decode_first(&places[index..], &mut records)?;
-            for (head, runs) in records.iter() {
+            let mut scan = Scan::new(sources);
+            while let Some((head, runs)) =
+                scan.next(&records, |run| self.nodes.may_have_any(run) | reached.may_have_any(run))
+            {
                 let holds = |&run: &Run| {
                     holds_source(run, sources, &self.nodes)
                         || (run.start >= LISTS && reached.any_within(run))
@@ -209,13 +228,18 @@ impl Reader<'_> {
         Ok(new)
     }
 
-    /// Returns the nodes of some blocks that hold sources, and pins their values.
+    /// Returns the nodes of some blocks that hold sources, and pins their values. It stops
+    /// early if memory is full.
     fn evaluate(&mut self, places: &[Place], sources: &[Run]) -> Result<Vec<Run>, Error> {
         let (mut records, mut descendants) = (Records::default(), Vec::new());
         let (mut ids, mut operands) = (Vec::new(), Vec::new());
         for index in 0..places.len() {
+            if self.is_full() {
+                break;
+            }
             self.store.decode_first(&places[index..], &mut records)?;
-            for (head, runs) in records.iter() {
+            let mut scan = Scan::new(sources);
+            while let Some((head, runs)) = scan.next(&records, |run| self.nodes.may_have_any(run)) {
                 ids.clear();
                 operands.clear();
                 for &run in runs {
@@ -234,6 +258,36 @@ impl Reader<'_> {
             }
         }
         Ok(descendants)
+    }
+}
+
+/// Skips quickly to the records of a block that may hold a source.
+struct Scan {
+    sources: Run,
+    next_record: usize,
+    next_run: usize,
+}
+
+impl Scan {
+    fn new(sources: &[Run]) -> Scan {
+        let ends = sources.first().zip(sources.last());
+        let sources = ends.map_or(Run::default(), |(first, last)| first.hull(*last));
+        Scan { sources, next_record: 0, next_run: 0 }
+    }
+
+    #[inline]
+    fn next<'a>(
+        &mut self,
+        records: &'a Records,
+        may_have_nodes: impl Fn(Run) -> bool,
+    ) -> Option<(Head, &'a [Run])> {
+        let may_hold =
+            |&run: &Run| run.overlaps(self.sources) | (run.start >= LISTS) & may_have_nodes(run);
+        let run = self.next_run + records.runs[self.next_run..].iter().position(may_hold)?;
+        let record = self.next_record
+            + gallop(&records.ends[self.next_record..], |&end| end as usize <= run);
+        (self.next_record, self.next_run) = (record + 1, records.ends[record] as usize);
+        Some((records.heads[record], records.runs_of(record)))
     }
 }
 

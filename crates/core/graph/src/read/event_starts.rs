@@ -3,10 +3,17 @@
 //! A wide query at the event grain looks up positions all over the run, so this is held for every
 //! input, and a look-up should touch one line of memory.
 
+use contrail_summary::prefetch;
+
 use crate::{events::Outline, keys::Run};
 
 /// A stretch has about this many events, or else 65,536 positions.
 const EVENTS_PER_STRETCH: u64 = 16;
+
+/// This many starts are compared at once, by vector instructions.
+const WINDOW: usize = 32;
+/// A window's worth of ones and then of zeros, from which to cut a mask for any count of starts.
+const OWN: &[u16] = [[1; WINDOW], [0; WINDOW]].as_flattened();
 
 /// The events of one block, whose positions are cut into aligned stretches.
 pub(super) struct EventStarts {
@@ -16,7 +23,8 @@ pub(super) struct EventStarts {
     shift: u32,
     /// For each stretch and one more, how many events start before it.
     before: Vec<u32>,
-    /// For each event, the low bits of the offset of its first byte.
+    /// For each event, the low bits of the offset of its first byte. A window's worth of
+    /// padding follows.
     starts: Vec<u16>,
 }
 
@@ -30,7 +38,7 @@ impl EventStarts {
             offset += len;
             (offset - len) as u16
         };
-        let starts = lengths.iter().map(start).collect();
+        let starts = lengths.iter().map(start).chain([0; WINDOW]).collect();
         (1..before.len()).for_each(|stretch| before[stretch] += before[stretch - 1]);
         EventStarts {
             first_position: positions.start,
@@ -45,21 +53,45 @@ impl EventStarts {
         size_of_val(&self.before[..]) + size_of_val(&self.starts[..])
     }
 
+    /// Hints that `position` will soon be looked up: the first well ahead, and then the second.
+    #[inline]
+    pub(super) fn prefetch(&self, position: u64, is_second: bool) {
+        let stretch = ((position - self.first_position) >> self.shift) as usize;
+        if is_second {
+            prefetch(&self.starts, self.before[stretch] as usize);
+            prefetch(&self.starts, self.before[stretch] as usize + WINDOW - 1);
+        } else {
+            prefetch(&self.before, stretch);
+        }
+    }
+
     #[inline]
     pub(super) fn number_at(&self, position: u64) -> u64 {
         let offset = position - self.first_position;
         let stretch = (offset >> self.shift) as usize;
         let [first, end] = [stretch, stretch + 1].map(|stretch| self.before[stretch] as usize);
+        let has_begun = |start: &u16| *start <= offset as u16;
         let begun =
-            first + self.starts[first..end].partition_point(|&start| start <= offset as u16);
-        self.first_number + begun as u64 - 1
+            match self.starts[first..].first_chunk::<WINDOW>().filter(|_| end - first <= WINDOW) {
+                Some(window) => {
+                    let is_own = &OWN[WINDOW - (end - first)..][..WINDOW];
+                    let count =
+                        |(start, is_own): (&u16, &u16)| u16::from(has_begun(start)) & is_own;
+                    usize::from(window.iter().zip(is_own).map(count).sum::<u16>())
+                }
+                None => self.starts[first..end].partition_point(has_begun),
+            };
+        self.first_number + (first + begun) as u64 - 1
     }
 
     /// The events that have any of `positions`.
     #[inline]
     pub(super) fn numbers_of(&self, positions: Run) -> Run {
         let first = self.number_at(positions.start);
-        let is_one = self.end_of(first, positions) == positions.end;
+        // Most runs end before the next event starts, which its low bits can show.
+        let offset = (positions.start - self.first_position) as u16;
+        let room = self.starts[(first - self.first_number) as usize + 1].wrapping_sub(offset);
+        let is_one = positions.len() <= room.into();
         Run {
             start: first,
             end: 1 + if is_one { first } else { self.number_at(positions.end - 1) },

@@ -4,6 +4,7 @@
 //! graph and the query, so it can be tried again anywhere.
 
 mod ancestors;
+mod dense;
 mod descendants;
 mod event_starts;
 mod plan;
@@ -29,7 +30,7 @@ use self::{
 use crate::{
     Error, Manifest, Objects,
     events::{INPUTS, OUTPUTS},
-    keys::Run,
+    keys::{LISTS, Run},
 };
 
 /// Larger batches share no more work, and their indexes would not fit in 32 bits.
@@ -47,19 +48,31 @@ struct Reader<'a> {
     nodes: NodeValues,
     /// The most that a batch of rows, or of a sweep's inputs, may take.
     batch_bytes: usize,
+    /// The most that `values` and `nodes` should take.
+    sets_bytes: usize,
 }
 
 impl Reader<'_> {
     /// The tables of this many segments are read together.
     const SEGMENTS_TOGETHER: usize = 64;
+
+    /// Nodes with lower numbers were made before the first source arrived.
+    fn first_node_with_sources(&self) -> u64 {
+        let (mut segments, sources) = (self.store.manifest.segments.iter(), self.sources.hull());
+        let first = segments.find(|segment| segment.positions(INPUTS).overlaps(sources));
+        first.map_or(LISTS, |segment| segment.nodes.start)
+    }
+
+    fn forget_nodes(&mut self) {
+        (self.values, self.nodes) = (Values::new(self.sets_bytes), NodeValues::default());
+    }
 }
 
 /// Streams the canonical text of one part of a query whose sinks are outputs. The graph must be that
 /// of the query's policy.
 ///
 /// After an error, what has been written is a prefix of the true text, which may end within a line.
-/// Memory stays near `memory_bytes` unless the sets and the shared ancestors of one batch of rows,
-/// or the descendants of the sources, take more.
+/// Memory stays near `memory_bytes` unless the sets that one batch of rows needs at once take more.
 pub fn answer(
     manifest: &Manifest,
     query: &Query,
@@ -85,6 +98,7 @@ pub fn answer(
         values: Values::new(6 * sixteenth),
         nodes: NodeValues::default(),
         batch_bytes: sixteenth.min(MOST_BATCH_BYTES),
+        sets_bytes: 6 * sixteenth,
     };
     let start = reader.sinks.next_event_start(&mut reader.store, part.positions.start)?;
     let end = reader.sinks.next_event_start(&mut reader.store, part.positions.end)?;
@@ -93,7 +107,7 @@ pub fn answer(
         return Ok(());
     }
     let blocks = match part.strategy {
-        Strategy::Forward => Some(reader.find_descendants(positions)?),
+        Strategy::Forward => reader.find_descendants(positions)?,
         Strategy::Backward => None,
     };
     let mut rows = Rows::new(&mut reader, Text::new(out, 2 * sixteenth), positions);

@@ -20,8 +20,10 @@ const FEW_SINK_BYTES: u64 = 1 << 14;
 const FORWARD_ADVANTAGE: f64 = 64.0;
 /// A part is worth starting for this many stored bytes of graph.
 const LEAST_PART_BYTES: u64 = 64 << 10;
-/// Each part reads the history of its running totals again, so there are few.
-const PARTS_PER_CORE: u64 = 2;
+/// Each part reads the history of its running totals again, so a core gets more than one only if
+/// they would be larger than this.
+const LARGE_PART_BYTES: u64 = 128 << 20;
+const MOST_PARTS_PER_CORE: u64 = 4;
 /// The sizes of the first parts, in 64ths of the size of the others.
 const FIRST_PARTS: [u64; 2] = [4, 16];
 const WHOLE_PART: u64 = 64;
@@ -86,7 +88,8 @@ pub fn plan(
             (Strategy::Backward, (sinks.events / FEW_EVENTS).max(sinks.bytes / FEW_SINK_BYTES))
         }
     };
-    let most_for_cores = if cores > 1 { PARTS_PER_CORE * u64::from(cores) } else { 1 };
+    let cores = u64::from(cores.max(1));
+    let most_for_cores = cores * (cost / LARGE_PART_BYTES / cores).clamp(1, MOST_PARTS_PER_CORE);
     let count =
         most.min(most_for_cores).min((cost / LEAST_PART_BYTES).max(sinks.bytes / FEW_SINK_BYTES));
 

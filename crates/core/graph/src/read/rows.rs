@@ -5,6 +5,7 @@ use contrail_query::Grain;
 use super::{
     Reader,
     descendants::holds_source,
+    selection::RUNS_AHEAD,
     store::{Place, Table},
     text::{Sources, Text},
     values::Value,
@@ -161,7 +162,13 @@ impl<'r, 'a> Rows<'r, 'a> {
             found.chain(union).for_each(|value| values.pin(value));
             sources.prefetch(store, keys())?;
         }
-        for piece in &pieces {
+        for (index, piece) in pieces.iter().enumerate() {
+            if index.is_multiple_of(RUNS_AHEAD) {
+                let ahead = pieces[index..].iter().take(RUNS_AHEAD);
+                self.reader
+                    .sources
+                    .look_ahead(ahead.flat_map(|it| batch.runs_of(it.record as usize)).copied());
+            }
             let (head, runs) =
                 (batch.heads[piece.record as usize], batch.runs_of(piece.record as usize));
             match self.reader.grain {

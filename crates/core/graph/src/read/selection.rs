@@ -20,7 +20,9 @@ use crate::{
 
 /// A position finds its chunk at once if the last look-up in the same region of this size did.
 const REGION_SHIFT: u32 = 16;
-const REGIONS: usize = 1 << 14;
+const REGIONS: usize = 1 << 15;
+/// How many runs are worth giving to [`Selection::look_ahead`].
+pub(super) const RUNS_AHEAD: usize = 64;
 
 pub(super) struct Selection<'a> {
     manifest: &'a Manifest,
@@ -167,11 +169,11 @@ impl<'a> Selection<'a> {
             return Ok(());
         }
         // A run that stays within the part of a region that has been noted adds nothing.
-        let (mut noted, mut missing) = (vec![Run::default(); REGIONS / 4], Vec::new());
+        let (mut noted, mut missing) = (vec![Run::default(); REGIONS / 8], Vec::new());
         for run in runs.map(|run| run.within(self.hull)).filter(|run| !run.is_empty()) {
             let region = (run.start >> REGION_SHIFT) as usize;
             if !self.chunks[self.by_region[region % REGIONS] as usize].positions.includes(run) {
-                let noted = &mut noted[region % (REGIONS / 4)];
+                let noted = &mut noted[region % (REGIONS / 8)];
                 if noted.is_empty() || (noted.start >> REGION_SHIFT) as usize != region {
                     missing.push(std::mem::replace(noted, run));
                 }
@@ -196,6 +198,22 @@ impl<'a> Selection<'a> {
             }
         }
         store.prefetch(places)
+    }
+
+    /// A hint that these few runs will soon be identified, which otherwise waits twice for memory.
+    #[inline]
+    pub(super) fn look_ahead(&self, runs: impl Iterator<Item = Run> + Clone) {
+        if self.grain == Grain::Event {
+            for is_second in [false, true] {
+                for Run { start, .. } in runs.clone() {
+                    let region = self.by_region[(start >> REGION_SHIFT) as usize % REGIONS];
+                    let Chunk { positions, events, .. } = &self.chunks[region as usize];
+                    if let Some(events) = events.as_ref().filter(|_| positions.contains(start)) {
+                        events.prefetch(start, is_second);
+                    }
+                }
+            }
+        }
     }
 
     /// Visits the selected parts of `run` in order. At the event grain each lies within one event,

@@ -12,6 +12,12 @@ use rustc_hash::FxBuildHasher;
 use crate::keys::{Run, normalize};
 
 const LEAF_RUNS: usize = 24;
+/// Uniting sets of no more runs than this goes faster by sorting all their runs.
+const MOST_SORTED_RUNS: u64 = 64;
+/// A tree that is built from more runs than this at once is hardly ever known already.
+const MOST_INTERNED_RUNS: usize = 1024;
+/// So few sets are united two at a time, which finds the unions that have been made before.
+const MOST_UNITED_IN_TURN: usize = 4;
 const LEAST_CACHED: usize = 1 << 8;
 const MOST_CACHED: usize = 1 << 20;
 
@@ -35,7 +41,10 @@ pub(super) struct Sets {
     /// Recent trees by a hash of their contents, and recent unions by a hash of their operands.
     known: Vec<Set>,
     unions: Vec<[Set; 3]>,
+    /// How many trees have been put in `known`, by which both caches grow.
+    interned: usize,
     scratch: Vec<Run>,
+    small_runs: Vec<Run>,
 }
 
 impl Set {
@@ -69,7 +78,9 @@ impl Sets {
             runs: Vec::new(),
             known: vec![Set::EMPTY; LEAST_CACHED],
             unions: vec![[Set::EMPTY; 3]; LEAST_CACHED],
+            interned: 0,
             scratch: Vec::new(),
+            small_runs: Vec::new(),
         }
     }
 
@@ -113,6 +124,34 @@ impl Sets {
         let union = self.unite(low, high);
         let slot = hash & (self.unions.len() - 1);
         self.unions[slot] = [low, high, union];
+        union
+    }
+
+    /// The union of some normalized runs and some sets.
+    #[inline]
+    pub(super) fn union_of(&mut self, runs: &[Run], sets: &[Set]) -> Set {
+        let (mut small, mut large) = (std::mem::take(&mut self.small_runs), Vec::new());
+        let mut union = Set::EMPTY;
+        small.clear();
+        if sets.len() <= MOST_UNITED_IN_TURN {
+            union = sets.iter().fold(union, |union, &set| self.union(union, set));
+        } else {
+            small.extend_from_slice(runs);
+            for &set in sets {
+                match self.size(set) {
+                    ..=MOST_SORTED_RUNS => {
+                        self.visit(set, &mut |runs| small.extend_from_slice(runs))
+                    }
+                    size => large.push((std::cmp::Reverse(size), set)),
+                }
+            }
+            normalize(&mut small);
+            // The largest often includes the others, and then uniting them makes nothing new.
+            large.sort_unstable();
+            union = large.iter().fold(union, |union, &(_, set)| self.union(union, set));
+        }
+        union = self.with_runs(union, if small.is_empty() { runs } else { &small });
+        self.small_runs = small;
         union
     }
 
@@ -222,14 +261,32 @@ impl Sets {
     }
 
     fn build(&mut self, runs: &[Run], window: Run) -> Set {
+        self.build_with(
+            runs,
+            window,
+            if runs.len() > MOST_INTERNED_RUNS { Sets::push } else { Sets::intern },
+        )
+    }
+
+    fn build_with(&mut self, runs: &[Run], window: Run, keep: fn(&mut Sets, Tree) -> Set) -> Set {
+        let hull = hull_of(runs, window);
         if runs.len() > LEAF_RUNS {
-            let halves = cut(runs, window, middle(hull_of(runs, window)));
-            let halves = halves.map(|(runs, window)| self.build(runs, window));
-            return self.join(halves);
+            let halves = cut(runs, window, middle(hull));
+            let [low, high] = halves.map(|(runs, window)| self.build_with(runs, window, keep));
+            let runs = self.size(low) + self.size(high);
+            return keep(self, Tree { hull, runs, low: low.0, high: high.0 });
         }
         let low = u32::try_from(self.runs.len()).expect("the arena fits in memory");
-        self.runs.extend(runs.iter().map(|run| run.within(window)));
-        self.intern(Tree { hull: hull_of(runs, window), runs: runs.len() as u64, low, high: 0 })
+        self.runs.extend_from_slice(runs);
+        self.runs[low as usize].start = hull.start;
+        self.runs[low as usize + runs.len() - 1].end = hull.end;
+        keep(self, Tree { hull, runs: runs.len() as u64, low, high: 0 })
+    }
+
+    #[inline]
+    fn push(&mut self, tree: Tree) -> Set {
+        self.trees.push(tree);
+        Set(u32::try_from(self.trees.len() - 1).expect("the arena fits in memory"))
     }
 
     /// Neither half is empty.
@@ -257,10 +314,10 @@ impl Sets {
                 return self.known[slot];
             }
         }
-        let set = Set(u32::try_from(self.trees.len()).expect("the arena fits in memory"));
+        let set = self.push(tree);
         self.known[slot] = set;
-        self.trees.push(tree);
-        if self.trees.len() > 4 * self.known.len() && self.known.len() < MOST_CACHED {
+        self.interned += 1;
+        if self.interned > 4 * self.known.len() && self.known.len() < MOST_CACHED {
             self.reset_caches(4 * self.known.len());
         }
         set

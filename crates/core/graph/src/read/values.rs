@@ -7,14 +7,12 @@
 use rustc_hash::FxHashMap;
 
 use super::sets::{Set, Sets};
-use crate::keys::{Run, normalize};
+use crate::keys::Run;
 
 /// A union of no more runs than this is made at once.
 const MOST_EAGER_RUNS: u64 = 16;
 /// Making a node's set costs about as much as this many walks across the node.
 const MOST_WALKS: u8 = 8;
-/// Uniting sets of no more runs than this goes faster by sorting all their runs.
-const MOST_SORTED_RUNS: u64 = 64;
 
 /// A set, which may not have been made yet. A union's operands are older than it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +38,7 @@ pub(super) struct Values {
     collect_at: usize,
     has_collected: bool,
     budget_bytes: usize,
-    scratch: Vec<Run>,
+    scratch: Vec<Set>,
 }
 
 /// The values of some nodes, by key.
@@ -148,9 +146,8 @@ impl Values {
     /// Ends a batch of rows, whose nodes were `roots`. Afterwards `nodes` has only valid values,
     /// none is pinned, and the budget has room for another batch.
     pub(super) fn end_batch(&mut self, nodes: &mut NodeValues, roots: &[Run]) {
-        let bytes = size_of_val(&self.slots[..]) + size_of_val(&self.operands[..]) + nodes.bytes();
         let roots = roots.iter().flat_map(|&run| nodes.within(run));
-        if !self.has_collected && bytes + self.sets.bytes() <= self.budget_bytes / 2 {
+        if !self.has_collected && self.bytes() + nodes.bytes() <= self.budget_bytes / 2 {
             return roots.for_each(|(_, value)| self.slots[value.0 as usize].is_pinned = false);
         }
         // The next batch's running totals go on from this one's, so the largest sets are kept.
@@ -162,6 +159,20 @@ impl Values {
             (self.sets, kept) = (Sets::new(), Vec::new());
         }
         let sets = std::mem::replace(&mut self.sets, Sets::new());
+        self.restart(sets, kept, nodes);
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        size_of_val(&self.slots[..]) + size_of_val(&self.operands[..]) + self.sets.bytes()
+    }
+
+    /// Forgets every value, and gives `nodes` only those of `kept`, which are among `sets`.
+    pub(super) fn restart(
+        &mut self,
+        sets: Sets,
+        kept: impl IntoIterator<Item = (u64, Set)>,
+        nodes: &mut NodeValues,
+    ) {
         let collect_at = self.budget_bytes / 2 + sets.bytes();
         (*self, *nodes) =
             (Values { sets, collect_at, ..Values::new(self.budget_bytes) }, NodeValues::default());
@@ -236,27 +247,9 @@ impl Values {
 
     /// The union of some normalized runs and the own sets of some values, without their operands.
     pub(super) fn make(&mut self, runs: &[Run], values: &[Value]) -> Set {
-        if values.is_empty() {
-            return self.sets.with_runs(Set::EMPTY, runs);
-        }
-        let (mut small, mut large) = (std::mem::take(&mut self.scratch), Vec::new());
-        small.clear();
-        small.extend_from_slice(runs);
-        for set in values.iter().map(|&value| self.slot(value).set) {
-            match self.sets.size(set) {
-                ..=MOST_SORTED_RUNS => {
-                    self.sets.visit(set, &mut |runs| small.extend_from_slice(runs))
-                }
-                size => large.push((std::cmp::Reverse(size), set)),
-            }
-        }
-        normalize(&mut small);
-        // The largest often includes the others, and then uniting them makes nothing new.
-        large.sort_unstable();
-        let large = large.iter().fold(Set::EMPTY, |union, &(_, set)| self.sets.union(union, set));
-        let union = self.sets.with_runs(large, &small);
-        self.scratch = small;
-        union
+        self.scratch.clear();
+        self.scratch.extend(values.iter().map(|value| self.slots[value.0 as usize].set));
+        self.sets.union_of(runs, &self.scratch)
     }
 }
 
@@ -287,6 +280,19 @@ impl NodeValues {
         keys.iter().filter_map(|key| Some((key, self.get(key)?)))
     }
 
+    /// False only if none of `keys` is here. It has no branch, so that a scan can afford it.
+    #[inline]
+    pub(super) fn may_have_any(&self, keys: Run) -> bool {
+        self.may_have_page(keys.start / PAGE)
+            | self.may_have_page((keys.end - 1) / PAGE)
+            | (keys.len() > PAGE)
+    }
+
+    #[inline]
+    fn may_have_page(&self, number: u64) -> bool {
+        self.filter[(number / 64) as usize % FILTER_WORDS] >> (number % 64) & 1 == 1
+    }
+
     #[inline]
     pub(super) fn any_within(&self, keys: Run) -> bool {
         keys.iter().any(|key| self.get(key).is_some())
@@ -303,12 +309,10 @@ impl NodeValues {
 
     #[inline]
     fn page(&self, number: u64) -> Option<&[Value; PAGE as usize]> {
-        let may_exist =
-            self.filter[(number / 64) as usize % FILTER_WORDS] >> (number % 64) & 1 == 1;
-        may_exist.then(|| self.pages.get(&number))?
+        self.may_have_page(number).then(|| self.pages.get(&number))?
     }
 
-    fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         self.pages.len() * NodeValues::PAGE_BYTES
     }
 }

@@ -1,0 +1,158 @@
+//! Finds the values of some nodes in a graph too dense for [`super::ancestors`] to hold.
+//!
+//! One pass, backward, marks the ancestors and notes which edge is the last to use each. Another,
+//! forward, makes every ancestor's set and forgets it after that edge. Memory is a bit for each node
+//! and each edge, and the sets that are live at one time.
+
+use rustc_hash::FxHashMap;
+
+use super::{
+    Reader,
+    sets::{Set, Sets},
+    store::{Place, Table},
+};
+use crate::{
+    Error,
+    keys::{LISTS, Run, TIER_SHIFT, TIERS, number_of},
+    manifest::Kind,
+    records::Records,
+};
+
+const PAGE_WORDS: usize = 1 << 12;
+const PAGE_KEYS: u64 = PAGE_WORDS as u64 * 64;
+
+/// A set of nodes, as a paged bitmap for each tier.
+#[derive(Default)]
+struct Marks([Vec<Option<Box<[u64; PAGE_WORDS]>>>; TIERS]);
+
+#[derive(Default)]
+struct BitStack {
+    words: Vec<u64>,
+    len: usize,
+}
+
+impl Reader<'_> {
+    /// Replaces `self.nodes` by the values of the nodes in `roots`.
+    pub(super) fn find_each_in_dense_graph(&mut self, roots: &[Run]) -> Result<(), Error> {
+        self.forget_nodes();
+        let (floor, mut marks) = (self.first_node_with_sources(), Marks::default());
+        let nodes_of = |runs| nodes_from(runs, floor);
+        nodes_of(roots).for_each(|key| _ = marks.insert(key));
+        let end = nodes_of(roots).map(|key| number_of(key) + 1).max().unwrap_or(floor);
+        let (heads, places) = self.blocks_newest_first(Run { start: floor, end })?;
+
+        let (mut records, mut needed) = (Records::default(), Vec::new());
+        let mut is_last_use = BitStack::default();
+        for (index, heads) in heads.into_iter().enumerate() {
+            if heads.iter().any(|key| marks.contains(key)) {
+                needed.push(places[index]);
+                self.store.decode_first(&places[index..], &mut records)?;
+                for record in (0..records.len()).rev() {
+                    if marks.contains(records.heads[record].start) {
+                        let parents = nodes_from(records.runs_of(record), floor).rev();
+                        parents.for_each(|key| is_last_use.push(marks.insert(key)));
+                    }
+                }
+            }
+        }
+        needed.reverse();
+
+        let (mut sets, mut live) = (Sets::new(), FxHashMap::<u64, Set>::default());
+        let (mut ids, mut operands, mut collect_at) = (Vec::new(), Vec::new(), self.sets_bytes);
+        for index in 0..needed.len() {
+            self.store.decode_first(&needed[index..], &mut records)?;
+            for (head, runs) in records.iter().filter(|(head, _)| marks.contains(head.start)) {
+                ids.clear();
+                for &run in runs.iter().take_while(|run| run.start < LISTS) {
+                    self.sources.identify(&mut self.store, run, &mut ids)?;
+                }
+                operands.clear();
+                for key in nodes_from(runs, floor) {
+                    operands.extend(if is_last_use.pop() {
+                        live.remove(&key)
+                    } else {
+                        live.get(&key).copied()
+                    });
+                }
+                let set = sets.union_of(&ids, &operands);
+                if set != Set::EMPTY {
+                    live.insert(head.start, set);
+                }
+                if sets.bytes() > collect_at {
+                    sets.collect(live.values_mut());
+                    collect_at =
+                        self.sets_bytes.max(2 * (sets.bytes() + live.len() * size_of::<Run>()));
+                }
+            }
+        }
+        self.values.restart(sets, live, &mut self.nodes);
+        Ok(())
+    }
+
+    /// The blocks of nodes in the segments that have some of `numbers`, in reverse topological order.
+    fn blocks_newest_first(&mut self, numbers: Run) -> Result<(Vec<Run>, Vec<Place>), Error> {
+        let segments = numbers.among(&self.store.manifest.segments, |segment| segment.nodes);
+        let streams =
+            segments.rev().flat_map(|at| Kind::NODES.into_iter().rev().map(move |kind| (kind, at)));
+        let streams = Vec::from_iter(streams);
+        let tables =
+            Vec::from_iter(streams.iter().map(|&(kind, segment)| Table::Records { kind, segment }));
+        let mut found = (Vec::new(), Vec::new());
+        self.store.blocks_of(&tables, |index, blocks| {
+            let folder = streams[index].1;
+            found.extend(
+                blocks.iter().rev().map(|it| (it.heads, Place { folder, stored: it.stored })),
+            );
+        })?;
+        Ok(found)
+    }
+}
+
+/// The nodes among some keys whose numbers are at least `floor`.
+#[inline]
+fn nodes_from(keys: &[Run], floor: u64) -> impl DoubleEndedIterator<Item = u64> {
+    let nodes = keys.iter().filter(|run| run.start >= LISTS).flat_map(|run| run.iter());
+    nodes.filter(move |&key| number_of(key) >= floor)
+}
+
+impl Marks {
+    #[inline]
+    fn contains(&self, key: u64) -> bool {
+        let page = self.0[(key >> TIER_SHIFT) as usize].get((number_of(key) / PAGE_KEYS) as usize);
+        let word =
+            page.and_then(Option::as_deref).map(|page| page[(key / 64) as usize % PAGE_WORDS]);
+        word.is_some_and(|word| word >> (key % 64) & 1 == 1)
+    }
+
+    /// Returns whether it is new.
+    #[inline]
+    fn insert(&mut self, key: u64) -> bool {
+        let (pages, page) =
+            (&mut self.0[(key >> TIER_SHIFT) as usize], (number_of(key) / PAGE_KEYS) as usize);
+        if pages.len() <= page {
+            pages.resize(page + 1, None);
+        }
+        let word = &mut pages[page].get_or_insert_with(bytemuck::zeroed_box)
+            [(key / 64) as usize % PAGE_WORDS];
+        let bit = 1 << (key % 64);
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+}
+
+impl BitStack {
+    #[inline]
+    fn push(&mut self, bit: bool) {
+        if self.len.is_multiple_of(64) {
+            self.words.push(0);
+        }
+        self.words[self.len / 64] |= u64::from(bit) << (self.len % 64);
+        self.len += 1;
+    }
+
+    /// Nothing may be pushed after this.
+    #[inline]
+    fn pop(&mut self) -> bool {
+        self.len -= 1;
+        self.words[self.len / 64] >> (self.len % 64) & 1 == 1
+    }
+}
