@@ -50,7 +50,9 @@ export function Path({ status, ends }: { status: QueryStatus; ends: [string, str
               before={visits[index - 1]?.at(-1)}
               steps={visit}
               isOpen={
-                visits.length <= OPEN_VISITS_MAX || index === 0 || index === visits.length - 1
+                visits.length <= OPEN_VISITS_MAX ||
+                isPause(visits[index - 1], visit) ||
+                isPause(visit, visits[index + 1])
               }
             />
           ))}
@@ -76,6 +78,10 @@ const sleep = (before: Step, next: Step) =>
 
 const isOneVisit = (before: Step, next: Step) =>
   before.code.function === next.code.function && sleep(before, next) < SLEEP_SECONDS_MIN;
+
+/** Whether the path starts, ends or lies still between two visits. The visits there tell the most. */
+const isPause = (before?: Steps, next?: Steps) =>
+  !before || !next || sleep(before.at(-1) ?? before[0], next[0]) >= SLEEP_SECONDS_MIN;
 
 const isOneLine = (before: Step, next: Step) =>
   !!next.code.line && before.code.line === next.code.line && !!before.from && !!next.to;
