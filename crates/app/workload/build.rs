@@ -26,7 +26,7 @@ fn build_all() -> Result<(), String> {
     println!("cargo::rerun-if-changed={DUKTAPE_FOLDER}");
 
     for name in ["routing", "skew", "blowup", "chains", "compactor", "learner", "mixer"] {
-        build(&guests, name, &out, &["-Wall", "-Wextra", "common/text.c"])?;
+        build(&guests, name, &out, &["-Wall", "-Wextra", "common/text.c"], &[])?;
     }
     let [include, object] = ["INCLUDE", "OBJECT"]
         .map(|key| env::var(format!("DEP_CONTRAIL_SQLITE_{key}")).expect("cargo sets it"));
@@ -36,16 +36,24 @@ fn build_all() -> Result<(), String> {
         "sqlite",
         &out,
         &["-Wall", "-Wextra", "common/text.c", "-I", &include, &map, &object],
+        &["-C", &include, "sqlite3.c"],
     )?;
     let duktape = format!("{DUKTAPE_FOLDER}/duktape.c");
     if !Path::new(&duktape).exists() {
         return Err(format!("{duktape} is missing: install duktape-dev."));
     }
-    build(&guests, "duktape", &out, &["-I", DUKTAPE_FOLDER, &duktape])
+    build(&guests, "duktape", &out, &["-I", DUKTAPE_FOLDER, &duktape], &[&duktape])
 }
 
-/// Links every C file in the guest's folder, with `extra`, into `NAME.elf`.
-fn build(guests: &Path, name: &str, out: &Path, extra: &[&str]) -> Result<(), String> {
+/// Links every C file in the guest's folder, with `extra`, into `NAME.elf`. That also gets the
+/// text of those files, and of the `foreign_sources`, which are named as `tar` takes them.
+fn build(
+    guests: &Path,
+    name: &str,
+    out: &Path,
+    extra: &[&str],
+    foreign_sources: &[&str],
+) -> Result<(), String> {
     let files = fs::read_dir(guests.join(name)).map_err(|error| format!("{name}: {error}"))?;
     let mut sources: Vec<_> = files
         .flatten()
@@ -70,7 +78,7 @@ fn build(guests: &Path, name: &str, out: &Path, extra: &[&str]) -> Result<(), St
         .arg("kit/embed-sources")
         .arg(out.join(format!("{name}.elf")))
         .args([name, "common", "kit/calls.c", "kit/heap.c"])
-        .args(extra.iter().filter(|word| word.ends_with(".c") && !word.starts_with("common/")))
+        .args(foreign_sources)
         .status()
         .map_err(|error| format!("cannot run guests/kit/embed-sources: {error}"))?;
     if status.success() {
