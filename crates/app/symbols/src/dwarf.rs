@@ -135,12 +135,21 @@ impl<'a> Walk<'_, 'a> {
         Ok(())
     }
 
-    fn covered_by(&self, unit: Unit<'_, 'a>, entry: &Entry<'a>) -> Result<Vec<u64>, Stop> {
+    /// A function's range may be too long, as when the linker has shortened hand-written code. So of
+    /// two that claim an instruction, the one that starts later has it.
+    fn covered_by(&mut self, unit: Unit<'_, 'a>, entry: &Entry<'a>) -> Result<Vec<u64>, Stop> {
         let (mut ranges, mut covered) =
             (unit.die_ranges(entry)?, std::collections::BTreeSet::new());
         while let Some(range) = ranges.next()? {
             self.check_time()?;
-            covered.extend(self.sites.range(addresses(range)).map(|(&pc, _)| pc));
+            for (&pc, site) in self.sites.range_mut(addresses(range)) {
+                if entry.tag() == dw::DW_TAG_subprogram {
+                    site.function_start = site.function_start.max(range.begin);
+                }
+                if range.begin >= site.function_start {
+                    covered.insert(pc);
+                }
+            }
         }
         Ok(covered.into_iter().collect())
     }

@@ -55,6 +55,8 @@ struct Site {
     wants_variables: bool,
     /// The base register and the offset, if it loads or stores.
     access: Option<(u16, i64)>,
+    /// The latest start of a function that claims it.
+    function_start: u64,
     code: Code,
     registers: BTreeMap<u16, String>,
     accessed: Option<String>,
