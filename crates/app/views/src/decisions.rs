@@ -1,10 +1,11 @@
 //! The answer to a query about `branches`, grouped by source line, with the likeliest inputs first.
 //!
 //! The rows say when each decision was made, and a plain replay beside them says where. The order
-//! of the inputs is a guess, and `journal/questions.md` says how it was chosen.
+//! of the inputs is a guess: a branch that seldom meets an earlier input, and then only a few, is
+//! more likely to matter than a search that passes hundreds. `journal/questions.md` has the trials.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use contrail_api::{Big, Code, DecisionLine, Decisions, Suspect};
 use contrail_machine::{Address, Event, InstructionCount, Span};
@@ -27,10 +28,6 @@ pub struct DecisionReader {
     replay: Option<Replay>,
     sites: HashMap<Address, Site>,
     inputs: RunSet,
-    /// By input number. It holds the likeliest `limit`, and perhaps some more.
-    suspects: HashMap<u64, Evidence>,
-    /// Evidence that is weaker than this cannot put an input among the likeliest.
-    weakest_wanted: Option<Evidence>,
     text: TextState,
 }
 
@@ -42,19 +39,25 @@ struct TextState {
     failure: Option<Error>,
 }
 
-/// The decisions of one instruction, or of one line.
-#[derive(Clone, Copy, Debug)]
+/// The decisions of one instruction.
+#[derive(Debug, Default)]
 struct Site {
     first: InstructionCount,
     decisions: u64,
+    /// How many of them read an input other than the request.
+    decisions_with_suspects: u64,
+    /// By input number. It holds this site's likeliest `limit`, and perhaps some more.
+    suspects: HashMap<u64, Evidence>,
+    /// Evidence that is weaker than this cannot put an input among those.
+    weakest_wanted: Option<Evidence>,
 }
 
-/// What one decision says of each input that it read. The least is the strongest.
+/// What one decision says of each input that it read. At one site, the least is the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Evidence {
-    without_request: bool,
     /// How many inputs it read, apart from the request.
     inputs: u64,
+    without_request: bool,
     moment: Reverse<InstructionCount>,
     pc: Address,
 }
@@ -81,8 +84,6 @@ impl DecisionReader {
             replay: None,
             sites: HashMap::new(),
             inputs: RunSet::default(),
-            suspects: HashMap::new(),
-            weakest_wanted: None,
             text: TextState::default(),
         })
     }
@@ -96,7 +97,9 @@ impl DecisionReader {
         };
         replay.run_plainly(moment, &mut ())?;
         let pc = replay.machine().cpu.pc;
-        self.sites.entry(pc).or_insert(Site { first: moment, decisions: 0 }).decisions += 1;
+        let site =
+            self.sites.entry(pc).or_insert_with(|| Site { first: moment, ..Site::default() });
+        site.decisions += 1;
         self.inputs.add(&row.sources);
 
         let request = self.request.map(|request| request.number.0);
@@ -104,18 +107,14 @@ impl DecisionReader {
         let inputs = count(&row.sources) - u64::from(with_request);
         let evidence =
             Evidence { without_request: !with_request, inputs, moment: Reverse(moment), pc };
-        if self.weakest_wanted.is_some_and(|weakest| evidence > weakest) {
-            return Ok(());
-        }
-        let latest_first = row.sources.iter().rev().flat_map(|run| (run.first..=run.last).rev());
-        for input in latest_first.filter(|&input| Some(input) != request).take(self.limit) {
-            let known = self.suspects.entry(input).or_insert(evidence);
-            *known = evidence.min(*known);
-        }
-        if self.suspects.len() / 4 > self.limit {
-            let likeliest = self.likeliest();
-            self.weakest_wanted = likeliest.last().map(|&(_, evidence)| evidence);
-            self.suspects = likeliest.into_iter().collect();
+        if inputs > 0 {
+            let latest_first =
+                row.sources.iter().rev().flat_map(|run| (run.first..=run.last).rev());
+            site.suspect(
+                latest_first.filter(|&input| Some(input) != request),
+                evidence,
+                self.limit,
+            );
         }
         Ok(())
     }
@@ -123,11 +122,10 @@ impl DecisionReader {
     pub fn finish(mut self, cut_short: bool) -> Result<Decisions, Error> {
         self.text.failure.take().map_or(Ok(()), Err)?;
         let symbols = Symbols::read_lines(self.recording.elf(), self.sites.keys().copied());
-        let mut sites: Vec<(Address, Site)> =
-            self.sites.iter().map(|(&pc, &site)| (pc, site)).collect();
+        let mut sites: Vec<(&Address, &Site)> = self.sites.iter().collect();
         sites.sort_by_key(|(_, site)| site.first);
         let mut lines: BTreeMap<LineKey, DecisionLine> = BTreeMap::new();
-        for &(pc, Site { first, decisions }) in &sites {
+        for &(&pc, &Site { first, decisions, .. }) in &sites {
             let code = symbols.code(pc);
             let line = lines.entry(LineKey::of(pc, &code)).or_insert(DecisionLine {
                 code,
@@ -152,7 +150,7 @@ impl DecisionReader {
         let listed = |side, event: Option<Event>| {
             event.map(|event| excerpt::listed(&self.recording, side, &event)).transpose()
         };
-        let inputs = self.inputs.into_runs();
+        let inputs = std::mem::take(&mut self.inputs).into_runs();
         let has_request = holds(&inputs, self.request.map(|request| request.number.0));
         Ok(Decisions {
             request: listed(Side::Inputs, self.request)?,
@@ -165,13 +163,18 @@ impl DecisionReader {
         })
     }
 
-    /// Of two inputs that the same decision read, the later is taken to be the likelier.
+    /// Over all the sites, each input by its strongest evidence.
     fn likeliest(&self) -> Vec<(u64, Evidence)> {
-        let mut suspects: Vec<_> =
-            self.suspects.iter().map(|(&input, &one)| (input, one)).collect();
-        suspects.sort_by_key(|&(input, evidence)| (evidence, Reverse(input)));
-        suspects.truncate(self.limit);
-        suspects
+        let all = self.sites.values().flat_map(|site| &site.suspects);
+        let mut suspects: Vec<_> = all.map(|(&input, &evidence)| (input, evidence)).collect();
+        suspects.sort_by_cached_key(
+            |&(input, Evidence { inputs, without_request, moment, pc })| {
+                let dilution = inputs.saturating_mul(self.sites[&pc].decisions_with_suspects);
+                (dilution, without_request, moment, Reverse(input))
+            },
+        );
+        let mut listed = HashSet::new();
+        suspects.into_iter().filter(|&(input, _)| listed.insert(input)).take(self.limit).collect()
     }
 
     /// In order of rank, each with the place of its decision.
@@ -192,6 +195,32 @@ impl DecisionReader {
         }
         suspects.sort_by_key(|(suspect, _)| suspect.rank);
         Ok(suspects)
+    }
+}
+
+impl Site {
+    /// Of two inputs that the same decision read, the later is taken to be the likelier.
+    fn suspect(
+        &mut self,
+        latest_first: impl Iterator<Item = u64>,
+        evidence: Evidence,
+        limit: usize,
+    ) {
+        self.decisions_with_suspects += 1;
+        if self.weakest_wanted.is_some_and(|weakest| evidence > weakest) {
+            return;
+        }
+        for input in latest_first.take(limit) {
+            let known = self.suspects.entry(input).or_insert(evidence);
+            *known = evidence.min(*known);
+        }
+        if self.suspects.len() / 2 > limit {
+            let mut likeliest: Vec<_> = self.suspects.drain().collect();
+            likeliest.sort_by_key(|&(input, evidence)| (evidence, Reverse(input)));
+            likeliest.truncate(limit);
+            self.weakest_wanted = likeliest.last().map(|&(_, evidence)| evidence);
+            self.suspects.extend(likeliest);
+        }
     }
 }
 
