@@ -31,8 +31,9 @@ async fn every_conformance_case() {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_guest_while_nodes_are_killed() {
     let site = Site::start(NODES).await;
-    let mut kills_coordinator = false;
-    for guest in Guest::ALL {
+    for (place, guest) in Guest::ALL.into_iter().enumerate() {
+        // So that each policy loses its coordinator on some guests, and a worker on the others.
+        let mut kills_coordinator = place % 2 == 1;
         let Generated { recording, incidents } = site.generate(guest, 30_000_000, 7).await;
         let submit = format!("submit {} --spec -", recording.id());
         let mut lines = 0;
