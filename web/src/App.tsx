@@ -2,6 +2,7 @@ import { useQueryClient } from "@tanstack/react-query";
 import { useRef, useState } from "react";
 import { adjust, go, link, useAddress } from "./address";
 import { QueryView } from "./answer/QueryView";
+import { api } from "./api/client";
 import { setToken, useToken } from "./api/token";
 import { useKeys } from "./keys";
 import { ClusterView } from "./lists/ClusterView";
@@ -54,7 +55,9 @@ function Header({ section, showsBytes }: { section: string; showsBytes: boolean 
     setCopied(true);
     setTimeout(() => setCopied(false), COPIED_MILLISECONDS);
   };
-  const signOut = () => {
+  const signOut = async () => {
+    // The browser forgets the token even if no node can be told.
+    await api.DELETE("/v1/session").catch(() => {});
     setToken(null);
     cache.clear();
   };

@@ -11,7 +11,7 @@ import { test as base, expect, type Locator, type Page } from "@playwright/test"
 
 export const PROGRAM = process.env.CONTRAIL ?? resolve("../target/debug/contrail");
 /** The first of the locks that bound how many clusters start at once: see `StartSlot` in Rust. */
-const START_SLOT = join(tmpdir(), `contrail-start-slot-${userInfo().uid}-0`);
+export const START_SLOT = join(tmpdir(), `contrail-start-slot-${userInfo().uid}-0`);
 
 export const HOSTILE =
   '<img src=x onerror="document.title=1"></span><script>alert(1)</script>\u202e\0';
@@ -77,7 +77,7 @@ export const test = base.extend<object, Servers>({
         }
       };
       try {
-        const shape = ["--nodes", "3", "--cores-per-node", "2"];
+        const shape = ["--nodes", "3", "--cores-per-node", "2", "--default-reader", "everyone"];
         await run(
           "flock",
           "--close",

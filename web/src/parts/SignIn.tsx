@@ -1,5 +1,6 @@
-import { useMutation } from "@tanstack/react-query";
+import { useMutation, useQuery } from "@tanstack/react-query";
 import { api, body, failureOf } from "../api/client";
+import { beginSignOn, returnFromProvider } from "../api/signOn";
 import { setToken } from "../api/token";
 import { capitalized } from "../words";
 
@@ -10,6 +11,15 @@ export function SignIn() {
       body(api.GET("/v1/cluster", { headers: { Authorization: `Bearer ${secret}` } })),
     onSuccess: (_, secret) => setToken(secret),
   });
+  const provider = useQuery({ queryKey: ["sign-on"], queryFn: () => body(api.GET("/v1/sign-on")) });
+  const signOn = useQuery({
+    queryKey: ["return from the provider"],
+    queryFn: () => returnFromProvider,
+    retry: false,
+  });
+  const hasProvider = provider.error && failureOf(provider.error).code !== "unknown_route";
+  const problem = check.error ?? signOn.error ?? (hasProvider ? provider.error : null);
+  if (signOn.isPending) return null;
   return (
     <form
       className="sign-in panel"
@@ -19,6 +29,11 @@ export function SignIn() {
         <img src="/icon.svg" alt="" />
         Contrail
       </h1>
+      {provider.data && (
+        <button type="button" className="primary" onClick={() => beginSignOn(provider.data)}>
+          Sign in with your company account
+        </button>
+      )}
       <label>
         Your token
         <input
@@ -29,12 +44,12 @@ export function SignIn() {
           ref={(input) => input?.focus()}
         />
       </label>
-      {check.error && (
+      {problem && (
         <p className="invalid" role="alert">
-          {capitalized(failureOf(check.error).message)}.
+          {capitalized(failureOf(problem).message)}.
         </p>
       )}
-      <button type="submit" className="primary" disabled={check.isPending}>
+      <button type="submit" className={provider.data ? "" : "primary"} disabled={check.isPending}>
         Sign in
       </button>
       <p className="dim">

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::anyhow;
 use contrail_client::Client;
 use contrail_recording::RecordingId;
-use contrail_settings::ClientSettings;
+use contrail_settings::{ClientSettings, Secret};
 
 use crate::{exit::bad_input, values};
 
@@ -27,10 +27,19 @@ impl Cluster {
     }
 
     pub(crate) fn client(&self) -> anyhow::Result<Client> {
+        Client::new(&self.load()?.1).map_err(bad_input)
+    }
+
+    pub(crate) fn save_token(&self, token: Secret) -> anyhow::Result<()> {
+        let (path, settings) = self.load()?;
+        Ok(contrail_settings::write(path, &ClientSettings { token, ..settings })?)
+    }
+
+    fn load(&self) -> anyhow::Result<(&PathBuf, ClientSettings)> {
         let missing =
             || anyhow!("set CONTRAIL_CLUSTER, or --cluster, to the path of a client.toml");
         let path = self.path().ok_or_else(missing).map_err(bad_input)?;
-        Client::new(&ClientSettings::load(path).map_err(bad_input)?).map_err(bad_input)
+        Ok((path, ClientSettings::load(path).map_err(bad_input)?))
     }
 }
 

@@ -22,6 +22,12 @@ pub(crate) fn time(time: Time) -> String {
     moment.expect("64 bits end before the year 2600").strftime("%F %T%.3f").to_string()
 }
 
+pub(crate) fn expiry(token: &contrail_api::Token) -> String {
+    let minute =
+        |seconds: u64| format!("{:.16} UTC", time(Time(seconds.saturating_mul(1_000_000_000))));
+    token.expires_unix_seconds.map_or("it is revoked".into(), minute)
+}
+
 pub(crate) fn channel(channel: Channel) -> String {
     match channel {
         CLOCK_CHANNEL => "the clock".into(),

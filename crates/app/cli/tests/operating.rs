@@ -270,7 +270,7 @@ fn nodes_that_have_only_addresses_join_a_cluster() {
 fn tokens_and_queries_come_back_from_a_backup_after_every_disk_of_etcd_is_lost() {
     let scratch = tempfile::tempdir().unwrap();
     let cluster = Folder(scratch.path().join("cluster"));
-    cluster.must("up --nodes 2 --cores-per-node 1");
+    cluster.must("up --nodes 2 --cores-per-node 1 --default-reader everyone");
     let token = as_user(&cluster.0, "token issue marta");
     let incident = Incident::upload(&scratch, &cluster.0);
     let submit = || as_user(&cluster.0, &format!("submit {}", incident.query)).trim().to_owned();

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use contrail_settings::{
-    ByteSize, Durability, EtcdSettings, GATEWAYS_PER_NODE, Limits, POOL_MARK, StoreSettings,
+    Access, ByteSize, Durability, EtcdSettings, GATEWAYS_PER_NODE, Limits, POOL_MARK, StoreSettings,
 };
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ pub(crate) struct ClusterFile {
     pub defaults: Resources,
     #[serde(default)]
     pub limits: Limits,
+    #[serde(default)]
+    pub access: Access,
     /// The user's own etcd, in place of hosts with that role.
     pub etcd: Option<EtcdSettings>,
     /// The user's own S3 store, in place of monitors, storage daemons and gateways.
@@ -144,6 +146,11 @@ impl ClusterFile {
         ClusterFile {
             defaults: self.defaults.clone(),
             limits: self.limits.clone(),
+            // It holds the secret for the sign-on provider, which only nodes need.
+            access: match host.roles.contains(&Role::Node) {
+                true => self.access.clone(),
+                false => Access::default(),
+            },
             etcd: self.etcd.clone(),
             store: self.store.clone(),
             ceph: self.ceph.clone(),

@@ -66,6 +66,10 @@ enum Action {
     ///
     /// Run it again after adding hosts to the file. The secrets are kept.
     Init { file: PathBuf },
+    /// Take the next of three steps that replace the authority and all certificates.
+    ///
+    /// After each step, copy the hosts' configs out and restart one host at a time.
+    RotateCertificates,
     /// Run one host's config in the foreground, and restart whatever ends.
     Run,
     /// Let etcd or the monitors go on without the members whose disks are gone for good.
@@ -112,6 +116,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Action::Start { name } => start(Site::open(folder)?.find(&name)?),
         Action::Down => down(folder),
         Action::Init { file } => init(&file, folder),
+        Action::RotateCertificates => rotate_certificates(folder),
         Action::Run => {
             let problem = format!("--dir must be one host's config, from {HOSTS_FOLDER}/");
             ensure!(folder.join(IDENTITY_FILE).exists(), Misuse(problem));
@@ -264,6 +269,24 @@ fn etcd_client(folder: &Path) -> Result<etcd::Client> {
     let hosts = ClusterFile::load(&folder.join(FILE_NAME))?.hosts;
     let first = hosts.first().context("the cluster has no hosts")?;
     etcd_client(&folder.join(HOSTS_FOLDER).join(&first.name))
+}
+
+fn rotate_certificates(folder: &Path) -> Result<()> {
+    let step = host_config::rotate_certificates(folder)?;
+    let (effect, afterwards) = match step {
+        1 => (
+            "a new authority is trusted too",
+            "Give users the new `ca_certificate` of client.toml. Then run this again.",
+        ),
+        2 => ("the certificates are the new authority's", "Then run this again."),
+        _ => ("the old authority is trusted no more", "Then the old certificates open nothing."),
+    };
+    eprintln!("Step {step} of 3: {effect}.");
+    eprintln!("Copy each config in {} to its host.", folder.join(HOSTS_FOLDER).display());
+    eprintln!(
+        "Restart one host at a time, waiting for `contrail cluster status --wait`. {afterwards}"
+    );
+    Ok(())
 }
 
 fn accept_loss(process: &Process) -> Result<()> {

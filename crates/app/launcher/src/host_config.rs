@@ -47,7 +47,12 @@ pub(crate) struct Identity {
 #[derive(Debug, Serialize, Deserialize)]
 struct Secrets {
     cluster_id: String,
+    /// Signs the hosts' certificates.
     authority: tls::Authority,
+    /// During a rotation: trusted already, and signing nothing yet.
+    next_authority: Option<tls::Authority>,
+    /// During a rotation: the certificate of the authority that is still trusted, and signs no more.
+    old_authority: Option<String>,
     administrator_token: Secret,
     store_key: Secret,
     monitor_key: Secret,
@@ -99,7 +104,7 @@ pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
         let names = [host.certified_address()].into_iter().chain(host.alias.clone());
         let (certificate, key) = secrets.authority.issue(&host.name, names.collect())?;
         let files = tls_files(&config);
-        write_private(&files.ca, secrets.authority.certificate.as_bytes())?;
+        write_private(&files.ca, secrets.trusted_authorities().as_bytes())?;
         write_private(&files.certificate, certificate.as_bytes())?;
         write_private(&files.key, key.reveal().as_bytes())?;
         write(&config.join(IDENTITY_FILE), &secrets.identity(cluster, host)?)?;
@@ -113,10 +118,31 @@ pub(crate) fn generate(cluster: &ClusterFile, folder: &Path) -> Result<()> {
     let stride = nodes.len().div_ceil(CLIENT_NODES_MAX).max(1);
     let client = ClientSettings {
         nodes: nodes.into_iter().step_by(stride).collect(),
+        ca_certificate: secrets.trusted_authorities(),
         token: secrets.administrator_token,
-        ca_certificate: secrets.authority.certificate,
     };
     Ok(write(&folder.join(CLIENT_FILE), &client)?)
+}
+
+/// Takes the next of the three steps that replace the authority and every certificate, and returns
+/// its number. Hosts that are one step apart trust each other, so they can restart one at a time.
+pub(crate) fn rotate_certificates(folder: &Path) -> Result<u8> {
+    let path = folder.join(SECRETS_FILE);
+    let mut secrets: Secrets = contrail_settings::read(&path)?;
+    let step = if let Some(next) = secrets.next_authority.take() {
+        secrets.old_authority = Some(std::mem::replace(&mut secrets.authority, next).certificate);
+        2
+    } else if secrets.old_authority.take().is_some() {
+        3
+    } else {
+        secrets.next_authority = Some(tls::Authority::generate()?);
+        1
+    };
+    let cluster = ClusterFile::load(&folder.join(FILE_NAME))?;
+    write(&path, &secrets)?;
+    generate(&cluster, folder)
+        .context("the step is taken; finish it with `contrail cluster init`")?;
+    Ok(step)
 }
 
 /// The guard counts majorities from the cluster file, so all hosts must agree on who votes.
@@ -148,12 +174,20 @@ impl Secrets {
         Ok(Secrets {
             cluster_id: uuid::Uuid::new_v4().to_string(),
             authority: tls::Authority::generate()?,
+            next_authority: None,
+            old_authority: None,
             administrator_token: Secret::generate(),
             store_key: Secret::generate(),
             monitor_key: ceph::generate_key(),
             ceph_administrator_key: ceph::generate_key(),
             gateway_key: ceph::generate_key(),
         })
+    }
+
+    fn trusted_authorities(&self) -> String {
+        let next = self.next_authority.iter().map(|next| &next.certificate);
+        let all = [&self.authority.certificate].into_iter().chain(next).chain(&self.old_authority);
+        all.map(String::as_str).collect()
     }
 
     fn identity(&self, cluster: &ClusterFile, host: &Host) -> Result<Identity> {

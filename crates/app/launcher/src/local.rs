@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use contrail_settings::ByteSize;
+use contrail_settings::{Access, ByteSize};
 
 use crate::cluster_file::{
     ClusterFile, DEFAULT_FIRST_PORT, FILE_NAME, Host, PORTS_PER_HOST, Resources, Role,
@@ -42,6 +42,9 @@ pub(crate) struct Shape {
     /// Put each process in its own network namespace, so that it can be cut off. Needs root.
     #[arg(long)]
     pub namespaces: bool,
+    /// Who may read recordings whose owners have named no readers: user:NAME, group:NAME or everyone.
+    #[arg(long = "default-reader", value_name = "READER")]
+    pub default_readers: Vec<String>,
 }
 
 /// The hosts of a cluster on one machine, each with its one role.
@@ -88,7 +91,9 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
         summary_cache: Some(CACHE.max(ByteSize(memory.0 / 2))),
         chunk_cache: Some(CACHE),
     };
-    let cluster = ClusterFile { defaults, hosts: hosts.collect(), ..ClusterFile::default() };
+    let access = Access { default_readers: shape.default_readers.clone(), sign_on: None };
+    let cluster =
+        ClusterFile { defaults, access, hosts: hosts.collect(), ..ClusterFile::default() };
     // Going through the file applies the checks that a hand-written one gets.
     host_config::create_private_folder(folder)?;
     let draft = tempfile::NamedTempFile::new_in(folder)?;

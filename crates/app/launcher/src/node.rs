@@ -82,6 +82,7 @@ pub(crate) fn settings(process: &Process) -> NodeSettings {
         etcd: etcd_settings(config),
         store: store_settings(config),
         limits: config.cluster.limits.clone(),
+        access: config.cluster.access.clone(),
     }
 }
 

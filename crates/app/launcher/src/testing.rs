@@ -100,6 +100,7 @@ impl TestCluster {
             memory_per_node: None,
             storage_size: storage_size.parse().map_err(anyhow::Error::msg)?,
             namespaces: false,
+            default_readers: vec!["everyone".into()],
         };
         local::create(folder.path(), &shape)?;
         let site = Site::open(folder.path())?;

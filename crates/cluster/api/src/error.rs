@@ -25,7 +25,7 @@ pub enum ErrorCode {
     /// The query breaks the rules of the specification.
     InvalidQuery,
     RequestTooLarge,
-    /// The token is missing, unknown or revoked.
+    /// The token is missing, unknown, revoked or expired.
     Unauthenticated,
     Forbidden,
     UnknownRoute,

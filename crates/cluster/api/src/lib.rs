@@ -1,5 +1,6 @@
 //! The public API's JSON types and errors, shared by nodes and clients. See `docs/api.md`.
 
+mod audit;
 mod cluster;
 mod error;
 mod explanations;
@@ -7,10 +8,12 @@ mod investigation;
 mod number;
 mod queries;
 mod recordings;
+mod sign_on;
 mod spec;
 mod tokens;
 mod views;
 
+pub use audit::{AuditEntry, AuditFilter, AuditPage, AuditedAction};
 pub use cluster::{ClusterView, LoadPage, LoadRequest, LoadedNode, NodeLoad, NodeView};
 pub use error::{ApiError, ErrorCode};
 pub use explanations::{Code, Explanation, ExplanationRequest, Place, Repeats, Step, StepKind};
@@ -25,8 +28,9 @@ pub use queries::{
     ResultsRequest, Warmth,
 };
 pub use recordings::{
-    ClaimChoice, NewUpload, Rebuild, RecordingList, RunFacts, SavedRecording, Upload,
+    ClaimChoice, NewUpload, Readers, Rebuild, RecordingList, RunFacts, SavedRecording, Upload,
 };
+pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;
 pub use tokens::{IssuedToken, NewToken, Token, TokenList};
 pub use views::{

@@ -13,6 +13,8 @@ pub struct SavedRecording {
     /// No other claim has it.
     pub name: String,
     pub owner: String,
+    /// Who else may read it: `user:NAME`, `group:NAME` or `everyone`.
+    pub readers: Vec<String>,
     pub uploaded_unix_seconds: u64,
     pub chunks: u64,
     /// The size of one copy.
@@ -72,4 +74,11 @@ pub struct ClaimChoice {
     /// The one claim that is meant, which for an administrator may be another user's. With no name,
     /// all of the caller's own are meant.
     pub name: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Readers {
+    /// Up to 64, each `user:NAME`, `group:NAME` or `everyone`.
+    pub readers: Vec<String>,
 }

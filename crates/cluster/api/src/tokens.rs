@@ -3,23 +3,36 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
-    /// 1 to 64 letters, digits, or any of `.`, `_`, `-` and `@`.
+    /// 1 to 64 letters, digits, or any of `.`, `_`, `-`, `+` and `@`.
     pub user: String,
-    /// Whether the token may manage tokens and cancel other users' queries.
+    /// Whether the token may read and change everything, and manage tokens.
     #[serde(default)]
     pub administrator: bool,
+    /// A recording's readers may name these.
+    #[serde(default)]
+    pub groups: Vec<String>,
+    /// For how long it works. The default is 90 days.
+    #[serde(default)]
+    pub valid_seconds: Option<u32>,
 }
 
 /// What is known of a token once it has been issued.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Token {
     pub id: String,
     pub user: String,
     pub administrator: bool,
     pub revoked: bool,
+    #[serde(default)]
+    pub groups: Vec<String>,
+    /// Only the first administrator's token has none.
+    pub expires_unix_seconds: Option<u64>,
+    /// Whether its user got it by signing on, and not from an administrator.
+    #[serde(default)]
+    pub signed_on: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -1,14 +1,54 @@
-//! Names, and keeping a label's changes in the store for a rebuild.
+//! Names and readers, and keeping a label's changes in the store for a rebuild.
 
 use std::collections::BTreeMap;
 
 use contrail_etcd::TxnOp;
+use contrail_recording::RecordingId;
 use object_store::ObjectStoreExt;
 
 use crate::state::{Folder, Seen, Stage, absent, encode, name_key, put};
-use crate::{Catalog, Error, Label, UploadId, layout};
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, UploadId, User, layout};
 
 impl Catalog {
+    /// Replaces the readers of the claim that has `name`, or with no name of all the user's own.
+    /// Once this returns, no rebuild brings the old ones back.
+    pub async fn set_readers(
+        &self,
+        id: RecordingId,
+        name: Option<&str>,
+        user: &User,
+        readers: Vec<String>,
+    ) -> Result<Vec<Entry>, Error> {
+        let readers = Some(readers);
+        for _ in 0..ATTEMPTS_MAX {
+            let mut claims = self.claims(id).await?;
+            let oldest_owner =
+                claims.first().ok_or(Error::UnknownRecording(id))?.0.label.owner.clone();
+            claims.retain(|(Entry { label, .. }, _)| match name {
+                Some(name) => label.name == name,
+                None => label.owner == user.name,
+            });
+            match claims.first() {
+                Some((entry, _)) if user.may_change(&entry.label) => {}
+                Some((entry, _)) => return Err(Error::NotOwner(entry.label.owner.clone())),
+                None if name.is_some() => return Err(Error::UnknownRecording(id)),
+                None => return Err(Error::NotOwner(oldest_owner)),
+            }
+            if claims.iter().all(|(entry, _)| entry.label.readers == readers) {
+                for (entry, _) in &claims {
+                    self.store_label(entry.folder, &entry.label).await?;
+                }
+                return Ok(claims.into_iter().map(|(entry, _)| entry).collect());
+            }
+            for (entry, folder) in claims {
+                let version = entry.label.version + 1;
+                let label = Label { readers: readers.clone(), version, ..entry.label };
+                self.replace_label(entry.folder, &folder, label).await?;
+            }
+        }
+        Err(Error::Contended)
+    }
+
     /// `label`, with a suffix on its name if that is taken.
     pub(crate) async fn with_free_name(
         &self,

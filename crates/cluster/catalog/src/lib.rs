@@ -95,10 +95,14 @@ impl Catalog {
         Ok(folders.into_iter().filter_map(|(name, folder)| folder.value.entry(name)).collect())
     }
 
+    /// Every claim on one recording, the oldest first. There is at least one.
+    pub async fn claims_on(&self, id: RecordingId) -> Result<Vec<Entry>, Error> {
+        let claims = Vec::from_iter(self.claims(id).await?.into_iter().map(|(entry, _)| entry));
+        if claims.is_empty() { Err(Error::UnknownRecording(id)) } else { Ok(claims) }
+    }
+
     /// The oldest claim on a recording.
     pub async fn describe(&self, id: RecordingId) -> Result<Entry, Error> {
-        let (entry, _) =
-            self.claims(id).await?.into_iter().next().ok_or(Error::UnknownRecording(id))?;
-        Ok(entry)
+        Ok(self.claims_on(id).await?.swap_remove(0))
     }
 }

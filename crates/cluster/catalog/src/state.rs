@@ -54,6 +54,8 @@ pub struct Label {
     /// No two saved claims have the same.
     pub name: String,
     pub owner: String,
+    /// Who else may read it, in the API's words. `None` until the owner has said.
+    pub readers: Option<Vec<String>>,
     /// For people only. No decision rests on it.
     pub uploaded_unix_seconds: u64,
     /// How often the label has changed since the upload began.

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_api::{
-    ClaimChoice, ErrorCode, NewUpload, Rebuild, RecordingList, SavedRecording, Upload,
+    ClaimChoice, ErrorCode, NewUpload, Readers, Rebuild, RecordingList, SavedRecording, Upload,
 };
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, Manifest, RecordingId};
 use contrail_store::WholeObjects;
@@ -143,6 +143,20 @@ impl Client {
             Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => Ok(recording),
             outcome => outcome.map(|_| recording),
         }
+    }
+
+    /// Of the claim that has `name`, or with no name of all of the user's own.
+    pub async fn set_readers(
+        &self,
+        id: RecordingId,
+        name: Option<&str>,
+        readers: &[String],
+    ) -> Result<Vec<SavedRecording>, Error> {
+        let (choice, body) =
+            (ClaimChoice { name: name.map(Into::into) }, Readers { readers: readers.into() });
+        let path = format!("/v1/recordings/{id}/readers");
+        let put = |node: &crate::Node| node.request(Method::PUT, &path).query(&choice).json(&body);
+        Ok(self.json::<RecordingList>(put).await?.recordings)
     }
 
     pub async fn rebuild_catalog(&self) -> Result<Rebuild, Error> {

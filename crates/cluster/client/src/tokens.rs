@@ -1,10 +1,34 @@
-//! Managing tokens, which only an administrator may do.
+//! Signing on, managing tokens, and reading the audit log.
 
-use contrail_api::{IssuedToken, NewToken, Token, TokenList};
+use contrail_api::{
+    AuditFilter, AuditPage, DeviceAuthorization, IssuedToken, NewToken, SignOnGrant, SignOnOutcome,
+    Token, TokenList,
+};
 
 use crate::{Client, Error, Method};
 
 impl Client {
+    pub async fn authorize_device(&self) -> Result<DeviceAuthorization, Error> {
+        self.json(|node| node.request(Method::POST, "/v1/sign-on/device")).await
+    }
+
+    pub async fn sign_on(&self, grant: &SignOnGrant) -> Result<SignOnOutcome, Error> {
+        self.json(|node| node.request(Method::POST, "/v1/sign-on").json(grant)).await
+    }
+
+    /// This client's own token.
+    pub async fn session(&self) -> Result<Token, Error> {
+        self.json(|node| node.request(Method::GET, "/v1/session")).await
+    }
+
+    pub async fn end_session(&self) -> Result<Token, Error> {
+        self.json(|node| node.request(Method::DELETE, "/v1/session")).await
+    }
+
+    pub async fn audit(&self, filter: &AuditFilter) -> Result<AuditPage, Error> {
+        self.json(|node| node.bulk(Method::GET, "/v1/audit").query(filter)).await
+    }
+
     pub async fn issue_token(&self, request: &NewToken) -> Result<IssuedToken, Error> {
         self.json(|node| node.request(Method::POST, "/v1/tokens").json(request)).await
     }

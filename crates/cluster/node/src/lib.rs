@@ -1,6 +1,8 @@
 //! A cluster node. Every node is the same program: it serves the API, coordinates queries and
 //! works on them. This crate is the engine's edge, where etcd, the store and the network are.
 
+mod access;
+mod audit;
 mod engine;
 mod health;
 mod http;
@@ -9,6 +11,7 @@ mod metrics;
 mod queries;
 mod quota;
 mod service;
+mod sign_on;
 mod storage;
 mod stored;
 mod tls;
@@ -30,11 +33,14 @@ use contrail_settings::NodeSettings;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::access::AccessControl;
+use crate::audit::AuditLog;
 use crate::health::Health;
 pub use crate::http::openapi;
 pub use crate::local_server::{LocalServer, Machine};
 use crate::queries::{Dependencies, Queries};
 use crate::quota::Quotas;
+use crate::sign_on::Provider;
 use crate::storage::Storage;
 use crate::tokens::Tokens;
 use crate::watchdog::Watchdog;
@@ -46,11 +52,15 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the routes share.
 struct Node {
+    access: AccessControl,
+    audit: AuditLog,
     dialer: Dialer,
     engine: Engine,
     etcd: Etcd,
     health: Arc<Health>,
     links: Links,
+    /// `None` if the cluster has no sign-on.
+    provider: Option<Provider>,
     queries: Arc<Queries>,
     quotas: Arc<Quotas>,
     roster: Arc<Roster>,
@@ -74,6 +84,7 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
     tokio::select! {
         () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
         () = node.watchdog.feed() => {}
+        () = node.audit.keep_storing() => {}
         () = node.storage.catalog.clone().keep_clean(abandoned_after) => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
@@ -81,9 +92,11 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
         () = queries.run_reaper() => {}
         () = health.watch(etcd, &node.storage.gateways, engine) => {}
     }
+    // The node's own log has the entries too, so a stalled store does not hold the node back.
+    let audit = tokio::time::timeout(LEAVE_TIMEOUT / 3, node.audit.store_waiting());
     let leaving = async {
         tokio::select! {
-            (outcome, ()) = async { tokio::join!(roster.leave(), queries.handed_over()) } => outcome,
+            (outcome, ..) = async { tokio::join!(roster.leave(), queries.handed_over(), audit) } => outcome,
             () = node.watchdog.feed() => unreachable!("it never returns"),
         }
     };
@@ -132,12 +145,19 @@ impl Node {
         };
         let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
         let queries = Queries::new(etcd.clone(), parts);
+        let access = AccessControl::new(settings.access.default_readers.clone())
+            .context("`access.default_readers`")?;
+        let audit = AuditLog::new(settings.name.clone(), Arc::new(storage.gateways.clone()));
+        let provider = settings.access.sign_on.clone().map(Provider::new).transpose()?;
         Ok(Node {
+            access,
+            audit,
             dialer,
             engine,
             etcd,
             health,
             links,
+            provider,
             queries,
             quotas,
             roster,

@@ -26,6 +26,8 @@ use contrail_settings::Secret;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::access::Subject;
+use crate::audit::AuditLog;
 use crate::http::recordings::run_facts;
 use crate::queries::{LocalQueries, load_of};
 use crate::quota::{Quotas, StreamMemory};
@@ -77,6 +79,7 @@ impl LocalServer {
             id: recording.id().to_string(),
             name,
             owner: NAME.into(),
+            readers: Vec::new(),
             uploaded_unix_seconds: 0,
             chunks: recording.manifest().chunks().len() as u64,
             stored_bytes: recording.manifest().stored_bytes().into(),
@@ -151,7 +154,20 @@ impl Service for LocalService {
             let reason = "the token is not that of the link which `contrail ui` printed last";
             return Err(ApiError::new(ErrorCode::Unauthenticated, reason));
         }
-        Ok(Token { id: NAME.into(), user: NAME.into(), administrator: false, revoked: false })
+        Ok(Token { id: NAME.into(), user: NAME.into(), ..Token::default() })
+    }
+
+    fn audit_log(&self) -> Option<&AuditLog> {
+        None
+    }
+
+    async fn recording_of(&self, _: Subject) -> Result<RecordingId, ApiError> {
+        Ok(self.recording.id())
+    }
+
+    /// The only token is that of the user who opened the recording.
+    async fn authorize(&self, _: &Token, _: Subject) -> Result<(), ApiError> {
+        Ok(())
     }
 
     async fn cluster(&self) -> Result<ClusterView, ApiError> {
@@ -164,12 +180,16 @@ impl Service for LocalService {
         Ok(LoadPage { nodes: Vec::from_iter(after.is_none().then_some(only)), next: None })
     }
 
-    async fn recordings(&self) -> Result<Vec<SavedRecording>, ApiError> {
+    async fn recordings(&self, _: &Token) -> Result<Vec<SavedRecording>, ApiError> {
         Ok(vec![self.entry.clone()])
     }
 
-    async fn describe(&self, id: RecordingId) -> Result<SavedRecording, ApiError> {
+    async fn describe(&self, _: &Token, id: RecordingId) -> Result<SavedRecording, ApiError> {
         self.open(id).await.map(|_| self.entry.clone())
+    }
+
+    async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError> {
+        self.open(id).await.map(drop)
     }
 
     async fn open(&self, id: RecordingId) -> Result<Recording, ApiError> {
@@ -198,7 +218,7 @@ impl Service for LocalService {
         self.queries.submit(key, recording, query).await
     }
 
-    async fn queries(&self, filter: QueryFilter) -> Result<QueryPage, ApiError> {
+    async fn queries(&self, _: &Token, filter: QueryFilter) -> Result<QueryPage, ApiError> {
         Ok(self.queries.list(&filter))
     }
 

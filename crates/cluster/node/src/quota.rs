@@ -47,6 +47,8 @@ pub(crate) struct Quotas {
     pub(crate) explanations: FairPool,
     /// The bytes of large requests and responses.
     pub(crate) bodies: FairPool,
+    /// The bytes of entries that are not in the store yet.
+    pub(crate) audit_entries: FairPool,
     /// The three pools of a results stream are apart, so that no stream waits for what it holds.
     streams: FairPool,
     answer_parts: FairPool,
@@ -100,6 +102,7 @@ impl Quotas {
             views: FairPool::new("views", VIEWS),
             explanations: FairPool::new("explanations", EXPLANATIONS),
             bodies: FairPool::new("transfers", part(32)),
+            audit_entries: FairPool::new("requests that await the audit log", POOL_BYTES_MIN),
             streams: FairPool::new("streams", part(16)),
             answer_parts: FairPool::new("parts of answers", part(32)),
             long_rows: FairPool::new("long rows", part(8)),

@@ -10,21 +10,29 @@ use contrail_peers::Piece;
 use contrail_query::Query;
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
+use futures::future::OptionFuture;
 
 use crate::Node;
+use crate::access::Subject;
+use crate::audit::AuditLog;
 use crate::health::HealthCondition;
-use crate::http::recordings::{refusal, saved};
+use crate::http::recordings::refusal;
 use crate::quota::{Quotas, StreamMemory};
 
 #[async_trait::async_trait]
 pub(crate) trait Service: Send + Sync {
     fn quotas(&self) -> &Quotas;
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError>;
+    fn audit_log(&self) -> Option<&AuditLog>;
+    async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError>;
+    /// Unless a method takes a token, its caller must have asked this first.
+    async fn authorize(&self, token: &Token, subject: Subject) -> Result<(), ApiError>;
     async fn cluster(&self) -> Result<ClusterView, ApiError>;
     async fn load(&self, after: Option<String>) -> Result<LoadPage, ApiError>;
 
-    async fn recordings(&self) -> Result<Vec<SavedRecording>, ApiError>;
-    async fn describe(&self, id: RecordingId) -> Result<SavedRecording, ApiError>;
+    async fn recordings(&self, token: &Token) -> Result<Vec<SavedRecording>, ApiError>;
+    async fn describe(&self, token: &Token, id: RecordingId) -> Result<SavedRecording, ApiError>;
+    async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError>;
     async fn open(&self, id: RecordingId) -> Result<Recording, ApiError>;
     async fn explain(
         &self,
@@ -40,7 +48,7 @@ pub(crate) trait Service: Send + Sync {
         recording: RecordingId,
         query: Query,
     ) -> Result<QueryStatus, ApiError>;
-    async fn queries(&self, filter: QueryFilter) -> Result<QueryPage, ApiError>;
+    async fn queries(&self, token: &Token, filter: QueryFilter) -> Result<QueryPage, ApiError>;
     async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError>;
     async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError>;
     async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError>;
@@ -78,6 +86,18 @@ impl Service for Node {
         }
     }
 
+    fn audit_log(&self) -> Option<&AuditLog> {
+        Some(&self.audit)
+    }
+
+    async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError> {
+        Node::recording_of(self, subject).await
+    }
+
+    async fn authorize(&self, token: &Token, subject: Subject) -> Result<(), ApiError> {
+        self.check_access(token, subject).await
+    }
+
     async fn cluster(&self) -> Result<ClusterView, ApiError> {
         let running_queries = self.queries.running().await?;
         let members = self.roster.everyone().await.map_err(crate::stored::unavailable)?;
@@ -90,17 +110,21 @@ impl Service for Node {
         self.queries.loads(after).await
     }
 
-    async fn recordings(&self) -> Result<Vec<SavedRecording>, ApiError> {
-        Ok(self.storage.catalog.list().await.map_err(refusal)?.into_iter().map(saved).collect())
+    async fn recordings(&self, token: &Token) -> Result<Vec<SavedRecording>, ApiError> {
+        self.claims_for(token).await
     }
 
-    async fn describe(&self, id: RecordingId) -> Result<SavedRecording, ApiError> {
-        self.storage.catalog.describe(id).await.map(saved).map_err(refusal)
+    async fn describe(&self, token: &Token, id: RecordingId) -> Result<SavedRecording, ApiError> {
+        self.claim_for(token, id).await
+    }
+
+    async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError> {
+        self.storage.catalog.describe(id).await.map(drop).map_err(refusal)
     }
 
     async fn open(&self, id: RecordingId) -> Result<Recording, ApiError> {
         // The shelf alone would still give a recording that has been deleted.
-        self.describe(id).await?;
+        self.check_exists(id).await?;
         unless_deleted(self, id, self.storage.shelf.open(id).await.map_err(unreadable)).await
     }
 
@@ -120,11 +144,24 @@ impl Service for Node {
         recording: RecordingId,
         query: Query,
     ) -> Result<QueryStatus, ApiError> {
-        self.queries.submit(token, key, recording, query).await
+        // A repeat is answered even if its recording has been deleted since.
+        let allowed = self.check_access(token, Subject::Recording(recording)).await;
+        if let Err(refusal) = allowed {
+            let is_gone = refusal.code == ErrorCode::UnknownRecording;
+            let repeat = is_gone.then(|| self.queries.find_repeat(token, key, recording, query));
+            return OptionFuture::from(repeat).await.transpose()?.flatten().ok_or(refusal);
+        }
+        let status = self.queries.submit(token, key, recording, query).await?;
+        if let Ok(id) = status.id.parse() {
+            self.access.remember(id, recording, token.user.clone()).await;
+        }
+        Ok(status)
     }
 
-    async fn queries(&self, filter: QueryFilter) -> Result<QueryPage, ApiError> {
-        self.queries.list(filter).await
+    async fn queries(&self, token: &Token, filter: QueryFilter) -> Result<QueryPage, ApiError> {
+        let mut page = self.queries.list(filter).await?;
+        self.retain_readable(token, &mut page.queries).await?;
+        Ok(page)
     }
 
     async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
@@ -157,7 +194,7 @@ pub(crate) async fn unless_deleted<T>(
     outcome: Result<T, ApiError>,
 ) -> Result<T, ApiError> {
     if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::BadRecording) {
-        service.describe(id).await?;
+        service.check_exists(id).await?;
     }
     outcome
 }

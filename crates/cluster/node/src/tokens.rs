@@ -16,6 +16,8 @@ use contrail_etcd::{Compare, CompareOp, Etcd, Txn, TxnOp};
 use contrail_settings::Secret;
 use serde::{Deserialize, Serialize};
 
+use crate::queries::unix_milliseconds;
+use crate::sign_on::Identity;
 use crate::stored::{decode, encode, unavailable};
 
 const PREFIX: &str = "/contrail/tokens/";
@@ -26,6 +28,9 @@ const USER_LENGTH_MAX: usize = 64;
 /// How long a node trusts what it read, and so how long a revocation can take to reach it.
 const TRUST_FOR: Duration = Duration::from_secs(2);
 const FIRST_ADMINISTRATOR: &str = "administrator";
+const DEFAULT_VALID_SECONDS: u32 = 90 * 86_400;
+/// Signing on once more ends a user's oldest session, which bounds the table.
+const SESSIONS_PER_USER_MAX: usize = 16;
 
 pub(crate) struct Tokens {
     etcd: Etcd,
@@ -52,11 +57,23 @@ struct Entry {
 
 impl Tokens {
     pub(crate) fn new(etcd: Etcd, first_hash: &str) -> Tokens {
-        let first = Entry::new(first_hash.to_lowercase(), FIRST_ADMINISTRATOR.into(), true);
+        let token =
+            Token { user: FIRST_ADMINISTRATOR.into(), administrator: true, ..Token::default() };
+        let first = Entry::new(first_hash.to_lowercase(), token);
         Tokens { etcd, first, copy: Mutex::default(), refreshing: Default::default() }
     }
 
     pub(crate) async fn check(&self, secret: &Secret) -> Result<Token, ApiError> {
+        let token = self.find(secret).await?;
+        if token.expires_unix_seconds.is_some_and(|expiry| expiry <= unix_milliseconds() / 1000) {
+            let remedy = if token.signed_on { "sign on again" } else { "ask for a new one" };
+            let reason = format!("the token has expired; {remedy}");
+            return Err(ApiError::new(ErrorCode::Unauthenticated, reason));
+        }
+        Ok(token)
+    }
+
+    async fn find(&self, secret: &Secret) -> Result<Token, ApiError> {
         let (hash, now) = (secret.hash(), Instant::now());
         let find = |copy: TableCopy| {
             let entry = copy.by_id.get(&hash[..ID_LENGTH])?;
@@ -74,19 +91,49 @@ impl Tokens {
     }
 
     pub(crate) async fn issue(&self, request: NewToken) -> Result<IssuedToken, ApiError> {
-        let allowed = |letter: char| letter.is_ascii_alphanumeric() || "._-@".contains(letter);
-        if !(1..=USER_LENGTH_MAX).contains(&request.user.len())
-            || !request.user.chars().all(allowed)
-        {
+        let NewToken { user, administrator, groups, valid_seconds } = request;
+        let token = Token { user, administrator, groups, ..Token::default() };
+        self.create(token, valid_seconds.unwrap_or(DEFAULT_VALID_SECONDS).into(), Vec::new()).await
+    }
+
+    pub(crate) async fn begin_session(&self, identity: Identity) -> Result<IssuedToken, ApiError> {
+        let Identity { user, groups, administrator, session_seconds } = identity;
+        if user == FIRST_ADMINISTRATOR {
+            return Err(ApiError::new(
+                ErrorCode::Forbidden,
+                format!("the name {user} is reserved"),
+            ));
+        }
+        let mut sessions = self.list().await?;
+        sessions.retain(|token| token.signed_on && token.user == user);
+        sessions.sort_by_key(|token| token.expires_unix_seconds);
+        sessions.truncate(sessions.len().saturating_sub(SESSIONS_PER_USER_MAX - 1));
+        // etcd bounds a transaction's size. Only simultaneous sign-ons leave more than one to end.
+        sessions.truncate(SESSIONS_PER_USER_MAX);
+        let ends = sessions.iter().map(|old| TxnOp::delete(key(&old.id), None)).collect();
+        let token = Token { user, administrator, groups, signed_on: true, ..Token::default() };
+        self.create(token, session_seconds, ends).await
+    }
+
+    async fn create(
+        &self,
+        mut token: Token,
+        valid_seconds: u64,
+        other_changes: Vec<TxnOp>,
+    ) -> Result<IssuedToken, ApiError> {
+        let allowed = |letter: char| letter.is_ascii_alphanumeric() || "._-+@".contains(letter);
+        if !(1..=USER_LENGTH_MAX).contains(&token.user.len()) || !token.user.chars().all(allowed) {
             let rule = format!(
-                "a user's name is 1 to {USER_LENGTH_MAX} letters, digits, or any of . _ - @"
+                "a user's name is 1 to {USER_LENGTH_MAX} letters, digits, or any of . _ - + @"
             );
             return Err(ApiError::new(ErrorCode::MalformedRequest, rule));
         }
         let secret = Secret::generate();
-        let entry = Entry::new(secret.hash(), request.user, request.administrator);
+        token.expires_unix_seconds =
+            Some((unix_milliseconds() / 1000).saturating_add(valid_seconds));
+        let entry = Entry::new(secret.hash(), token);
         let is_new = Compare::create_revision(key(&entry.token.id), CompareOp::Equal, 0);
-        self.write(&entry, vec![is_new]).await?;
+        self.write(&entry, vec![is_new], other_changes).await?;
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
     }
 
@@ -102,17 +149,20 @@ impl Tokens {
         let copy = self.copy_as_of(Instant::now()).await?;
         let mut entry = copy.by_id.get(id).ok_or_else(unknown)?.clone();
         entry.token.revoked = true;
-        self.write(&entry, Vec::new()).await?;
+        self.write(&entry, Vec::new(), Vec::new()).await?;
         self.copy_as_of(Instant::now()).await?;
         Ok(entry.token)
     }
 
-    async fn write(&self, entry: &Entry, conditions: Vec<Compare>) -> Result<(), ApiError> {
-        let puts = [
-            TxnOp::put(key(&entry.token.id), encode(entry), None),
-            TxnOp::put(VERSION_KEY, "", None),
-        ];
-        let txn = Txn::new().when(conditions).and_then(puts);
+    async fn write(
+        &self,
+        entry: &Entry,
+        conditions: Vec<Compare>,
+        mut changes: Vec<TxnOp>,
+    ) -> Result<(), ApiError> {
+        changes.push(TxnOp::put(key(&entry.token.id), encode(entry), None));
+        changes.push(TxnOp::put(VERSION_KEY, "", None));
+        let txn = Txn::new().when(conditions).and_then(changes);
         self.etcd.txn(txn).await.map(drop).map_err(unavailable)
     }
 
@@ -145,8 +195,8 @@ impl Tokens {
 }
 
 impl Entry {
-    fn new(hash: String, user: String, administrator: bool) -> Entry {
-        let token = Token { id: hash[..ID_LENGTH].into(), user, administrator, revoked: false };
+    fn new(hash: String, token: Token) -> Entry {
+        let token = Token { id: hash[..ID_LENGTH].into(), ..token };
         Entry { hash, token }
     }
 }

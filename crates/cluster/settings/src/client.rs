@@ -10,6 +10,8 @@ use crate::{Error, Secret};
 pub struct ClientSettings {
     /// The nodes' API addresses, such as `https://alpha:7400`. Any one of them serves.
     pub nodes: Vec<String>,
+    /// `contrail login` fills it in, where the cluster has sign-on.
+    #[serde(default)]
     pub token: Secret,
     /// The authority that signed the nodes' certificates, as PEM text.
     pub ca_certificate: String,

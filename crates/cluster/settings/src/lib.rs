@@ -1,6 +1,7 @@
 //! The two settings files: a node's (`contrail node --settings FILE`) and a client's
 //! (`client.toml`). The launcher writes both, and people may write them by hand.
 
+mod access;
 mod client;
 mod node;
 mod secret;
@@ -15,6 +16,7 @@ pub use bytesize::ByteSize;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use crate::access::{Access, SignOnSettings};
 pub use crate::client::ClientSettings;
 pub use crate::node::{
     ATTESTED_COPIES_KEY, Durability, Endpoint, EtcdSettings, GATEWAYS_PER_NODE, Limits,

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Secret};
+use crate::{Access, Error, Secret};
 
 /// The etcd key that says, as a decimal number, on how many machines the store puts an object
 /// before it acknowledges it. The launcher works that out from Ceph's own maps every few seconds
@@ -45,6 +45,8 @@ pub struct NodeSettings {
     pub store: StoreSettings,
     #[serde(default)]
     pub limits: Limits,
+    #[serde(default)]
+    pub access: Access,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

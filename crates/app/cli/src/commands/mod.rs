@@ -1,5 +1,6 @@
 //! One module for each command, with its `Arguments` and its `run`.
 
+mod audit;
 mod bench;
 mod cluster;
 mod completions;
@@ -8,6 +9,7 @@ mod explain;
 mod generate;
 mod guest;
 mod info;
+mod login;
 mod node;
 mod nodes;
 mod queries;
@@ -54,7 +56,7 @@ pub(crate) enum Command {
     Upload(transfer::Upload),
     /// Copy a cluster's recording into a folder, checking every chunk
     Download(transfer::Download),
-    /// List a cluster's recordings, or delete one
+    /// List a cluster's recordings, or share or delete one
     Recordings(recordings::Arguments),
     /// Start a query on a cluster, and print its ID once it is saved
     Submit(queries::Submit),
@@ -68,6 +70,12 @@ pub(crate) enum Command {
     Queries(queries::List),
     /// List a cluster's nodes
     Nodes(nodes::Arguments),
+    /// Sign on through your company's provider, and keep the token in your client.toml
+    Login(login::Arguments),
+    /// Revoke the token that `login` got
+    Logout(login::Arguments),
+    /// List who read and asked what; for administrators
+    Audit(audit::Arguments),
     /// Issue, list and revoke users' tokens
     Token(token::Arguments),
     /// Start, inspect and stop a cluster, on one machine or on many
@@ -103,6 +111,9 @@ impl Command {
             Command::Cancel(arguments) => queries::cancel(arguments).await,
             Command::Queries(arguments) => queries::list(arguments).await,
             Command::Nodes(arguments) => nodes::run(arguments).await,
+            Command::Login(arguments) => login::login(arguments).await,
+            Command::Logout(arguments) => login::logout(arguments).await,
+            Command::Audit(arguments) => audit::run(arguments).await,
             Command::Token(arguments) => token::run(arguments).await,
             Command::Cluster(arguments) => cluster::run(arguments).await,
             Command::Node(arguments) => node::run(arguments).await,

@@ -29,6 +29,13 @@ enum Action {
         /// The name of one claim; or an ID or its start, for all of your own claims
         recording: String,
     },
+    /// Replace the list of those who may read a recording, besides its owner and administrators
+    Share {
+        /// The name of one claim; or an ID or its start, for all of your own claims
+        recording: String,
+        /// Each is user:NAME, group:NAME or everyone; with none, the recording is private
+        readers: Vec<String>,
+    },
     /// Rebuild the catalog from the store, after etcd's data was lost
     Rebuild,
 }
@@ -48,6 +55,11 @@ pub(crate) async fn run(Arguments { action, json, cluster }: Arguments) -> anyho
                 true => output::json(&deleted),
                 false => output::line(format!("Deleted {id}.")),
             }
+        }
+        Some(Action::Share { recording, readers }) => {
+            let id = cluster::find_recording(&client, &recording).await?;
+            let is_name = client.recordings().await?.iter().any(|claim| claim.name == recording);
+            print(client.set_readers(id, is_name.then_some(&recording), &readers).await?, json)
         }
         Some(Action::Rebuild) => {
             let rebuild = client.rebuild_catalog().await?;
@@ -77,7 +89,10 @@ fn print(recordings: Vec<SavedRecording>, json: bool) -> anyhow::Result<()> {
             &HumanCount(recording.facts.instructions.0).to_string(),
             &ByteSize(recording.stored_bytes.0).to_string(),
             &recording.owner,
-            &recording.name,
+            &match &recording.readers[..] {
+                [] => recording.name.clone(),
+                readers => format!("{}  (read by {})", recording.name, readers.join(", ")),
+            },
         ])
     })
 }

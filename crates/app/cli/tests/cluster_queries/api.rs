@@ -67,10 +67,11 @@ async fn bad_requests_get_specific_errors(site: &Site, recording: &str) {
     let refusal = site.client.json::<Value>(post).await.unwrap_err();
     assert_eq!(refusal.code(), Some(RequestTooLarge));
     assert!(refusal.to_string().contains("256 KiB"), "{refusal}");
+    let saved = site.client.queries(&QueryFilter::default()).await.unwrap().queries.remove(0).id;
     for (path, expected) in [
         ("/v1/queries/0123", UnknownQuery),
         ("/v1/queries/what/results", UnknownQuery),
-        ("/v1/queries/0123/results?after=-1", MalformedRequest),
+        (&format!("/v1/queries/{saved}/results?after=-1"), MalformedRequest),
         ("/v1/queries?state=asleep", MalformedRequest),
         ("/v2/queries", UnknownRoute),
     ] {

@@ -37,7 +37,7 @@ async fn assert_answers(client: &Client, id: RecordingId) {
 }
 
 async fn user(site: &Site, name: &str) -> Client {
-    let request = NewToken { user: name.into(), administrator: false };
+    let request = NewToken { user: name.into(), ..NewToken::default() };
     site.through_as(0, &site.client.issue_token(&request).await.unwrap().secret)
 }
 
@@ -76,6 +76,8 @@ async fn nobody_takes_or_spoils_the_recording_of_another() {
     let id = upload(&eve, &run, "first").await.unwrap();
     assert_eq!(upload(&bob, &run, "second").await.unwrap(), id);
     eve.delete_recording(id).await.unwrap();
+    // Until her own copy has been removed, another deletion counts as a repeat of the first.
+    eventually("her copy is gone", async || eve.delete_recording(id).await.is_err()).await;
     assert_answers(&bob, id).await;
     assert_eq!(code(eve.delete_recording(id).await), ErrorCode::Forbidden);
 

@@ -72,7 +72,7 @@ impl Site {
     }
 
     pub(crate) async fn token_for(&self, user: &str) -> IssuedToken {
-        let request = NewToken { user: user.into(), administrator: false };
+        let request = NewToken { user: user.into(), ..NewToken::default() };
         self.client.issue_token(&request).await.unwrap()
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Starting a cluster takes seconds, so each test runs several steps on one.
 
+mod access;
 mod aftermath;
 mod api;
 mod attacks;
@@ -11,6 +12,7 @@ mod faults;
 mod greedy_users;
 mod half_alive;
 mod harness;
+mod rotation;
 mod stalls;
 mod strangers;
 mod upgrades;

@@ -15,13 +15,13 @@ use crate::{
 #[tokio::test(flavor = "multi_thread")]
 async fn strangers_are_refused() {
     let site = Site::start(2).await;
-    every_route_but_the_probes_needs_a_token(&site).await;
+    every_route_but_the_probes_and_sign_on_needs_a_token(&site).await;
     a_revoked_token_stops_working_everywhere(&site).await;
     the_peer_port_needs_the_clusters_certificate(&site).await;
 }
 
 /// The routes come from the OpenAPI document, so a new one is checked too.
-async fn every_route_but_the_probes_needs_a_token(site: &Site) {
+async fn every_route_but_the_probes_and_sign_on_needs_a_token(site: &Site) {
     let (url, http) = (&site.settings_for(0).nodes[0], trusting(site).build().unwrap());
     let document = get(&site.client, "/openapi.json").await.unwrap();
     let document: Value = serde_json::from_str(&document).unwrap();
@@ -38,7 +38,7 @@ async fn every_route_but_the_probes_needs_a_token(site: &Site) {
         }
     }
     open.dedup();
-    assert_eq!(open, ["/healthz", "/readyz"]);
+    assert_eq!(open, ["/healthz", "/readyz", "/v1/sign-on", "/v1/sign-on/device"]);
     assert!(http.get(url.replace("https", "http") + "/healthz").send().await.is_err());
 }
 

@@ -285,3 +285,20 @@ async fn derived_objects_go_with_their_recording_even_if_written_late() {
     }
     assert_eq!(spared.get_range(&block, 2..5).await.unwrap(), "234");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_survive_a_rebuild() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    sample.upload(catalog).await.unwrap();
+    catalog.set_readers(sample.id, None, &ada, vec!["everyone".into()]).await.unwrap();
+    let while_public = fixture.back_up().await;
+    let narrowed =
+        catalog.set_readers(sample.id, None, &ada, vec!["user:bo".into()]).await.unwrap();
+    assert_eq!(narrowed[0].label.readers, Some(vec!["user:bo".into()]));
+    for backup in [Vec::new(), while_public] {
+        fixture.restore(backup).await;
+        catalog.rebuild().await.unwrap();
+        assert_eq!(catalog.list().await.unwrap(), narrowed);
+    }
+}

@@ -1,21 +1,26 @@
-//! The layer around every route that needs a token. It finds the user, charges the request to that
-//! user's shares, and ends the request if its token is revoked or its client stops reading.
+//! The layer around every route that needs a token. It finds the user, checks that the user may read
+//! the recording or query in the path, writes the audit log, and charges the request to the user's
+//! shares. It ends the request if the right to it is withdrawn or its client stops reading.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
 use axum::body::HttpBody;
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, header};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use contrail_api::{ApiError, ErrorCode};
 use contrail_settings::Secret;
 use tokio::time::sleep;
 
+use super::audit::PendingEntry;
+use super::queries::parse_id;
+use super::recordings::parse;
 use super::server::Connection;
 use super::{Shared, delivery};
+use crate::access::Subject;
 use crate::quota::Permit;
 use crate::service::Service;
 use crate::stored::unavailable;
@@ -24,7 +29,9 @@ use crate::stored::unavailable;
 const SMALL_BODY_BYTES: u64 = 64 << 10;
 /// Until the response begins. Only an explanation or a rebuild of the catalog takes minutes.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(30 * 60);
-const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const RIGHTS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// All strangers share as one user, whose name no token can have.
+const STRANGERS: &str = "all strangers";
 
 /// What a request may use. Each request carries it as an extension.
 #[derive(Clone, Debug)]
@@ -34,6 +41,12 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
+    fn new(service: &dyn Service, user: &str) -> Allowance {
+        let quotas = service.quotas();
+        let memory = Arc::new(quotas.bodies.empty_permit(user));
+        Allowance { memory, client_timeout: quotas.client_timeout }
+    }
+
     /// For a request's body. It must not wait, since the body would pile up meanwhile.
     pub(super) fn try_reserve(&self, bytes: u64) -> Result<(), ApiError> {
         self.memory.try_resize(if bytes > SMALL_BODY_BYTES { bytes } else { 0 })
@@ -45,6 +58,15 @@ impl Allowance {
     }
 }
 
+pub(super) async fn admit_stranger(
+    State(service): Shared,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    request.extensions_mut().insert(Allowance::new(&*service, STRANGERS));
+    next.run(request).await
+}
+
 pub(super) async fn admit(
     State(service): Shared,
     Extension(connection): Extension<Arc<Connection>>,
@@ -53,46 +75,86 @@ pub(super) async fn admit(
 ) -> Result<Response, ApiError> {
     let secret = bearer(request.headers())?;
     let token = service.authenticate(&secret).await?;
-    let quotas = service.quotas();
-    connection.recognise(&token.user, &quotas.connections)?;
-    let slot = quotas.requests.try_take(&token.user, 1)?;
-    let client_timeout = quotas.client_timeout;
-    let memory = Arc::new(quotas.bodies.empty_permit(&token.user));
-    let allowance = Allowance { memory, client_timeout };
-    request.extensions_mut().insert(token);
+    connection.recognise(&token.user, &service.quotas().connections)?;
+    let slot = service.quotas().requests.try_take(&token.user, 1)?;
+    let allowance = Allowance::new(&*service, &token.user);
+    let entry = PendingEntry::begin(&*service, &token, &request)?;
+    let subject = subject_of(&request)?;
+    // Deleting takes the right to read away, yet a repeat must succeed. The catalog checks the owner.
+    let is_deletion =
+        request.method() == Method::DELETE && pattern_of(&request) == "/v1/recordings/{id}";
+    let guarded = subject.filter(|_| !is_deletion);
+    request.extensions_mut().insert(token.clone());
     request.extensions_mut().insert(allowance.clone());
+    request.extensions_mut().insert(entry.note.clone());
 
-    let mut revoked = Box::pin(until_revoked(service.clone(), secret, connection.clone()));
-    let response = tokio::select! {
-        response = next.run(request) => response,
-        refusal = &mut revoked => return Err(refusal),
-        () = sleep(HANDLER_TIMEOUT) => return Err(unavailable("the request took too long")),
+    let handle = async {
+        if let Some(subject) = subject {
+            entry.name(&*service, subject).await?;
+        }
+        if let Some(subject) = guarded {
+            service.authorize(&token, subject).await?;
+        }
+        let response = next.run(request).await;
+        allowance.reserve(response.body().size_hint().lower()).await.map(|()| response)
     };
-    allowance.reserve(response.body().size_hint().lower()).await?;
+    let mut withdrawn =
+        Box::pin(until_withdrawn(service.clone(), secret, guarded, connection.clone()));
+    let response = tokio::select! {
+        response = handle => response.into_response(),
+        refusal = &mut withdrawn => refusal.into_response(),
+        () = sleep(HANDLER_TIMEOUT) => unavailable("the request took too long").into_response(),
+    };
+    entry.note.amend(|action| action.status = response.status().as_u16());
+    let (client_timeout, is_success) = (allowance.client_timeout, response.status().is_success());
     let (response, delivery) = delivery::hold_until_sent(response, (slot, allowance));
     // Nothing else can end a response that its client does not read.
     tokio::spawn(async move {
         tokio::select! {
             is_sent = delivery.keeps_moving(client_timeout) => if is_sent { return },
-            _ = revoked => {}
+            _ = withdrawn, if is_success => {}
         }
         connection.close.cancel();
     });
     Ok(response)
 }
 
-/// A node that cannot reach etcd does not know, and lets the request go on.
-async fn until_revoked(
+/// Goes by the route's pattern, so that a new route below a recording or a query is covered too.
+fn subject_of(request: &Request) -> Result<Option<Subject>, ApiError> {
+    let pattern = pattern_of(request);
+    let id = request.uri().path().split('/').nth(3).unwrap_or_default();
+    Ok(if pattern.starts_with("/v1/recordings/{") {
+        Some(Subject::Recording(parse("recording ID", id)?))
+    } else if pattern.starts_with("/v1/queries/{") {
+        Some(Subject::Query(parse_id(id)?))
+    } else {
+        None
+    })
+}
+
+fn pattern_of(request: &Request) -> &str {
+    request.extensions().get::<MatchedPath>().expect("the layer is on routes").as_str()
+}
+
+/// Returns once the token has been revoked or has expired, or may no longer read the subject. A node
+/// that cannot reach etcd does not know, and lets the request go on.
+async fn until_withdrawn(
     service: Arc<dyn Service>,
     secret: Secret,
+    subject: Option<Subject>,
     connection: Arc<Connection>,
 ) -> ApiError {
     loop {
         connection.note_activity();
-        sleep(TOKEN_CHECK_INTERVAL).await;
-        match service.authenticate(&secret).await {
-            Err(refusal) if refusal.code == ErrorCode::Unauthenticated => return refusal,
-            _ => {}
+        sleep(RIGHTS_CHECK_INTERVAL).await;
+        let outcome = match (service.authenticate(&secret).await, subject) {
+            (Ok(token), Some(subject)) => service.authorize(&token, subject).await,
+            (outcome, _) => outcome.map(drop),
+        };
+        if let Err(refusal) = outcome
+            && matches!(refusal.code, ErrorCode::Unauthenticated | ErrorCode::Forbidden)
+        {
+            return refusal;
         }
     }
 }
@@ -100,11 +162,16 @@ async fn until_revoked(
 fn bearer(headers: &HeaderMap) -> Result<Secret, ApiError> {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| value.split_once(' ')) {
-        Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => Ok(Secret::new(secret)),
+        Some((scheme, secret)) if !secret.is_empty() && scheme.eq_ignore_ascii_case("bearer") => {
+            Ok(Secret::new(secret))
+        }
         _ => Err(no_token()),
     }
 }
 
 pub(super) fn no_token() -> ApiError {
-    ApiError::new(ErrorCode::Unauthenticated, "send a token as `Authorization: Bearer TOKEN`")
+    ApiError::new(
+        ErrorCode::Unauthenticated,
+        "there is no token; run `contrail login`, or send `Authorization: Bearer TOKEN`",
+    )
 }

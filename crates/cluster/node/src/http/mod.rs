@@ -1,6 +1,7 @@
 //! The HTTP API: see `docs/api.md`.
 
 mod admission;
+mod audit;
 mod delivery;
 mod explanations;
 mod extract;
@@ -9,6 +10,7 @@ mod operations;
 mod queries;
 pub(crate) mod recordings;
 mod server;
+mod sign_on;
 mod tokens;
 mod views;
 
@@ -44,8 +46,10 @@ struct Document;
 
 pub(crate) fn router(node: Arc<Node>) -> Router {
     let own = Router::from(cluster_routes()).with_state(node.clone());
-    let probes = Router::from(operations::probes()).with_state(node.clone());
-    assemble(node, own, probes)
+    let service: Arc<dyn Service> = node.clone();
+    let open = (Router::from(open_routes()).with_state(node))
+        .route_layer(middleware::from_fn_with_state(service.clone(), admission::admit_stranger));
+    assemble(service, own, open)
 }
 
 /// For a server that is no part of a cluster.
@@ -57,7 +61,7 @@ pub(crate) fn shared_router(service: Arc<dyn Service>) -> Router {
 pub fn openapi() -> utoipa::openapi::OpenApi {
     let mut document = Document::openapi();
     document.merge(shared_routes().into_openapi());
-    document.merge(cluster_routes().merge(operations::probes()).into_openapi());
+    document.merge(cluster_routes().merge(open_routes()).into_openapi());
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     document
@@ -74,7 +78,16 @@ fn shared_routes() -> SharedRoutes {
 }
 
 fn cluster_routes() -> Routes {
-    Routes::new().merge(recordings::routes()).merge(tokens::routes()).merge(operations::routes())
+    Routes::new()
+        .merge(recordings::routes())
+        .merge(tokens::routes())
+        .merge(operations::routes())
+        .merge(audit::routes())
+}
+
+/// Those that need no token.
+fn open_routes() -> Routes {
+    operations::probes().merge(sign_on::routes())
 }
 
 fn assemble(service: Arc<dyn Service>, guarded: Router, open: Router) -> Router {

@@ -3,11 +3,11 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use contrail_answers::Compactor;
 use contrail_api::{
     ApiError, COMPACT_ROWS, EpochList, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery,
@@ -16,11 +16,13 @@ use contrail_api::{
 use contrail_engine::QueryId;
 use contrail_peers::Piece;
 use contrail_query::Row;
+use contrail_recording::RecordingId;
 use futures::stream;
 use tokio::task::block_in_place;
 use utoipa_axum::routes;
 
 use super::admission::Allowance;
+use super::audit::AuditNote;
 use super::extract::{Caller, JsonBody, Parameters, Path, malformed};
 use super::{Shared, SharedRoutes};
 use crate::queries::{PAGE_MEMORY_BYTES, unknown_query};
@@ -59,6 +61,7 @@ pub(super) fn routes() -> SharedRoutes {
 async fn submit_query(
     State(service): Shared,
     Caller(token): Caller,
+    Extension(audit): Extension<AuditNote>,
     headers: HeaderMap,
     JsonBody(request): JsonBody<NewQuery>,
 ) -> Result<Json<QueryStatus>, ApiError> {
@@ -69,22 +72,28 @@ async fn submit_query(
             "an idempotency key has 1 to {IDEMPOTENCY_KEY_BYTES_MAX} bytes"
         )));
     }
-    let recording = super::recordings::parse("recording ID", &request.recording)?;
+    let recording: RecordingId = super::recordings::parse("recording ID", &request.recording)?;
     let query = (request.query.parse())
         .map_err(|error| ApiError::new(ErrorCode::InvalidQuery, format!("the query: {error}")))?;
-    Ok(Json(service.submit(&token, key, recording, query).await?))
+    audit.amend(|action| {
+        (action.recording, action.detail) = (Some(recording.to_string()), Some(query.to_json()));
+    });
+    let status = service.submit(&token, key, recording, query).await?;
+    audit.amend(|action| action.query = Some(status.id.clone()));
+    Ok(Json(status))
 }
 
-/// Lists queries, the newest first.
+/// Lists the queries that the caller may read, the newest first.
 #[utoipa::path(get, path = "/v1/queries", tag = "queries", params(QueryFilter),
     responses((status = OK, body = QueryPage), (status = "default", body = ApiError)))]
 async fn list_queries(
     State(service): Shared,
+    Caller(token): Caller,
     allowance: Allowance,
     Parameters(filter): Parameters<QueryFilter>,
 ) -> Result<Json<QueryPage>, ApiError> {
     allowance.reserve(PAGE_MEMORY_BYTES).await?;
-    Ok(Json(service.queries(filter).await?))
+    Ok(Json(service.queries(&token, filter).await?))
 }
 
 /// A query's state and progress.

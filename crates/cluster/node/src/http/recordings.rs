@@ -4,22 +4,24 @@ use std::fmt::Display;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use contrail_api::{
-    ApiError, Big, ClaimChoice, ErrorCode, NewUpload, QueryState, Rebuild, RecordingList, RunFacts,
-    SavedRecording, Upload,
+    ApiError, Big, ClaimChoice, ErrorCode, NewUpload, QueryState, Readers, Rebuild, RecordingList,
+    RunFacts, SavedRecording, Upload,
 };
 use contrail_catalog::{Entry, Error, Length, User};
 use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
 use utoipa_axum::routes;
 
 use super::admission::Allowance;
+use super::audit::AuditNote;
 use super::extract::{Administrator, Caller, JsonBody, Parameters, Path, RawBody, malformed};
 use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
+use crate::access::{Subject, check_readers};
 
 const NAME_BYTES_MAX: usize = 200;
 
@@ -35,6 +37,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(get_manifest))
         .routes(routes!(begin_upload))
         .routes(routes!(delete_recording))
+        .routes(routes!(set_readers))
         .routes(routes!(rebuild_catalog))
 }
 
@@ -82,30 +85,36 @@ async fn put_chunk(
 async fn put_manifest(
     State(node): State<Arc<Node>>,
     caller: Caller,
+    Extension(audit): Extension<AuditNote>,
     Path(id): Path<String>,
     RawBody(manifest): RawBody<MAX_MANIFEST_BYTES>,
 ) -> Result<Json<SavedRecording>, ApiError> {
     let (upload, user) = (parse("upload ID", &id)?, user(caller));
     let entry = node.storage.catalog.finish(upload, &user, manifest).await.map_err(refusal)?;
     tracing::info!(recording = %entry.length.id, %upload, user = user.name, "saved a recording");
-    Ok(Json(saved(entry)))
+    audit.amend(|action| action.recording = Some(entry.length.id.to_string()));
+    Ok(Json(node.access.show(entry)))
 }
 
-/// Lists every claim on a recording, the oldest first.
+/// Lists the claims that the caller may read, the oldest first.
 #[utoipa::path(get, path = "/v1/recordings", tag = "recordings",
     responses((status = OK, body = RecordingList), (status = "default", body = ApiError)))]
-async fn list_recordings(State(service): Shared) -> Result<Json<RecordingList>, ApiError> {
-    Ok(Json(RecordingList { recordings: service.recordings().await? }))
+async fn list_recordings(
+    State(service): Shared,
+    Caller(token): Caller,
+) -> Result<Json<RecordingList>, ApiError> {
+    Ok(Json(RecordingList { recordings: service.recordings(&token).await? }))
 }
 
-/// Describes a recording, with its oldest claim.
+/// Describes a recording, with the oldest claim that the caller may read.
 #[utoipa::path(get, path = "/v1/recordings/{id}", tag = "recordings", params(("id" = String, Path)),
     responses((status = OK, body = SavedRecording), (status = "default", body = ApiError)))]
 async fn describe_recording(
     State(service): Shared,
+    Caller(token): Caller,
     Path(id): Path<String>,
 ) -> Result<Json<SavedRecording>, ApiError> {
-    Ok(Json(service.describe(parse("recording ID", &id)?).await?))
+    Ok(Json(service.describe(&token, parse("recording ID", &id)?).await?))
 }
 
 /// Gives up claims on a recording, which goes with its last claim. That one is kept while a query on
@@ -119,7 +128,7 @@ async fn delete_recording(
     Path(id): Path<String>,
     Parameters(ClaimChoice { name }): Parameters<ClaimChoice>,
 ) -> Result<StatusCode, ApiError> {
-    let user = user(caller);
+    let (token, user) = (caller.0.clone(), user(caller));
     let recording = parse("recording ID", &id)?;
     let mut outcome = node.storage.catalog.delete(recording, name.as_deref(), &user).await;
     // The caller may have read that query's answer to its end while it was still being stored.
@@ -129,9 +138,33 @@ async fn delete_recording(
     {
         outcome = node.storage.catalog.delete(recording, name.as_deref(), &user).await;
     }
+    if matches!(outcome, Err(Error::NoClaim { .. } | Error::NotOwner(_))) {
+        // These name an owner, whom only a reader may learn.
+        node.check_access(&token, Subject::Recording(recording)).await?;
+    }
     outcome.map_err(refusal)?;
     tracing::info!(recording = id, user = user.name, "deleted a recording");
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Replaces the readers of claims on a recording. For their owner, and for administrators.
+#[utoipa::path(put, path = "/v1/recordings/{id}/readers", tag = "recordings", request_body = Readers,
+    params(("id" = String, Path), ClaimChoice),
+    responses((status = OK, body = RecordingList), (status = "default", body = ApiError)))]
+async fn set_readers(
+    State(node): State<Arc<Node>>,
+    caller: Caller,
+    Extension(audit): Extension<AuditNote>,
+    Path(id): Path<String>,
+    Parameters(ClaimChoice { name }): Parameters<ClaimChoice>,
+    JsonBody(Readers { readers }): JsonBody<Readers>,
+) -> Result<Json<RecordingList>, ApiError> {
+    check_readers(&readers)?;
+    audit.amend(|action| action.detail = Some(format!("readers: {}", readers.join(" "))));
+    let (id, user) = (parse("recording ID", &id)?, user(caller));
+    let claims = node.storage.catalog.set_readers(id, name.as_deref(), &user, readers).await;
+    let claims = claims.map_err(refusal)?.into_iter().map(|entry| node.access.show(entry));
+    Ok(Json(RecordingList { recordings: claims.collect() }))
 }
 
 /// Reads the manifest from the store itself, never from a cache.
@@ -171,7 +204,7 @@ async fn rebuild_catalog(
     _: Administrator,
 ) -> Result<Json<Rebuild>, ApiError> {
     let findings = node.storage.catalog.rebuild().await.map_err(refusal)?;
-    let restored = findings.restored.into_iter().map(saved).collect();
+    let restored = findings.restored.into_iter().map(|entry| node.access.show(entry)).collect();
     Ok(Json(Rebuild { restored, problems: findings.problems }))
 }
 
@@ -208,12 +241,13 @@ fn user(Caller(token): Caller) -> User {
     User { name: token.user, administrator: token.administrator }
 }
 
-pub(crate) fn saved(Entry { label, length, .. }: Entry) -> SavedRecording {
+pub(crate) fn saved(Entry { label, length, .. }: Entry, readers: Vec<String>) -> SavedRecording {
     let Length { id, facts, chunks, stored_bytes } = length;
     SavedRecording {
         id: id.to_string(),
         name: label.name,
         owner: label.owner,
+        readers,
         uploaded_unix_seconds: label.uploaded_unix_seconds,
         chunks,
         stored_bytes: Big(stored_bytes),

@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use contrail_api::{ApiError, IssuedToken, NewToken, Token, TokenList};
 use utoipa_axum::routes;
 
 use super::Routes;
-use super::extract::{Administrator, JsonBody, Path};
+use super::audit::AuditNote;
+use super::extract::{Administrator, Caller, JsonBody, Path};
 use crate::Node;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(issue_token, list_tokens)).routes(routes!(revoke_token))
+    Routes::new()
+        .routes(routes!(issue_token, list_tokens))
+        .routes(routes!(revoke_token))
+        .routes(routes!(session, end_session))
 }
 
 /// Issues a token. For administrators.
@@ -21,10 +25,11 @@ pub(super) fn routes() -> Routes {
 async fn issue_token(
     State(node): State<Arc<Node>>,
     _: Administrator,
+    Extension(audit): Extension<AuditNote>,
     JsonBody(request): JsonBody<NewToken>,
 ) -> Result<Json<IssuedToken>, ApiError> {
     let issued = node.tokens.issue(request).await?;
-    tracing::info!(token = issued.token.id, user = issued.token.user, "issued a token");
+    audit.amend(|action| action.detail = Some(describe(&issued.token)));
     Ok(Json(issued))
 }
 
@@ -49,4 +54,25 @@ async fn revoke_token(
     let token = node.tokens.revoke(&id).await?;
     tracing::info!(token = token.id, user = token.user, "revoked a token");
     Ok(Json(token))
+}
+
+/// The caller's own token.
+#[utoipa::path(get, path = "/v1/session", tag = "tokens",
+    responses((status = OK, body = Token), (status = "default", body = ApiError)))]
+async fn session(Caller(token): Caller) -> Json<Token> {
+    Json(token)
+}
+
+/// Revokes the caller's own token, if it came from signing on. Any other stays as it is.
+#[utoipa::path(delete, path = "/v1/session", tag = "tokens",
+    responses((status = OK, body = Token), (status = "default", body = ApiError)))]
+async fn end_session(
+    State(node): State<Arc<Node>>,
+    Caller(token): Caller,
+) -> Result<Json<Token>, ApiError> {
+    Ok(Json(if token.signed_on { node.tokens.revoke(&token.id).await? } else { token }))
+}
+
+pub(super) fn describe(token: &Token) -> String {
+    serde_json::to_string(token).expect("a token is JSON")
 }

@@ -35,6 +35,7 @@ use contrail_engine::{Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
 use contrail_explain::Explainer;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
+use contrail_recording::RecordingId;
 use contrail_settings::Limits;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -51,6 +52,7 @@ use self::quarantine::Quarantine;
 pub(crate) use self::query_store::{PAGE_MEMORY_BYTES, unknown_query};
 use self::query_store::{QuerySnapshot, QueryStore};
 use self::record::Record;
+pub(crate) use self::record::unix_milliseconds;
 pub(crate) use self::status_view::load_of;
 use crate::health::Health;
 use crate::metrics::QueryMetrics;
@@ -115,6 +117,12 @@ impl Queries {
         let (snapshot, progress) = self.look(id).await?;
         let status = snapshot.record.status(id);
         Ok(QueryStatus { progress: status.progress.clone().or(progress), ..status })
+    }
+
+    /// The query's recording, and its user.
+    pub(crate) async fn origin(&self, id: QueryId) -> Result<(RecordingId, String), ApiError> {
+        let Record { recording, user, .. } = self.query_store.read(id).await?.record;
+        Ok((recording, user))
     }
 
     pub(crate) async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError> {

@@ -27,7 +27,7 @@ impl Bench {
         let settings = cluster.node_settings(0).unwrap();
         let credentials = crate::tls::read(settings.etcd_tls()).unwrap();
         let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap();
-        let entry = TxnOp::put(format!("/contrail/catalog/recordings/{RECORDING}"), "", None);
+        let entry = TxnOp::put(format!("/contrail/catalog/lengths/{RECORDING}/0"), "", None);
         etcd.txn(Txn::new().and_then([entry])).await.unwrap();
         let peer = Peer { id: PeerId(1), address: "alpha:7401".into() };
         Bench {

@@ -230,7 +230,7 @@ pub(super) fn new_id() -> QueryId {
     QueryId(u128::from(!unix_milliseconds()) << 80 | rand::random::<u128>() >> 48)
 }
 
-pub(super) fn unix_milliseconds() -> u64 {
+pub(crate) fn unix_milliseconds() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 

@@ -51,6 +51,22 @@ impl Queries {
         outcome
     }
 
+    /// The reply to a request, if its key has made a query already.
+    pub(crate) async fn find_repeat(
+        &self,
+        token: &Token,
+        key: &[u8],
+        recording: RecordingId,
+        query: Query,
+    ) -> Result<Option<QueryStatus>, ApiError> {
+        let key = idempotency_key(&token.user, key);
+        let record = Record::new(token.user.clone(), key, recording, query);
+        match self.query_store.preconditions(&record).await?.earlier {
+            Some(earlier) => self.repeat(earlier, &record).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
     async fn admit_and_save(
         self: &Arc<Self>,
         id: QueryId,

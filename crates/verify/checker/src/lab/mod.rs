@@ -84,7 +84,7 @@ impl Lab {
         let mut text = format!(
             "[defaults]\nfirst_port = {}\ncores = {}\nmemory = '{}MiB'\nstorage_size = '6GiB'\n\
              summary_cache = '{}MiB'\nchunk_cache = '64MiB'\nlogs = {:?}\n\
-             [limits]\nqueries_kept = 1000000\n",
+             [limits]\nqueries_kept = 1000000\n[access]\ndefault_readers = ['everyone']\n",
             lab.network.first_port,
             shape.cores_per_node,
             shape.cores_per_node * shape.memory_per_core_mib,

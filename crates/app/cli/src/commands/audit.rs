@@ -1,0 +1,59 @@
+//! `contrail audit`
+
+use contrail_api::{AuditEntry, AuditFilter};
+use contrail_machine::Time;
+
+use crate::{cluster, cluster::Cluster, output, values, words};
+
+const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Arguments {
+    /// Only from this time on, such as 2026-03-02T06:00:00Z
+    #[arg(long, value_parser = values::time)]
+    since: Option<Time>,
+    #[arg(long)]
+    user: Option<String>,
+    /// Its ID, or unless it has been deleted the start of that, or its name
+    #[arg(long)]
+    recording: Option<String>,
+    /// Print one JSON object for each entry
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { since, user, mut recording, json, cluster } = arguments;
+    let client = cluster.client()?;
+    if let Some(name) = &mut recording
+        && name.parse::<contrail_recording::RecordingId>().is_err()
+    {
+        *name = cluster::find_recording(&client, name).await?.to_string();
+    }
+    let since_unix_milliseconds = since.map(|time| (time.0 / NANOSECONDS_PER_MILLISECOND).into());
+    let mut filter = AuditFilter { since_unix_milliseconds, user, recording, after: None };
+    loop {
+        let page = client.audit(&filter).await?;
+        for entry in &page.entries {
+            output::line(if json { serde_json::to_string(entry)? } else { describe(entry) })?;
+        }
+        match page.next {
+            Some(next) => filter.after = Some(next),
+            None => return Ok(()),
+        }
+    }
+}
+
+fn describe(AuditEntry { unix_milliseconds, action, count, .. }: &AuditEntry) -> String {
+    let time = words::time(Time(unix_milliseconds.0.saturating_mul(NANOSECONDS_PER_MILLISECOND)));
+    let repeats = if *count > 1 { format!("  ({count} times)") } else { String::new() };
+    let detail = action.detail.as_deref().unwrap_or_default();
+    let line = format!(
+        "{time:19.19}  {}  {}  {}{repeats}  {detail}",
+        action.user, action.status, action.request
+    );
+    // Users chose much of this text, and it must not steer the terminal.
+    line.trim_end().replace(char::is_control, " ")
+}

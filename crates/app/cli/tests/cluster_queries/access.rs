@@ -1,0 +1,221 @@
+//! The rules of `docs/access.md`, on a cluster whose recordings are private.
+
+use contrail_api::{AuditEntry, ErrorCode, NewToken};
+use contrail_client::{Client, Method};
+use contrail_recording::RecordingId;
+use object_store::memory::InMemory;
+use reqwest::StatusCode;
+use serde_json::{Value, json};
+
+use crate::api::{code, get};
+use crate::harness::{Site, assert_answer, echo, ended, eventually};
+use crate::strangers::trusting;
+
+const NAME: &str = "a-confidential-name";
+/// These answer every user, and the test sees that they say nothing of the recording.
+const OPEN_TO_ALL: [&str; 12] = [
+    "DELETE /v1/session",
+    "GET /healthz",
+    "GET /metrics",
+    "GET /readyz",
+    "GET /v1/cluster",
+    "GET /v1/cluster/load",
+    "GET /v1/queries",
+    "GET /v1/recordings",
+    "GET /v1/session",
+    "GET /v1/sign-on",
+    "POST /v1/sign-on",
+    "POST /v1/sign-on/device",
+];
+
+/// Ann has a recording, and has asked a query about it.
+struct Scene {
+    site: Site,
+    ann: Client,
+    recording: RecordingId,
+    upload: String,
+    query: String,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_its_readers_reach_a_recording() {
+    let scene = Scene::start().await;
+    an_outsider_is_refused_on_every_route(&scene).await;
+    knowing_the_manifest_gives_no_claim(&scene).await;
+    readers_are_named_by_user_or_group_and_only_by_the_owner(&scene).await;
+    a_stream_ends_when_its_reader_is_removed(&scene).await;
+    a_token_expires(&scene).await;
+    only_its_user_reads_a_query_of_a_deleted_recording(&scene).await;
+    the_audit_log_says_who_read_and_asked_what(&scene).await;
+}
+
+/// The routes come from the OpenAPI document, so a new one fails here until it is guarded or listed.
+async fn an_outsider_is_refused_on_every_route(scene: &Scene) {
+    let (site, recording) = (&scene.site, scene.recording.to_string());
+    let document = get(&site.client, "/openapi.json").await.unwrap();
+    let document: Value = serde_json::from_str(&document).unwrap();
+    let (url, http) = (&site.settings_for(1).nodes[0], trusting(site).build().unwrap());
+    let outsider = site.token_for("mallory").await;
+    let manifest = scene.manifest().await;
+    let mut answered = Vec::new();
+    for (pattern, methods) in document["paths"].as_object().unwrap() {
+        let id = match pattern.split('/').nth(2) {
+            Some("queries") => &scene.query,
+            Some("uploads") => &scene.upload,
+            Some("tokens") => &outsider.token.id,
+            _ => &recording,
+        };
+        let path = (pattern.replace("{id}", id).replace("{hash}", &recording))
+            .replace("{side}", "input")
+            .replace("{number}", "0");
+        for method in methods.as_object().unwrap().keys() {
+            let method: Method = method.to_uppercase().parse().unwrap();
+            let route = format!("{method} {pattern}");
+            let request =
+                http.request(method, format!("{url}{path}")).bearer_auth(&outsider.secret);
+            let response = match route.as_str() {
+                "POST /v1/queries" => request.json(&json!({"recording": recording, "query": {}})),
+                // Anybody may upload, and `knowing_the_manifest_gives_no_claim` covers that.
+                "POST /v1/uploads" => continue,
+                _ if route.starts_with("PUT") => request.body(manifest.clone()),
+                _ => request,
+            };
+            let response = response.send().await.unwrap();
+            let (status, text) = (response.status(), response.text().await.unwrap());
+            assert!(!text.contains(NAME), "{route}: {text}");
+            if status != StatusCode::FORBIDDEN {
+                assert!(
+                    !text.contains(&recording) && !text.contains(&scene.query),
+                    "{route}: {text}"
+                );
+                answered.push(route);
+            }
+        }
+    }
+    answered.sort();
+    assert_eq!(answered, OPEN_TO_ALL);
+}
+
+async fn knowing_the_manifest_gives_no_claim(scene: &Scene) {
+    let mallory = scene.user("mallory", &[]).await;
+    let request = json!({"name": NAME, "recording": scene.recording.to_string()});
+    let upload = mallory.begin_upload(&serde_json::from_value(request).unwrap()).await.unwrap();
+    assert!(upload.received.is_empty());
+    let (path, manifest) = (format!("/v1/uploads/{}/manifest", upload.id), scene.manifest().await);
+    let finish = mallory.json::<Value>(|node| node.bulk(Method::PUT, &path).body(manifest.clone()));
+    assert_eq!(code(finish.await), ErrorCode::IncompleteUpload);
+    assert_eq!(code(mallory.recording(scene.recording).await), ErrorCode::Forbidden);
+}
+
+async fn readers_are_named_by_user_or_group_and_only_by_the_owner(scene: &Scene) {
+    let (bob, cy) = (scene.user("bob", &[]).await, scene.user("cy", &["routing"]).await);
+    let named_like_the_group = scene.user("routing", &["bob"]).await;
+    scene.share(&["user:bob", "group:routing"]).await;
+    for reader in [&bob, &cy] {
+        assert_eq!(reader.recordings().await.unwrap()[0].name, NAME);
+        assert_eq!(reader.queries(&Default::default()).await.unwrap().queries.len(), 1);
+        assert_answer(reader, &scene.query, &echo(1).1).await;
+        let everyone = reader.set_readers(scene.recording, Some(NAME), &["everyone".into()]).await;
+        assert_eq!(code(everyone), ErrorCode::Forbidden);
+    }
+    assert_eq!(code(named_like_the_group.status(&scene.query).await), ErrorCode::Forbidden);
+    let misspelled = scene.ann.set_readers(scene.recording, None, &["bob".into()]).await;
+    assert_eq!(code(misspelled), ErrorCode::MalformedRequest);
+    scene.share(&["user:bob"]).await;
+    eventually("the group is refused", async || cy.status(&scene.query).await.is_err()).await;
+    assert_eq!(code(cy.status(&scene.query).await), ErrorCode::Forbidden);
+}
+
+async fn a_stream_ends_when_its_reader_is_removed(scene: &Scene) {
+    let secret = scene.site.token_for("bob").await.secret;
+    let bob = scene.site.through_as(1, &secret);
+    let id = bob.submit(&scene.recording.to_string(), &echo(2100).0).await.unwrap().id;
+    ended(&bob, &id).await;
+    let http = trusting(&scene.site).http2_initial_stream_window_size(1 << 10).build().unwrap();
+    let url = format!("{}/v1/queries/{id}/results", scene.site.settings_for(1).nodes[0]);
+    let unread =
+        http.get(url).bearer_auth(secret).send().await.unwrap().error_for_status().unwrap();
+    scene.share(&[]).await;
+    let metrics = async || scene.site.through(1).metrics().await.unwrap();
+    eventually("it ends", async || metrics().await.contains("contrail_result_streams 0\n")).await;
+    assert!(unread.bytes().await.is_err());
+}
+
+async fn a_token_expires(scene: &Scene) {
+    let request = NewToken { user: "ann".into(), valid_seconds: Some(1), ..NewToken::default() };
+    let brief =
+        scene.site.through_as(1, &scene.site.client.issue_token(&request).await.unwrap().secret);
+    eventually("the token expires", async || brief.session().await.is_err()).await;
+    assert!(brief.session().await.unwrap_err().to_string().contains("expired"));
+    assert!(scene.ann.session().await.unwrap().expires_unix_seconds.is_some());
+}
+
+async fn only_its_user_reads_a_query_of_a_deleted_recording(scene: &Scene) {
+    let path = format!("/v1/recordings/{}", scene.recording);
+    scene.ann.exchange(|node| node.request(Method::DELETE, &path), |it| it.bytes()).await.unwrap();
+    let (ann, mallory) = (scene.user("ann", &[]).await, scene.user("mallory", &[]).await);
+    assert_answer(&ann, &scene.query, &echo(1).1).await;
+    assert_eq!(code(mallory.answer(&scene.query).await), ErrorCode::Forbidden);
+    assert!(mallory.queries(&Default::default()).await.unwrap().queries.is_empty());
+}
+
+async fn the_audit_log_says_who_read_and_asked_what(scene: &Scene) {
+    let has = async |user: &str, status: u16, request: &str, detail: &str| {
+        let command = format!("audit --json --user {user} --recording {}", scene.recording);
+        let log = scene.site.ok(&command, "").await;
+        log.lines().map(|line| serde_json::from_str::<AuditEntry>(line).unwrap().action).any(|it| {
+            assert_eq!(it.user, user);
+            it.status == status
+                && it.request.starts_with(request)
+                && it.detail.unwrap_or_default().contains(detail)
+        })
+    };
+    let results = format!("GET /v1/queries/{}/results", scene.query);
+    for (user, status, request, detail) in [
+        ("ann", 200, "POST /v1/queries", &*echo(1).0.to_json()),
+        ("ann", 200, "PUT /v1/recordings", "group:routing"),
+        ("ann", 200, "PUT /v1/uploads", ""),
+        ("cy", 200, &results, ""),
+        ("mallory", 403, &results, ""),
+    ] {
+        eventually(request, async || has(user, status, request, detail).await).await;
+    }
+}
+
+impl Scene {
+    async fn start() -> Scene {
+        let site = Site::with_settings(2, |settings| {
+            settings.access.default_readers.clear();
+            settings.limits.client_timeout_seconds = 86_400;
+        });
+        let site = site.await;
+        let (original, copy) = (site.record_echo(2100).await.parse().unwrap(), InMemory::new());
+        site.client.download(original, &copy, &|_, _| ()).await.unwrap();
+        site.ok(&format!("recordings delete {original}"), "").await;
+        let ann = site.through_as(0, &site.token_for("ann").await.secret);
+        ann.upload(&copy, NAME, &|_, _| ()).await.unwrap();
+        let again = json!({"name": NAME, "recording": original.to_string()});
+        let upload = ann.begin_upload(&serde_json::from_value(again).unwrap()).await.unwrap().id;
+        let query = ann.submit(&original.to_string(), &echo(1).0).await.unwrap().id;
+        ended(&ann, &query).await;
+        Scene { site, ann, recording: original, upload, query }
+    }
+
+    /// Through the node that Ann does not use.
+    async fn user(&self, name: &str, groups: &[&str]) -> Client {
+        let groups: String = groups.iter().map(|group| format!(" --group {group}")).collect();
+        self.site
+            .through_as(1, self.site.ok(&format!("token issue {name}{groups}"), "").await.trim())
+    }
+
+    async fn share(&self, readers: &[&str]) {
+        let readers = Vec::from_iter(readers.iter().map(ToString::to_string));
+        self.ann.set_readers(self.recording, None, &readers).await.unwrap();
+    }
+
+    async fn manifest(&self) -> Vec<u8> {
+        let path = format!("/v1/recordings/{}/manifest", self.recording);
+        let read = self.ann.exchange(|node| node.bulk(Method::GET, &path), |it| it.bytes());
+        read.await.unwrap().into()
+    }
+}

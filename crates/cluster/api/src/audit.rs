@@ -1,0 +1,50 @@
+//! The audit log: who read and asked what.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::Big;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AuditEntry {
+    pub unix_milliseconds: Big,
+    pub node: String,
+    #[serde(flatten)]
+    pub action: AuditedAction,
+    /// Equal requests that come within a few seconds make one entry.
+    pub count: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct AuditedAction {
+    pub user: String,
+    /// The ID of the token that was used.
+    pub token: String,
+    /// The method, the path and the parameters.
+    pub request: String,
+    /// The HTTP status, which is 403 for a refusal.
+    pub status: u16,
+    pub recording: Option<String>,
+    pub query: Option<String>,
+    /// What the request's body asked for: the start of a query, a list of readers, or a token.
+    pub detail: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct AuditFilter {
+    /// Leaves out what is older.
+    pub since_unix_milliseconds: Option<Big>,
+    pub user: Option<String>,
+    pub recording: Option<String>,
+    /// The `next` of the page before.
+    pub after: Option<String>,
+}
+
+/// Entries in the order in which their nodes stored them. A page may be empty and have a `next`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct AuditPage {
+    pub entries: Vec<AuditEntry>,
+    pub next: Option<String>,
+}

@@ -1,0 +1,164 @@
+//! Who may read a recording, and with it its events, queries, answers and explanations.
+//!
+//! Each claim on a recording has an owner and readers, and whoever any claim names may read it.
+//! Administrators may read everything. Once a recording is deleted, only its user may read a query.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use contrail_api::{ApiError, ErrorCode, QueryStatus, SavedRecording, Token};
+use contrail_catalog::Entry;
+use contrail_engine::QueryId;
+use contrail_recording::RecordingId;
+use moka::future::Cache;
+
+use crate::Node;
+use crate::http::recordings::{refusal, saved};
+
+const EVERYONE: &str = "everyone";
+const READERS_MAX: usize = 64;
+const READER_BYTES_MAX: usize = 200;
+/// How long a node trusts that a token may read a recording, and so how long a change can take.
+const TRUST_FOR: Duration = Duration::from_secs(2);
+const REMEMBERED_MAX: u64 = 16_384;
+
+/// What a request is about.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Subject {
+    Recording(RecordingId),
+    Query(QueryId),
+}
+
+pub(crate) struct AccessControl {
+    default_readers: Vec<String>,
+    /// By the token's ID. A refusal is never remembered, so a new reader gets in at once.
+    granted: Cache<(String, RecordingId), ()>,
+    /// Each query's recording and user, which never change.
+    queries: Cache<QueryId, (RecordingId, String)>,
+}
+
+impl AccessControl {
+    pub(crate) fn new(default_readers: Vec<String>) -> Result<AccessControl, ApiError> {
+        check_readers(&default_readers)?;
+        let granted = Cache::builder().max_capacity(REMEMBERED_MAX).time_to_live(TRUST_FOR).build();
+        Ok(AccessControl { default_readers, granted, queries: Cache::new(REMEMBERED_MAX) })
+    }
+
+    /// A claim as the API shows it, with the readers that are in force.
+    pub(crate) fn show(&self, entry: Entry) -> SavedRecording {
+        let readers = entry.label.readers.as_ref().unwrap_or(&self.default_readers).clone();
+        saved(entry, readers)
+    }
+
+    pub(crate) async fn remember(&self, query: QueryId, recording: RecordingId, user: String) {
+        self.queries.insert(query, (recording, user)).await;
+    }
+}
+
+impl Node {
+    pub(crate) async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError> {
+        match subject {
+            Subject::Recording(id) => Ok(id),
+            Subject::Query(id) => Ok(self.origin(id).await?.0),
+        }
+    }
+
+    pub(crate) async fn check_access(
+        &self,
+        token: &Token,
+        subject: Subject,
+    ) -> Result<(), ApiError> {
+        let recording = self.recording_of(subject).await?;
+        let key = (token.id.clone(), recording);
+        if token.administrator || self.access.granted.contains_key(&key) {
+            return Ok(());
+        }
+        match (self.claim_for(token, recording).await, subject) {
+            (Ok(_), _) => self.access.granted.insert(key, ()).await,
+            (Err(error), Subject::Query(id)) if error.code == ErrorCode::UnknownRecording => {
+                if self.origin(id).await?.1 != token.user {
+                    let reason =
+                        "the query's recording has been deleted, so only its user may read it";
+                    return Err(ApiError::new(ErrorCode::Forbidden, reason));
+                }
+            }
+            (Err(error), _) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// The oldest claim that lets the token read the recording. Others' names stay hidden.
+    pub(crate) async fn claim_for(
+        &self,
+        token: &Token,
+        id: RecordingId,
+    ) -> Result<SavedRecording, ApiError> {
+        let claims = self.storage.catalog.claims_on(id).await.map_err(refusal)?;
+        let mut claims = claims.into_iter().map(|entry| self.access.show(entry));
+        claims.find(|claim| may_read(token, claim)).ok_or_else(|| {
+            let reason = format!("{} is not among the readers of the recording {id}", token.user);
+            ApiError::new(ErrorCode::Forbidden, reason)
+        })
+    }
+
+    pub(crate) async fn claims_for(&self, token: &Token) -> Result<Vec<SavedRecording>, ApiError> {
+        Ok(self.all_claims().await?.filter(|claim| may_read(token, claim)).collect())
+    }
+
+    /// Applies the rule of [`Node::check_access`] to a list.
+    pub(crate) async fn retain_readable(
+        &self,
+        token: &Token,
+        queries: &mut Vec<QueryStatus>,
+    ) -> Result<(), ApiError> {
+        if token.administrator {
+            return Ok(());
+        }
+        let mut is_readable = HashMap::<String, bool>::new();
+        for claim in self.all_claims().await? {
+            *is_readable.entry(claim.id.clone()).or_default() |= may_read(token, &claim);
+        }
+        queries.retain(|query| {
+            is_readable.get(&query.recording).copied().unwrap_or(query.user == token.user)
+        });
+        Ok(())
+    }
+
+    async fn all_claims(&self) -> Result<impl Iterator<Item = SavedRecording>, ApiError> {
+        let claims = self.storage.catalog.list().await.map_err(refusal)?;
+        Ok(claims.into_iter().map(|entry| self.access.show(entry)))
+    }
+
+    async fn origin(&self, id: QueryId) -> Result<(RecordingId, String), ApiError> {
+        if let Some(known) = self.access.queries.get(&id).await {
+            return Ok(known);
+        }
+        let (recording, user) = self.queries.origin(id).await?;
+        self.access.remember(id, recording, user.clone()).await;
+        Ok((recording, user))
+    }
+}
+
+fn may_read(token: &Token, claim: &SavedRecording) -> bool {
+    let names_token = |reader: &String| match reader.split_once(':') {
+        Some(("user", user)) => user == token.user,
+        Some(("group", group)) => token.groups.iter().any(|own| own == group),
+        _ => reader == EVERYONE,
+    };
+    token.administrator || claim.owner == token.user || claim.readers.iter().any(names_token)
+}
+
+pub(crate) fn check_readers(readers: &[String]) -> Result<(), ApiError> {
+    let is_valid = |reader: &String| match reader.split_once(':') {
+        Some(("user" | "group", name)) => {
+            (1..=READER_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control)
+        }
+        _ => reader == EVERYONE,
+    };
+    if readers.len() > READERS_MAX || !readers.iter().all(is_valid) {
+        let rule =
+            format!("give up to {READERS_MAX} readers, each user:NAME, group:NAME or {EVERYONE}");
+        return Err(ApiError::new(ErrorCode::MalformedRequest, rule));
+    }
+    Ok(())
+}

@@ -1,0 +1,69 @@
+//! The routes by which a user gets a token from the provider. They need no token themselves.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use contrail_api::{
+    ApiError, AuditedAction, DeviceAuthorization, ErrorCode, SignOnGrant, SignOnOutcome,
+    SignOnProvider,
+};
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::extract::JsonBody;
+use crate::Node;
+use crate::audit::ENTRY_BYTES_MAX;
+use crate::sign_on::{Provider, Redemption};
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(sign_on_provider, sign_on)).routes(routes!(authorize_device))
+}
+
+/// Where a browser goes to sign on. A cluster with no provider answers `unknown_route`.
+#[utoipa::path(get, path = "/v1/sign-on", tag = "sign-on", security(()),
+    responses((status = OK, body = SignOnProvider), (status = "default", body = ApiError)))]
+async fn sign_on_provider(State(node): State<Arc<Node>>) -> Result<Json<SignOnProvider>, ApiError> {
+    Ok(Json(provider(&node)?.describe().await?))
+}
+
+/// Begins to sign on a program that has no browser. Show the user the code and the address, and
+/// poll `POST /v1/sign-on` with the device code.
+#[utoipa::path(post, path = "/v1/sign-on/device", tag = "sign-on", security(()),
+    responses((status = OK, body = DeviceAuthorization), (status = "default", body = ApiError)))]
+async fn authorize_device(
+    State(node): State<Arc<Node>>,
+) -> Result<Json<DeviceAuthorization>, ApiError> {
+    Ok(Json(provider(&node)?.authorize_device().await?))
+}
+
+/// Exchanges the provider's code for a token. A code works only once.
+#[utoipa::path(post, path = "/v1/sign-on", tag = "sign-on", security(()), request_body = SignOnGrant,
+    responses((status = OK, body = SignOnOutcome), (status = "default", body = ApiError)))]
+async fn sign_on(
+    State(node): State<Arc<Node>>,
+    JsonBody(grant): JsonBody<SignOnGrant>,
+) -> Result<Json<SignOnOutcome>, ApiError> {
+    let identity = match provider(&node)?.redeem(&grant).await? {
+        Redemption::Confirmed(identity) => identity,
+        Redemption::Pending { slow_down } => return Ok(Json(SignOnOutcome::Pending { slow_down })),
+    };
+    let issued = node.tokens.begin_session(identity).await?;
+    let token = &issued.token;
+    let action = AuditedAction {
+        user: token.user.clone(),
+        token: token.id.clone(),
+        request: "POST /v1/sign-on".into(),
+        status: 200,
+        detail: Some(super::tokens::describe(token)),
+        ..AuditedAction::default()
+    };
+    node.audit
+        .record(action, node.quotas.audit_entries.try_take(&token.user, ENTRY_BYTES_MAX).ok());
+    Ok(Json(SignOnOutcome::Issued(issued)))
+}
+
+fn provider(node: &Node) -> Result<&Provider, ApiError> {
+    let reason = "this cluster has no sign-on; ask an administrator for a token";
+    node.provider.as_ref().ok_or_else(|| ApiError::new(ErrorCode::UnknownRoute, reason))
+}
