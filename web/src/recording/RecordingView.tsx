@@ -66,6 +66,7 @@ export function RecordingView({ id }: { id: string }) {
           {rough(facts.instructions)} instructions · {counted(facts.inputs, "input")} ·{" "}
           {counted(facts.outputs, "output")}
           {facts.end === "fault" && " · ended in a fault"}
+          {facts.end === "cut_short" && " · still being recorded, or cut short"}
         </p>
       </div>
       <Timeline id={id} all={times} matches={settings.text ? search.events : []} chosen={chosen} />

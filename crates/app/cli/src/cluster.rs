@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::anyhow;
+use contrail_api::{ClaimChoice, RecordingFilter, SavedRecording};
 use contrail_client::Client;
 use contrail_recording::RecordingId;
 use contrail_settings::{ClientSettings, Secret};
 
-use crate::{exit::bad_input, values};
+use crate::{exit::bad_input, moment::Moment, values, words};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Cluster {
@@ -43,24 +44,55 @@ impl Cluster {
     }
 }
 
-/// The one recording that has `wanted` as its ID, its name, or the start of its ID.
+/// The one recording that `wanted` stands for: see [`find_claim`]. If that is a run that has not
+/// ended, this tells the user which length of it the command is about.
 pub(crate) async fn find_recording(client: &Client, wanted: &str) -> anyhow::Result<RecordingId> {
+    let (id, _, claim) = find_claim(client, wanted).await?;
+    if claim.facts.end == "cut_short" {
+        mention_length(id, claim.facts.instructions.0);
+    }
+    Ok(id)
+}
+
+/// `wanted` is an ID, the start of one, a name, or `NAME@TIME` for the recording that has `NAME` as
+/// its name or in a label, and events on both sides of that time. A name means the newest length.
+pub(crate) async fn find_claim(
+    client: &Client,
+    wanted: &str,
+) -> anyhow::Result<(RecordingId, ClaimChoice, SavedRecording)> {
     if let Ok(id) = wanted.parse() {
-        client.recording(id).await?;
-        return Ok(id);
+        return Ok((id, ClaimChoice::default(), client.recording(id).await?));
     }
-    let mut found = client.recordings().await?;
-    let is_long_enough = wanted.len() >= RecordingId::DIGITS_MIN;
-    found.retain(|each| each.name == wanted || is_long_enough && each.id.starts_with(wanted));
-    found.sort_by(|left, right| left.id.cmp(&right.id));
-    found.dedup_by(|left, right| left.id == right.id);
-    match &found[..] {
-        [only] => only.id.parse().map_err(anyhow::Error::msg),
-        [] => Err(bad_input(anyhow!(
+    let all = client.recordings().await?;
+    let is_id = |claim: &SavedRecording| {
+        wanted.len() >= RecordingId::DIGITS_MIN && claim.id.starts_with(wanted)
+    };
+    let mut found: Vec<_> =
+        all.iter().filter(|claim| claim.name == wanted || is_id(claim)).collect();
+    if let (true, Some((name, time))) = (found.is_empty(), wanted.rsplit_once('@')) {
+        let filter = RecordingFilter { of: Some(name.into()), ..RecordingFilter::default() };
+        let moment = time.parse::<Moment>().map_err(|problem| bad_input(anyhow!(problem)))?;
+        found = moment.select(all.iter().filter(|claim| filter.fits(claim)).collect());
+    }
+    let Some(&first) = found.first() else {
+        return Err(bad_input(anyhow!(
             "there is no recording {wanted} on this cluster; `contrail recordings` lists them"
-        ))),
-        _ => Err(bad_input(anyhow!("{} recordings go by {wanted}; give its ID", found.len()))),
+        )));
+    };
+    if found.iter().any(|claim| claim.id != first.id) {
+        let names = Vec::from_iter(found.iter().map(|claim| claim.name.as_str())).join(", ");
+        return Err(bad_input(anyhow!("{wanted} may be any of these recordings: {names}")));
     }
+    let is_one_claim = found.len() == 1 && (first.name == wanted || !is_id(first));
+    let choice = ClaimChoice { name: is_one_claim.then(|| first.name.clone()) };
+    Ok((first.id.parse().map_err(anyhow::Error::msg)?, choice, first.clone()))
+}
+
+pub(crate) fn mention_length(id: RecordingId, instructions: u64) {
+    let instructions = words::counted(instructions, "instruction");
+    eprintln!(
+        "The run is still being recorded, or was cut short. This is about its first {instructions}: {id}"
+    );
 }
 
 /// Tells the user if the recording could not have the name that was asked for.

@@ -12,6 +12,7 @@ mod exit;
 mod influence;
 mod listing;
 mod local;
+mod moment;
 mod output;
 mod printer;
 mod progress;

@@ -5,17 +5,23 @@ use std::path::PathBuf;
 use anyhow::Context;
 use contrail_client::Client;
 use contrail_query::{Query, Row};
-use contrail_recording::{Recording, RecordingId};
+use contrail_recording::{Ending, Recording, RecordingId};
+use tokio::sync::OnceCell;
 
 use crate::{cluster, cluster::Cluster, local::Local, remote};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Target {
-    /// The recording's folder; or on a cluster its ID, the start of that, or its name
+    /// The recording's folder; or on a cluster its ID, the start of that, its name, or NAME@TIME
     #[arg(value_name = "REC")]
     recording: PathBuf,
     #[command(flatten)]
     cluster: Cluster,
+    /// A run may grow meanwhile, so these two keep a command to one length of it.
+    #[arg(skip)]
+    found: OnceCell<RecordingId>,
+    #[arg(skip)]
+    opened: OnceCell<Recording>,
 }
 
 /// Takes an answer's rows in ascending order, some at a time. An error from it ends the query.
@@ -23,11 +29,18 @@ pub(crate) type Deliver<'a> = &'a mut dyn FnMut(&[Row]) -> anyhow::Result<()>;
 
 impl Target {
     pub(crate) async fn open(&self) -> anyhow::Result<Recording> {
-        let opened = match self.on_cluster().await? {
-            Some((client, id)) => Recording::open(client.recording_store(id)).await,
-            None => Recording::open_folder(&self.recording),
+        let open = async || {
+            let opened = match self.on_cluster().await? {
+                Some((client, id)) => Recording::open(client.recording_store(id)).await,
+                None => Recording::open_folder(&self.recording).inspect(|recording| {
+                    if recording.facts().end == Ending::CutShort {
+                        cluster::mention_length(recording.id(), recording.facts().instructions.0);
+                    }
+                }),
+            };
+            opened.with_context(|| format!("cannot open {}", self.recording.display()))
         };
-        opened.with_context(|| format!("cannot open {}", self.recording.display()))
+        self.opened.get_or_try_init(open).await.cloned()
     }
 
     /// For a command that is suggested next.
@@ -49,7 +62,7 @@ impl Target {
             return Ok(None);
         }
         let client = self.cluster.client()?;
-        let id = cluster::find_recording(&client, &name).await?;
+        let id = *self.found.get_or_try_init(|| cluster::find_recording(&client, &name)).await?;
         Ok(Some((client, id)))
     }
 

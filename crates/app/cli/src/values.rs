@@ -65,6 +65,12 @@ pub(crate) fn cadence(text: &str) -> Result<Cadence, String> {
         .ok_or_else(|| "expected a positive number of instructions, or a span such as 30s".into())
 }
 
+/// `KEY=VALUE`.
+pub(crate) fn label(text: &str) -> Result<(String, String), String> {
+    let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE, such as host=routing-7")?;
+    Ok((key.into(), value.into()))
+}
+
 /// A path that may be empty, since `NAME= contrail ...` is how a shell turns a variable off.
 pub(crate) fn path_or_nothing() -> impl TypedValueParser<Value = PathBuf> {
     OsStringValueParser::new().map(PathBuf::from)

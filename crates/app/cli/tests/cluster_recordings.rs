@@ -99,7 +99,7 @@ async fn a_recording_is_the_same_on_the_cluster_and_bad_ones_are_refused() {
 
 async fn refuses_bad_requests(client: &Client) {
     let begin = async |name: &str| {
-        client.begin_upload(&NewUpload { name: name.into(), recording: None }).await
+        client.begin_upload(&NewUpload { name: name.into(), ..NewUpload::default() }).await
     };
     assert_eq!(begin("\x1b[2J").await.unwrap_err().code(), Some(ErrorCode::MalformedRequest));
     let (upload, hash) = (begin("").await.unwrap().id, ChunkHash::of(b"chunk"));

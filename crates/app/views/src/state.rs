@@ -22,7 +22,10 @@ pub enum VariableError {
 
 /// `None` if the run ended in an exit.
 pub fn crash(recording: &Recording) -> Result<Option<Crash>, Error> {
-    let End::Fault(fault) = recording.end() else { return Ok(None) };
+    let fault = match recording.end() {
+        End::Exit { .. } | End::Fault(Fault::CutShort) => return Ok(None),
+        End::Fault(fault) => fault,
+    };
     let (end, program) = (recording.facts().instructions, recording.program());
     let mut replay = replay_to(recording, InstructionCount(end.0.saturating_sub(1)))?;
     let next = |replay: &Replay| program.instruction_at(replay.machine().cpu.pc);
@@ -89,6 +92,8 @@ fn blamed_registers(fault: Fault, instruction: Instruction) -> Vec<Register> {
         Fault::Fetch | Fault::Illegal if instruction.op == Op::Jalr => vec![instruction.rs1],
         Fault::CallBuffer { .. } => vec![Register::A0, Register::A1],
         Fault::UnknownCall { .. } => vec![Register::A7],
-        Fault::Fetch | Fault::Illegal | Fault::Breakpoint | Fault::Stopped => Vec::new(),
+        Fault::Fetch | Fault::Illegal | Fault::Breakpoint | Fault::Stopped | Fault::CutShort => {
+            Vec::new()
+        }
     }
 }

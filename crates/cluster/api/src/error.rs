@@ -40,8 +40,10 @@ pub enum ErrorCode {
     WrongHash,
     /// The manifest names chunks that have not been sent.
     IncompleteUpload,
-    /// A running query keeps the recording from being deleted.
+    /// A running query, or a hold, keeps the recording from being deleted.
     RecordingInUse,
+    /// Another recording goes by that name.
+    NameTaken,
     /// The idempotency key already belongs to a different request.
     IdempotencyConflict,
     /// The cluster, or the user's share of it, is full. Nothing was saved.
@@ -86,7 +88,7 @@ impl ErrorCode {
             Forbidden => StatusCode::FORBIDDEN,
             UnknownRoute | UnknownQuery | UnknownRecording | UnknownToken | UnknownUpload
             | UnknownChunk | UnknownEvent => StatusCode::NOT_FOUND,
-            IdempotencyConflict | Cancelled | IncompleteUpload | RecordingInUse => {
+            IdempotencyConflict | Cancelled | IncompleteUpload | RecordingInUse | NameTaken => {
                 StatusCode::CONFLICT
             }
             Busy => StatusCode::TOO_MANY_REQUESTS,

@@ -28,7 +28,8 @@ pub use queries::{
     ResultsRequest, Warmth,
 };
 pub use recordings::{
-    ClaimChoice, NewUpload, Readers, Rebuild, RecordingList, RunFacts, SavedRecording, Upload,
+    ClaimChange, ClaimChoice, NewUpload, Readers, Rebuild, RecordingFilter, RecordingList,
+    RunFacts, SavedRecording, Upload,
 };
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;

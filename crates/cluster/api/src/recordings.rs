@@ -1,5 +1,7 @@
 //! Recordings, and the uploads that make them.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -8,7 +10,7 @@ use crate::Big;
 /// One user's claim on a saved recording. Several may have the same ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SavedRecording {
-    /// BLAKE3 of the manifest, in hex.
+    /// BLAKE3 of the manifest, in hex. While a run is being recorded, each length of it has its own.
     pub id: String,
     /// No other claim has it.
     pub name: String,
@@ -20,6 +22,17 @@ pub struct SavedRecording {
     /// The size of one copy.
     pub stored_bytes: Big,
     pub facts: RunFacts,
+    /// Of the first event, in nanoseconds since 1970 by the run's own clock. Absent with no events.
+    #[serde(default)]
+    pub first_time: Option<Big>,
+    /// Of the last event.
+    #[serde(default)]
+    pub last_time: Option<Big>,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
+    /// A claim that is held is deleted neither by hand nor for its age.
+    #[serde(default)]
+    pub held: bool,
 }
 
 /// Section 5 of the machine's specification.
@@ -31,7 +44,7 @@ pub struct RunFacts {
     pub outputs: Big,
     pub output_bytes: Big,
     pub output_sha256: String,
-    /// `exit` or `fault`.
+    /// `exit`, `fault`, or `cut_short` if the recorder is still running or was killed.
     pub end: String,
 }
 
@@ -40,7 +53,7 @@ pub struct RecordingList {
     pub recordings: Vec<SavedRecording>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewUpload {
     /// For people: up to 200 bytes, with no control characters. If it is empty or taken, the
@@ -50,6 +63,9 @@ pub struct NewUpload {
     /// The recording's ID, if it is known already. An earlier upload of it is then resumed.
     #[serde(default)]
     pub recording: Option<String>,
+    /// Up to 16, such as `service` and `host`. A key has letters, digits, or any of `._-/`.
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -72,7 +88,7 @@ pub struct Rebuild {
 #[serde(deny_unknown_fields)]
 pub struct ClaimChoice {
     /// The one claim that is meant, which for an administrator may be another user's. With no name,
-    /// all of the caller's own are meant.
+    /// a deletion means all of the caller's own, and a change the oldest of those.
     pub name: Option<String>,
 }
 
@@ -81,4 +97,47 @@ pub struct ClaimChoice {
 pub struct Readers {
     /// Up to 64, each `user:NAME`, `group:NAME` or `everyone`.
     pub readers: Vec<String>,
+}
+
+/// What is left out stays as it is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClaimChange {
+    pub name: Option<String>,
+    /// A label whose value is null is removed.
+    pub labels: BTreeMap<String, Option<String>>,
+    pub held: Option<bool>,
+}
+
+/// A claim is listed if it fits all that is given.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RecordingFilter {
+    /// Its name, with or without the suffix that it got if that was taken, or any label's value.
+    pub of: Option<String>,
+    /// `KEY=VALUE`, or several with commas between them.
+    pub labels: Option<String>,
+    /// It has an event at or after this time, in nanoseconds since 1970.
+    pub from: Option<Big>,
+    /// It has an event at or before this time.
+    pub to: Option<Big>,
+}
+
+impl RecordingFilter {
+    pub fn fits(&self, claim: &SavedRecording) -> bool {
+        let goes_by = |name: &String| {
+            claim.name == *name
+                || claim.name.rsplit_once('~').is_some_and(|(requested, _)| requested == name)
+                || claim.labels.values().any(|value| value == name)
+        };
+        let has_label = |label: &str| {
+            let (key, value) = label.split_once('=').unwrap_or((label, ""));
+            claim.labels.get(key).is_some_and(|own| own == value)
+        };
+        self.of.as_ref().is_none_or(goes_by)
+            && self.labels.as_ref().is_none_or(|labels| labels.split(',').all(has_label))
+            && self.from.is_none_or(|from| claim.last_time.is_some_and(|last| last.0 >= from.0))
+            && self.to.is_none_or(|to| claim.first_time.is_some_and(|first| first.0 <= to.0))
+    }
 }

@@ -27,24 +27,31 @@ pub struct Findings {
     pub restored: Vec<Entry>,
     /// One sentence for each folder that could not be dealt with. Such a folder is left as it is.
     pub problems: Vec<String>,
+    /// The folders with those problems.
+    troubled: BTreeSet<UploadId>,
 }
 
 impl Catalog {
-    /// Takes turns with the other nodes at [`Catalog::clean`]. Never returns.
-    pub async fn keep_clean(self, abandoned_after: Duration) {
-        let round = (abandoned_after / ROUNDS_UNTIL_ABANDONED_MIN).clamp(ROUND_MIN, ROUND_MAX);
+    /// Takes turns with the other nodes at [`Catalog::clean`] and [`Catalog::expire`]. Never returns.
+    pub async fn keep_clean(self, abandoned_after: Duration, retention: Option<Duration>) {
+        let shortest = abandoned_after.min(retention.unwrap_or(Duration::MAX));
+        let round = (shortest / ROUNDS_UNTIL_ABANDONED_MIN).clamp(ROUND_MIN, ROUND_MAX);
         let idle_rounds_max = abandoned_after.div_duration_f64(round).ceil() as u32;
         loop {
             tokio::time::sleep(round.mul_f64(rand::random_range(0.25..0.75))).await;
             let turn = async {
-                match self.take_turn(CLEANER_KEY, round).await? {
-                    true => self.clean(idle_rounds_max).await,
-                    false => Ok(Findings::default()),
+                if self.take_turn(CLEANER_KEY, round).await? {
+                    let findings = self.clean(idle_rounds_max).await?;
+                    findings.log();
+                    if let Some(retention) = retention {
+                        // Only the store may know that a troubled folder is held, or has grown.
+                        self.expire(retention, 2 * round, &findings.troubled).await?;
+                    }
                 }
+                Ok::<(), Error>(())
             };
-            match turn.await {
-                Ok(findings) => findings.log(),
-                Err(error) => tracing::warn!(%error, "cannot clean the catalog now"),
+            if let Err(error) = turn.await {
+                tracing::warn!(%error, "cannot clean the catalog now");
             }
         }
     }
@@ -100,9 +107,9 @@ impl Catalog {
                 _ if deleted.contains(&name) => {
                     findings.note(name, self.condemn(name, &folder).await)
                 }
-                Stage::Saved => {}
-                Stage::Open { .. } => {
-                    let restored = self.restore(name).await;
+                Stage::Saved if !folder.value.has_grown => {}
+                Stage::Saved | Stage::Open { .. } => {
+                    let restored = self.restore(name, &folder).await;
                     let restored = restored.map(|entry| findings.restored.extend(entry));
                     findings.note(name, restored);
                 }
@@ -119,10 +126,19 @@ impl Catalog {
         self.register(name, &Folder::new(None, label)).await
     }
 
-    async fn restore(&self, name: UploadId) -> Result<Option<Entry>, Error> {
-        let Some(manifest) = self.read(&name.manifest()).await? else { return Ok(None) };
-        let entry = self.save(name, &Contents::parse(manifest).await?).await?;
-        Ok((entry.folder == name).then_some(entry))
+    /// Enters what the store holds of a folder and etcd lacks.
+    async fn restore(&self, name: UploadId, folder: &Seen<Folder>) -> Result<Option<Entry>, Error> {
+        let Some(manifest) = self.longest_manifest(name).await? else { return Ok(None) };
+        let (contents, mut restored) = (Contents::parse(manifest).await?, None);
+        if folder.value.newest.as_ref().is_none_or(|newest| newest.id != contents.id) {
+            // An uploaded copy of a run that was cut short cannot grow, and nor can one that ended.
+            if folder.value.can_grow() && self.size(&name.manifest()).await?.is_some() {
+                self.change([folder.unchanged()], [folder.holding(contents.id)]).await?;
+            }
+            restored = Some(self.save(name, &contents).await?).filter(|entry| entry.folder == name);
+        }
+        self.restore_lengths(name).await?;
+        Ok(restored)
     }
 
     /// Catches up with a deletion that only the store remembers.
@@ -132,7 +148,7 @@ impl Catalog {
 
     async fn abandon(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {
         // With a manifest it may be what is left of a recording that a lost catalog acknowledged.
-        if self.size(&name.manifest()).await?.is_none()
+        if self.longest_manifest(name).await?.is_none()
             && self.change([folder.unchanged()], [folder.at(Stage::Doomed)]).await?
         {
             tracing::info!(upload = %name, "removing an abandoned upload");
@@ -149,7 +165,10 @@ impl Catalog {
 
 impl Findings {
     fn note(&mut self, name: UploadId, outcome: Result<(), Error>) {
-        self.problems.extend(outcome.err().map(|error| format!("{}: {error}", name.folder())));
+        if let Err(error) = outcome {
+            self.problems.push(format!("{}: {error}", name.folder()));
+            self.troubled.insert(name);
+        }
     }
 
     fn log(&self) {

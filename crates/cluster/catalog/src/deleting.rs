@@ -1,10 +1,11 @@
 //! Giving up claims.
 
-use contrail_etcd::{Compare, CompareOp};
+use contrail_etcd::Compare;
 use contrail_recording::RecordingId;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use crate::state::{Stage, pins_key};
+use crate::labels::no_claim;
+use crate::state::{Folder, Seen, Stage, pins_key, unpinned};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId, User, layout};
 
 /// etcd allows 128 operations in a transaction.
@@ -12,7 +13,8 @@ const CLAIMS_AT_ONCE: usize = 32;
 
 impl Catalog {
     /// Removes the claim on a recording that has `name`, or with no name all of the user's own. The
-    /// last claim is not removed while a query runs. Once this returns, no rebuild brings a claim
+    /// ID of any length stands for the whole run. The last claim is not removed while a query runs.
+    /// Once this returns, no rebuild brings a claim
     /// back. Its chunks are removed in the background.
     ///
     /// A store that takes no writes changes nothing. If it fails just after the catalog has changed,
@@ -37,27 +39,14 @@ impl Catalog {
                 if self.bury_doomed(id, user).await? || has_withdrawn {
                     return Ok(());
                 }
-                return Err(match others.into_iter().next().filter(|_| name.is_none()) {
-                    Some((Entry { label, .. }, _)) => {
-                        Error::NoClaim { owner: label.owner, name: label.name }
-                    }
-                    None => Error::UnknownRecording(id),
-                });
+                return Err(no_claim(id, name, others.first().map(|(entry, _)| entry)));
             }
             if let Some((entry, _)) = meant.iter().find(|(entry, _)| !user.may_change(&entry.label))
             {
                 return Err(Error::NotOwner(entry.label.owner.clone()));
             }
-            self.store.put(&layout::WRITE_PROBE.into(), PutPayload::new()).await?;
-
-            let mut conditions = vec![match others.first() {
-                Some((_, survivor)) => survivor.unchanged(),
-                None => self.unpinned(id).await?,
-            }];
             let batch = &meant[..meant.len().min(CLAIMS_AT_ONCE)];
-            conditions.extend(batch.iter().map(|(_, folder)| folder.unchanged()));
-            let changes = batch.iter().flat_map(|(entry, folder)| folder.doom(entry.folder));
-            let is_done = self.change(conditions, changes.collect::<Vec<_>>()).await?;
+            let is_done = self.withdraw(batch).await?;
             if is_done && batch.len() == meant.len() && !has_withdrawn {
                 for (entry, _) in batch {
                     self.bury(entry.folder).await?;
@@ -69,33 +58,69 @@ impl Catalog {
         Err(Error::Contended)
     }
 
-    /// A condition that holds while no query runs on the recording, or an error if one runs now.
-    async fn unpinned(&self, id: RecordingId) -> Result<Compare, Error> {
+    /// Takes claims out of the catalog, all or none. False if any has changed since it was read.
+    pub(crate) async fn withdraw(&self, claims: &[(Entry, Seen<Folder>)]) -> Result<bool, Error> {
+        if let Some((entry, _)) = claims.iter().find(|(entry, _)| entry.label.is_held) {
+            return Err(Error::Held(entry.label.name.clone()));
+        }
+        let folders: Vec<UploadId> = claims.iter().map(|(entry, _)| entry.folder).collect();
+        let (mut conditions, mut changes) = (Vec::new(), Vec::new());
+        for (entry, folder) in claims {
+            if folder.value.has_grown {
+                for &id in self.lengths_in(entry.folder).await?.intersection(&self.pinned().await?)
+                {
+                    self.spares_queries(id, &folders).await?;
+                }
+            }
+            conditions.extend([
+                folder.unchanged(),
+                self.spares_queries(entry.length.id, &folders).await?,
+            ]);
+            changes.extend(folder.doom(entry.folder));
+        }
+        self.store.put(&layout::WRITE_PROBE.into(), PutPayload::new()).await?;
+        self.change(conditions, changes).await
+    }
+
+    /// A condition under which no query on the recording needs any of `folders`, or an error if one
+    /// needs them now.
+    pub(crate) async fn spares_queries(
+        &self,
+        id: RecordingId,
+        folders: &[UploadId],
+    ) -> Result<Compare, Error> {
+        let claims = self.claims(id).await?;
+        if let Some((_, other)) = claims.iter().find(|(entry, _)| !folders.contains(&entry.folder))
+        {
+            return Ok(other.unchanged());
+        }
         if let Some(pin) = self.etcd.list(&pins_key(id)).await?.first() {
             let query = String::from_utf8_lossy(&pin.key()[pins_key(id).len()..]).into_owned();
             return Err(Error::InUse { recording: id, query });
         }
-        Ok(Compare::version(pins_key(id), CompareOp::Equal, 0).with_prefix())
+        Ok(unpinned(id))
     }
 
     /// Completes the user's earlier tries at a deletion, and says whether there were any.
     async fn bury_doomed(&self, id: RecordingId, user: &User) -> Result<bool, Error> {
-        let mut doomed = self.folders().await?;
-        doomed.retain(|(_, folder)| {
-            let folder = &folder.value;
-            folder.stage == Stage::Doomed
-                && folder.newest.as_ref().is_some_and(|newest| newest.id == id)
-                && user.may_change(&folder.label)
-        });
-        for (name, _) in &doomed {
-            self.bury(*name).await?;
+        let mut has_found = false;
+        for (name, Seen { value: folder, .. }) in self.folders().await? {
+            if folder.stage == Stage::Doomed && user.may_change(&folder.label) {
+                let is_of_it = folder.newest.is_some_and(|newest| newest.id == id);
+                // The earlier lengths of a run are no longer known once it is doomed.
+                if is_of_it || folder.has_grown {
+                    self.bury(name).await?;
+                }
+                has_found |= is_of_it;
+            }
         }
-        Ok(!doomed.is_empty())
+        Ok(has_found)
     }
 
     /// Gives a doomed folder its tombstone, and empties it in the background.
     pub(crate) async fn bury(&self, name: UploadId) -> Result<(), Error> {
         self.store.put(&name.tombstone(), PutPayload::new()).await?;
+        self.remove_lengths(name).await?;
         let catalog = self.clone();
         tokio::spawn(async move {
             if let Err(error) = catalog.empty(name).await {
@@ -111,6 +136,9 @@ impl Catalog {
         let Some(folder) = folder.filter(|folder| folder.value.stage == Stage::Doomed) else {
             return Ok(());
         };
+        if !self.remove_lengths(name).await? {
+            return Ok(());
+        }
         self.remove_under(&name.folder()).await?;
         self.remove_under(&name.later_labels()).await?;
         if let Some(newest) = &folder.value.newest {

@@ -16,6 +16,10 @@ pub enum Error {
     BadManifest(String),
     #[error("upload {upload} is of recording {expected}, but this is the manifest of {actual}")]
     OtherRecording { upload: UploadId, expected: RecordingId, actual: RecordingId },
+    #[error(
+        "this manifest does not continue {newest}, the length at which upload {upload} is saved"
+    )]
+    NoContinuation { upload: UploadId, newest: RecordingId },
     #[error("upload {upload} is saved already, and its manifest does not name chunk {chunk}")]
     ForeignChunk { upload: UploadId, chunk: ChunkHash },
     #[error(
@@ -28,10 +32,16 @@ pub enum Error {
     Damaged { recording: RecordingId, object: ChunkHash },
     #[error("this belongs to {0}; only that user or an administrator may change it")]
     NotOwner(String),
-    #[error("you have no claim on it; an administrator can delete {owner}'s by its name, {name}")]
+    #[error("you have no claim on it; an administrator can reach {owner}'s by its name, {name}")]
     NoClaim { owner: String, name: String },
     #[error("recording {recording} is in use by query {query}; wait for it to end, or cancel it")]
     InUse { recording: RecordingId, query: String },
+    #[error("{0} is held; release it first")]
+    Held(String),
+    #[error("the name {0} is taken")]
+    NameTaken(String),
+    #[error("{0}")]
+    BadLabel(String),
     #[error("this user has {0} unfinished uploads already; finish some, or wait until they expire")]
     TooManyUploads(usize),
     #[error("nothing can be saved, because {0}")]

@@ -1,4 +1,4 @@
-//! Names and readers, and keeping a label's changes in the store for a rebuild.
+//! Names, tags, holds and readers, and keeping a label's changes in the store for a rebuild.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,89 @@ use object_store::ObjectStoreExt;
 use crate::state::{Folder, Seen, Stage, absent, encode, name_key, put};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, UploadId, User, layout};
 
+const NAME_BYTES_MAX: usize = 200;
+const TAGS_MAX: usize = 16;
+const TAG_KEY_BYTES_MAX: usize = 64;
+
+/// What is left out stays as it is.
+#[derive(Clone, Debug, Default)]
+pub struct LabelChange {
+    pub name: Option<String>,
+    /// A tag with no value is removed.
+    pub tags: BTreeMap<String, Option<String>>,
+    pub is_held: Option<bool>,
+}
+
+impl LabelChange {
+    pub(crate) fn apply(&self, label: &Label) -> Result<Label, Error> {
+        let mut label = label.clone();
+        label.name = self.name.clone().unwrap_or(label.name);
+        label.is_held = self.is_held.unwrap_or(label.is_held);
+        for (key, value) in &self.tags {
+            match value {
+                Some(value) => label.tags.insert(key.clone(), value.clone()),
+                None => label.tags.remove(key),
+            };
+        }
+        let is_plain =
+            |text: &String| text.len() <= NAME_BYTES_MAX && !text.contains(char::is_control);
+        let is_key = |key: &String| {
+            (1..=TAG_KEY_BYTES_MAX).contains(&key.len())
+                && key.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-/".contains(&byte))
+        };
+        let rule = if !self.name.iter().chain(label.tags.values()).all(is_plain) {
+            format!(
+                "a name or a label's value has at most {NAME_BYTES_MAX} bytes, and no control characters"
+            )
+        } else if !label.tags.keys().all(is_key) {
+            format!("a label's key has 1 to {TAG_KEY_BYTES_MAX} letters, digits, or any of . _ - /")
+        } else if label.tags.len() > TAGS_MAX {
+            format!("a recording has at most {TAGS_MAX} labels")
+        } else {
+            return Ok(label);
+        };
+        Err(Error::BadLabel(rule))
+    }
+}
+
 impl Catalog {
+    /// Changes the claim on a recording that has `name`, or with no name the user's oldest. Once this
+    /// returns, the change outlasts a rebuild. A repeat gives the same answer.
+    pub async fn change_label(
+        &self,
+        id: RecordingId,
+        name: Option<&str>,
+        user: &User,
+        change: &LabelChange,
+    ) -> Result<Entry, Error> {
+        for _ in 0..ATTEMPTS_MAX {
+            let claims = self.claims(id).await?;
+            let named = |name: &str| claims.iter().find(|(entry, _)| entry.label.name == name);
+            let meant = match name {
+                // A repeat finds the claim under its new name.
+                Some(name) => named(name).or(change.name.as_deref().and_then(named)),
+                None => claims.iter().find(|(entry, _)| entry.label.owner == user.name),
+            };
+            let Some((entry, folder)) = meant else {
+                return Err(no_claim(id, name, claims.first().map(|(entry, _)| entry)));
+            };
+            if !user.may_change(&entry.label) {
+                return Err(Error::NotOwner(entry.label.owner.clone()));
+            }
+            let mut label = change.apply(&entry.label)?;
+            if label == entry.label {
+                self.store_label(entry.folder, &label).await?;
+                return Ok(folder.value.entry(entry.folder).expect("a claim's folder is saved"));
+            }
+            if label.name != entry.label.name && self.is_taken(&label.name).await? {
+                return Err(Error::NameTaken(label.name));
+            }
+            label.version += 1;
+            self.replace_label(entry.folder, folder, label).await?;
+        }
+        Err(Error::Contended)
+    }
+
     /// Replaces the readers of the claim that has `name`, or with no name of all the user's own.
     /// Once this returns, no rebuild brings the old ones back.
     pub async fn set_readers(
@@ -96,14 +178,15 @@ impl Catalog {
         if own.version > stored_version {
             return self.store_label(name, own).await;
         }
-        let path = name.later_label(stored_version);
-        let Some(text) = self.read(&path).await? else { return Ok(()) };
-        let unreadable = |problem| Error::Unreadable { key: path.to_string(), problem };
-        let mut label: Label = serde_json::from_slice(&text).map_err(unreadable)?;
+        let stored = self.read_json::<Label>(&name.later_label(stored_version)).await?;
+        let Some(mut label) = stored else { return Ok(()) };
         if folder.value.stage == Stage::Saved && label.name != own.name {
             label = self.with_free_name(name, &label).await?;
         }
-        self.replace_label(name, folder, label).await.map(drop)
+        match self.replace_label(name, folder, label).await? {
+            true => Ok(()),
+            false => Err(Error::Contended),
+        }
     }
 
     /// False if the folder has changed, or a new name is taken.
@@ -122,5 +205,15 @@ impl Catalog {
         }
         changes.push(folder.replace(&Folder { label, ..folder.value.clone() }));
         self.change(conditions, changes).await
+    }
+}
+
+/// The error for a request that means no claim, where `other` is some claim on the recording.
+pub(crate) fn no_claim(id: RecordingId, name: Option<&str>, other: Option<&Entry>) -> Error {
+    match (name, other) {
+        (None, Some(Entry { label, .. })) => {
+            Error::NoClaim { owner: label.owner.clone(), name: label.name.clone() }
+        }
+        _ => Error::UnknownRecording(id),
     }
 }

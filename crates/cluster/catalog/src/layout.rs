@@ -3,6 +3,8 @@
 //! ```text
 //! recordings/UPLOAD/manifest, chunks/HASH    as in a recording's folder on a disk
 //! recordings/UPLOAD/label.json               its owner and first name, for a rebuild
+//! recordings/UPLOAD/growing/COUNT-RECORDING  the newest manifest of a run that has not ended
+//! recordings/UPLOAD/lengths/RECORDING        how to make an earlier manifest from a later one
 //! labels/UPLOAD/VERSION                      its label, once that has changed
 //! deleted/UPLOAD                             a tombstone
 //! derived/RECORDING/...                      caches computed from a recording
@@ -13,8 +15,9 @@ use contrail_recording::{ChunkHash, MANIFEST_NAME, RecordingId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use serde::de::DeserializeOwned;
 
-use crate::{Catalog, Error, UploadId};
+use crate::{Catalog, Error, Length, UploadId};
 
 pub(crate) const FOLDERS: &str = "recordings";
 pub(crate) const TOMBSTONES: &str = "deleted";
@@ -44,6 +47,23 @@ impl UploadId {
         format!("{FOLDERS}/{self}/{MANIFEST_NAME}").into()
     }
 
+    pub(crate) fn growing_manifests(self) -> Path {
+        format!("{FOLDERS}/{self}/growing").into()
+    }
+
+    /// The longest sorts last.
+    pub(crate) fn growing_manifest(self, length: &Length) -> Path {
+        format!("{FOLDERS}/{self}/growing/{:020}-{}", length.facts.instructions.0, length.id).into()
+    }
+
+    pub(crate) fn lengths(self) -> Path {
+        format!("{FOLDERS}/{self}/lengths").into()
+    }
+
+    pub(crate) fn length(self, id: RecordingId) -> Path {
+        format!("{FOLDERS}/{self}/lengths/{id}").into()
+    }
+
     pub(crate) fn label(self) -> Path {
         format!("{FOLDERS}/{self}/label.json").into()
     }
@@ -65,6 +85,17 @@ impl UploadId {
 impl Catalog {
     pub(crate) async fn read(&self, path: &Path) -> Result<Option<Bytes>, Error> {
         optional(async { self.store.get(path).await?.bytes().await }.await)
+    }
+
+    pub(crate) async fn read_json<T: DeserializeOwned>(
+        &self,
+        path: &Path,
+    ) -> Result<Option<T>, Error> {
+        let unreadable = |problem| Error::Unreadable { key: path.to_string(), problem };
+        self.read(path)
+            .await?
+            .map(|text| serde_json::from_slice(&text).map_err(unreadable))
+            .transpose()
     }
 
     pub(crate) async fn size(&self, path: &Path) -> Result<Option<u64>, Error> {

@@ -18,6 +18,12 @@
 //! 2. A folder gets a tombstone only after it is doomed, and loses an object only after that.
 //! 3. A folder is saved only if it has a manifest and no tombstone. Tombstones stay for good.
 //!
+//! # Runs that grow
+//!
+//! A continuous recorder sends a manifest at each checkpoint. Each is a *length* of the run: an
+//! immutable recording with an ID of its own, whose chunks are in the same folder as those of the
+//! lengths before it. The claim stands for the newest, and deleting it deletes them all.
+//!
 //! # Derived objects
 //!
 //! [`Catalog::derived_store`] gives each recording a store for what nodes compute from it, such as
@@ -31,9 +37,11 @@ mod cleaning;
 mod deleting;
 mod derived;
 mod error;
+mod growing;
 mod labels;
 mod layout;
 mod reading;
+mod retention;
 mod space;
 mod state;
 mod uploading;
@@ -48,6 +56,7 @@ use object_store::ObjectStore;
 
 pub use crate::cleaning::Findings;
 pub use crate::error::Error;
+pub use crate::labels::LabelChange;
 pub use crate::reading::Shelf;
 pub use crate::space::Space;
 use crate::space::SpaceTracker;
@@ -87,7 +96,7 @@ impl Catalog {
         Catalog { etcd, store, durability, space: Arc::new(SpaceTracker::new()) }
     }
 
-    /// Every claim, the oldest first.
+    /// Every claim with its newest length, the oldest first.
     pub async fn list(&self) -> Result<Vec<Entry>, Error> {
         let mut folders = self.folders().await?;
         folders

@@ -86,21 +86,26 @@ impl Catalog {
         guess: Option<UploadId>,
         hash: ChunkHash,
     ) -> Result<(UploadId, Bytes), Error> {
+        let is_manifest = hash.0 == id.0;
+        if let Some(folder) = guess.filter(|_| !is_manifest)
+            && let Some(bytes) = self.read(&folder.chunk(hash)).await?
+        {
+            return Ok((folder, bytes));
+        }
         let mut tried = Vec::new();
         loop {
-            let folder = match guess.filter(|_| tried.is_empty()) {
-                Some(folder) => folder,
-                None => {
-                    let folders = self.folders_of(id).await?;
-                    if folders.is_empty() {
-                        return Err(Error::UnknownRecording(id));
-                    }
-                    let untried = folders.into_iter().find(|(folder, _)| !tried.contains(folder));
-                    untried.ok_or(Error::UnknownChunk { recording: id, object: hash })?.0
-                }
+            let folders = self.folders_of(id).await?;
+            if folders.is_empty() {
+                return Err(Error::UnknownRecording(id));
+            }
+            let untried = folders.into_iter().find(|(folder, _)| !tried.contains(folder));
+            let (folder, length) =
+                untried.ok_or(Error::UnknownChunk { recording: id, object: hash })?;
+            let found = match is_manifest {
+                true => self.manifest_in(folder, &length).await?,
+                false => self.read(&folder.chunk(hash)).await?,
             };
-            let path = if hash.0 == id.0 { folder.manifest() } else { folder.chunk(hash) };
-            if let Some(bytes) = self.read(&path).await? {
+            if let Some(bytes) = found {
                 return Ok((folder, bytes));
             }
             tried.push(folder);

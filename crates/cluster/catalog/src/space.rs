@@ -192,9 +192,9 @@ impl Catalog {
             if folder.label.owner != owner || folder.stage == Stage::Doomed {
                 continue;
             }
-            bytes += match folder.newest {
-                Some(newest) => newest.stored_bytes,
-                None => {
+            bytes += match &folder.newest {
+                Some(newest) if folder.recording == Some(newest.id) => newest.stored_bytes,
+                _ => {
                     let objects = self.store.list(Some(&name.folder()));
                     objects.try_fold(0, async |sum, object| Ok(sum + object.size)).await?
                 }

@@ -1,12 +1,13 @@
 //! What the catalog keeps in etcd, as JSON that an operator can read.
 
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 use std::time::Duration;
 
 use contrail_etcd::{Compare, CompareOp, GetOptions, KeyValue, PutOptions, Txn, TxnOp};
-use contrail_recording::{Facts, RecordingId};
+use contrail_recording::{Facts, Prefix, RecordingId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -16,11 +17,14 @@ use crate::{Catalog, Error};
 const FOLDERS: &str = "/contrail/catalog/uploads/";
 /// `RECORDING/UPLOAD`: a [`Length`], for each folder from which the recording can be read.
 const LENGTHS: &str = "/contrail/catalog/lengths/";
+/// `UPLOAD/RECORDING`: nothing, for each length at which a continuous recorder saved its run.
+const GROWTH: &str = "/contrail/catalog/growth/";
 /// `NAME`: the upload that has it.
 const NAMES: &str = "/contrail/catalog/names/";
 /// `RECORDING/QUERY`: nothing.
 const PINS: &str = "/contrail/catalog/pins/";
 pub(crate) const CLEANER_KEY: &str = "/contrail/catalog/cleaner";
+pub(crate) const CLOCK_KEY: &str = "/contrail/catalog/clock";
 pub(crate) const EVICTOR_KEY: &str = "/contrail/catalog/evictor";
 pub(crate) const RECLAIMING_KEY: &str = "/contrail/catalog/reclaiming";
 
@@ -45,6 +49,10 @@ pub struct Length {
     pub chunks: u64,
     /// The size of one copy.
     pub stored_bytes: u64,
+    /// Of the first event and of the last, in nanoseconds by the run's own clock.
+    pub times: Option<(u64, u64)>,
+    /// Set if the recording is cut short.
+    pub prefix: Option<Prefix>,
 }
 
 /// What is known of a claim apart from the recording's content.
@@ -58,6 +66,10 @@ pub struct Label {
     pub readers: Option<Vec<String>>,
     /// For people only. No decision rests on it.
     pub uploaded_unix_seconds: u64,
+    /// Such as the service and the host.
+    pub tags: BTreeMap<String, String>,
+    /// Keeps the claim from being deleted, by hand or for its age.
+    pub is_held: bool,
     /// How often the label has changed since the upload began.
     pub version: u64,
 }
@@ -65,11 +77,17 @@ pub struct Label {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Folder {
     pub(crate) stage: Stage,
-    /// Set at most once, and before the manifest is written, so that a folder has one manifest.
+    /// Set at most once, and before the final manifest is written, so that a folder has only one.
+    /// Until then a saved folder can grow.
     pub(crate) recording: Option<RecordingId>,
     pub(crate) label: Label,
     /// Set from the moment that the folder is saved.
     pub(crate) newest: Option<Length>,
+    /// Whether a continuous recorder has saved any length here.
+    #[serde(default)]
+    pub(crate) has_grown: bool,
+    /// The catalog's clock when the cleaner first saw the newest length.
+    pub(crate) aging_since: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +143,14 @@ impl Catalog {
         Ok(claims)
     }
 
+    /// The recordings on which queries run.
+    pub(crate) async fn pinned(&self) -> Result<HashSet<RecordingId>, Error> {
+        let recording = |pin: &KeyValue| {
+            pin.key_str().ok()?.strip_prefix(PINS)?.split('/').next()?.parse().ok()
+        };
+        Ok(self.etcd.list(PINS).await?.iter().filter_map(recording).collect())
+    }
+
     /// Whether commands would already take `name` for some recording: by its name or by its ID.
     pub(crate) async fn is_taken(&self, name: &str) -> Result<bool, Error> {
         if name.is_empty() || self.etcd.get(&name_key(name)).await?.is_some() {
@@ -173,7 +199,7 @@ impl Catalog {
 }
 
 impl<T: DeserializeOwned> Seen<T> {
-    fn decode(found: &KeyValue) -> Result<Seen<T>, Error> {
+    pub(crate) fn decode(found: &KeyValue) -> Result<Seen<T>, Error> {
         let value = serde_json::from_slice(found.value()).map_err(|problem| Error::Unreadable {
             key: String::from_utf8_lossy(found.key()).into_owned(),
             problem,
@@ -219,7 +245,14 @@ impl Seen<Folder> {
 
 impl Folder {
     pub(crate) fn new(recording: Option<RecordingId>, label: Label) -> Folder {
-        Folder { stage: Stage::ACTIVE, recording, label, newest: None }
+        Folder {
+            stage: Stage::ACTIVE,
+            recording,
+            label,
+            newest: None,
+            has_grown: false,
+            aging_since: None,
+        }
     }
 
     pub(crate) fn entry(&self, name: UploadId) -> Option<Entry> {
@@ -251,6 +284,10 @@ pub(crate) fn length_key(id: RecordingId, folder: UploadId) -> String {
     format!("{LENGTHS}{id}/{folder}")
 }
 
+pub(crate) fn growth_key(folder: UploadId) -> String {
+    format!("{GROWTH}{folder}/")
+}
+
 pub(crate) fn name_key(name: &str) -> String {
     format!("{NAMES}{name}")
 }
@@ -261,6 +298,10 @@ pub(crate) fn pins_key(id: RecordingId) -> String {
 
 fn folder_key(name: UploadId) -> String {
     format!("{FOLDERS}{name}")
+}
+
+pub(crate) fn unpinned(id: RecordingId) -> Compare {
+    Compare::version(pins_key(id), CompareOp::Equal, 0).with_prefix()
 }
 
 pub(crate) fn absent(key: &str) -> Compare {

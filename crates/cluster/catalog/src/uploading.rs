@@ -10,9 +10,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use tokio::sync::Semaphore;
 
+use crate::growing::{enter_length, new_chunks};
 use crate::space::Purpose;
-use crate::state::{Folder, Stage, absent, encode, length_key, name_key, put};
-use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, Length, UploadId};
+use crate::state::{Folder, Seen, Stage, absent, encode, length_key, name_key, put};
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, UploadId};
 
 /// The promise: a recording is acknowledged only once it is on this many machines.
 const COPIES_MIN: u32 = 3;
@@ -31,9 +32,10 @@ pub struct User {
 /// A manifest, parsed and as it is stored.
 pub(crate) struct Contents {
     pub(crate) id: RecordingId,
-    manifest: Manifest,
-    chunks: Vec<Chunk>,
-    bytes: Bytes,
+    pub(crate) manifest: Manifest,
+    /// Ascending.
+    pub(crate) chunks: Vec<Chunk>,
+    pub(crate) bytes: Bytes,
 }
 
 impl Catalog {
@@ -44,13 +46,18 @@ impl Catalog {
     pub async fn begin(
         &self,
         user: &User,
-        name: String,
+        change: &LabelChange,
         recording: Option<RecordingId>,
     ) -> Result<UploadId, Error> {
+        let uploaded_unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let blank = Label { owner: user.name.clone(), uploaded_unix_seconds, ..Label::default() };
+        let label = change.apply(&blank)?;
         self.check_durability().await?;
         if let Some(id) = recording
-            && let Some(entry) = self.claim_of(id, &user.name, Some(&name)).await?
+            && let Some(entry) = self.claim_of(id, &user.name, Some(&label.name)).await?
         {
+            let tags = LabelChange { tags: change.tags.clone(), ..LabelChange::default() };
+            self.change_label(id, Some(&entry.label.name), user, &tags).await?;
             return Ok(entry.folder);
         }
         let mut own = self.folders().await?;
@@ -58,7 +65,10 @@ impl Catalog {
             folder.value.stage.is_open() && folder.value.label.owner == user.name
         });
         let resumes = |folder: &Folder| {
-            recording.is_some() && folder.recording == recording && folder.label.name == name
+            recording.is_some()
+                && folder.recording == recording
+                && folder.label.name == label.name
+                && folder.label.tags == label.tags
         };
         if let Some((upload, _)) = own.iter().find(|(_, folder)| resumes(&folder.value)) {
             return Ok(*upload);
@@ -66,9 +76,6 @@ impl Catalog {
         if own.len() >= OPEN_UPLOADS_PER_USER_MAX {
             return Err(Error::TooManyUploads(own.len()));
         }
-        let uploaded_unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let label =
-            Label { name, owner: user.name.clone(), uploaded_unix_seconds, ..Label::default() };
         let upload = UploadId::random();
         self.register(upload, &Folder::new(recording, label)).await?;
         Ok(upload)
@@ -99,6 +106,7 @@ impl Catalog {
         }
         // If the store has lost the manifest too, `finish` removes any chunk that does not belong.
         if folder.stage == Stage::Saved
+            && !folder.can_grow()
             && let Some(manifest) = self.read(&upload.manifest()).await?
         {
             let named = Contents::parse(manifest).await?.chunks;
@@ -112,7 +120,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Saves the recording. Success is the acknowledgement, and a repeat gives the same answer.
+    /// Saves the recording, or a further length of it. Success is the acknowledgement, and a repeat gives the same answer.
     pub async fn finish(
         &self,
         upload: UploadId,
@@ -122,7 +130,7 @@ impl Catalog {
         let contents = Contents::parse(manifest).await?;
         match self.admit(upload, user).await {
             Ok(folder) => {
-                if folder.stage != Stage::Saved {
+                if folder.stage != Stage::Saved || folder.can_grow() {
                     let purpose = Purpose::Upload { owner: folder.label.owner };
                     self.admit_write(&purpose, contents.bytes.len() as u64).await?;
                 }
@@ -142,52 +150,79 @@ impl Catalog {
         for _ in 0..ATTEMPTS_MAX {
             let own = self.folder(upload).await?.filter(|own| own.value.stage != Stage::Doomed);
             let own = own.ok_or(Error::UnknownUpload(upload))?;
-            match own.value.recording {
+            let label = &own.value.label;
+            if own.value.has_grown && own.value.recording != Some(contents.id) {
+                let mut claims = self.claims(contents.id).await?.into_iter();
+                if let Some((repeated, _)) = claims.find(|(entry, _)| entry.folder == upload) {
+                    self.check_writable(upload).await?;
+                    self.store_label(upload, label).await?;
+                    return Ok(repeated);
+                }
+            }
+            let saved = match own.value.recording {
                 Some(expected) if expected != contents.id => {
                     return Err(Error::OtherRecording { upload, expected, actual: contents.id });
                 }
-                Some(_) => {}
+                Some(_) => self.complete(upload, &own, contents).await?,
+                None if contents.manifest.prefix().is_some() => {
+                    self.grow(upload, &own, contents).await?
+                }
                 None => {
+                    new_chunks(upload, &own.value, contents).await?;
                     self.change([own.unchanged()], [own.holding(contents.id)]).await?;
-                    continue;
+                    None
                 }
-            }
-            let label = &own.value.label;
-            if let Some(entry) = own.value.entry(upload) {
-                self.seal(upload, contents).await?;
-                self.store_label(upload, label).await?;
-                return Ok(entry);
-            }
-            if let Some(twin) = self.claim_of(contents.id, &label.owner, Some(&label.name)).await? {
-                if twin.folder != upload
-                    && self.mend(twin.folder, upload, contents).await?
-                    && self.discard(upload).await?
-                {
-                    return Ok(twin);
-                }
-                continue;
-            }
-            self.store.put(&upload.label(), encode(label).into()).await?;
-            self.seal(upload, contents).await?;
-            if let Some(entry) = self.commit(upload, own.created, contents).await? {
-                self.store_label(upload, &entry.label).await?;
+            };
+            if let Some(entry) = saved {
+                self.store_label(entry.folder, &entry.label).await?;
                 return Ok(entry);
             }
         }
         Err(Error::Contended)
     }
 
-    /// The claim that `owner` has on a recording, for which that user asked for `name`.
+    /// Saves a folder with its final manifest. `None` means: look again.
+    async fn complete(
+        &self,
+        upload: UploadId,
+        own: &Seen<Folder>,
+        contents: &Contents,
+    ) -> Result<Option<Entry>, Error> {
+        let label = &own.value.label;
+        if own.value.stage.is_open() {
+            if let Some(twin) = self.claim_of(contents.id, &label.owner, Some(&label.name)).await? {
+                let is_discarded = twin.folder != upload
+                    && self.mend(twin.folder, upload, contents).await?
+                    && self.discard(upload).await?;
+                return Ok(is_discarded.then_some(twin));
+            }
+            self.store.put(&upload.label(), encode(label).into()).await?;
+        }
+        self.seal(upload, contents).await?;
+        let entry = match own.value.entry(upload) {
+            Some(entry) if entry.length.id == contents.id => Some(entry),
+            _ => self.commit(upload, own, contents.length()).await?,
+        };
+        if entry.is_some() && own.value.has_grown {
+            self.remove_under(&upload.growing_manifests()).await?;
+        }
+        Ok(entry)
+    }
+
+    /// The claim that `owner` has on a whole recording, for which that user asked for `name`.
     async fn claim_of(
         &self,
         id: RecordingId,
         owner: &str,
         name: Option<&str>,
     ) -> Result<Option<Entry>, Error> {
-        let mut claims = self.claims(id).await?.into_iter().map(|(entry, _)| entry);
-        Ok(claims.find(|entry| {
-            entry.label.owner == owner && name.is_none_or(|name| name == entry.requested_name())
-        }))
+        let mut claims = self.claims(id).await?.into_iter();
+        let claim = claims.find(|(entry, folder)| {
+            folder.value.recording == Some(id)
+                && entry.label.owner == owner
+                && name.is_none_or(|name| name == entry.requested_name())
+        });
+        Ok(claim.map(|(entry, _)| entry))
     }
 
     /// Gives a saved folder the chunks that it has lost, from a second copy. False means that the
@@ -230,7 +265,7 @@ impl Catalog {
         Ok(())
     }
 
-    async fn check_writable(&self, name: UploadId) -> Result<(), Error> {
+    pub(crate) async fn check_writable(&self, name: UploadId) -> Result<(), Error> {
         self.check_durability().await?;
         if self.size(&name.tombstone()).await?.is_some() {
             if let Some(folder) = self.folder(name).await? {
@@ -243,7 +278,7 @@ impl Catalog {
 
     /// A listing reads only the bucket's index. Ceph does not answer for an object itself while it
     /// has too few copies, so this also finds a machine that was lost after a chunk was written.
-    async fn check_chunks(&self, name: UploadId, chunks: &[Chunk]) -> Result<(), Error> {
+    pub(crate) async fn check_chunks(&self, name: UploadId, chunks: &[Chunk]) -> Result<(), Error> {
         let check = async |Chunk { hash, size }| match self.size(&name.chunk(hash)).await? {
             Some(stored) if stored == size => Ok(()),
             _ => Err(Error::Incomplete { missing: vec![hash], total: chunks.len() }),
@@ -251,25 +286,36 @@ impl Catalog {
         stream::iter(chunks.to_vec()).map(check).buffered(CHECKS_AT_ONCE).try_collect().await
     }
 
-    /// Enters a sealed folder, if it has been open ever since it was `created`, and so cannot have
-    /// got a tombstone since the seal looked for one. `None` means: look again.
-    async fn commit(
+    /// Enters a length whose manifest is stored. The folder must not have been doomed since it was
+    /// read as `before`, so that it cannot have got a tombstone since the caller looked for one. Nor
+    /// may it have grown. `None` means: look again.
+    pub(crate) async fn commit(
         &self,
         upload: UploadId,
-        created: i64,
-        contents: &Contents,
+        before: &Seen<Folder>,
+        length: Length,
     ) -> Result<Option<Entry>, Error> {
-        let own = self.folder(upload).await?;
-        let Some(own) = own.filter(|own| own.created == created && own.value.stage.is_open())
-        else {
-            return Ok(None);
-        };
-        let label = self.with_free_name(upload, &own.value.label).await?;
-        let (length, name_key) = (contents.length(), name_key(&label.name));
-        let conditions = [own.unchanged(), absent(&name_key)];
-        let mut changes = vec![put(length_key(length.id, upload), &length), put(name_key, &upload)];
-        let saved =
-            Folder { stage: Stage::Saved, label, newest: Some(length), ..own.value.clone() };
+        let own = self.folder(upload).await?.filter(|own| {
+            own.created == before.created
+                && own.value.stage != Stage::Doomed
+                && (own.value.recording, &own.value.newest)
+                    == (before.value.recording, &before.value.newest)
+        });
+        let Some(own) = own else { return Ok(None) };
+        let mut saved = Folder { stage: Stage::Saved, aging_since: None, ..own.value.clone() };
+        let (mut conditions, mut changes) = (vec![own.unchanged()], Vec::new());
+        if own.value.stage.is_open() {
+            saved.label = self.with_free_name(upload, &saved.label).await?;
+            conditions.push(absent(&name_key(&saved.label.name)));
+            changes.push(put(name_key(&saved.label.name), &upload));
+        }
+        if saved.can_grow() {
+            saved.has_grown = true;
+            changes.extend(enter_length(upload, &length));
+        } else {
+            changes.push(put(length_key(length.id, upload), &length));
+        }
+        saved.newest = Some(length);
         changes.push(own.replace(&saved));
         let is_saved = self.change(conditions, changes).await?;
         Ok(saved.entry(upload).filter(|_| is_saved))
@@ -348,12 +394,14 @@ impl Contents {
         tokio::task::spawn_blocking(parse).await.expect("parsing does not panic")
     }
 
-    fn length(&self) -> Length {
+    pub(crate) fn length(&self) -> Length {
         Length {
             id: self.id,
             facts: self.manifest.facts().clone(),
             chunks: self.chunks.len() as u64,
             stored_bytes: self.chunks.iter().map(|chunk| chunk.size).sum(),
+            times: self.manifest.times().map(|(first, last)| (first.0, last.0)),
+            prefix: self.manifest.prefix(),
         }
     }
 }

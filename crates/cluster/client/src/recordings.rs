@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_api::{
-    ClaimChoice, ErrorCode, NewUpload, Readers, Rebuild, RecordingList, SavedRecording, Upload,
+    ClaimChange, ClaimChoice, ErrorCode, NewUpload, Readers, Rebuild, RecordingFilter,
+    RecordingList, SavedRecording, Upload,
 };
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, Manifest, RecordingId};
 use contrail_store::WholeObjects;
@@ -56,18 +57,19 @@ impl Client {
         name: &str,
         progress: TransferProgress<'_>,
     ) -> Result<RecordingId, Error> {
-        Ok(self.upload_claim(source, name, progress).await?.0)
+        let request = NewUpload { name: name.into(), ..NewUpload::default() };
+        Ok(self.upload_claim(source, request, progress).await?.0)
     }
 
     /// Like [`Client::upload`], and also gives the name under which the recording was saved.
     pub async fn upload_claim(
         &self,
         source: &dyn ObjectStore,
-        name: &str,
+        request: NewUpload,
         progress: TransferProgress<'_>,
     ) -> Result<(RecordingId, String), Error> {
         let (manifest, bytes) = read_manifest(source).await?;
-        let request = NewUpload { name: name.into(), recording: Some(manifest.id().to_string()) };
+        let request = NewUpload { recording: Some(manifest.id().to_string()), ..request };
         let mut attempts = 0;
         loop {
             let attempt = async {
@@ -90,8 +92,8 @@ impl Client {
     }
 
     /// A store to record into. The recording is saved once its manifest has been written there.
-    pub async fn streamed_upload(&self, name: &str) -> Result<Destination, Error> {
-        let upload = self.begin_upload(&NewUpload { name: name.into(), recording: None }).await?;
+    pub async fn streamed_upload(&self, request: &NewUpload) -> Result<Destination, Error> {
+        let upload = self.begin_upload(request).await?;
         Ok(Destination::new(self, upload.id))
     }
 
@@ -116,9 +118,26 @@ impl Client {
     }
 
     pub async fn recordings(&self) -> Result<Vec<SavedRecording>, Error> {
+        self.recordings_that_fit(&RecordingFilter::default()).await
+    }
+
+    pub async fn recordings_that_fit(
+        &self,
+        filter: &RecordingFilter,
+    ) -> Result<Vec<SavedRecording>, Error> {
         let list: RecordingList =
-            self.json(|node| node.request(Method::GET, "/v1/recordings")).await?;
+            self.json(|node| node.request(Method::GET, "/v1/recordings").query(filter)).await?;
         Ok(list.recordings)
+    }
+
+    pub async fn change_claim(
+        &self,
+        id: RecordingId,
+        choice: &ClaimChoice,
+        change: &ClaimChange,
+    ) -> Result<SavedRecording, Error> {
+        let path = format!("/v1/recordings/{id}");
+        self.json(|node| node.bulk(Method::PATCH, &path).query(choice).json(change)).await
     }
 
     pub async fn recording(&self, id: RecordingId) -> Result<SavedRecording, Error> {

@@ -80,12 +80,13 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
     let peers = contrail_peers::serve(peer_listener, &credentials, dialer.clone(), queries.clone());
     let (router, client_timeout) = (http::router(node.clone()), node.quotas.client_timeout);
     let abandoned_after = Duration::from_secs(settings.limits.abandoned_upload_seconds);
+    let retention = settings.limits.recording_retention_seconds.map(Duration::from_secs);
     // Everything that must run for as long as the node does is here, so its panic ends the process.
     tokio::select! {
         () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
         () = node.watchdog.feed() => {}
         () = node.audit.keep_storing() => {}
-        () = node.storage.catalog.clone().keep_clean(abandoned_after) => {}
+        () = node.storage.catalog.clone().keep_clean(abandoned_after, retention) => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
         () = roster.attend(|| engine::bury_the_dead(engine, roster)) => {}

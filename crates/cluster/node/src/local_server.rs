@@ -84,6 +84,10 @@ impl LocalServer {
             chunks: recording.manifest().chunks().len() as u64,
             stored_bytes: recording.manifest().stored_bytes().into(),
             facts: run_facts(recording.facts().clone()),
+            first_time: recording.times().map(|(first, _)| first.0.into()),
+            last_time: recording.times().map(|(_, last)| last.0.into()),
+            labels: Default::default(),
+            held: false,
         };
         let limits = Limits::beside_queries(config.cores, config.memory_bytes);
         let quotas = Quotas::new(config.memory_bytes, &Default::default());

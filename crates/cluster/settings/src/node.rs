@@ -125,6 +125,9 @@ pub struct Limits {
     pub stall_timeout_seconds: u64,
     /// An upload that receives nothing for this long is removed.
     pub abandoned_upload_seconds: u64,
+    /// A recording that has not grown for this long is deleted, unless it is held. With no value,
+    /// recordings are kept for ever. Give every node the same.
+    pub recording_retention_seconds: Option<u64>,
     /// The queries that this node coordinates are cut at every multiple of this, and not where the
     /// planner would. No answer depends on the cuts, which is what it is for checking.
     pub epoch_instructions: Option<u64>,
@@ -146,6 +149,7 @@ impl Default for Limits {
             client_timeout_seconds: 30,
             stall_timeout_seconds: 20,
             abandoned_upload_seconds: 86_400,
+            recording_retention_seconds: None,
             epoch_instructions: None,
             generation: 0,
         }

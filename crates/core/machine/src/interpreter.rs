@@ -90,6 +90,9 @@ pub enum Fault {
     /// Only a recorder ends a run so, and never the machine.
     #[error("it was stopped, and did not exit by itself")]
     Stopped,
+    /// Nor does the machine end a run so. The run went on, but this recording of it does not.
+    #[error("the recording is cut short: its recorder is still running, or was killed")]
+    CutShort,
 }
 
 /// Why the inner loop cannot go on by itself.

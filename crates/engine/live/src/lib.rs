@@ -114,10 +114,19 @@ impl Bridge {
         self.now
     }
 
-    /// Waits for the next message for the guest. `None` ends the traffic.
-    fn next_message(&mut self) -> Option<(Channel, Vec<u8>)> {
-        let deadline = self.deadline.take();
-        while !self.stop.is_cancelled() {
+    /// Makes sure that the guest has bytes to read. False if the traffic has ended, or if none have
+    /// come by `limit`.
+    fn fill(&mut self, limit: Option<Instant>) -> bool {
+        if self.delivered == self.bytes.len() {
+            let Some((channel, bytes)) = self.next_message(limit) else { return false };
+            (self.channel, self.bytes, self.delivered, self.deadline) = (channel, bytes, 0, None);
+        }
+        true
+    }
+
+    fn next_message(&mut self, limit: Option<Instant>) -> Option<(Channel, Vec<u8>)> {
+        let deadline = self.deadline;
+        while !self.stop.is_cancelled() && limit.is_none_or(|limit| Instant::now() < limit) {
             if let Some(notice) = self.notices.as_mut().and_then(VecDeque::pop_front) {
                 return Some((CONTROL_CHANNEL, notice.to_string().into_bytes()));
             }
@@ -172,14 +181,17 @@ impl Bridge {
 
 impl Traffic for Bridge {
     fn receive(&mut self, _cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
-        if self.delivered == self.bytes.len() {
-            let Some((channel, bytes)) = self.next_message() else { return Ok(None) };
-            (self.channel, self.bytes, self.delivered) = (channel, bytes, 0);
+        if !self.fill(None) {
+            return Ok(None);
         }
         let (time, rest) = (self.read_clock(), &self.bytes[self.delivered..]);
         let bytes = &rest[..rest.len().min(capacity as usize)];
         self.delivered += bytes.len();
         Ok(Some(Received { bytes, channel: self.channel, time }))
+    }
+
+    fn wait_until(&mut self, deadline: Instant) -> bool {
+        self.fill(Some(deadline)) || Instant::now() < deadline
     }
 
     fn send(&mut self, channel: Channel, bytes: &[u8]) {

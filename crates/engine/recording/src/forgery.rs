@@ -14,7 +14,7 @@ use sha2::{Digest, Sha256};
 use crate::{
     Chunk, Error, MANIFEST_NAME, Message, Options, Recording, Replay, Side, TrafficReader,
     TrafficWriter,
-    index::{IndexWriter, Summary},
+    index::{Block, IndexWriter, Summary},
     manifest::{Contents, Log, seal},
     record,
     storage::Storage,
@@ -71,10 +71,11 @@ impl Forger {
         let events = self.original.events(Side::Outputs, &Selector::everything());
         let mut events: Vec<_> = events.map(Result::unwrap).collect();
         edit(&mut events);
-        let (mut uploader, mut index) = (Uploader::new(self.storage()), IndexWriter::default());
+        let (mut uploader, mut index) =
+            (Uploader::new(self.storage(), None), IndexWriter::default());
         events.iter().for_each(|event| index.write(event, &mut uploader).unwrap());
-        index.cut(&mut uploader).unwrap();
-        self.contents.outputs.index = index.into_blocks(&uploader.finish().unwrap()).into();
+        self.contents.outputs.index =
+            Block::from_draft(&index.draft(&mut uploader).unwrap()).unwrap();
     }
 
     fn input_summary(&mut self) -> &mut Summary {

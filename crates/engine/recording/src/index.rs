@@ -3,7 +3,7 @@
 //! The same blocks drive a replay and answer look-ups, so the two cannot disagree. Every event is
 //! checked against its block's summary as it is decoded, because look-ups trust the summaries.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, Time};
 use contrail_query::{Range, Term};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error,
     stream::Piece,
-    uploader::{Ticket, Uploaded, Uploader},
+    uploader::{Ticket, Uploader},
 };
 
 /// An event takes at most 30 bytes, so a block always fits a chunk. At this size 600 million events
@@ -77,6 +77,14 @@ impl fmt::Display for Side {
 }
 
 impl Block {
+    /// Waits until the chunks are stored.
+    pub(crate) fn from_draft(draft: &[(Ticket, Summary)]) -> Result<Arc<[Block]>, Error> {
+        draft
+            .iter()
+            .map(|(ticket, summary)| Ok(Block { piece: ticket.wait()?, summary: *summary }))
+            .collect()
+    }
+
     /// Whether the counts in the summary fit each other, and the chunk is long enough for them.
     pub(crate) fn is_possible(&self) -> bool {
         let Block { piece, summary } = self;
@@ -168,7 +176,7 @@ impl IndexWriter {
     }
 
     /// Ends the block being filled.
-    pub(crate) fn cut(&mut self, uploader: &mut Uploader) -> Result<(), Error> {
+    fn cut(&mut self, uploader: &mut Uploader) -> Result<(), Error> {
         let Some(summary) = self.summary.take() else { return Ok(()) };
         let mut content: Vec<u8> =
             self.columns.iter().flat_map(|column| (column.len() as u32).to_le_bytes()).collect();
@@ -179,9 +187,13 @@ impl IndexWriter {
         Ok(())
     }
 
-    pub(crate) fn into_blocks(self, uploaded: &Uploaded) -> Vec<Block> {
-        let block = |(ticket, summary)| Block { piece: uploaded.piece(ticket), summary };
-        self.blocks.into_iter().map(block).collect()
+    /// Ends the block being filled, and names every block so far.
+    pub(crate) fn draft(
+        &mut self,
+        uploader: &mut Uploader,
+    ) -> Result<Vec<(Ticket, Summary)>, Error> {
+        self.cut(uploader)?;
+        Ok(self.blocks.clone())
     }
 }
 

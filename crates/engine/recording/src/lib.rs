@@ -19,6 +19,7 @@ mod extent;
 mod forgery;
 mod index;
 mod manifest;
+mod prefix;
 mod recorder;
 mod recording;
 mod replay;
@@ -37,7 +38,10 @@ pub use events::{EventBytes, Events, Outline, identities};
 pub use extent::Extent;
 pub use index::Side;
 pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest, Sizes};
-pub use recorder::{Cadence, Options, Progress, record, record_in_memory};
+pub use prefix::Prefix;
+pub use recorder::{
+    Cadence, Listener, Notice, Options, Progress, record, record_continuously, record_in_memory,
+};
 pub use recording::Recording;
 pub use replay::Replay;
 pub use search::Search;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use contrail_machine::{End, InstructionCount, MEMORY_END, PAGE_SIZE};
+use contrail_machine::{End, Fault, InstructionCount, MEMORY_END, PAGE_SIZE, Time};
 use contrail_query::Range;
 use serde::{Deserialize, Serialize};
 
@@ -50,10 +50,12 @@ pub struct Facts {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 pub enum Ending {
     Exit,
     Fault,
+    /// The run had not ended when this length of it was saved.
+    CutShort,
 }
 
 /// What each part of a recording takes in the store, in bytes.
@@ -119,6 +121,13 @@ impl Manifest {
         &self.facts
     }
 
+    /// The times of the first event and of the last, if there are any.
+    pub fn times(&self) -> Option<(Time, Time)> {
+        let blocks = || self.contents.inputs.index.iter().chain(self.contents.outputs.index.iter());
+        let first = blocks().map(|block| block.summary.times.first).min()?;
+        Some((Time(first), Time(blocks().map(|block| block.summary.times.last).max()?)))
+    }
+
     /// Every chunk of the recording, once each, in ascending order of hash.
     pub fn chunks(&self) -> Vec<Chunk> {
         let mut chunks: Vec<_> = self.contents.pieces().map(|piece| piece.chunk).collect();
@@ -179,6 +188,7 @@ impl Contents {
             output_sha256: hex::encode(self.output_sha256),
             end: match self.end {
                 End::Exit { .. } => Ending::Exit,
+                End::Fault(Fault::CutShort) => Ending::CutShort,
                 End::Fault(_) => Ending::Fault,
             },
         }

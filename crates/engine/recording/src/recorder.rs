@@ -4,37 +4,48 @@
 //! happens elsewhere, and holds the guest up only when the store cannot keep pace.
 
 mod cadence;
+mod draft;
 mod world;
 
 use std::{
     ops::ControlFlow,
     sync::{Arc, mpsc},
-    thread::JoinHandle,
+    time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use contrail_jit::Native;
 use contrail_machine::{End, Fault, InstructionCount, Machine, Memory, Program, Time};
 use object_store::{ObjectStore, memory::InMemory};
-use sha2::{Digest, Sha256};
 
 pub use cadence::Cadence;
+pub(crate) use draft::HashWork;
 
 use crate::{
-    Error, MANIFEST_NAME, Manifest, Message, Messages, Recording, Traffic,
+    Error, Manifest, Message, Messages, Recording, Traffic,
     checkpoint::CheckpointWriter,
     elf::ElfFile,
-    manifest::{Contents, MAX_INSTRUCTIONS, MAX_PROGRAM_BYTES},
+    manifest::{MAX_INSTRUCTIONS, MAX_PROGRAM_BYTES},
     storage::Storage,
     stream::StreamWriter,
     uploader::Uploader,
 };
-use cadence::Schedule;
-use world::LiveWorld;
+use cadence::{Schedule, saves_at, slowdown};
+use draft::{Committer, Draft, output_hasher, refuse_to_overwrite};
+use world::{Interruption, LiveWorld};
 
 /// How often the recorder reports progress, and looks for a failed upload.
 const SLICE_INSTRUCTIONS: u64 = 1 << 24;
-const MAX_OUTPUT_CHUNKS_TO_HASH: usize = 4;
+
+/// Hears from a continuous recorder, on threads other than the guest's.
+pub type Listener = Box<dyn Fn(Notice<'_>) + Send + Sync>;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Notice<'a> {
+    /// The store has acknowledged this length of the run.
+    Saved(&'a Manifest),
+    /// A write has failed. The run goes on, and what it stores waits in memory.
+    Retrying(&'a Error),
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Options {
@@ -51,10 +62,17 @@ pub struct Progress {
 }
 
 struct Recorder<'a> {
+    /// It is dropped first, since it needs the world's uploader for its last draft.
+    committer: Committer,
     machine: Machine,
     world: LiveWorld<'a>,
+    program: StreamWriter,
     checkpoints: CheckpointWriter,
     schedule: Schedule,
+    output_hasher: mpsc::SyncSender<HashWork>,
+    is_continuous: bool,
+    /// Set if the host's clock decides on checkpoints, and not the run's.
+    host_span: Option<Duration>,
 }
 
 impl Options {
@@ -76,6 +94,34 @@ pub fn record(
     options: &Options,
     progress: &mut dyn FnMut(Progress) -> ControlFlow<()>,
 ) -> Result<Recording, Error> {
+    record_with(store, elf, traffic, options, progress, None)
+}
+
+/// Like [`record`], but each checkpoint also stores a manifest of the run so far, which says that it
+/// is cut short. So a failure leaves the last of those.
+///
+/// A store that fails is tried again for twenty minutes, and the guest runs on until 1 GiB waits for
+/// it. With live traffic, a span of time is measured by the host's clock, so that a guest that has
+/// fallen idle is saved too.
+pub fn record_continuously(
+    store: Arc<dyn ObjectStore>,
+    elf: &[u8],
+    traffic: &mut dyn Traffic,
+    options: &Options,
+    progress: &mut dyn FnMut(Progress) -> ControlFlow<()>,
+    listener: Listener,
+) -> Result<Recording, Error> {
+    record_with(store, elf, traffic, options, progress, Some(listener))
+}
+
+fn record_with(
+    store: Arc<dyn ObjectStore>,
+    elf: &[u8],
+    traffic: &mut dyn Traffic,
+    options: &Options,
+    progress: &mut dyn FnMut(Progress) -> ControlFlow<()>,
+    listener: Option<Listener>,
+) -> Result<Recording, Error> {
     if elf.len() as u64 > MAX_PROGRAM_BYTES {
         return Err(Error::TooLarge { what: "ELF file", limit: MAX_PROGRAM_BYTES });
     }
@@ -83,23 +129,39 @@ pub fn record(
     let storage = Storage::new(store);
     refuse_to_overwrite(&storage)?;
 
-    let (output_bytes, output_hash) = hashed_stream()?;
-    let mut recorder = Recorder {
-        machine: Machine::new(program.clone(), Memory::new().map_err(Error::host)?),
-        world: LiveWorld::new(traffic, Uploader::new(&storage), output_bytes),
-        checkpoints: CheckpointWriter::new(program.clone())?,
-        schedule: Schedule::new(options.cadence),
+    let is_continuous = listener.is_some();
+    let (cadence, host_span) = match options.cadence {
+        Cadence::Time { span, max_instructions, .. }
+            if is_continuous && traffic.real_time().is_some() =>
+        {
+            (Options::checkpoint_every(max_instructions).cadence, Some(span))
+        }
+        cadence => (cadence, None),
     };
-    // The program goes first, so that a store that cannot be written fails the run at once.
-    let mut stored_program = StreamWriter::default();
-    stored_program.write(elf, &mut recorder.world.uploader)?;
-    stored_program.cut(&mut recorder.world.uploader)?;
+    let (uploader, output_hasher) = (Uploader::new(&storage, listener), output_hasher()?);
+    let mut recorder = Recorder {
+        committer: Committer::start(uploader.writer().clone())?,
+        machine: Machine::new(program.clone(), Memory::new().map_err(Error::host)?),
+        world: LiveWorld::new(
+            traffic,
+            uploader,
+            StreamWriter::with_listener(output_hasher.clone()),
+        ),
+        program: StreamWriter::default(),
+        checkpoints: CheckpointWriter::new(program.clone())?,
+        schedule: Schedule::new(cadence),
+        output_hasher,
+        is_continuous,
+        host_span,
+    };
+    // The program goes first, so that a store that cannot be written shows at once.
+    recorder.program.write(elf, &mut recorder.world.uploader)?;
+    recorder.program.cut(&mut recorder.world.uploader)?;
     let end = recorder.run(progress)?;
-    let stored = recorder.finish(end, stored_program, output_hash)?.encode();
+    recorder.world.traffic.finish()?;
+    let last = recorder.draft(end)?;
+    let manifest = recorder.committer.finish(last)?;
 
-    let manifest = Manifest::parse(&stored)?;
-    refuse_to_overwrite(&storage)?;
-    storage.put(MANIFEST_NAME.into(), stored).wait()?;
     let mut file = ElfFile::with_capacity(elf.len())?;
     file.append(elf);
     Ok(Recording::new(storage, manifest, file, &program))
@@ -117,78 +179,80 @@ pub fn record_in_memory(
 
 impl Recorder<'_> {
     fn run(&mut self, progress: &mut dyn FnMut(Progress) -> ControlFlow<()>) -> Result<End, Error> {
-        let Recorder { machine, world, checkpoints, schedule } = self;
-        let native = Native::of(machine.program());
+        let native = Native::of(self.machine.program());
         let mut slice_end = InstructionCount(SLICE_INSTRUCTIONS);
+        self.set_timer();
         loop {
-            let until = slice_end.min(schedule.latest());
-            if let Some(end) = machine.run(until, world, &mut native.plain(schedule))? {
-                return Ok(end);
+            let until = slice_end.min(self.schedule.latest());
+            match self.machine.run(until, &mut self.world, &mut native.plain(&mut self.schedule)) {
+                Ok(Some(end)) => return Ok(end),
+                Ok(None) | Err(Interruption::CheckpointDue) => {}
+                Err(Interruption::Failed(error)) => return Err(error),
             }
-            let instructions = machine.cpu.instructions;
-            if schedule.is_due(instructions) {
-                checkpoints.write(machine, &mut world.uploader)?;
-                schedule.taken(instructions, checkpoints.count());
+            let instructions = self.machine.cpu.instructions;
+            let is_overdue =
+                self.world.next_checkpoint.is_some_and(|(_, due)| Instant::now() >= due);
+            if is_overdue || self.schedule.is_due(instructions) {
+                self.take_checkpoint()?;
             }
             if instructions == slice_end {
                 slice_end.0 += SLICE_INSTRUCTIONS;
-                world.uploader.check()?;
+                self.world.uploader.check()?;
                 let report = Progress {
                     instructions,
-                    now: world.now,
-                    input_bytes: machine.cpu.input_position.0,
-                    output_bytes: machine.cpu.output_position.0,
-                    stored_bytes: world.uploader.stored_bytes(),
+                    now: self.world.now,
+                    input_bytes: self.machine.cpu.input_position.0,
+                    output_bytes: self.machine.cpu.output_position.0,
+                    stored_bytes: self.world.uploader.stored_bytes(),
                 };
                 if progress(report).is_break() {
                     return Err(Error::Cancelled);
                 }
-                if world.traffic.has_lost_patience() || slice_end.0 > MAX_INSTRUCTIONS {
+                if self.world.traffic.has_lost_patience() || slice_end.0 > MAX_INSTRUCTIONS {
                     return Ok(End::Fault(Fault::Stopped));
                 }
             }
         }
     }
 
-    fn finish(
-        self,
-        end: End,
-        program: StreamWriter,
-        output_hash: JoinHandle<[u8; 32]>,
-    ) -> Result<Contents, Error> {
-        let Recorder { mut machine, mut world, checkpoints, .. } = self;
-        world.finish()?;
-        let (mut checkpoints, states, final_state) =
-            checkpoints.finish(&mut machine, &mut world.uploader)?;
-        let instructions = machine.cpu.instructions;
-        // A checkpoint just before a fault has nothing after it to replay.
-        checkpoints.retain(|checkpoint| checkpoint.instructions < instructions);
-        let uploaded = world.uploader.finish()?;
-        let (inputs, outputs) =
-            (world.inputs.into_log(&uploaded), world.outputs.into_log(&uploaded));
-        Ok(Contents {
-            instructions,
+    fn take_checkpoint(&mut self) -> Result<(), Error> {
+        assert!(self.checkpoints.last() < self.machine.cpu.instructions, "checkpoints ascend");
+        self.checkpoints.write(&mut self.machine, &mut self.world.uploader)?;
+        self.schedule.taken(self.machine.cpu.instructions, self.checkpoints.count());
+        self.set_timer();
+        if self.is_continuous && saves_at(self.checkpoints.count()) {
+            let draft = self.draft(End::Fault(Fault::CutShort))?;
+            self.committer.submit(draft);
+        }
+        Ok(())
+    }
+
+    fn set_timer(&mut self) {
+        let slowdown = slowdown(self.checkpoints.count());
+        let span = self.host_span.map(|span| span.saturating_mul(slowdown));
+        let due = span.and_then(|span| Instant::now().checked_add(span));
+        self.world.next_checkpoint = due.map(|due| (self.checkpoints.last(), due));
+    }
+
+    /// Sends all that is buffered on its way.
+    fn draft(&mut self, end: End) -> Result<Draft, Error> {
+        let LiveWorld { uploader, inputs, outputs, .. } = &mut self.world;
+        let (inputs, outputs) = (inputs.draft(uploader)?, outputs.draft(uploader)?);
+        let (checkpoints, states, final_state) =
+            self.checkpoints.draft(&mut self.machine, uploader)?;
+        let (reply, output_sha256) = mpsc::channel();
+        self.output_hasher.send(HashWork::Report(reply)).expect("the hasher outlives its senders");
+        Ok(Draft {
+            instructions: self.machine.cpu.instructions,
             end,
             final_state,
-            output_sha256: output_hash.join().expect("hashing does not panic"),
-            pages: machine.memory.used_pages().len() as u32,
-            program: program.into_stream(&uploaded),
-            states: states.into_stream(&uploaded),
+            output_sha256,
+            pages: self.machine.memory.used_pages().len() as u32,
+            program: self.program.draft(uploader)?,
+            states,
             checkpoints,
             inputs,
             outputs,
         })
     }
-}
-
-fn refuse_to_overwrite(storage: &Storage) -> Result<(), Error> {
-    storage.fetch_manifest().wait()?.map_or(Ok(()), |_| Err(Error::Exists))
-}
-
-/// A writer, and a thread that gives the SHA-256 of its bytes once the writer is gone.
-fn hashed_stream() -> Result<(StreamWriter, JoinHandle<[u8; 32]>), Error> {
-    let (listener, chunks) = mpsc::sync_channel::<Bytes>(MAX_OUTPUT_CHUNKS_TO_HASH);
-    let hash = || chunks.into_iter().fold(Sha256::new(), Sha256::chain_update).finalize().into();
-    let thread = std::thread::Builder::new().name("output-hash".into()).spawn(hash);
-    Ok((StreamWriter::with_listener(listener), thread.map_err(Error::host)?))
 }

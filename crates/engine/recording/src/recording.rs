@@ -141,10 +141,7 @@ impl Recording {
 
     /// The times of the first event and of the last, if there are any.
     pub fn times(&self) -> Option<(Time, Time)> {
-        let blocks =
-            || self.contents().inputs.index.iter().chain(self.contents().outputs.index.iter());
-        let first = blocks().map(|block| block.summary.times.first).min()?;
-        Some((Time(first), Time(blocks().map(|block| block.summary.times.last).max()?)))
+        self.0.manifest.times()
     }
 
     /// Ascending from 0, and each below the run's length: so a run of no instructions has none.

@@ -169,7 +169,7 @@ impl Replay {
             return Err(Error::diverged(now, "the guest uses more memory than was recorded"));
         }
         if now == contents.instructions {
-            if contents.end == End::Fault(Fault::Stopped) {
+            if matches!(contents.end, End::Fault(Fault::Stopped | Fault::CutShort)) {
                 end = end.or(Some(contents.end));
             } else if end.is_none() {
                 // A faulting instruction is not counted, so it has yet to be tried.

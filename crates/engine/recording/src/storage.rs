@@ -107,8 +107,8 @@ impl Storage {
         Task(self.runtime.spawn_blocking(work))
     }
 
-    pub(crate) fn put(&self, name: String, bytes: Vec<u8>) -> Task<()> {
-        let store = self.store.clone();
+    pub(crate) fn put(&self, name: String, bytes: impl Into<Bytes>) -> Task<()> {
+        let (store, bytes) = (self.store.clone(), bytes.into());
         self.spawn(async move {
             let outcome = store.put(&name.as_str().into(), bytes.into()).await;
             outcome.map(drop).map_err(|error| Error::store(format!("write {name}"), error))

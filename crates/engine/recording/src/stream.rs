@@ -12,9 +12,10 @@ use crate::{
     Chunk, Error, MAX_CHUNK_BYTES,
     buffers::Buffers,
     chunk::MAX_CONTENT_BYTES,
+    recorder::HashWork,
     storage::{Onlooker, Prefetcher, Storage},
     unpacking::{Meeting, Unpacker},
-    uploader::{Ticket, Uploaded, Uploader},
+    uploader::{Ticket, Uploader},
 };
 
 /// A chunk, and the length of its contents.
@@ -37,7 +38,7 @@ pub(crate) struct StreamWriter {
     pending: Vec<u8>,
     len: u64,
     tickets: Vec<Ticket>,
-    listener: Option<SyncSender<Bytes>>,
+    listener: Option<SyncSender<HashWork>>,
 }
 
 #[derive(Debug)]
@@ -79,6 +80,11 @@ impl Piece {
 }
 
 impl Stream {
+    /// Waits until the chunks are stored.
+    pub(crate) fn from_draft(tickets: &[Ticket]) -> Result<Stream, Error> {
+        tickets.iter().map(Ticket::wait).collect::<Result<Vec<_>, _>>().map(Stream::from)
+    }
+
     pub(crate) fn len(&self) -> u64 {
         self.ends.last().copied().unwrap_or(0)
     }
@@ -119,7 +125,7 @@ impl From<Stream> for Vec<Piece> {
 
 impl StreamWriter {
     /// A writer that also sends the contents of each chunk to `listener`, in order.
-    pub(crate) fn with_listener(listener: SyncSender<Bytes>) -> StreamWriter {
+    pub(crate) fn with_listener(listener: SyncSender<HashWork>) -> StreamWriter {
         StreamWriter { listener: Some(listener), ..StreamWriter::default() }
     }
 
@@ -151,16 +157,19 @@ impl StreamWriter {
         if !self.pending.is_empty() {
             let content = uploader.take(&mut self.pending);
             if let Some(listener) = &self.listener {
-                listener.send(content.clone()).expect("the listener outlives the writer");
+                listener
+                    .send(HashWork::Add(content.clone()))
+                    .expect("the listener outlives the writer");
             }
             self.tickets.push(uploader.upload(content)?);
         }
         Ok(())
     }
 
-    pub(crate) fn into_stream(self, uploaded: &Uploaded) -> Stream {
-        assert!(self.pending.is_empty(), "a stream is cut before its uploader finishes");
-        self.tickets.iter().map(|&ticket| uploaded.piece(ticket)).collect::<Vec<_>>().into()
+    /// Ends the chunk being filled, and names every chunk so far.
+    pub(crate) fn draft(&mut self, uploader: &mut Uploader) -> Result<Vec<Ticket>, Error> {
+        self.cut(uploader)?;
+        Ok(self.tickets.clone())
     }
 }
 

@@ -17,6 +17,12 @@ pub trait Traffic {
     /// Times must never decrease, and channels must be below those of the clock and random bytes.
     fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError>;
 
+    /// Live traffic may keep a `receive` waiting. This waits in its place, and returns false if it
+    /// would still wait at `deadline`.
+    fn wait_until(&mut self, _deadline: std::time::Instant) -> bool {
+        true
+    }
+
     /// The guest sent these bytes.
     fn send(&mut self, _channel: Channel, _bytes: &[u8]) {}
 

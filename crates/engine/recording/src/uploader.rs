@@ -1,55 +1,96 @@
 //! Compresses, hashes and stores chunks behind the recorder's back, within a fixed budget.
 
-use std::{collections::VecDeque, num::NonZero, sync::Arc};
+use std::{
+    collections::VecDeque,
+    fmt,
+    num::NonZero,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
 use tokio::sync::Semaphore;
 
 use crate::{
-    Chunk, Error,
+    Chunk, Error, Listener, Notice,
     buffers::Buffers,
-    storage::{Storage, Task},
+    storage::{Storage, block_on},
     stream::Piece,
 };
 
 /// The guest waits once this many chunks are on their way, which bounds the recorder's memory at
-/// twice as many times 8 MiB.
+/// twice as many times 8 MiB. Chunks in a continuous recorder's backlog do not count.
 const MAX_CHUNKS_UNDER_WAY: usize = 24;
 const MAX_PACKING_THREADS: usize = 8;
+/// Compressed chunks that wait for a store that is away. That is over three minutes of a run that
+/// stores 100 GB in six hours.
+const MAX_BACKLOG_BYTES: usize = 1 << 30;
+/// Small chunks count as this, so that their number is bounded too.
+const MIN_BACKLOG_CHUNK_BYTES: usize = 16 << 10;
+/// Longer than a cluster takes to rebuild a lost catalog by itself.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(20 * 60);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-#[derive(Debug)]
 pub(crate) struct Uploader {
-    storage: Storage,
-    packing_threads: Arc<Semaphore>,
-    under_way: VecDeque<Task<Piece>>,
-    stored: Vec<Piece>,
-    stored_bytes: u64,
+    writer: Arc<Writer>,
+    under_way: Arc<Semaphore>,
+    /// Every chunk that may not be stored yet.
+    unsettled: VecDeque<Ticket>,
     buffers: Buffers,
 }
 
-/// Names a chunk before its hash is known.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Ticket(usize);
+/// What the tasks of one recorder share.
+pub(crate) struct Writer {
+    pub(crate) storage: Storage,
+    /// Only a continuous recorder has one, and only it tries again and keeps a backlog.
+    listener: Option<Listener>,
+    packing_threads: Semaphore,
+    requests: Semaphore,
+    backlog_bytes: Semaphore,
+    stored_bytes: AtomicU64,
+    is_failing: AtomicBool,
+    /// The first failure, after which nothing is tried again.
+    failure: OnceLock<Error>,
+}
 
-/// Every chunk that an uploader was given, now safely stored.
-#[derive(Debug)]
-pub(crate) struct Uploaded(Vec<Piece>);
+/// Names a chunk before its hash is known. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Ticket(Shared<BoxFuture<'static, Result<Piece, Error>>>);
 
 impl Uploader {
-    pub(crate) fn new(storage: &Storage) -> Uploader {
+    pub(crate) fn new(storage: &Storage, listener: Option<Listener>) -> Uploader {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Uploader {
+        let writer = Writer {
             storage: storage.clone(),
-            packing_threads: Arc::new(Semaphore::new((cores - 1).clamp(1, MAX_PACKING_THREADS))),
-            under_way: VecDeque::new(),
-            stored: Vec::new(),
-            stored_bytes: 0,
+            listener,
+            packing_threads: Semaphore::new((cores - 1).clamp(1, MAX_PACKING_THREADS)),
+            requests: Semaphore::new(MAX_CHUNKS_UNDER_WAY),
+            backlog_bytes: Semaphore::new(MAX_BACKLOG_BYTES),
+            stored_bytes: AtomicU64::new(0),
+            is_failing: AtomicBool::new(false),
+            failure: OnceLock::new(),
+        };
+        Uploader {
+            writer: Arc::new(writer),
+            under_way: Arc::new(Semaphore::new(MAX_CHUNKS_UNDER_WAY)),
+            unsettled: VecDeque::new(),
             buffers: Buffers::default(),
         }
     }
 
+    pub(crate) fn writer(&self) -> &Arc<Writer> {
+        &self.writer
+    }
+
     pub(crate) fn stored_bytes(&self) -> u64 {
-        self.stored_bytes
+        self.writer.stored_bytes.load(Ordering::Relaxed)
     }
 
     /// Takes what `buffer` holds, and leaves an empty buffer in its place.
@@ -58,55 +99,97 @@ impl Uploader {
     }
 
     pub(crate) fn upload(&mut self, content: Bytes) -> Result<Ticket, Error> {
-        self.collect(MAX_CHUNKS_UNDER_WAY - 1)?;
-        let ticket = Ticket(self.stored.len() + self.under_way.len());
-        let (storage, threads) = (self.storage.clone(), self.packing_threads.clone());
-        self.under_way.push_back(self.storage.spawn(async move {
-            let len = content.len() as u32;
-            let thread = threads.acquire().await;
-            let (chunk, stored) = storage.compute(move || Chunk::pack(&content)).join().await?;
-            drop(thread);
-            storage.put(chunk.name(), stored).join().await?;
-            Ok(Piece { chunk, len })
-        }));
+        let mut slot = block_on(self.under_way.clone().acquire_owned()).ok();
+        self.check()?;
+        while self.unsettled.pop_front_if(|ticket| ticket.is_settled()).is_some() {}
+        let writer = self.writer.clone();
+        let task = self.writer.storage.spawn(async move {
+            let store = async {
+                let len = content.len() as u32;
+                let thread = writer.packing_threads.acquire().await;
+                let packing = writer.storage.compute(move || Chunk::pack(&content));
+                let (chunk, stored) = packing.join().await?;
+                drop(thread);
+                let mut _backlog = None;
+                if writer.listener.is_some() {
+                    let bytes = stored.len().max(MIN_BACKLOG_CHUNK_BYTES) as u32;
+                    _backlog = writer.backlog_bytes.acquire_many(bytes).await.ok();
+                    slot.take();
+                }
+                writer.put(chunk.name(), stored.into()).await?;
+                writer.stored_bytes.fetch_add(chunk.size, Ordering::Relaxed);
+                Ok(Piece { chunk, len })
+            };
+            store.await.map_err(|error| writer.fail(error))
+        });
+        let ticket = Ticket(task.join().boxed().shared());
+        self.unsettled.push_back(ticket.clone());
         Ok(ticket)
     }
 
-    /// Reports the failure of an earlier upload, without waiting.
-    pub(crate) fn check(&mut self) -> Result<(), Error> {
-        self.collect(MAX_CHUNKS_UNDER_WAY)
-    }
-
-    pub(crate) fn finish(mut self) -> Result<Uploaded, Error> {
-        self.collect(0)?;
-        Ok(Uploaded(std::mem::take(&mut self.stored)))
-    }
-
-    /// Collects finished uploads in order, and waits until at most `allowed` are left.
-    fn collect(&mut self, allowed: usize) -> Result<(), Error> {
-        loop {
-            let must_wait = self.under_way.len() > allowed;
-            let Some(upload) =
-                self.under_way.pop_front_if(|upload| must_wait || upload.is_finished())
-            else {
-                return Ok(());
-            };
-            let piece = upload.wait()?;
-            self.stored_bytes += piece.chunk.size;
-            self.stored.push(piece);
-        }
+    /// Reports the failure of an earlier write, without waiting.
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        self.writer.failure.get().cloned().map_or(Ok(()), Err)
     }
 }
 
 /// A failed recording writes nothing once it has returned, so its caller can clean up after it.
 impl Drop for Uploader {
     fn drop(&mut self) {
-        self.under_way.drain(..).for_each(|upload| _ = upload.wait());
+        self.writer.fail(Error::Cancelled);
+        self.unsettled.drain(..).for_each(|ticket| _ = ticket.wait());
     }
 }
 
-impl Uploaded {
-    pub(crate) fn piece(&self, ticket: Ticket) -> Piece {
-        self.0[ticket.0]
+impl Writer {
+    pub(crate) async fn put(&self, name: String, bytes: Bytes) -> Result<(), Error> {
+        let _request = self.requests.acquire().await;
+        let began = Instant::now();
+        loop {
+            if let Some(failure) = self.failure.get() {
+                return Err(failure.clone());
+            }
+            match self.storage.put(name.clone(), bytes.clone()).join().await {
+                Ok(()) => return Ok(()),
+                Err(error) if self.listener.is_none() || began.elapsed() > GIVE_UP_AFTER => {
+                    return Err(error);
+                }
+                Err(error) if !self.is_failing.swap(true, Ordering::Relaxed) => {
+                    self.tell(Notice::Retrying(&error));
+                }
+                Err(_) => {}
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    pub(crate) fn tell(&self, notice: Notice<'_>) {
+        if matches!(notice, Notice::Saved(_)) {
+            self.is_failing.store(false, Ordering::Relaxed);
+        }
+        self.listener.iter().for_each(|listener| listener(notice));
+    }
+
+    /// Ends the recording, and returns the first reason for that.
+    pub(crate) fn fail(&self, error: Error) -> Error {
+        self.failure.get_or_init(|| error).clone()
+    }
+}
+
+impl Ticket {
+    /// Waits until the chunk is safely stored.
+    pub(crate) fn wait(&self) -> Result<Piece, Error> {
+        self.0.peek().cloned().unwrap_or_else(|| block_on(self.0.clone()))
+    }
+
+    fn is_settled(&self) -> bool {
+        // The guest may run inside a task, whose budget would never be renewed.
+        tokio::task::unconstrained(self.0.clone()).now_or_never().is_some()
+    }
+}
+
+impl fmt::Debug for Ticket {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Ticket({:?})", self.0.peek())
     }
 }

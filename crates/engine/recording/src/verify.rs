@@ -19,6 +19,8 @@ use crate::{
 const SLICE_INSTRUCTIONS: u64 = 1 << 24;
 /// Checkpoints closer than this are crossed in one replay, since a restore would cost more.
 const MIN_STRETCH_INSTRUCTIONS: u64 = 1 << 22;
+/// Each stretch begins with a restore, so there are only enough of them to keep the threads even.
+const STRETCHES_PER_THREAD: u64 = 2;
 
 /// Together, the tasks read every stored byte. Each state hash is checked twice, against the
 /// replay that reaches it and against its stored checkpoint, so the two are known to be equal.
@@ -52,7 +54,7 @@ impl Recording {
         jobs: NonZeroUsize,
         progress: &(dyn Fn(InstructionCount) + Sync),
     ) -> Result<(), Error> {
-        let tasks = tasks(self);
+        let tasks = tasks(self, jobs);
         let jobs = jobs.get().min(tasks.len());
         let verification = Verification {
             recording: self,
@@ -73,21 +75,24 @@ impl Recording {
     }
 }
 
-fn tasks(recording: &Recording) -> Vec<Task> {
-    let checkpoints = &recording.contents().checkpoints;
-    let mut tasks = vec![Task::HashOutputs];
+/// The long tasks come first, and the short ones fill the gaps at the end.
+fn tasks(recording: &Recording, jobs: NonZeroUsize) -> Vec<Task> {
+    let (checkpoints, end) = (&recording.contents().checkpoints, recording.facts().instructions);
+    let shortest = (end.0 / jobs.get() as u64 / STRETCHES_PER_THREAD).max(MIN_STRETCH_INSTRUCTIONS);
+    let (mut tasks, mut restores) = (vec![Task::HashOutputs], Vec::new());
     let mut start = InstructionCount(0);
     for (place, checkpoint) in checkpoints.iter().enumerate() {
         let stretch = Span { start, end: checkpoint.instructions };
-        if stretch.len() >= MIN_STRETCH_INSTRUCTIONS {
+        if stretch.len() >= shortest {
             tasks.push(Task::Replay(stretch));
             start = stretch.end;
         }
         if checkpoints.get(place + 1).is_none_or(|next| next.is_key) {
-            tasks.push(Task::Restore(place + 1));
+            restores.push(Task::Restore(place + 1));
         }
     }
-    tasks.push(Task::Replay(Span { start, end: recording.facts().instructions }));
+    tasks.push(Task::Replay(Span { start, end }));
+    tasks.append(&mut restores);
     tasks
 }
 

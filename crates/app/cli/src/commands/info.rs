@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use contrail_api::{Big, Crash};
-use contrail_machine::{End, RANDOM_CHANNEL, Time};
+use contrail_machine::{End, Fault, RANDOM_CHANNEL, Time};
 use contrail_query::{Range, Selector, Term};
 use contrail_recording::{Facts, Recording, Side};
 use indicatif::HumanCount;
@@ -58,6 +58,7 @@ impl Description<'_> {
     pub(super) fn of(recording: &Recording) -> Description<'_> {
         let (exit_code, fault) = match recording.end() {
             End::Exit { code } => (Some(code), None),
+            End::Fault(Fault::CutShort) => (None, None),
             End::Fault(fault) => (None, Some(fault.to_string())),
         };
         let (first_time, last_time) =
@@ -84,6 +85,9 @@ pub(super) fn text(recording: &Recording) -> anyhow::Result<String> {
     });
     let end = match recording.end() {
         End::Exit { code } => format!("exit with code {code}"),
+        End::Fault(Fault::CutShort) => {
+            "cut short: its recorder is still running, or was killed".into()
+        }
         End::Fault(fault) => format!("fault: {fault}"),
     };
     let checkpoints = words::counted(recording.checkpoints().len() as u64, "checkpoint");

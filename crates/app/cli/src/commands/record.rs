@@ -2,22 +2,26 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io::{self, Read, Write},
     net::TcpListener,
     ops::ControlFlow,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Once},
 };
 
 use anyhow::{Context, anyhow};
 use bytesize::ByteSize;
+use contrail_api::NewUpload;
 use contrail_live::{Bridge, Endpoints, FIRST_CHANNEL};
-use contrail_recording::{Cadence, Error, Options, Progress, Recording, Traffic, TrafficReader};
+use contrail_recording::{
+    Cadence, Ending, Error, Listener, MANIFEST_NAME, Notice, Options, Progress, Recording, Traffic,
+    TrafficReader, record_continuously,
+};
 use indicatif::{HumanCount, ProgressBar};
 use object_store::ObjectStore;
 
 use super::info;
-use crate::{cluster, cluster::Cluster, exit::bad_input, output, progress, values};
+use crate::{cluster, cluster::Cluster, exit::bad_input, output, progress, values, words};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -36,6 +40,9 @@ pub(crate) struct Arguments {
     /// A number of instructions, or a span of the run's own time
     #[arg(long, value_name = "N", value_parser = values::cadence, default_value = "30s")]
     checkpoint_every: Cadence,
+    /// Save the run so far at each checkpoint, as --listen and --stdio always do
+    #[arg(long)]
+    continuous: bool,
     #[command(flatten)]
     destination: Destination,
 }
@@ -49,6 +56,11 @@ pub(super) struct Destination {
     /// Stream it to the cluster under this name, with no local copy, and print its ID once saved
     #[arg(long, value_name = "NAME", conflicts_with = "out")]
     upload: Option<String>,
+    /// Label it on the cluster, as in --label service=routing; may be repeated
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = values::label, conflicts_with = "out")]
+    labels: Vec<(String, String)>,
+    #[arg(skip)]
+    is_continuous: bool,
     #[command(flatten)]
     cluster: Cluster,
     /// Describe the recording as one JSON object
@@ -57,8 +69,16 @@ pub(super) struct Destination {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { guest, traffic: path, listen, stdio, checkpoint_every: cadence, destination } =
-        arguments;
+    let Arguments {
+        guest,
+        traffic: path,
+        listen,
+        stdio,
+        checkpoint_every: cadence,
+        continuous,
+        mut destination,
+    } = arguments;
+    destination.is_continuous = continuous || stdio || listen.is_some();
     let reading = |path: &Path| format!("cannot read {}", path.display());
     let elf = fs::read(&guest).with_context(|| reading(&guest)).map_err(bad_input)?;
     let path = path.unwrap_or_default();
@@ -129,17 +149,29 @@ impl Destination {
             bar.set_message(format!("{instructions} instructions, {stored} stored"));
             ControlFlow::Continue(())
         };
-        let mut record =
-            |store| contrail_recording::record(store, elf, traffic, options, &mut report);
+        let mut record = |store, listener| match self.is_continuous {
+            true => record_continuously(store, elf, traffic, options, &mut report, listener),
+            false => contrail_recording::record(store, elf, traffic, options, &mut report),
+        };
         let (outcome, place) = match &self.out {
-            Some(folder) => (record_into(folder, record), folder.display().to_string()),
+            Some(folder) => {
+                let record = |store| record(store, announcer(bar.clone(), || {}));
+                (record_into(folder, record), folder.display().to_string())
+            }
             None => {
-                let name = self.upload.as_deref().unwrap_or_default();
-                let upload = self.cluster.client()?.streamed_upload(name).await?;
-                let outcome = record(upload.store.clone());
-                if let Some(saved) = upload.saved() {
-                    bar.suspend(|| cluster::mention_other_name(name, &saved.name));
-                }
+                let name = self.upload.clone().unwrap_or_default();
+                let labels = self.labels.iter().cloned().collect();
+                let request = NewUpload { name: name.clone(), recording: None, labels };
+                let upload = self.cluster.client()?.streamed_upload(&request).await?;
+                let (store, once) = (upload.store.clone(), Once::new());
+                let mention_name = Arc::new(move || {
+                    if let Some(saved) = upload.saved() {
+                        once.call_once(|| cluster::mention_other_name(&name, &saved.name));
+                    }
+                });
+                let on_saved = mention_name.clone();
+                let outcome = record(store, announcer(bar.clone(), move || on_saved()));
+                bar.suspend(|| mention_name());
                 (outcome, "the cluster".into())
             }
         };
@@ -156,6 +188,23 @@ impl Destination {
     }
 }
 
+/// Tells the user of each length that is saved, and of a store that fails.
+fn announcer(bar: ProgressBar, on_saved: impl Fn() + Send + Sync + 'static) -> Listener {
+    Box::new(move |notice| {
+        let line = match notice {
+            Notice::Saved(manifest) if manifest.facts().end == Ending::CutShort => {
+                bar.suspend(&on_saved);
+                let instructions = words::counted(manifest.facts().instructions.0, "instruction");
+                format!("Saved the first {instructions} as {}", manifest.id())
+            }
+            Notice::Saved(_) => return,
+            Notice::Retrying(error) => format!("Still recording, and trying again, but {error}"),
+        };
+        // A reader of the messages that has gone must not end the recording.
+        _ = bar.suspend(|| writeln!(io::stderr(), "{line}"));
+    })
+}
+
 fn record_into(
     folder: &Path,
     record: impl FnOnce(Arc<dyn ObjectStore>) -> Result<Recording, Error>,
@@ -163,7 +212,7 @@ fn record_into(
     let is_new = !folder.exists();
     contrail_recording::create_folder(folder).and_then(record).inspect_err(|error| {
         // Chunks without a manifest are harmless, but they may be what has filled the disk.
-        if is_new && !matches!(error, Error::Exists) {
+        if is_new && !matches!(error, Error::Exists) && !folder.join(MANIFEST_NAME).exists() {
             let _ = fs::remove_dir_all(folder);
         }
     })

@@ -2,11 +2,11 @@
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use contrail_api::{ClaimChoice, RecordingList, SavedRecording};
+use contrail_api::{ClaimChange, RecordingList, SavedRecording};
 use contrail_machine::Time;
 use indicatif::HumanCount;
 
-use crate::{cluster, cluster::Cluster, output, words};
+use crate::{cluster, cluster::Cluster, moment::Moment, output, values, words};
 
 /// As much of an ID as a list shows. Any command takes the start of an ID for the whole.
 const SHOWN_DIGITS: usize = 12;
@@ -15,6 +15,12 @@ const SHOWN_DIGITS: usize = 12;
 pub(crate) struct Arguments {
     #[command(subcommand)]
     action: Option<Action>,
+    /// List only those with this label; may be repeated
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = values::label)]
+    labels: Vec<(String, String)>,
+    /// List only those whose runs span this time in UTC, such as 11:45 or 2026-03-02T11:45
+    #[arg(long, value_name = "TIME")]
+    at: Option<Moment>,
     /// Print one JSON object
     #[arg(long, global = true)]
     json: bool,
@@ -36,30 +42,65 @@ enum Action {
         /// Each is user:NAME, group:NAME or everyone; with none, the recording is private
         readers: Vec<String>,
     },
+    /// Give a recording another name
+    Rename { recording: String, name: String },
+    /// Set labels with KEY=VALUE, and remove them with KEY=
+    Label {
+        recording: String,
+        #[arg(value_name = "KEY=VALUE", value_parser = values::label, required = true)]
+        labels: Vec<(String, String)>,
+    },
+    /// Keep a recording from being deleted, by hand or for its age
+    Hold { recording: String },
+    /// Undo `hold`
+    Release { recording: String },
     /// Rebuild the catalog from the store, after etcd's data was lost
     Rebuild,
 }
 
-pub(crate) async fn run(Arguments { action, json, cluster }: Arguments) -> anyhow::Result<()> {
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { action, labels, at, json, cluster } = arguments;
     let client = cluster.client()?;
+    let change = async |recording: String, change: ClaimChange| {
+        let (id, choice, _) = cluster::find_claim(&client, &recording).await?;
+        let changed = client.change_claim(id, &choice, &change).await?;
+        if json { output::json(&changed) } else { print(vec![changed], false) }
+    };
+    let held = |held| ClaimChange { held: Some(held), ..ClaimChange::default() };
     match action {
-        None => print(client.recordings().await?, json),
+        None => {
+            let all = client.recordings().await?;
+            let has_labels = |claim: &&SavedRecording| {
+                labels.iter().all(|(key, value)| claim.labels.get(key) == Some(value))
+            };
+            let mut listed = all.iter().filter(has_labels).collect();
+            if let Some(moment) = at {
+                listed = moment.select(listed);
+            }
+            print(listed.into_iter().cloned().collect(), json)
+        }
+        Some(Action::Rename { recording, name }) => {
+            change(recording, ClaimChange { name: Some(name), ..ClaimChange::default() }).await
+        }
+        Some(Action::Label { recording, labels }) => {
+            let unless_empty =
+                |(key, value): (_, String)| (key, (!value.is_empty()).then_some(value));
+            let labels = labels.into_iter().map(unless_empty).collect();
+            change(recording, ClaimChange { labels, ..ClaimChange::default() }).await
+        }
+        Some(Action::Hold { recording }) => change(recording, held(true)).await,
+        Some(Action::Release { recording }) => change(recording, held(false)).await,
         Some(Action::Delete { recording }) => {
-            let id = cluster::find_recording(&client, &recording).await?;
-            let mut claims = client.recordings().await?.into_iter();
-            let named = claims.find(|claim| claim.name == recording);
-            let choice = ClaimChoice { name: named.as_ref().map(|claim| claim.name.clone()) };
-            let deleted = client.delete_claims(id, &choice).await?;
-            let deleted = named.unwrap_or(deleted);
+            let (id, choice, deleted) = cluster::find_claim(&client, &recording).await?;
+            client.delete_claims(id, &choice).await?;
             match json {
                 true => output::json(&deleted),
                 false => output::line(format!("Deleted {id}.")),
             }
         }
         Some(Action::Share { recording, readers }) => {
-            let id = cluster::find_recording(&client, &recording).await?;
-            let is_name = client.recordings().await?.iter().any(|claim| claim.name == recording);
-            print(client.set_readers(id, is_name.then_some(&recording), &readers).await?, json)
+            let (id, choice, _) = cluster::find_claim(&client, &recording).await?;
+            print(client.set_readers(id, choice.name.as_deref(), &readers).await?, json)
         }
         Some(Action::Rebuild) => {
             let rebuild = client.rebuild_catalog().await?;
@@ -75,24 +116,31 @@ fn print(recordings: Vec<SavedRecording>, json: bool) -> anyhow::Result<()> {
     if json {
         return output::json(&RecordingList { recordings });
     }
-    let line = |[id, uploaded, instructions, stored, owner, name]: [&str; 6]| {
+    let line = |[id, from, to, instructions, stored, owner, name]: [&str; 7]| {
         output::line(format!(
-            "{id:SHOWN_DIGITS$.SHOWN_DIGITS$}  {uploaded:16.16}  {instructions:>17}  {stored:>9}  \
-             {owner:13}  {name}"
+            "{id:SHOWN_DIGITS$.SHOWN_DIGITS$}  {from:16.16}  {to:16.16}  {instructions:>17}  \
+             {stored:>9}  {owner:13}  {name}"
         ))
     };
-    line(["ID", "UPLOADED (UTC)", "INSTRUCTIONS", "STORED", "OWNER", "NAME"])?;
+    line(["ID", "FROM (UTC)", "TO", "INSTRUCTIONS", "STORED", "OWNER", "NAME"])?;
     recordings.iter().try_for_each(|recording| {
+        let [from, to] = [recording.first_time, recording.last_time]
+            .map(|time| time.map_or("-".into(), |time| words::time(Time(time.0))));
+        let mut words = vec![recording.name.clone()];
+        words.extend(recording.labels.iter().map(|(key, value)| format!("{key}={value}")));
+        words.extend(recording.held.then(|| "(held)".into()));
+        words.extend((recording.facts.end == "cut_short").then(|| "(growing or cut short)".into()));
+        if !recording.readers.is_empty() {
+            words.push(format!("(read by {})", recording.readers.join(", ")));
+        }
         line([
             &recording.id,
-            &words::time(Time(recording.uploaded_unix_seconds.saturating_mul(1_000_000_000))),
+            &from,
+            &to,
             &HumanCount(recording.facts.instructions.0).to_string(),
             &ByteSize(recording.stored_bytes.0).to_string(),
             &recording.owner,
-            &match &recording.readers[..] {
-                [] => recording.name.clone(),
-                readers => format!("{}  (read by {})", recording.name, readers.join(", ")),
-            },
+            &words.join("  "),
         ])
     })
 }

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use contrail_api::NewUpload;
 use contrail_recording::{Error, MANIFEST_NAME};
 use indicatif::ProgressBar;
 
-use crate::{cluster, cluster::Cluster, output, progress};
+use crate::{cluster, cluster::Cluster, output, progress, values};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Upload {
@@ -17,6 +18,9 @@ pub(crate) struct Upload {
     /// What to call it on the cluster [default: the folder's name]
     #[arg(long)]
     name: Option<String>,
+    /// Label it, as in --label service=routing; may be repeated
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = values::label)]
+    labels: Vec<(String, String)>,
     /// Print the ID and the name in a JSON object
     #[arg(long)]
     json: bool,
@@ -35,14 +39,19 @@ pub(crate) struct Download {
     cluster: Cluster,
 }
 
-pub(crate) async fn upload(Upload { folder, name, json, cluster }: Upload) -> anyhow::Result<()> {
+pub(crate) async fn upload(
+    Upload { folder, name, labels, json, cluster }: Upload,
+) -> anyhow::Result<()> {
     let client = cluster.client()?;
     let failed = || format!("cannot upload {}", folder.display());
     let source = contrail_recording::existing_folder(&folder).with_context(failed)?;
     let own_name = || Some(folder.canonicalize().ok()?.file_name()?.to_string_lossy().into_owned());
     let name = name.or_else(own_name).unwrap_or_default();
     let bar = progress::bar("uploading", Some(0));
-    let saved = client.upload_claim(&*source, &name, &|done, total| show(&bar, done, total)).await;
+    let request =
+        NewUpload { name: name.clone(), recording: None, labels: labels.into_iter().collect() };
+    let saved =
+        client.upload_claim(&*source, request, &|done, total| show(&bar, done, total)).await;
     drop(bar);
     let (id, given) = saved.with_context(failed)?;
     cluster::mention_other_name(&name, &given);

@@ -87,7 +87,11 @@ async fn a_recording_that_is_deleted_under_a_reader_is_not_called_damaged() {
     get("timeline").await.unwrap();
     // Damage stands in for the chunks' removal, which would race with the readers.
     damage_chunks(&site).await;
-    let resumed = NewUpload { name: "test".into(), recording: Some(recording.clone()) };
+    let resumed = NewUpload {
+        name: "test".into(),
+        recording: Some(recording.clone()),
+        ..NewUpload::default()
+    };
     let folder = client.begin_upload(&resumed).await.unwrap().id;
     site.on(GATEWAYS, TestCluster::pause);
     // A deletion would wait for the paused store, so the test takes its one step in etcd by hand.

@@ -218,7 +218,7 @@ impl Arena {
 
 impl Attacker {
     async fn begin_upload(&self) -> String {
-        let upload = NewUpload { name: "never".into(), recording: None };
+        let upload = NewUpload { name: "never".into(), ..NewUpload::default() };
         self.client.begin_upload(&upload).await.unwrap().id
     }
 

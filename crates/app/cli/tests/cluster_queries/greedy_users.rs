@@ -82,7 +82,11 @@ async fn nobody_takes_or_spoils_the_recording_of_another() {
     assert_eq!(code(eve.delete_recording(id).await), ErrorCode::Forbidden);
 
     // Asking to resume Bob's upload gives Eve one of her own.
-    let resumed = NewUpload { name: "second".into(), recording: Some(id.to_string()) };
+    let resumed = NewUpload {
+        name: "second".into(),
+        recording: Some(id.to_string()),
+        ..NewUpload::default()
+    };
     let bobs = bob.begin_upload(&resumed).await.unwrap().id;
     assert_ne!(eve.begin_upload(&resumed).await.unwrap().id, bobs);
     let route = format!("/v1/uploads/{bobs}/chunks/{}", ChunkHash::of(b"junk"));
@@ -127,7 +131,8 @@ async fn forged_manifests_and_bloated_programs_stop_nobody() {
     assert!(body[0] < 0x80, "the count takes one byte");
     let body = [&[0x80; 8][..], &[0x40], &body[1..]].concat();
     let forged = [header, &body, &ChunkHash::of(&body).0].concat();
-    let upload = eve.begin_upload(&NewUpload { name: "forged".into(), recording: None }).await;
+    let upload =
+        eve.begin_upload(&NewUpload { name: "forged".into(), ..NewUpload::default() }).await;
     let route = format!("/v1/uploads/{}/manifest", upload.unwrap().id);
     let put = eve.json::<()>(|node| node.bulk(Method::PUT, &route).body(forged.clone()));
     assert_eq!(code(put.await), ErrorCode::BadRecording);

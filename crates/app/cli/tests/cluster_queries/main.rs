@@ -4,6 +4,7 @@
 
 mod access;
 mod aftermath;
+mod always_on;
 mod api;
 mod attacks;
 mod exactness;

@@ -5,14 +5,16 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use contrail_catalog::{Catalog, Entry, Error, UploadId, User};
+use contrail_catalog::{Catalog, Entry, Error, LabelChange, UploadId, User};
 use contrail_etcd::{Compare, CompareOp, Credentials, DeleteOptions, Etcd, KeyValue, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
+use contrail_machine::{Channel, Time};
 use contrail_recording::{
-    ChunkHash, MANIFEST_NAME, Options, Recording, RecordingId, TrafficReader,
+    ChunkHash, MANIFEST_NAME, Manifest, Message, Messages, Options, Recording, RecordingId,
+    TrafficReader, record_continuously,
 };
 use contrail_settings::Durability;
-use contrail_testkit::Guest;
+use contrail_testkit::{Guest, echo_elf};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -37,6 +39,10 @@ pub(crate) struct Sample {
 
 pub(crate) fn user(name: &str) -> User {
     User { name: name.into(), administrator: false }
+}
+
+pub(crate) fn named(name: &str) -> LabelChange {
+    LabelChange { name: Some(name.into()), ..LabelChange::default() }
 }
 
 impl Fixture {
@@ -106,17 +112,47 @@ impl Sample {
         let (guest, store) = (Guest::random(seed, 5000), Arc::new(InMemory::new()));
         let traffic = &mut TrafficReader::new(&guest.traffic[..]).unwrap();
         let go_on = &mut |_| ControlFlow::Continue(());
-        let recording =
-            contrail_recording::record(store.clone(), &guest.elf, traffic, options, go_on).unwrap();
-        let read = |name: &str| futures::executor::block_on(read(&*store, &name.into()));
-        let chunks = recording.manifest().chunks().into_iter();
-        let chunks = chunks.map(|chunk| (chunk.hash, read(&chunk.name()))).collect();
-        Sample { id: recording.id(), manifest: read(MANIFEST_NAME), chunks }
+        contrail_recording::record(store.clone(), &guest.elf, traffic, options, go_on).unwrap();
+        Sample::of(&store)
+    }
+
+    /// The lengths at which a continuous recorder saves a run, and then the whole of it.
+    pub(crate) fn lengths(filler: u8, count: u64) -> Vec<Sample> {
+        /// The echo guest's loop.
+        const INSTRUCTIONS_PER_MESSAGE: u64 = 14;
+        let (store, (sender, saves)) = (Arc::new(InMemory::new()), std::sync::mpsc::channel());
+        let mut lengths = Vec::new();
+        let messages = (0..=count).filter_map(|number| {
+            if number > 0 {
+                saves.recv().unwrap();
+                lengths.push(Sample::of(&store));
+            }
+            let bytes = vec![filler, number as u8];
+            (number < count).then_some(Message { time: Time(number), channel: Channel(1), bytes })
+        });
+        record_continuously(
+            store.clone(),
+            &echo_elf(8),
+            &mut Messages::new(messages),
+            &Options::checkpoint_every(INSTRUCTIONS_PER_MESSAGE),
+            &mut |_| ControlFlow::Continue(()),
+            Box::new(move |_| sender.send(()).unwrap()),
+        )
+        .unwrap();
+        lengths.push(Sample::of(&store));
+        lengths
+    }
+
+    fn of(store: &InMemory) -> Sample {
+        let read = |name: &str| futures::executor::block_on(read(store, &name.into()));
+        let manifest = Manifest::parse(&read(MANIFEST_NAME)).unwrap();
+        let chunks = manifest.chunks().into_iter().map(|chunk| (chunk.hash, read(&chunk.name())));
+        Sample { id: manifest.id(), manifest: read(MANIFEST_NAME), chunks: chunks.collect() }
     }
 
     /// As `contrail upload` does it.
     pub(crate) async fn upload(&self, catalog: &Catalog) -> Result<Entry, Error> {
-        self.send(catalog, catalog.begin(&user("ada"), "run".into(), Some(self.id)).await?).await
+        self.send(catalog, catalog.begin(&user("ada"), &named("run"), Some(self.id)).await?).await
     }
 
     pub(crate) async fn claim(
@@ -126,7 +162,7 @@ impl Sample {
         name: &str,
     ) -> Result<Entry, Error> {
         let owner = user(owner);
-        let upload = catalog.begin(&owner, name.into(), Some(self.id)).await?;
+        let upload = catalog.begin(&owner, &named(name), Some(self.id)).await?;
         for (hash, chunk) in &self.chunks {
             catalog.put_chunk(upload, &owner, *hash, chunk.clone()).await?;
         }
@@ -140,7 +176,7 @@ impl Sample {
 
     /// As a recorder does it, up to the manifest.
     pub(crate) async fn stage(&self, catalog: &Catalog) -> UploadId {
-        let upload = catalog.begin(&user("ada"), "run".into(), None).await.unwrap();
+        let upload = catalog.begin(&user("ada"), &named("run"), None).await.unwrap();
         self.send_chunks(catalog, upload).await;
         upload
     }
@@ -164,7 +200,7 @@ impl Sample {
         recording.verify(NonZeroUsize::MIN, &|_| {})
     }
 
-    async fn send_chunks(&self, catalog: &Catalog, upload: UploadId) {
+    pub(crate) async fn send_chunks(&self, catalog: &Catalog, upload: UploadId) {
         for (hash, chunk) in &self.chunks {
             catalog.put_chunk(upload, &user("ada"), *hash, chunk.clone()).await.unwrap();
         }

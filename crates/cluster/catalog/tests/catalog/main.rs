@@ -3,6 +3,7 @@
 
 mod claims;
 mod fixture;
+mod growing;
 mod hesitant;
 mod races;
 mod space;
@@ -20,13 +21,13 @@ use futures::StreamExt;
 use futures::future::join;
 use object_store::ObjectStoreExt;
 
-use crate::fixture::{Fixture, Sample, user};
+use crate::fixture::{Fixture, Sample, named, user};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upload_resumes_and_is_saved_only_when_it_is_whole() {
     let Fixture { catalog, .. } = &Fixture::start().await;
     let (sample, other, ada) = (Sample::new(1), Sample::new(2), user("ada"));
-    let upload = catalog.begin(&ada, "monday".into(), Some(sample.id)).await.unwrap();
+    let upload = catalog.begin(&ada, &named("monday"), Some(sample.id)).await.unwrap();
     let (hash, chunk) = sample.chunks[0].clone();
 
     let refused = catalog.put_chunk(upload, &ada, hash, chunk.slice(1..)).await;
@@ -43,7 +44,7 @@ async fn an_upload_resumes_and_is_saved_only_when_it_is_whole() {
     assert!(matches!(refused, Err(Error::OtherRecording { .. })), "{refused:?}");
     assert_eq!(catalog.list().await.unwrap(), []);
 
-    assert_eq!(catalog.begin(&ada, "monday".into(), Some(sample.id)).await.unwrap(), upload);
+    assert_eq!(catalog.begin(&ada, &named("monday"), Some(sample.id)).await.unwrap(), upload);
     assert_eq!(catalog.received(upload, &ada).await.unwrap(), [hash]);
     let entry = sample.send(catalog, upload).await.unwrap();
     assert_eq!((entry.length.id, entry.label.name.as_str()), (sample.id, "monday"));
@@ -121,7 +122,9 @@ async fn an_idle_upload_is_removed_and_a_slow_one_is_not() {
 async fn nodes_take_turns_at_cleaning_by_themselves() {
     let fixture = Fixture::start().await;
     Sample::new(1).stage(&fixture.catalog).await;
-    let cleaner = || fixture.catalog.clone().keep_clean(Duration::from_secs(2));
+    Sample::new(2).upload(&fixture.catalog).await.unwrap();
+    let age = Duration::from_secs(2);
+    let cleaner = || fixture.catalog.clone().keep_clean(age, Some(age));
     let emptied = async {
         while !fixture.objects().await.is_empty() {
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -130,7 +133,7 @@ async fn nodes_take_turns_at_cleaning_by_themselves() {
     tokio::select! {
         () = emptied => {}
         _ = tokio::time::timeout(Duration::from_secs(120), join(cleaner(), cleaner())) => {
-            panic!("the abandoned upload is still there");
+            panic!("the abandoned upload or the old recording is still there");
         }
     }
 }

@@ -135,3 +135,34 @@ async fn a_paused_rebuild_never_revives_a_deleted_recording() {
         assert_eq!(fixture.objects().await, []);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_repeat_of_one_length_never_harms_the_later_ones() {
+    let (mut fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 3));
+    for last in [2, 3] {
+        let mut pause = Pause::default();
+        while !pause.is_past_end {
+            fixture.reset().await;
+            let catalog = &fixture.catalog;
+            let upload = lengths[0].stage(catalog).await;
+            lengths[0].finish(catalog, upload).await.unwrap();
+            lengths[1].send_chunks(catalog, upload).await;
+            let recorder = async {
+                for length in &lengths[1..=last] {
+                    length.send(catalog, upload).await.unwrap();
+                }
+            };
+            _ = pause.interleave(lengths[1].finish(catalog, upload), recorder).await;
+            for loses_catalog in [false, true] {
+                if loses_catalog {
+                    fixture.restore(Vec::new()).await;
+                    catalog.clean(0).await.unwrap();
+                }
+                assert_eq!(catalog.list().await.unwrap()[0].length.id, lengths[last].id);
+                for length in &lengths[..=last] {
+                    length.assert_whole(catalog).await;
+                }
+            }
+        }
+    }
+}

@@ -10,7 +10,7 @@ use contrail_store::is_full;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 
-use crate::fixture::{Fixture, Sample, user};
+use crate::fixture::{Fixture, Sample, named, user};
 
 const SIZE_BYTES: u64 = 100 << 20;
 
@@ -29,7 +29,7 @@ async fn a_filling_store_refuses_writes_in_order_and_never_a_deletion() {
     let fixture = Fixture::start().await;
     let (catalog, sample) = (&fixture.catalog, Sample::new(1));
     // An unfinished upload makes Eve a large user.
-    let hoard = catalog.begin(&user("eve"), "hoard".into(), None).await.unwrap();
+    let hoard = catalog.begin(&user("eve"), &named("hoard"), None).await.unwrap();
     for filler in 0..2 {
         let chunk = vec![filler; 6 << 20];
         catalog.put_chunk(hoard, &user("eve"), ChunkHash::of(&chunk), chunk.into()).await.unwrap();

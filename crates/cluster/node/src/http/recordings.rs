@@ -9,10 +9,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use contrail_api::{
-    ApiError, Big, ClaimChoice, ErrorCode, NewUpload, QueryState, Readers, Rebuild, RecordingList,
-    RunFacts, SavedRecording, Upload,
+    ApiError, Big, ClaimChange, ClaimChoice, ErrorCode, NewUpload, QueryState, Readers, Rebuild,
+    RecordingFilter, RecordingList, RunFacts, SavedRecording, Upload,
 };
-use contrail_catalog::{Entry, Error, Length, User};
+use contrail_catalog::{Entry, Error, Label, LabelChange, Length, User};
 use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
 use utoipa_axum::routes;
 
@@ -22,8 +22,6 @@ use super::extract::{Administrator, Caller, JsonBody, Parameters, Path, RawBody,
 use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
 use crate::access::{Subject, check_readers};
-
-const NAME_BYTES_MAX: usize = 200;
 
 pub(super) fn shared_routes() -> SharedRoutes {
     SharedRoutes::new().routes(routes!(list_recordings)).routes(routes!(describe_recording))
@@ -36,7 +34,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(get_chunk))
         .routes(routes!(get_manifest))
         .routes(routes!(begin_upload))
-        .routes(routes!(delete_recording))
+        .routes(routes!(delete_recording, change_recording))
         .routes(routes!(set_readers))
         .routes(routes!(rebuild_catalog))
 }
@@ -47,15 +45,13 @@ pub(super) fn routes() -> Routes {
 async fn begin_upload(
     State(node): State<Arc<Node>>,
     caller: Caller,
-    JsonBody(NewUpload { name, recording }): JsonBody<NewUpload>,
+    JsonBody(NewUpload { name, recording, labels }): JsonBody<NewUpload>,
 ) -> Result<Json<Upload>, ApiError> {
-    if name.len() > NAME_BYTES_MAX || name.contains(char::is_control) {
-        let rule = format!("a name has at most {NAME_BYTES_MAX} bytes, and no control characters");
-        return Err(malformed(rule));
-    }
+    let tags = labels.into_iter().map(|(key, value)| (key, Some(value))).collect();
+    let label = LabelChange { name: Some(name), tags, is_held: None };
     let recording = recording.map(|id| parse("recording ID", &id)).transpose()?;
     let user = user(caller);
-    let upload = node.storage.catalog.begin(&user, name, recording).await.map_err(refusal)?;
+    let upload = node.storage.catalog.begin(&user, &label, recording).await.map_err(refusal)?;
     let received = node.storage.catalog.received(upload, &user).await.map_err(refusal)?;
     let received = received.iter().map(ToString::to_string).collect();
     Ok(Json(Upload { id: upload.to_string(), received }))
@@ -78,6 +74,9 @@ async fn put_chunk(
 }
 
 /// Ends an upload. Success means that the recording is on three machines, and in the catalog.
+///
+/// If the upload began with no recording's ID, a manifest that is cut short saves the run so far, and
+/// leaves the upload open for a longer one.
 #[utoipa::path(put, path = "/v1/uploads/{id}/manifest", tag = "recordings",
     params(("id" = String, Path)),
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
@@ -97,13 +96,38 @@ async fn put_manifest(
 }
 
 /// Lists the claims that the caller may read, the oldest first.
-#[utoipa::path(get, path = "/v1/recordings", tag = "recordings",
+#[utoipa::path(get, path = "/v1/recordings", tag = "recordings", params(RecordingFilter),
     responses((status = OK, body = RecordingList), (status = "default", body = ApiError)))]
 async fn list_recordings(
     State(service): Shared,
     Caller(token): Caller,
+    Parameters(filter): Parameters<RecordingFilter>,
 ) -> Result<Json<RecordingList>, ApiError> {
-    Ok(Json(RecordingList { recordings: service.recordings(&token).await? }))
+    let mut recordings = service.recordings(&token).await?;
+    recordings.retain(|claim| filter.fits(claim));
+    Ok(Json(RecordingList { recordings }))
+}
+
+/// Renames, labels, holds or releases a claim. For its owner, and for administrators.
+#[utoipa::path(patch, path = "/v1/recordings/{id}", tag = "recordings",
+    params(("id" = String, Path), ClaimChoice), request_body = ClaimChange,
+    responses((status = OK, body = SavedRecording), (status = "default", body = ApiError)))]
+async fn change_recording(
+    State(node): State<Arc<Node>>,
+    caller: Caller,
+    Extension(audit): Extension<AuditNote>,
+    Path(id): Path<String>,
+    Parameters(choice): Parameters<ClaimChoice>,
+    JsonBody(ClaimChange { name, labels, held }): JsonBody<ClaimChange>,
+) -> Result<Json<SavedRecording>, ApiError> {
+    let (recording, user) = (parse("recording ID", &id)?, user(caller));
+    let change = LabelChange { name, tags: labels, is_held: held };
+    let entry =
+        node.storage.catalog.change_label(recording, choice.name.as_deref(), &user, &change);
+    let entry = entry.await.map_err(refusal)?;
+    let Label { name, is_held, .. } = &entry.label;
+    audit.amend(|action| action.detail = Some(format!("name: {name}, held: {is_held}")));
+    Ok(Json(node.access.show(entry)))
 }
 
 /// Describes a recording, with the oldest claim that the caller may read.
@@ -214,14 +238,17 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         Error::UnknownUpload(_) => ErrorCode::UnknownUpload,
         Error::UnknownChunk { .. } => ErrorCode::UnknownChunk,
         Error::WrongHash { .. } => ErrorCode::WrongHash,
-        Error::BadManifest(_)
+        Error::NoContinuation { .. }
+        | Error::BadManifest(_)
         | Error::OtherRecording { .. }
         | Error::ForeignChunk { .. }
         | Error::Damaged { .. } => ErrorCode::BadRecording,
         Error::Incomplete { .. } => ErrorCode::IncompleteUpload,
         Error::Full(_) => ErrorCode::StoreFull,
         Error::NotOwner(_) | Error::NoClaim { .. } => ErrorCode::Forbidden,
-        Error::InUse { .. } => ErrorCode::RecordingInUse,
+        Error::InUse { .. } | Error::Held(_) => ErrorCode::RecordingInUse,
+        Error::NameTaken(_) => ErrorCode::NameTaken,
+        Error::BadLabel(_) => ErrorCode::MalformedRequest,
         Error::TooManyUploads(_) => ErrorCode::Busy,
         Error::NotDurable(_)
         | Error::Reclaiming
@@ -242,7 +269,8 @@ fn user(Caller(token): Caller) -> User {
 }
 
 pub(crate) fn saved(Entry { label, length, .. }: Entry, readers: Vec<String>) -> SavedRecording {
-    let Length { id, facts, chunks, stored_bytes } = length;
+    let Length { id, facts, chunks, stored_bytes, times, .. } = length;
+    let (first_time, last_time) = times.map(|(first, last)| (Big(first), Big(last))).unzip();
     SavedRecording {
         id: id.to_string(),
         name: label.name,
@@ -252,6 +280,10 @@ pub(crate) fn saved(Entry { label, length, .. }: Entry, readers: Vec<String>) ->
         chunks,
         stored_bytes: Big(stored_bytes),
         facts: run_facts(facts),
+        first_time,
+        last_time,
+        labels: label.tags,
+        held: label.is_held,
     }
 }
 
@@ -266,6 +298,7 @@ pub(crate) fn run_facts(facts: Facts) -> RunFacts {
         end: match facts.end {
             Ending::Exit => "exit".into(),
             Ending::Fault => "fault".into(),
+            Ending::CutShort => "cut_short".into(),
         },
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use contrail_machine::{Machine, Memory, PAGE_SIZE, Program};
+use contrail_machine::{InstructionCount, Machine, Memory, PAGE_SIZE, Program};
 
 use super::{
     Checkpoint, LINE_SIZE, chain_allowance, page_header, set_bits,
@@ -12,7 +12,7 @@ use crate::{
     Error,
     state_hash::{StateHash, StateHasher},
     stream::StreamWriter,
-    uploader::Uploader,
+    uploader::{Ticket, Uploader},
 };
 
 /// A checkpoint ends a chunk that has at least this much, so that restoring it fetches nothing of
@@ -43,6 +43,11 @@ impl CheckpointWriter {
 
     pub(crate) fn count(&self) -> usize {
         self.checkpoints.len()
+    }
+
+    /// Where the last checkpoint is. The start of the run counts as one.
+    pub(crate) fn last(&self) -> InstructionCount {
+        self.checkpoints.last().map_or(InstructionCount(0), |last| last.instructions)
     }
 
     pub(crate) fn write(
@@ -84,14 +89,14 @@ impl CheckpointWriter {
         Ok(())
     }
 
-    /// The checkpoints, their stream, and the hash of the state in which the run ended.
-    pub(crate) fn finish(
-        mut self,
+    /// The checkpoints so far, their stream, and the hash of the machine's state. The machine must
+    /// be at the last checkpoint, or at the end of its run.
+    pub(crate) fn draft(
+        &mut self,
         machine: &mut Machine,
         uploader: &mut Uploader,
-    ) -> Result<(Vec<Checkpoint>, StreamWriter, StateHash), Error> {
-        self.stream.cut(uploader)?;
-        Ok((self.checkpoints, self.stream, self.hasher.catch_up(machine)))
+    ) -> Result<(Vec<Checkpoint>, Vec<Ticket>, StateHash), Error> {
+        Ok((self.checkpoints.clone(), self.stream.draft(uploader)?, self.hasher.catch_up(machine)))
     }
 }
 

@@ -12,6 +12,20 @@ const MAX_EXACT_CHECKPOINTS: usize = 100_000;
 /// make the manifest too large.
 const CHECKPOINTS_PER_DOUBLING: usize = 4096;
 
+/// A continuous recorder saves the run at each of this many checkpoints: eleven days of them at the
+/// default cadence. Each save adds about 350 bytes to the manifest, so later ones thin out.
+const MAX_EXACT_SAVES: usize = 1 << 15;
+
+/// Whether a continuous recorder saves the run at the checkpoint that makes `count` in all.
+pub(super) fn saves_at(count: usize) -> bool {
+    count.is_multiple_of(count.div_ceil(MAX_EXACT_SAVES).next_power_of_two())
+}
+
+/// By how much a span of the host's time is stretched after `count` checkpoints.
+pub(super) fn slowdown(count: usize) -> u32 {
+    1 << count.saturating_sub(MAX_EXACT_CHECKPOINTS).div_ceil(CHECKPOINTS_PER_DOUBLING).min(31)
+}
+
 /// Whatever it says, checkpoints are at most 2^35 instructions apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cadence {

@@ -1,16 +1,21 @@
 //! The world of a guest that is being recorded: it answers calls, and logs every event.
 
+use std::time::Instant;
+
 use contrail_machine::{
-    CLOCK_CHANNEL, Channel, Cpu, Event, InputCall, RANDOM_CHANNEL, Received, Time, World,
+    CLOCK_CHANNEL, Channel, Cpu, Event, InputCall, InstructionCount, RANDOM_CHANNEL, Received,
+    Time, World,
 };
 
-use crate::{
-    Error, Traffic,
-    index::IndexWriter,
-    manifest::Log,
-    stream::StreamWriter,
-    uploader::{Uploaded, Uploader},
-};
+use super::draft::LogDraft;
+use crate::{Error, Traffic, index::IndexWriter, stream::StreamWriter, uploader::Uploader};
+
+/// Why a call was not answered.
+pub(super) enum Interruption {
+    Failed(Error),
+    /// The machine is as it was before the call, and can make it again after the checkpoint.
+    CheckpointDue,
+}
 
 pub(super) struct LiveWorld<'a> {
     pub(super) traffic: &'a mut dyn Traffic,
@@ -18,6 +23,9 @@ pub(super) struct LiveWorld<'a> {
     pub(super) inputs: LogWriter,
     pub(super) outputs: LogWriter,
     pub(super) now: Time,
+    /// If set, a guest that has run past this checkpoint is interrupted at its first `recv` from
+    /// this time on, or in the one in which it is then waiting.
+    pub(super) next_checkpoint: Option<(InstructionCount, Instant)>,
     random: SplitMix64,
     /// Holds a clock reading or random bytes.
     buffer: Vec<u8>,
@@ -44,30 +52,33 @@ impl<'a> LiveWorld<'a> {
             inputs: LogWriter::default(),
             outputs: LogWriter { index: IndexWriter::default(), bytes: output_bytes },
             now: Time(0),
+            next_checkpoint: None,
             random: SplitMix64::default(),
             buffer: Vec::new(),
         }
     }
-
-    /// Checks the rest of the traffic, and sends the last chunks of both logs on their way.
-    pub(super) fn finish(&mut self) -> Result<(), Error> {
-        self.traffic.finish()?;
-        for log in [&mut self.inputs, &mut self.outputs] {
-            log.index.cut(&mut self.uploader)?;
-            log.bytes.cut(&mut self.uploader)?;
-        }
-        Ok(())
-    }
 }
 
 impl World for LiveWorld<'_> {
-    type Error = Error;
+    type Error = Interruption;
 
-    fn input(&mut self, cpu: &Cpu, call: InputCall, capacity: u32) -> Result<Received<'_>, Error> {
+    fn input(
+        &mut self,
+        cpu: &Cpu,
+        call: InputCall,
+        capacity: u32,
+    ) -> Result<Received<'_>, Interruption> {
         self.buffer.clear();
         let (bytes, channel) = match call {
             InputCall::Recv => {
-                let Some(received) = self.traffic.receive(cpu, capacity)? else {
+                if let Some((last, due)) = self.next_checkpoint
+                    && last < cpu.instructions
+                    && (Instant::now() >= due || !self.traffic.wait_until(due))
+                {
+                    return Err(Interruption::CheckpointDue);
+                }
+                let Some(received) = self.traffic.receive(cpu, capacity).map_err(Error::from)?
+                else {
                     return Ok(Received { bytes: &[], channel: Channel(0), time: self.now });
                 };
                 self.now = received.time;
@@ -95,7 +106,7 @@ impl World for LiveWorld<'_> {
         Ok(Received { bytes, channel, time })
     }
 
-    fn output(&mut self, cpu: &Cpu, channel: Channel, bytes: &[u8]) -> Result<Time, Error> {
+    fn output(&mut self, cpu: &Cpu, channel: Channel, bytes: &[u8]) -> Result<Time, Interruption> {
         self.now = self.traffic.real_time().unwrap_or(self.now);
         self.traffic.send(channel, bytes);
         let event = Event {
@@ -111,12 +122,15 @@ impl World for LiveWorld<'_> {
     }
 }
 
+impl From<Error> for Interruption {
+    fn from(error: Error) -> Interruption {
+        Interruption::Failed(error)
+    }
+}
+
 impl LogWriter {
-    pub(super) fn into_log(self, uploaded: &Uploaded) -> Log {
-        Log {
-            index: self.index.into_blocks(uploaded).into(),
-            bytes: self.bytes.into_stream(uploaded),
-        }
+    pub(super) fn draft(&mut self, uploader: &mut Uploader) -> Result<LogDraft, Error> {
+        Ok(LogDraft { index: self.index.draft(uploader)?, bytes: self.bytes.draft(uploader)? })
     }
 
     fn write(&mut self, event: &Event, bytes: &[u8], uploader: &mut Uploader) -> Result<(), Error> {

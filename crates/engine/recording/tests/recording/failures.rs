@@ -24,16 +24,16 @@ use crate::{message, noise, record_sample_to, record_to, replay_from, verify};
 
 /// Serves a number of reads and a number of writes, and then acts like a full or lost disk.
 #[derive(Debug)]
-struct FailingStore {
+pub(crate) struct FailingStore {
     inner: Arc<InMemory>,
     reads_left: AtomicI64,
-    writes_left: AtomicI64,
+    pub(crate) writes_left: AtomicI64,
     /// Reads wait while this is set, but not for ever.
     is_held: AtomicBool,
 }
 
 impl FailingStore {
-    fn over(inner: &Arc<InMemory>, reads: i64, writes: i64) -> Arc<FailingStore> {
+    pub(crate) fn over(inner: &Arc<InMemory>, reads: i64, writes: i64) -> Arc<FailingStore> {
         Arc::new(FailingStore {
             inner: inner.clone(),
             reads_left: reads.into(),
@@ -252,4 +252,18 @@ fn a_small_elf_file_cannot_demand_gigabytes() {
     let outcome =
         record_to(Arc::new(InMemory::new()), &elf, &mut Messages::new([]), &Options::default());
     assert!(outcome.unwrap_err().to_string().contains("segments load more than"));
+}
+
+/// A restore reads a key and every delta after it, so one for each checkpoint would cost far more
+/// than the replay itself.
+#[test]
+fn verifying_does_not_restore_every_checkpoint_from_its_key() {
+    // lui t0, 0x4000; then addi t0, t0, -1 until it is zero; ebreak.
+    let mut elf = echo_elf(1);
+    let words: [u32; 4] = [0x0400_02b7, 0xfff2_8293, 0xfe02_9ee3, 0x0010_0073];
+    elf[84..100].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+    let (disk, options) = (Arc::new(InMemory::new()), Options::checkpoint_every(1 << 22));
+    let recording = record_to(disk.clone(), &elf, &mut Messages::new([]), &options).unwrap();
+    assert!(recording.checkpoints().len() > 30);
+    verify(&block_on(Recording::open(FailingStore::over(&disk, 10, 0))).unwrap()).unwrap();
 }

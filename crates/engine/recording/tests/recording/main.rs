@@ -1,6 +1,7 @@
 //! The crate as its users see it. `src/forgery.rs` tests what needs the format's insides.
 
 mod cadence;
+mod continuous;
 mod failures;
 mod index;
 mod round_trip;

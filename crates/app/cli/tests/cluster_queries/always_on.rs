@@ -1,0 +1,166 @@
+//! Recorders that save as they go, and are cut off and killed.
+
+use std::process::Stdio;
+
+use contrail_launcher::testing::TestCluster;
+use contrail_testkit::echo_elf;
+use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::net::TcpStream;
+use tokio::process::{Child, ChildStderr, Command};
+
+use crate::harness::{
+    ECHO_MESSAGE_BYTES, GATEWAYS, PROGRAM, Site, assert_answer, echo, eventually, within_limit,
+};
+
+/// An echo server that is being recorded, and a client of it.
+struct Recorder {
+    process: Child,
+    messages: Lines<BufReader<ChildStderr>>,
+    connection: TcpStream,
+    echoed_bytes: u64,
+    /// The IDs that it has printed.
+    acknowledged: Vec<String>,
+}
+
+impl Recorder {
+    async fn start(site: &Site, folder: &std::path::Path, destination: &str) -> Recorder {
+        std::fs::write(folder.join("echo.elf"), echo_elf(ECHO_MESSAGE_BYTES as u32)).unwrap();
+        let mut process = Command::new(PROGRAM)
+            .args("record echo.elf --listen 127.0.0.1:0 --checkpoint-every 100ms".split(' '))
+            .args(destination.split(' '))
+            .current_dir(folder)
+            .env("CONTRAIL_CLUSTER", site.cluster.client_file())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        let mut messages = BufReader::new(process.stderr.take().unwrap()).lines();
+        let greeting = messages.next_line().await.unwrap().unwrap();
+        let address = greeting.split(' ').nth(2).unwrap().trim_end_matches('.');
+        let connection = TcpStream::connect(address).await.unwrap();
+        Recorder { process, messages, connection, echoed_bytes: 0, acknowledged: Vec::new() }
+    }
+
+    /// Each message is followed by a checkpoint at least now and then.
+    async fn talk(&mut self, messages: u64) {
+        for _ in 0..messages {
+            let mut bytes =
+                [(self.echoed_bytes / ECHO_MESSAGE_BYTES) as u8; ECHO_MESSAGE_BYTES as usize];
+            self.connection.write_all(&bytes).await.unwrap();
+            within_limit("the echo", self.connection.read_exact(&mut bytes)).await.unwrap();
+            self.echoed_bytes += ECHO_MESSAGE_BYTES;
+            tokio::time::sleep(std::time::Duration::from_millis(40)).await;
+        }
+    }
+
+    /// Waits, with the guest idle, until `name` holds all that it has said.
+    async fn is_saved(&self, site: &Site, name: &str) {
+        let holds_all = async || {
+            let info = site.run(&format!("info {name} --json"), "").await.stdout;
+            serde_json::from_slice(&info)
+                .is_ok_and(|info: Value| info["output_bytes"] == self.echoed_bytes)
+        };
+        eventually("the run so far is saved", holds_all).await;
+    }
+
+    async fn kill(&mut self) {
+        self.process.kill().await.unwrap();
+        while let Some(line) = self.messages.next_line().await.unwrap() {
+            let id = line.strip_prefix("Saved").and_then(|line| line.rsplit(' ').next());
+            self.acknowledged.extend(id.map(str::to_owned));
+        }
+    }
+}
+
+async fn info(site: &Site, recording: &str) -> Value {
+    serde_json::from_str(&site.ok(&format!("info {recording} --json"), "").await).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_acknowledged_length_outlives_its_recorder_and_answers_exactly() {
+    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    let destination = "--upload routing --label host=routing-7";
+    let mut recorder = Recorder::start(&site, folder.path(), destination).await;
+    recorder.talk(5).await;
+    recorder.is_saved(&site, "routing").await;
+
+    // It can be searched and queried while it runs, and the query says about which length.
+    let first = info(&site, "routing").await;
+    let output = site.run("query routing --spec - --format canonical", "{}").await;
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), echo(5).1);
+    assert!(String::from_utf8(output.stderr).unwrap().contains(first["id"].as_str().unwrap()));
+    let search = format!("/v1/recordings/{}/events?contains=0303", first["id"].as_str().unwrap());
+    let found: Value = site.client.json(|node| node.stream(&search)).await.unwrap();
+    assert!(found["events"].as_array().unwrap().len() >= 2, "{found}");
+
+    // The guest answers all the while that the store is frozen, and then the node is dead.
+    site.on(GATEWAYS, TestCluster::pause);
+    recorder.talk(25).await;
+    site.on(&["node-0"], TestCluster::kill);
+    site.on(GATEWAYS, TestCluster::resume);
+    recorder.talk(10).await;
+    site.on(&["node-0"], TestCluster::start);
+    recorder.is_saved(&site, "routing").await;
+    recorder.talk(10).await;
+    recorder.kill().await;
+
+    assert!(recorder.acknowledged.len() >= 2, "{:?}", recorder.acknowledged);
+    let last = info(&site, "routing").await;
+    assert_eq!(last["end"], "cut_short");
+    assert!(last["output_bytes"].as_u64().unwrap() >= 40 * ECHO_MESSAGE_BYTES);
+    for id in &recorder.acknowledged {
+        site.ok(&format!("replay {id}"), "").await;
+        let sent = info(&site, id).await["output_bytes"].as_u64().unwrap();
+        let expected = String::from_iter((0..sent).map(|at| format!("{at}\t{at}\n")));
+        let query = site.client.submit(id, &Default::default()).await.unwrap().id;
+        assert_answer(&site.client, &query, &expected).await;
+    }
+    is_found_by_label_and_time(&site, &last).await;
+
+    let place = folder.path().join("rec").display().to_string();
+    let mut recorder = Recorder::start(&site, folder.path(), "--out rec").await;
+    recorder.talk(5).await;
+    recorder.is_saved(&site, &place).await;
+    recorder.kill().await;
+    assert_eq!(info(&site, &place).await["end"], "cut_short");
+    let id = site.ok(&format!("upload {place}"), "").await;
+    assert_eq!(
+        site.ok(&format!("query {} --spec - --format canonical", id.trim()), "{}").await,
+        echo(5).1
+    );
+}
+
+async fn is_found_by_label_and_time(site: &Site, last: &Value) {
+    let time = last["last_time"].as_str().unwrap().parse::<i128>().unwrap();
+    let minute = |time| jiff::Timestamp::from_nanosecond(time).unwrap().strftime("%R").to_string();
+    assert_eq!(info(site, &format!("routing-7@{}", minute(time))).await["id"], last["id"]);
+    let later = format!("info routing-7@{}", minute(time + 3_600_000_000_000));
+    assert_eq!(site.run(&later, "").await.status.code(), Some(2));
+
+    for command in
+        ["rename routing incident", "label incident service=routing host=", "hold incident"]
+    {
+        site.ok(&format!("recordings {command}"), "").await;
+    }
+    let listed = site.ok("recordings --label service=routing", "").await;
+    assert!(
+        listed.contains("incident  service=routing  (held)  (growing or cut short)"),
+        "{listed}"
+    );
+    let fitting = async |labels: &str, from: i128| {
+        let (labels, from) = (Some(labels.into()), Some((from as u64).into()));
+        let filter = contrail_api::RecordingFilter { labels, from, ..Default::default() };
+        site.client.recordings_that_fit(&filter).await.unwrap().len()
+    };
+    assert_eq!(fitting("service=routing", time).await, 1);
+    assert_eq!(
+        fitting("service=routing", time + 1).await + fitting("host=routing-7", time).await,
+        0
+    );
+    assert!(!site.run("recordings delete incident", "").await.status.success());
+    site.ok("recordings release incident", "").await;
+    let is_deleted = async || site.run("recordings delete incident", "").await.status.success();
+    eventually("it is deleted once its queries have ended", is_deleted).await;
+}

@@ -1,0 +1,177 @@
+//! Runs that are saved again at each checkpoint.
+//!
+//! Only the newest manifest is kept, since all of them together would grow with the square of the
+//! run. An earlier one is made again from its [`Prefix`](contrail_recording::Prefix).
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use contrail_etcd::{GetOptions, TxnOp};
+use contrail_recording::{Chunk, RecordingId};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
+
+use crate::state::{Folder, Seen, Stage, encode, growth_key, length_key, put, unpinned};
+use crate::uploading::Contents;
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Length, UploadId};
+
+/// More than any recorder saves.
+const LENGTHS_MAX: i64 = 1 << 17;
+/// etcd allows 128 operations in a transaction, and a length has two keys.
+const LENGTHS_AT_ONCE: usize = 60;
+
+impl Catalog {
+    /// Saves a further length of a run, or its first. `None` means: look again.
+    pub(crate) async fn grow(
+        &self,
+        upload: UploadId,
+        own: &Seen<Folder>,
+        contents: &Contents,
+    ) -> Result<Option<Entry>, Error> {
+        let new_chunks = new_chunks(upload, &own.value, contents).await?;
+        let counting = GetOptions::new().with_prefix().with_count_only();
+        if self.etcd.range(&growth_key(upload), counting).await?.count() >= LENGTHS_MAX {
+            return Err(Error::BadManifest(format!("a run has at most {LENGTHS_MAX} lengths")));
+        }
+        self.check_writable(upload).await?;
+        self.check_chunks(upload, &new_chunks).await?;
+        if own.value.stage.is_open() {
+            self.store.put(&upload.label(), encode(&own.value.label).into()).await?;
+        }
+        let length = contents.length();
+        let manifest = upload.growing_manifest(&length);
+        self.store.put(&upload.length(length.id), encode(&length).into()).await?;
+        self.store.put(&manifest, contents.bytes.clone().into()).await?;
+        let entry = self.commit(upload, own, length).await?;
+        if entry.is_some() {
+            let mut shorter = self.paths_under(&upload.growing_manifests()).await?;
+            shorter.retain(|path| *path < manifest);
+            self.remove(shorter).await?;
+        }
+        Ok(entry)
+    }
+
+    /// The manifest of any length that a folder holds.
+    pub(crate) async fn manifest_in(
+        &self,
+        folder: UploadId,
+        length: &Length,
+    ) -> Result<Option<Bytes>, Error> {
+        let Some(prefix) = &length.prefix else { return self.read(&folder.manifest()).await };
+        let Some(longest) = self.longest_manifest(folder).await? else { return Ok(None) };
+        if RecordingId::of(&longest) == length.id {
+            return Ok(Some(longest));
+        }
+        Ok(Contents::parse(longest).await?.manifest.truncated(prefix).map(Bytes::from))
+    }
+
+    pub(crate) async fn longest_manifest(&self, folder: UploadId) -> Result<Option<Bytes>, Error> {
+        // A manifest is removed only once a longer one is stored, so the final one is read last.
+        for _ in 0..ATTEMPTS_MAX {
+            let growing = self.paths_under(&folder.growing_manifests()).await?.pop();
+            let last = self.read(&folder.manifest()).await?;
+            let Some(path) = growing.filter(|_| last.is_none()) else { return Ok(last) };
+            if let Some(manifest) = self.read(&path).await? {
+                return Ok(Some(manifest));
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// The lengths that etcd knows a continuous recorder to have saved in a folder.
+    pub(crate) async fn lengths_in(&self, folder: UploadId) -> Result<HashSet<RecordingId>, Error> {
+        let keys = self.etcd.list(&growth_key(folder)).await?;
+        Ok(keys
+            .iter()
+            .filter_map(|key| key.key_str().ok()?.rsplit('/').next()?.parse().ok())
+            .collect())
+    }
+
+    /// Enters the earlier lengths of a saved folder that only the store knows.
+    pub(crate) async fn restore_lengths(&self, name: UploadId) -> Result<(), Error> {
+        let stored = self.paths_under(&name.lengths()).await?;
+        let known = self.lengths_in(name).await?;
+        let unknown = stored.into_iter().filter(|path| {
+            path.filename().and_then(|id| id.parse().ok()).is_some_and(|id| !known.contains(&id))
+        });
+        let reads = unknown.map(|path| async move { self.read_json::<Length>(&path).await });
+        let lengths: Vec<_> =
+            stream::iter(reads.collect::<Vec<_>>()).buffered(LENGTHS_AT_ONCE).try_collect().await?;
+        for batch in lengths.chunks(LENGTHS_AT_ONCE) {
+            let Some(folder) = self.folder(name).await? else { return Ok(()) };
+            let Some(Entry { length: newest, .. }) = folder.value.entry(name) else {
+                return Ok(());
+            };
+            let earlier = batch.iter().flatten();
+            let earlier =
+                earlier.filter(|each| each.facts.instructions <= newest.facts.instructions);
+            let mut changes: Vec<_> = earlier.flat_map(|each| enter_length(name, each)).collect();
+            changes.push(folder.replace(&Folder { has_grown: true, ..folder.value.clone() }));
+            // If the run has just grown, the next round enters the rest.
+            self.change([folder.unchanged()], changes).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes the lengths of a doomed folder out of the catalog. False if some are left, because a
+    /// query began on one just as the folder was doomed.
+    pub(crate) async fn remove_lengths(&self, folder: UploadId) -> Result<bool, Error> {
+        let ids = Vec::from_iter(self.lengths_in(folder).await?);
+        let pinned = if ids.is_empty() { HashSet::new() } else { self.pinned().await? };
+        let mut is_done = true;
+        for batch in ids.chunks(LENGTHS_AT_ONCE) {
+            let (mut conditions, mut changes) = (Vec::new(), Vec::new());
+            for &id in batch {
+                let condition = match pinned.contains(&id) {
+                    true => self.spares_queries(id, &[folder]).await,
+                    false => Ok(unpinned(id)),
+                };
+                if let Err(Error::InUse { .. }) = condition {
+                    is_done = false;
+                    continue;
+                }
+                conditions.push(condition?);
+                changes.push(TxnOp::delete(length_key(id, folder), None));
+                changes.push(TxnOp::delete(format!("{}{id}", growth_key(folder)), None));
+            }
+            is_done &= self.change(conditions, changes).await?;
+        }
+        Ok(is_done)
+    }
+}
+
+impl Folder {
+    /// Whether a manifest that is cut short would be a further length, and not the last.
+    pub(crate) fn can_grow(&self) -> bool {
+        self.recording.is_none() && self.stage != Stage::Doomed
+    }
+}
+
+pub(crate) fn enter_length(folder: UploadId, length: &Length) -> [TxnOp; 2] {
+    let growth = TxnOp::put(format!("{}{}", growth_key(folder), length.id), "", None);
+    [put(length_key(length.id, folder), length), growth]
+}
+
+/// The chunks that `contents` adds to the folder's newest length, or an error if it does not
+/// continue that length. So every length that was acknowledged can be made from every later one.
+pub(crate) async fn new_chunks(
+    upload: UploadId,
+    folder: &Folder,
+    contents: &Contents,
+) -> Result<Vec<Chunk>, Error> {
+    let mut chunks = contents.chunks.clone();
+    let Some(newest) = &folder.newest else { return Ok(chunks) };
+    let earlier = newest.prefix.as_ref().and_then(|prefix| contents.manifest.truncated(prefix));
+    let is_longer = match contents.manifest.prefix() {
+        Some(_) => contents.manifest.facts().instructions > newest.facts.instructions,
+        None => contents.manifest.facts().instructions >= newest.facts.instructions,
+    };
+    let Some(earlier) =
+        earlier.filter(|earlier| is_longer && RecordingId::of(earlier) == newest.id)
+    else {
+        return Err(Error::NoContinuation { upload, newest: newest.id });
+    };
+    let old = Contents::parse(earlier.into()).await?.chunks;
+    chunks.retain(|chunk| old.binary_search(chunk).is_err());
+    Ok(chunks)
+}

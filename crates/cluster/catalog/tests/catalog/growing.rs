@@ -1,0 +1,139 @@
+//! Runs that are saved again and again, and labels, holds and retention.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use contrail_catalog::{Catalog, Error, LabelChange, UploadId, exists, pin, unpin};
+use contrail_etcd::{Txn, TxnOp};
+
+use crate::fixture::{Fixture, Sample, named, user};
+
+async fn begin(catalog: &Catalog) -> UploadId {
+    catalog.begin(&user("ada"), &named("run"), None).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_acknowledged_length_reads_back_even_after_the_loss_of_the_catalog() {
+    let fixture = Fixture::start().await;
+    let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 5));
+    let (upload, mut backup) = (begin(catalog).await, Vec::new());
+    for (place, length) in lengths.iter().enumerate() {
+        let older = std::mem::replace(&mut backup, fixture.back_up().await);
+        let entry = length.send(catalog, upload).await.unwrap();
+        assert_eq!(entry.length.id, length.id);
+        for backup in [None, Some(older), Some(Vec::new())] {
+            if let Some(backup) = backup {
+                fixture.restore(backup).await;
+            }
+            assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
+            assert_eq!(catalog.list().await.unwrap(), std::slice::from_ref(&entry));
+            for earlier in &lengths[..=place] {
+                earlier.assert_whole(catalog).await;
+                // A late repeat changes nothing.
+                assert_eq!(earlier.finish(catalog, upload).await.unwrap().length.id, earlier.id);
+            }
+        }
+        let objects = fixture.objects().await;
+        let manifests = objects.iter().filter(|path| {
+            path.as_ref().contains("/growing/") || path.as_ref().ends_with("manifest")
+        });
+        assert_eq!(manifests.count(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_grows_only_by_whole_continuations_from_its_owner() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (lengths, others) = (Sample::lengths(0, 3), Sample::lengths(1, 3));
+    let upload = begin(catalog).await;
+    lengths[1].send(catalog, upload).await.unwrap();
+    for wrong in [&lengths[0], &others[2], &others[3]] {
+        assert!(matches!(wrong.send(catalog, upload).await, Err(Error::NoContinuation { .. })));
+    }
+    assert!(matches!(lengths[2].finish(catalog, upload).await, Err(Error::Incomplete { .. })));
+    lengths[2].send_chunks(catalog, upload).await;
+    let intruder = catalog.finish(upload, &user("eve"), lengths[2].manifest.clone()).await;
+    assert!(matches!(intruder, Err(Error::NotOwner(_))));
+    lengths[3].send(catalog, upload).await.unwrap();
+    lengths[1].assert_whole(catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_is_deleted_with_all_its_lengths_but_not_under_a_query_on_any() {
+    let fixture = Fixture::start().await;
+    let (catalog, lengths, ada) = (&fixture.catalog, Sample::lengths(0, 70), user("ada"));
+    let upload = begin(catalog).await;
+    for length in &lengths[..69] {
+        length.send(catalog, upload).await.unwrap();
+    }
+    lengths[1].claim(catalog, "bob", "copy").await.unwrap();
+    let apply =
+        async |change: TxnOp| fixture.etcd.txn(Txn::new().and_then([change])).await.unwrap();
+    apply(pin(lengths[0].id, "q")).await;
+    assert!(matches!(catalog.delete(lengths[68].id, None, &ada).await, Err(Error::InUse { .. })));
+    apply(unpin(lengths[0].id, "q")).await;
+    apply(pin(lengths[1].id, "bob's")).await;
+
+    catalog.delete(lengths[5].id, None, &ada).await.unwrap();
+    for (place, length) in lengths.iter().enumerate() {
+        let is_there = fixture.etcd.txn(Txn::new().when([exists(length.id)])).await.unwrap();
+        assert_eq!(is_there.succeeded(), place == 1, "length {place}");
+    }
+    assert!(matches!(lengths[69].finish(catalog, upload).await, Err(Error::UnknownUpload(_))));
+    catalog.clean(9).await.unwrap();
+    lengths[1].assert_whole(catalog).await;
+    assert_eq!(fixture.objects().await.len(), lengths[1].chunks.len() + 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_label_outlasts_the_catalog() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    sample.upload(catalog).await.unwrap();
+    Sample::new(2).claim(catalog, "bob", "taken").await.unwrap();
+    let backup = fixture.back_up().await;
+    let change =
+        async |who, change| catalog.change_label(sample.id, Some("run"), &user(who), &change).await;
+    assert!(matches!(change("eve", named("mine")).await, Err(Error::NotOwner(_))));
+    assert!(matches!(change("ada", named("taken")).await, Err(Error::NameTaken(_))));
+    assert!(matches!(change("ada", named("\x1b[2J")).await, Err(Error::BadLabel(_))));
+
+    let tags = [("host".into(), Some("routing-7".into()))].into();
+    let wanted = LabelChange { tags, is_held: Some(true), ..named("incident") };
+    let entry = change("ada", wanted.clone()).await.unwrap();
+    assert_eq!((&entry.label.name[..], &entry.label.tags["host"][..]), ("incident", "routing-7"));
+    assert_eq!(change("ada", wanted).await.unwrap(), entry);
+    for backup in [backup, Vec::new()] {
+        fixture.restore(backup).await;
+        catalog.clean(0).await.unwrap();
+        assert_eq!(catalog.describe(sample.id).await.unwrap(), entry);
+        assert!(matches!(catalog.delete(sample.id, None, &ada).await, Err(Error::Held(_))));
+    }
+    assert_eq!(Sample::new(3).claim(catalog, "bob", "run").await.unwrap().label.name, "run");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recording_expires_unless_it_is_held_in_use_or_growing_and_not_by_a_jump_of_the_clock() {
+    const STEP: Duration = Duration::from_millis(10);
+    let fixture = Fixture::start().await;
+    let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 8));
+    let [old, held, queried] = [1, 2, 3].map(Sample::new);
+    for (sample, name) in [(&old, "old"), (&held, "held"), (&queried, "queried")] {
+        sample.claim(catalog, "ada", name).await.unwrap();
+    }
+    let hold = LabelChange { is_held: Some(true), ..LabelChange::default() };
+    catalog.change_label(held.id, None, &user("ada"), &hold).await.unwrap();
+    fixture.etcd.txn(Txn::new().and_then([pin(queried.id, "q")])).await.unwrap();
+    let upload = begin(catalog).await;
+
+    // Far more than the retention passes on the host's clock before each round.
+    for (round, length) in lengths[..8].iter().enumerate() {
+        length.send(catalog, upload).await.unwrap();
+        tokio::time::sleep(10 * STEP).await;
+        catalog.expire(3 * STEP, STEP, &BTreeSet::new()).await.unwrap();
+        let names =
+            Vec::from_iter(catalog.list().await.unwrap().into_iter().map(|it| it.label.name));
+        let expected = &["old", "held", "queried", "run"][usize::from(round >= 3)..];
+        assert_eq!(names, expected, "after round {round}");
+    }
+}

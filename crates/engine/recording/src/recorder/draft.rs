@@ -1,0 +1,173 @@
+//! From the run so far to a stored manifest, without holding up the guest.
+
+use std::{
+    sync::{Arc, Condvar, Mutex, mpsc},
+    thread::{Builder, JoinHandle},
+};
+
+use bytes::Bytes;
+use contrail_machine::{End, InstructionCount};
+use sha2::{Digest, Sha256};
+
+use crate::{
+    Error, MANIFEST_NAME, Manifest, Notice,
+    checkpoint::Checkpoint,
+    index::{Block, Summary},
+    manifest::{Contents, Log},
+    state_hash::StateHash,
+    storage::Storage,
+    stream::Stream,
+    uploader::{Ticket, Writer},
+};
+
+const MAX_OUTPUT_CHUNKS_TO_HASH: usize = 4;
+
+/// A manifest whose chunks may still be on their way to the store.
+pub(super) struct Draft {
+    pub(super) instructions: InstructionCount,
+    pub(super) end: End,
+    pub(super) final_state: StateHash,
+    pub(super) output_sha256: mpsc::Receiver<[u8; 32]>,
+    pub(super) pages: u32,
+    pub(super) program: Vec<Ticket>,
+    pub(super) states: Vec<Ticket>,
+    pub(super) checkpoints: Vec<Checkpoint>,
+    pub(super) inputs: LogDraft,
+    pub(super) outputs: LogDraft,
+}
+
+pub(super) struct LogDraft {
+    pub(super) index: Vec<(Ticket, Summary)>,
+    pub(super) bytes: Vec<Ticket>,
+}
+
+/// Work for the thread that computes the SHA-256 of the outputs.
+#[derive(Debug)]
+pub(crate) enum HashWork {
+    Add(Bytes),
+    /// Asks for the hash of all that was added before.
+    Report(mpsc::Sender<[u8; 32]>),
+}
+
+/// A thread that stores manifests, one at a time. A draft that it has not begun is replaced by the
+/// next, which holds all of it. Dropping this waits for the last draft.
+pub(super) struct Committer {
+    mailbox: Arc<(Mutex<Mailbox>, Condvar)>,
+    thread: Option<JoinHandle<Result<Option<Manifest>, Error>>>,
+}
+
+#[derive(Default)]
+struct Mailbox {
+    draft: Option<Draft>,
+    is_closed: bool,
+}
+
+/// Starts a thread that lives as long as any clone of the sender.
+pub(super) fn output_hasher() -> Result<mpsc::SyncSender<HashWork>, Error> {
+    let (sender, work) = mpsc::sync_channel(MAX_OUTPUT_CHUNKS_TO_HASH);
+    let hash = || {
+        let mut hasher = Sha256::new();
+        for work in work {
+            match work {
+                HashWork::Add(bytes) => hasher.update(bytes),
+                // A draft that was replaced no longer wants its hash.
+                HashWork::Report(reply) => _ = reply.send(hasher.clone().finalize().into()),
+            }
+        }
+    };
+    Builder::new().name("output-hash".into()).spawn(hash).map_err(Error::host)?;
+    Ok(sender)
+}
+
+pub(super) fn refuse_to_overwrite(storage: &Storage) -> Result<(), Error> {
+    storage.fetch_manifest().wait()?.map_or(Ok(()), |_| Err(Error::Exists))
+}
+
+impl Committer {
+    pub(super) fn start(writer: Arc<Writer>) -> Result<Committer, Error> {
+        let mailbox = Arc::<(Mutex<Mailbox>, Condvar)>::default();
+        let inbox = mailbox.clone();
+        let work = move || {
+            let mut newest = None;
+            while let Some(draft) = next_draft(&inbox) {
+                let stored = draft.store(&writer, newest.is_none());
+                let manifest = stored.map_err(|error| writer.fail(error))?;
+                writer.tell(Notice::Saved(&manifest));
+                newest = Some(manifest);
+            }
+            Ok(newest)
+        };
+        let thread = Builder::new().name("committer".into()).spawn(work).map_err(Error::host)?;
+        Ok(Committer { mailbox, thread: Some(thread) })
+    }
+
+    pub(super) fn submit(&self, draft: Draft) {
+        self.post(|mailbox| mailbox.draft = Some(draft));
+    }
+
+    /// Returns once `last` is stored.
+    pub(super) fn finish(mut self, last: Draft) -> Result<Manifest, Error> {
+        self.submit(last);
+        Ok(self.close()?.expect("the last draft was stored"))
+    }
+
+    fn close(&mut self) -> Result<Option<Manifest>, Error> {
+        self.post(|mailbox| mailbox.is_closed = true);
+        self.thread.take().map_or(Ok(None), |thread| thread.join().expect("it does not panic"))
+    }
+
+    fn post(&self, change: impl FnOnce(&mut Mailbox)) {
+        change(&mut self.mailbox.0.lock().expect("no holder panics"));
+        self.mailbox.1.notify_one();
+    }
+}
+
+impl Drop for Committer {
+    fn drop(&mut self) {
+        // The recorder is returning an error of its own.
+        _ = self.close();
+    }
+}
+
+fn next_draft((mailbox, changed): &(Mutex<Mailbox>, Condvar)) -> Option<Draft> {
+    let mailbox = mailbox.lock().expect("no holder panics");
+    let is_idle = |mailbox: &mut Mailbox| mailbox.draft.is_none() && !mailbox.is_closed;
+    changed.wait_while(mailbox, is_idle).expect("no holder panics").draft.take()
+}
+
+impl Draft {
+    /// Writes the manifest once every chunk that it names is stored.
+    fn store(mut self, writer: &Arc<Writer>, is_first: bool) -> Result<Manifest, Error> {
+        // A checkpoint at the very end has nothing after it to replay.
+        self.checkpoints.retain(|checkpoint| checkpoint.instructions < self.instructions);
+        let contents = Contents {
+            instructions: self.instructions,
+            end: self.end,
+            final_state: self.final_state,
+            output_sha256: self.output_sha256.recv().expect("the hasher answers every request"),
+            pages: self.pages,
+            program: Stream::from_draft(&self.program)?,
+            states: Stream::from_draft(&self.states)?,
+            checkpoints: self.checkpoints,
+            inputs: self.inputs.wait()?,
+            outputs: self.outputs.wait()?,
+        };
+        let stored = contents.encode();
+        let manifest = Manifest::parse(&stored)?;
+        if is_first {
+            refuse_to_overwrite(&writer.storage)?;
+        }
+        let own = writer.clone();
+        writer
+            .storage
+            .spawn(async move { own.put(MANIFEST_NAME.into(), stored.into()).await })
+            .wait()?;
+        Ok(manifest)
+    }
+}
+
+impl LogDraft {
+    fn wait(&self) -> Result<Log, Error> {
+        Ok(Log { index: Block::from_draft(&self.index)?, bytes: Stream::from_draft(&self.bytes)? })
+    }
+}

@@ -1,0 +1,93 @@
+//! A recorder that saves the run at each checkpoint.
+
+use std::{
+    ops::ControlFlow,
+    sync::{Arc, atomic::Ordering, mpsc},
+};
+
+use contrail_recording::{
+    Ending, Error, Listener, Messages, Notice, Options, Prefix, Recording, RecordingId, Traffic,
+    TrafficReader, record_continuously,
+};
+use contrail_testkit::{Guest, echo_elf};
+use futures::executor::block_on;
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
+
+use crate::{failures::FailingStore, message, noise, verify};
+
+/// `None` for a failed write.
+type Heard = Option<(RecordingId, Option<Prefix>)>;
+
+fn listener() -> (Listener, mpsc::Receiver<Heard>) {
+    let (sender, heard) = mpsc::channel();
+    let tell = move |notice: Notice<'_>| {
+        let saved = match notice {
+            Notice::Saved(manifest) => Some((manifest.id(), manifest.prefix())),
+            Notice::Retrying(_) => None,
+        };
+        sender.send(saved).unwrap();
+    };
+    (Box::new(tell), heard)
+}
+
+fn record(
+    store: Arc<dyn ObjectStore>,
+    elf: &[u8],
+    traffic: &mut dyn Traffic,
+    checkpoint_every: u64,
+    listener: Listener,
+) -> Result<Recording, Error> {
+    let (options, go_on) =
+        (Options::checkpoint_every(checkpoint_every), &mut |_| ControlFlow::Continue(()));
+    record_continuously(store, elf, traffic, &options, go_on, listener)
+}
+
+#[test]
+fn every_saved_length_is_a_recording_that_the_last_manifest_gives_back() {
+    let mut lengths = 0;
+    for seed in 0..40 {
+        let (guest, store) = (Guest::random(seed, 5000), Arc::new(InMemory::new()));
+        let ((listener, heard), traffic) =
+            (listener(), &mut TrafficReader::new(&guest.traffic[..]).unwrap());
+        let whole = record(store.clone(), &guest.elf, traffic, 97, listener).unwrap();
+        assert_eq!(whole.facts().instructions, guest.history().instructions);
+        verify(&whole).unwrap();
+        for (id, prefix) in heard.try_iter().flatten() {
+            let Some(prefix) = prefix else { continue };
+            let manifest = whole.manifest().truncated(&prefix).unwrap();
+            block_on(store.put(&"manifest".into(), manifest.into())).unwrap();
+            let length = block_on(Recording::open(store.clone())).unwrap();
+            assert_eq!((length.id(), length.facts().end), (id, Ending::CutShort));
+            verify(&length).unwrap();
+            lengths += 1;
+        }
+    }
+    assert_ne!(lengths, 0);
+}
+
+#[test]
+fn a_store_that_is_away_neither_stalls_the_guest_nor_loses_anything() {
+    const MESSAGES: u64 = 500;
+    /// The echo guest's loop, so each message makes a checkpoint and five chunks.
+    const INSTRUCTIONS_PER_MESSAGE: u64 = 14;
+    let (disk, (listener, heard)) = (Arc::new(InMemory::new()), listener());
+    let store = FailingStore::over(&disk, i64::MAX, i64::MAX);
+    let messages = (0..MESSAGES).map(|number| {
+        if number == 1 {
+            assert!(heard.recv().unwrap().is_some());
+            store.writes_left.store(0, Ordering::Relaxed);
+        } else if number == MESSAGES - 1 {
+            // The guest has come this far without the store, which still holds the first length.
+            assert!(heard.recv().unwrap().is_none());
+            let saved = block_on(Recording::open(disk.clone())).unwrap();
+            assert_eq!((saved.facts().outputs, saved.facts().end), (1, Ending::CutShort));
+            store.writes_left.store(i64::MAX, Ordering::Relaxed);
+        }
+        message(number, 1, noise(number, 100))
+    });
+    let traffic = &mut Messages::new(messages);
+    record(store.clone(), &echo_elf(100), traffic, INSTRUCTIONS_PER_MESSAGE, listener).unwrap();
+    let whole = block_on(Recording::open(disk.clone())).unwrap();
+    assert_eq!((whole.facts().outputs, whole.facts().end), (MESSAGES, Ending::Exit));
+    verify(&whole).unwrap();
+}
