@@ -4,7 +4,8 @@
 //!
 //! It replays `REC` in about that many epochs and links them in memory. A `QUERY` is JSON, or
 //! `narrow` for random queries of one event in each direction. With `GRAPH=FOLDER` in the environment
-//! the graph is kept there, and a later run goes straight to the queries.
+//! the graph is kept there, and a later run goes straight to the queries. `MEMORY_MIB` is what
+//! each part is given, by default 1024.
 
 use std::{
     collections::BTreeMap,
@@ -33,9 +34,9 @@ use rustix::time::{ClockId, clock_gettime};
 use sha2::{Digest, Sha256};
 
 const THREADS: usize = 8;
-/// What a query is planned for, and the memory of each of its parts.
+/// What a query is planned for.
 const CORES: u32 = 32;
-const MEMORY_BYTES: usize = 1 << 30;
+
 const LOGGER_BYTES: usize = 2 << 30;
 const NARROW_QUERIES: usize = 300;
 
@@ -77,7 +78,15 @@ fn main() -> Result<(), Box<dyn Error>> {
         manifest.encode().len(),
         megabytes(recording.manifest().stored_bytes()),
     );
-    let graph = Graph { recording, manifest, objects, runtime: tokio::runtime::Runtime::new()? };
+    let memory_bytes =
+        std::env::var("MEMORY_MIB").map_or(Ok(1024), |mib| mib.parse::<usize>())? << 20;
+    let graph = Graph {
+        recording,
+        manifest,
+        objects,
+        memory_bytes,
+        runtime: tokio::runtime::Runtime::new()?,
+    };
     for query in queries {
         match &query[..] {
             "narrow" => graph.narrow_queries(),
@@ -183,6 +192,7 @@ struct Graph {
     recording: Recording,
     manifest: Manifest,
     objects: InMemory,
+    memory_bytes: usize,
     runtime: tokio::runtime::Runtime,
 }
 
@@ -205,7 +215,7 @@ impl Graph {
     fn answer(&self, query: &Query, part: &read::Part, sink: &mut Sink) -> [f64; 4] {
         let (objects, began, written) =
             (Counting(&self.objects, Default::default()), cpu_seconds(), sink.0);
-        read::answer(&self.manifest, query, part, &objects, MEMORY_BYTES, sink).unwrap();
+        read::answer(&self.manifest, query, part, &objects, self.memory_bytes, sink).unwrap();
         let [rounds, bytes] = objects.1.map(AtomicU64::into_inner);
         [cpu_seconds() - began, rounds as f64, megabytes(bytes), megabytes(sink.0 - written)]
     }
@@ -273,6 +283,9 @@ impl Graph {
                 if is_forward { "forward" } else { "backward" },
                 columns.join(";  ")
             );
+            let slowest =
+                queries.iter().zip(&costs).max_by(|left, right| left.1[0].total_cmp(&right.1[0]));
+            slowest.inspect(|(query, _)| println!("  the slowest: {}", query.to_json()));
         }
     }
 }

@@ -38,11 +38,8 @@ pub(crate) fn slice_of(cell: u64) -> usize {
     (cell / CELLS_TOGETHER) as usize % SLICES
 }
 
-/// Whether any of `cells` falls into the given bucket of `count`.
-pub(crate) fn bucket_has_any(bucket: usize, count: usize, cells: Run) -> bool {
+/// The buckets, of `count`, that some of `cells` fall into, each once.
+pub(crate) fn buckets_of(cells: Run, count: usize) -> impl Iterator<Item = usize> {
     let starts = cells.start / CELLS_TOGETHER * CELLS_TOGETHER..cells.end;
-    starts
-        .step_by(CELLS_TOGETHER as usize)
-        .take(SLICES)
-        .any(|cell| slice_of(cell) % count == bucket)
+    starts.step_by(CELLS_TOGETHER as usize).take(count).map(move |cell| slice_of(cell) % count)
 }

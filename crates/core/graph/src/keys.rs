@@ -99,6 +99,17 @@ impl Run {
     }
 }
 
+/// Adds a run, as a part of the last if it starts within that or just after it.
+#[inline]
+pub(crate) fn append(runs: &mut Vec<Run>, run: Run) {
+    match runs.last_mut() {
+        Some(last) if (last.start..=last.end).contains(&run.start) => {
+            last.end = last.end.max(run.end)
+        }
+        _ => runs.push(run),
+    }
+}
+
 /// Leaves the maximal runs of the same numbers, in ascending order.
 #[inline]
 pub(crate) fn normalize(runs: &mut Vec<Run>) {

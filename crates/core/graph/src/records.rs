@@ -209,25 +209,23 @@ impl Records {
 
     /// Replaces the records by those of a block.
     pub(crate) fn decode(&mut self, mut block: &[u8]) -> Result<(), Error> {
-        self.heads.clear();
         for column in &mut self.columns {
             take_column(&mut block, column)?;
         }
         self.decode_runs()?;
         let (mut gaps, mut heads) = (&self.columns[GAPS][..], &self.columns[HEADS][..]);
         let mut end = 0_u64;
-        self.heads.reserve(self.ends.len());
-        for _ in 0..self.ends.len() {
+        self.heads.resize(self.ends.len(), Head::single(0));
+        for head in &mut self.heads {
             let gap = take_varint(&mut gaps)?;
             let code = if gap & 1 == 1 { 2 } else { take_varint(&mut heads)? };
             let start = end.wrapping_add(gap >> 1);
             end = start.wrapping_add(code >> 1);
-            self.heads.push(Head { start, len: (code >> 1) as u32, steps: code & 1 == 1 });
+            *head = Head { start, len: (code >> 1) as u32, steps: code & 1 == 1 };
         }
         ensure(!self.heads.is_empty() && gaps.is_empty(), "a block's columns disagree")
     }
 
-    /// The tags cannot be predicted, so nothing here branches on one.
     fn decode_runs(&mut self) -> Result<(), Error> {
         let [_, _, tags, lengths, near, far] = &mut self.columns;
         // Then a byte, or a word, can be read past the last that is used.
@@ -235,33 +233,12 @@ impl Records {
         near.push(0);
         far.extend([0; size_of::<u64>()]);
         self.runs.resize(tags.len(), Run::default());
+        decode_runs(tags, [lengths, near, far], &mut self.runs)
+            .ok_or_else(|| damaged("a block's columns are cut short"))?;
         self.ends.resize(tags.len(), 0);
-        let (lengths, near, far, ends) = (&lengths[..], &near[..], &far[..], &mut self.ends[..]);
-        let (mut last, mut records) = ([0_u64; CLASSES], 0);
-        let (mut length_at, mut near_at, mut far_at) = (0, 0, 0);
-        for (index, (&tag, run)) in tags.iter().zip(&mut self.runs).enumerate() {
-            let word = far.get(far_at..far_at + size_of::<u64>()).and_then(<[u8]>::first_chunk);
-            let (Some(&length), Some(&byte), Some(&word)) =
-                (lengths.get(length_at), near.get(near_at), word)
-            else {
-                return Err(damaged("a block's columns are cut short"));
-            };
-            let (width, is_long) = (usize::from(tag >> WIDTH_SHIFT & 7), tag & IS_LONG != 0);
-            let code = select(width > 1, u64::from_le_bytes(word), byte.into());
-            near_at += usize::from(width == 1);
-            far_at += select(width > 1, width, 0);
-            let mut len = select(is_long, u64::from(length), 1);
-            if len >= 0x80 {
-                let mut rest = &lengths[length_at..];
-                len = take_varint(&mut rest)?;
-                length_at = lengths.len() - rest.len() - 1;
-            }
-            length_at += usize::from(is_long);
-            let last = &mut last[usize::from(tag) % CLASSES];
-            let start = last.wrapping_add(unzigzag(code & ((1 << (8 * width)) - 1)));
-            *last = start.wrapping_add(len);
-            *run = Run { start, end: *last };
-            ends[records] = index as u32 + 1;
+        let (ends, mut records) = (&mut self.ends[..], 0);
+        for (end, tag) in (1..).zip(&*tags) {
+            ends[records] = end;
             records += usize::from(tag & IS_LAST != 0);
         }
         self.ends.truncate(records);
@@ -269,9 +246,77 @@ impl Records {
     }
 }
 
-#[inline(always)]
-fn select<T>(condition: bool, then: T, otherwise: T) -> T {
-    std::hint::select_unpredictable(condition, then, otherwise)
+/// What a tag takes from each column: a mask for what is read there, and how many bytes that is.
+#[derive(Clone, Copy)]
+struct Takes {
+    far_mask: u64,
+    near_mask: u8,
+    length_mask: u8,
+    far: u8,
+    near: u8,
+    length: u8,
+    /// The length of a run that has none in the column.
+    least_len: u8,
+}
+
+const TAKES: [Takes; 1 << (u8::BITS as u8 - WIDTH_SHIFT)] = {
+    let none = Takes {
+        far_mask: 0,
+        near_mask: 0,
+        length_mask: 0,
+        far: 0,
+        near: 0,
+        length: 0,
+        least_len: 1,
+    };
+    let (mut table, mut index) = ([none; _], 0);
+    while index < table.len() {
+        let (takes, width) = (&mut table[index], index as u8 & 7);
+        if width == 1 {
+            (takes.near_mask, takes.near) = (u8::MAX, 1);
+        } else {
+            (takes.far_mask, takes.far) = ((1 << (8 * width)) - 1, width);
+        }
+        if (index as u8) << WIDTH_SHIFT & IS_LONG != 0 {
+            (takes.length_mask, takes.length, takes.least_len) = (u8::MAX, 1, 0);
+        }
+        index += 1;
+    }
+    table
+};
+
+/// The tags cannot be predicted, so nothing here branches on one.
+#[inline(never)]
+fn decode_runs(tags: &[u8], [lengths, near, far]: [&[u8]; 3], runs: &mut [Run]) -> Option<()> {
+    let (mut last, mut length_at, mut near_at, mut far_at) = ([0_u64; CLASSES], 0, 0, 0);
+    let last_word = far.len().checked_sub(size_of::<u64>())?;
+    for (&tag, run) in tags.iter().zip(runs) {
+        let takes = &TAKES[usize::from(tag >> WIDTH_SHIFT)];
+        if far_at > last_word {
+            return None;
+        }
+        let word = u64::from_le_bytes(*far[far_at..].first_chunk()?);
+        let code = word & takes.far_mask | u64::from(near.get(near_at)? & takes.near_mask);
+        let mut len = u64::from(lengths.get(length_at)? & takes.length_mask | takes.least_len);
+        if len >= 0x80 {
+            (len, length_at) = long_length(lengths, length_at)?;
+        }
+        far_at += usize::from(takes.far);
+        near_at += usize::from(takes.near);
+        length_at += usize::from(takes.length);
+        let last = &mut last[usize::from(tag) % CLASSES];
+        let start = last.wrapping_add(unzigzag(code));
+        *last = start.wrapping_add(len);
+        *run = Run { start, end: *last };
+    }
+    Some(())
+}
+
+/// A length of several bytes, and where the last of those is.
+#[cold]
+fn long_length(lengths: &[u8], at: usize) -> Option<(u64, usize)> {
+    let mut rest = &lengths[at..];
+    Some((take_varint(&mut rest).ok()?, lengths.len() - rest.len() - 1))
 }
 
 #[cfg(test)]

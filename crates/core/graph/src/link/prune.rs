@@ -17,7 +17,7 @@ use crate::{
     Error,
     coding::put_column,
     events::{self, INPUTS},
-    keys::{Run, TIERS, normalize},
+    keys::{self, Run, TIERS, normalize},
     records::{Head, SeriesEncoder},
 };
 
@@ -196,11 +196,7 @@ impl<'a> Pruner<'a> {
         runs.clear();
         // The keys of each tier ascend with the leaves, so this leaves little to sort.
         for &parent in sorter.sort(self.summary.parents.of(vertex)) {
-            let run = self.names[self.rank(parent)].run();
-            match runs.last_mut() {
-                Some(last) if last.end == run.start => last.end = run.end,
-                _ => runs.push(run),
-            }
+            keys::append(runs, self.names[self.rank(parent)].run());
         }
         normalize(runs);
     }

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 
 use super::{
     Reader,
-    selection::RUNS_AHEAD,
+    grouped::Grouped,
     store::{Place, Table},
     values::Value,
 };
 use crate::{
     Error,
-    keys::{LASTING, LISTS, Run, TIER_SHIFT, normalize, number_of},
+    keys::{LASTING, LISTS, Run, TIER_SHIFT, append, normalize, number_of},
     manifest::Kind,
     records::Records,
 };
@@ -302,25 +302,25 @@ impl<'r, 'a> Sweep<'r, 'a> {
     /// Turns the runs of inputs that have been met into a value for each of their owners.
     fn identify_inputs(&mut self) -> Result<(), Error> {
         let Reader { store, sources, values, .. } = &mut *self.reader;
-        sources.prefetch(store, self.inputs.iter().map(|edge| edge.keys))?;
+        let identified =
+            sources.identify_all(store, self.inputs.iter().map(|edge| edge.keys).collect())?;
+        let mut end = 0;
+        let groups = self.inputs.chunk_by(|left, right| left.user == right.user).map(|group| {
+            end += group.len();
+            (group[0].user, end - group.len()..end)
+        });
         // Oldest first, so that each owner's runs are nearly sorted.
-        let groups = self.inputs.chunk_by(|left, right| left.user == right.user).rev();
-        let mut groups = Vec::from_iter(groups.map(|group| (group[0].user, group)));
+        let mut groups = Vec::from_iter(groups);
+        groups.reverse();
         groups.sort_by_key(|&(user, _)| user);
-        let (mut ids, mut ahead) = (Vec::new(), Vec::<&Edge>::new());
-        let mut edges = groups.iter().flat_map(|&(_, group)| group).peekable();
-        while edges.peek().is_some() {
-            ahead.clear();
-            ahead.extend(edges.by_ref().take(RUNS_AHEAD));
-            sources.look_ahead(ahead.iter().map(|edge| edge.keys));
-            for (index, edge) in ahead.iter().enumerate() {
-                sources.identify(store, edge.keys, &mut ids)?;
-                if ahead.get(index + 1).or(edges.peek()).is_none_or(|next| next.user != edge.user) {
-                    normalize(&mut ids);
-                    self.constants.push((edge.user, values.unite(&ids, &mut Vec::new())));
-                    ids.clear();
-                }
+        let mut ids = Vec::new();
+        for own in groups.chunk_by(|left, right| left.0 == right.0) {
+            ids.clear();
+            for index in own.iter().flat_map(|(_, indexes)| indexes.clone()) {
+                identified.get(index).iter().for_each(|&run| append(&mut ids, run));
             }
+            normalize(&mut ids);
+            self.constants.push((own[0].0, values.unite(&ids, &mut Vec::new())));
         }
         self.inputs.clear();
         Ok(())
@@ -328,8 +328,9 @@ impl<'r, 'a> Sweep<'r, 'a> {
 
     fn evaluate(self) -> Vec<Value> {
         let count = self.owner_count as usize;
-        let (links, constants) =
-            (ByOwner::new(count, self.links), ByOwner::new(count, self.constants));
+        let links = Grouped::new(count, self.links.iter().copied());
+        let constants = Grouped::new(count, self.constants.iter().copied());
+        drop((self.links, self.constants));
         let (mut values, mut operands) = (vec![Value::EMPTY; count], Vec::new());
         for (owner, key) in self.owners.into_iter().rev() {
             operands.clear();
@@ -341,30 +342,5 @@ impl<'r, 'a> Sweep<'r, 'a> {
             }
         }
         values
-    }
-}
-
-/// Pairs that have been sorted by counting.
-struct ByOwner<T> {
-    starts: Vec<u32>,
-    items: Vec<T>,
-}
-
-impl<T: Copy> ByOwner<T> {
-    fn new(owners: usize, pairs: Vec<(Owner, T)>) -> ByOwner<T> {
-        let mut starts = vec![0_u32; owners + 1];
-        pairs.iter().for_each(|&(owner, _)| starts[owner as usize] += 1);
-        (1..=owners).for_each(|owner| starts[owner] += starts[owner - 1]);
-        let mut items = Vec::from_iter(pairs.iter().map(|pair| pair.1));
-        for (owner, item) in pairs {
-            starts[owner as usize] -= 1;
-            items[starts[owner as usize] as usize] = item;
-        }
-        ByOwner { starts, items }
-    }
-
-    #[inline]
-    fn of(&self, owner: Owner) -> &[T] {
-        &self.items[self.starts[owner as usize] as usize..self.starts[owner as usize + 1] as usize]
     }
 }

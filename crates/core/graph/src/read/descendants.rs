@@ -10,20 +10,27 @@ use contrail_summary::gallop;
 
 use super::{
     Reader,
+    node_values::NodeValues,
+    plan::cost_of,
     store::{Place, Table},
-    values::{NodeValues, Value},
+    values::Value,
 };
 use crate::{
-    Error,
+    Error, Manifest,
     cells::{self, LEVELS},
     events::{INPUTS, OUTPUTS},
-    keys::{LISTS, Run, normalize},
+    keys::{LISTS, Run, append, normalize},
     manifest::Kind,
     records::{Head, Records},
 };
 
 /// What one level of the search is taken to cost, beyond its blocks, in bytes that a scan would read.
 const LEVEL_BYTES: u64 = 4 << 20;
+/// A block that the search follows is decoded again to be evaluated, and so is the index of its nodes.
+const DECODINGS_OF_A_BLOCK: u64 = 3;
+/// A search may decode this much more than going backward would.
+const LEAST_SEARCH_BYTES: u64 = 1 << 20;
+
 /// The waits for this many levels are not counted, since most searches end by then.
 const FREE_LEVELS: u64 = 2;
 
@@ -32,17 +39,21 @@ type Block = (Kind, usize, usize);
 
 impl Reader<'_> {
     /// Adds the descendants' values to `self.nodes`, as far as the outputs at `positions` may use
-    /// them. Returns the blocks of rows to scan, in order, or `None` if the descendants are too many
-    /// for memory, and the part must go backward after all.
+    /// them. Returns the blocks of rows to scan, in order, or `None` if the descendants outgrow
+    /// memory or would cost more than the part's own rows, so that it should go backward after all.
     pub(super) fn find_descendants(&mut self, positions: Run) -> Result<Option<Vec<Place>>, Error> {
         let segments = &self.store.manifest.segments;
         let end =
             segments.partition_point(|segment| segment.positions(OUTPUTS).start < positions.end);
         let sources = self.list_sources(end)?;
         let mut blocks = BTreeSet::from_iter(self.blocks_that_refer_to(&sources, end)?);
+        let own = segments.iter().map(|it| cost_of(it, positions.within(it.positions(OUTPUTS))));
+        // Every part repeats the search, which is wasteful only if there are several.
+        let is_only_part = positions.includes(self.sinks.hull());
+        let most_decoded =
+            if is_only_part { u64::MAX } else { LEAST_SEARCH_BYTES + own.sum::<u64>() };
         for kind in [Kind::Lasting, Kind::Transient] {
-            self.search(kind, &sources, end, &mut blocks)?;
-            if self.is_full() {
+            if !self.search(kind, &sources, (end, most_decoded), &mut blocks)? {
                 self.forget_nodes();
                 return Ok(None);
             }
@@ -57,16 +68,17 @@ impl Reader<'_> {
     }
 
     /// Finds the descendants of the kinds up to `kind`. Their blocks are taken out of `blocks`, and
-    /// those of later kinds that refer to them are put in.
+    /// those of later kinds that refer to them are put in. Returns false if it gave up.
     fn search(
         &mut self,
         kind: Kind,
         sources: &[Run],
-        end: usize,
+        (end, most_decoded): (usize, u64),
         blocks: &mut BTreeSet<Block>,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let segments = &self.store.manifest.segments;
-        let (mut reached, mut spent, mut scans) = (NodeValues::default(), 0, false);
+        let (mut reached, mut scans, decoded_before) =
+            (NodeValues::default(), false, self.store.decoded_bytes);
         let mut found = Vec::from_iter(blocks.iter().copied().take_while(|block| block.0 <= kind));
         for level in 0.. {
             let Some(first) = found.iter().map(|block| block.1).min() else { break };
@@ -77,8 +89,9 @@ impl Reader<'_> {
             };
             let rest = rest.iter().map(|&segment| (segment, segments[segment].stream(kind)));
             let places = self.places(found.into_iter(), None)?;
-            // A block that the search follows is decoded again to be evaluated.
-            spent += places.iter().map(|place| 2 * u64::from(place.stored.len)).sum::<u64>();
+
+            let next = stored_bytes(&places);
+            let spent = self.store.decoded_bytes - decoded_before + DECODINGS_OF_A_BLOCK * next;
             let waited = LEVEL_BYTES * u64::saturating_sub(level, FREE_LEVELS);
             scans = level > 0 && spent + waited > rest.clone().map(|it| it.1.bytes).sum();
             if scans {
@@ -86,6 +99,9 @@ impl Reader<'_> {
                     (0..stream.blocks as usize).map(move |index| (kind, at, index))
                 }));
                 break;
+            }
+            if self.store.decoded_bytes + next > most_decoded {
+                return Ok(false);
             }
             let frontier = self.spread(&places, sources, &mut reached)?;
             found = self.blocks_that_refer_to(&frontier, end)?;
@@ -95,12 +111,17 @@ impl Reader<'_> {
         drop(reached);
         let later = blocks.split_off(&(Kind::ALL[kind as usize + 1], 0, 0));
         let places = self.places(std::mem::replace(blocks, later).into_iter(), None)?;
+        if self.store.decoded_bytes + stored_bytes(&places) > most_decoded {
+            return Ok(false);
+        }
         let descendants = self.evaluate(&places, sources)?;
-        if scans && !self.is_full() {
+        if self.is_full() {
+            return Ok(false);
+        } else if scans {
             let found = self.blocks_that_refer_to(&descendants, end)?;
             blocks.extend(found.into_iter().filter(|block| block.0 > kind));
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The selected input positions in the segments before `end`.
@@ -115,10 +136,7 @@ impl Reader<'_> {
                 let next = wanted[index..].iter().copied().take(Reader::SEGMENTS_TOGETHER);
                 self.sources.prefetch(&mut self.store, next)?;
             }
-            self.sources.visit(&mut self.store, positions, |part, _| match sources.last_mut() {
-                Some(Run { end, .. }) if *end == part.start => *end = part.end,
-                _ => sources.push(part),
-            })?;
+            self.sources.visit(&mut self.store, positions, |part, _| append(&mut sources, part))?;
         }
         Ok(sources)
     }
@@ -147,42 +165,32 @@ impl Reader<'_> {
     /// The blocks of the segments before `end` that may refer to any of `keys`, in order.
     fn blocks_that_refer_to(&mut self, keys: &[Run], end: usize) -> Result<Vec<Block>, Error> {
         let manifest = self.store.manifest;
-        let levels = manifest.segments.iter().fold(0, |levels, segment| levels | segment.levels);
-        let levels = (0..LEVELS).filter(|level| levels >> level & 1 == 1);
-        let mut cells = Vec::new();
-        for level in levels {
-            cells.extend(keys.iter().map(|&run| cells::covering(run, level)));
-            normalize(&mut cells);
-        }
-        let count = manifest.buckets.len();
-        let is_needed =
-            |&bucket: &usize| cells.iter().any(|&run| cells::bucket_has_any(bucket, count, run));
-        let buckets = Vec::from_iter((0..count).filter(is_needed));
-        let tables = Vec::from_iter(buckets.iter().map(|&bucket| Table::Index { bucket }));
-        let mut places = Vec::new();
-        self.store.blocks_of(&tables, |index, table| {
-            let bucket = buckets[index];
-            let has_cell = |heads: Run| {
-                let mut runs = cells[heads.among(&cells, |run| *run)].iter();
-                runs.any(|run| cells::bucket_has_any(bucket, count, run.within(heads)))
-            };
-            let folder = manifest.segments.len() + bucket;
-            let wanted = table.iter().filter(|block| has_cell(block.heads));
-            places.extend(wanted.map(|block| Place { folder, stored: block.stored }));
-        })?;
-
         let total: u64 = manifest.segments.iter().map(|segment| segment.blocks()).sum();
         let (mut records, mut is_found) = (Records::default(), vec![false; total as usize]);
-        for index in 0..places.len() {
+        let (cells, mut places) = (cells_by_bucket(manifest, keys), Vec::new());
+        let buckets = Vec::from_iter((0..cells.len()).filter(|&bucket| !cells[bucket].is_empty()));
+        let tables = Vec::from_iter(buckets.iter().map(|&bucket| Table::Index { bucket }));
+        let mut wanted = Vec::new();
+        self.store.blocks_of(&tables, |index, table| {
+            let (folder, cells) =
+                (manifest.segments.len() + buckets[index], &cells[buckets[index]]);
+            for block in table {
+                let own = &cells[block.heads.among(cells, |run| *run)];
+                if !own.is_empty() {
+                    places.push(Place { folder, stored: block.stored });
+                    wanted.push(own);
+                }
+            }
+        })?;
+        for (index, cells) in wanted.into_iter().enumerate() {
             self.store.decode_first(&places[index..], &mut records)?;
-            let mut rest = &cells[..];
-            for (head, blocks) in records.iter() {
-                rest = &rest[gallop(rest, |run| run.end <= head.start)..];
-                if rest.first().is_some_and(|run| run.start <= head.start) {
-                    blocks
-                        .iter()
-                        .flat_map(|run| run.iter())
-                        .for_each(|block| is_found[block as usize] = true);
+            let mut next = 0;
+            for run in cells {
+                next += gallop(&records.heads[next..], |head| head.start < run.start);
+                while records.heads.get(next).is_some_and(|head| head.start < run.end) {
+                    let blocks = records.runs_of(next).iter().flat_map(|run| run.iter());
+                    blocks.for_each(|block| is_found[block as usize] = true);
+                    next += 1;
                 }
             }
         }
@@ -221,7 +229,7 @@ impl Reader<'_> {
                 };
                 if runs.iter().any(holds) && reached.get(head.start).is_none() {
                     reached.insert(head.start, Value::EMPTY);
-                    append(&mut new, head.start);
+                    append(&mut new, head.run());
                 }
             }
         }
@@ -253,12 +261,26 @@ impl Reader<'_> {
                     let value = self.values.unite(&ids, &mut operands);
                     self.values.pin(value);
                     self.nodes.insert(head.start, value);
-                    append(&mut descendants, head.start);
+                    append(&mut descendants, head.run());
                 }
             }
         }
         Ok(descendants)
     }
+}
+
+/// For each bucket, the cells in it under which a reference to any of `keys` may be filed.
+fn cells_by_bucket(manifest: &Manifest, keys: &[Run]) -> Vec<Vec<Run>> {
+    let levels = manifest.segments.iter().fold(0, |levels, segment| levels | segment.levels);
+    let mut by_bucket = vec![Vec::new(); manifest.buckets.len()];
+    for level in (0..LEVELS).filter(|level| levels >> level & 1 == 1) {
+        let mut cells = Vec::from_iter(keys.iter().map(|&run| cells::covering(run, level)));
+        normalize(&mut cells);
+        for run in cells {
+            cells::buckets_of(run, by_bucket.len()).for_each(|bucket| by_bucket[bucket].push(run));
+        }
+    }
+    by_bucket
 }
 
 /// Skips quickly to the records of a block that may hold a source.
@@ -291,12 +313,8 @@ impl Scan {
     }
 }
 
-#[inline]
-fn append(runs: &mut Vec<Run>, key: u64) {
-    match runs.last_mut() {
-        Some(last) if last.end == key => last.end += 1,
-        _ => runs.push(Run::at(key, 1)),
-    }
+fn stored_bytes(places: &[Place]) -> u64 {
+    places.iter().map(|place| u64::from(place.stored.len)).sum()
 }
 
 /// Whether any of `keys` is a source, or a node in `descendants`.

@@ -3,8 +3,6 @@
 //! A wide query at the event grain looks up positions all over the run, so this is held for every
 //! input, and a look-up should touch one line of memory.
 
-use contrail_summary::prefetch;
-
 use crate::{events::Outline, keys::Run};
 
 /// A stretch has about this many events, or else 65,536 positions.
@@ -51,18 +49,6 @@ impl EventStarts {
 
     pub(super) fn bytes(&self) -> usize {
         size_of_val(&self.before[..]) + size_of_val(&self.starts[..])
-    }
-
-    /// Hints that `position` will soon be looked up: the first well ahead, and then the second.
-    #[inline]
-    pub(super) fn prefetch(&self, position: u64, is_second: bool) {
-        let stretch = ((position - self.first_position) >> self.shift) as usize;
-        if is_second {
-            prefetch(&self.starts, self.before[stretch] as usize);
-            prefetch(&self.starts, self.before[stretch] as usize + WINDOW - 1);
-        } else {
-            prefetch(&self.before, stretch);
-        }
     }
 
     #[inline]

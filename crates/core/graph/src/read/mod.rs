@@ -7,6 +7,8 @@ mod ancestors;
 mod dense;
 mod descendants;
 mod event_starts;
+mod grouped;
+mod node_values;
 mod plan;
 mod rows;
 mod selection;
@@ -21,11 +23,8 @@ use contrail_query::{Grain, Observed, Query};
 pub use plan::{Extent, Part, Strategy, plan};
 
 use self::{
-    rows::Rows,
-    selection::Selection,
-    store::Store,
-    text::Text,
-    values::{NodeValues, Values},
+    node_values::NodeValues, rows::Rows, selection::Selection, store::Store, text::Text,
+    values::Values,
 };
 use crate::{
     Error, Manifest, Objects,
@@ -84,7 +83,7 @@ pub fn answer(
     assert!(query.observed == Observed::Outputs, "a graph has no other sinks");
     let (sixteenth, grain) = (memory_bytes / 16, query.grain);
     let mut reader = Reader {
-        store: Store::new(manifest, objects, 3 * sixteenth),
+        store: Store::new(manifest, objects, 2 * sixteenth),
         grain,
         sources: Selection::new(
             manifest,
@@ -97,7 +96,7 @@ pub fn answer(
         source_positions: None,
         values: Values::new(6 * sixteenth),
         nodes: NodeValues::default(),
-        batch_bytes: sixteenth.min(MOST_BATCH_BYTES),
+        batch_bytes: (2 * sixteenth).min(MOST_BATCH_BYTES),
         sets_bytes: 6 * sixteenth,
     };
     let start = reader.sinks.next_event_start(&mut reader.store, part.positions.start)?;

@@ -17,7 +17,7 @@ const FEW_EVENTS: u64 = 16;
 const FEW_SINK_BYTES: u64 = 1 << 14;
 /// Going forward pays if the sources' share of the inputs is this many times less than the sinks'
 /// share of the outputs.
-const FORWARD_ADVANTAGE: f64 = 64.0;
+const FORWARD_ADVANTAGE: f64 = 8.0;
 /// A part is worth starting for this many stored bytes of graph.
 const LEAST_PART_BYTES: u64 = 64 << 10;
 /// Each part reads the history of its running totals again, so a core gets more than one only if
@@ -53,6 +53,7 @@ pub enum Strategy {
     /// Reads the rows of the sinks, and then their ancestors.
     Backward,
     /// Finds the descendants of the sources through the index, and reads only the rows with those.
+    /// It goes backward after all if they turn out too many.
     Forward,
 }
 
@@ -116,9 +117,16 @@ fn stretch(segment: &Segment, span: Span) -> (Run, u64) {
         let passed = moment.clamp(segment.span.start, segment.span.end).0 - segment.span.start.0;
         positions.start + scale(positions.len(), passed, segment.span.len())
     });
+    (Run { start, end }, cost_of(segment, Run { start, end }))
+}
+
+/// About how many stored bytes of a segment are read to go backward from some of its outputs.
+pub(super) fn cost_of(segment: &Segment, positions: Run) -> u64 {
     let stored: u64 = Kind::ALL.iter().map(|&kind| segment.stream(kind).bytes).sum();
-    let has_rows = segment.stream(Kind::Rows).blocks > 0;
-    (Run { start, end }, if has_rows { scale(stored, end - start, positions.len()) } else { 0 })
+    match positions.is_empty() || segment.stream(Kind::Rows).blocks == 0 {
+        true => 0,
+        false => scale(stored, positions.len(), segment.positions(OUTPUTS).len()),
+    }
 }
 
 /// The positions between parts whose costs are in proportion to `sizes`.

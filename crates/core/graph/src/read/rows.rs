@@ -1,18 +1,20 @@
 //! Turns blocks of rows into text, a batch at a time.
 
+use std::ops::Range;
+
 use contrail_query::Grain;
 
 use super::{
     Reader,
     descendants::holds_source,
-    selection::RUNS_AHEAD,
+    selection::Identified,
     store::{Place, Table},
     text::{Sources, Text},
     values::Value,
 };
 use crate::{
     Error,
-    keys::{LISTS, Run, normalize},
+    keys::{LISTS, Run, append, normalize},
     manifest::Kind,
     records::{Head, Records},
 };
@@ -119,7 +121,7 @@ impl<'r, 'a> Rows<'r, 'a> {
                 }
             }
             let record_bytes = size_of::<Head>() + size_of::<Piece>();
-            if self.batch.len() * record_bytes + size_of_val(&self.batch.runs[..])
+            if self.batch.len() * record_bytes + 2 * size_of_val(&self.batch.runs[..])
                 > self.next_batch_bytes
             {
                 self.write_batch()?;
@@ -139,16 +141,18 @@ impl<'r, 'a> Rows<'r, 'a> {
     fn write_batch(&mut self) -> Result<(), Error> {
         let mut batch = std::mem::take(&mut self.batch);
         let pieces = self.select(&batch)?;
-        let keys = || {
-            pieces.iter().flat_map(|piece| {
-                let record = piece.record as usize;
-                keys_at(batch.heads[record], batch.runs_of(record), piece.sinks)
-            })
-        };
+        let mut keys = Vec::with_capacity(batch.runs.len());
+        for &Piece { sinks, record, .. } in &pieces {
+            keys.extend(keys_at(
+                batch.heads[record as usize],
+                batch.runs_of(record as usize),
+                sinks,
+            ));
+        }
         let is_backward = self.reader.source_positions.is_none();
         let (mut roots, mut union) = (Vec::new(), None);
         if is_backward {
-            roots.extend(keys().filter(|keys| keys.start >= LISTS));
+            roots.extend(keys.iter().filter(|keys| keys.start >= LISTS));
             normalize(&mut roots);
             let is_one_row = self.reader.grain == Grain::Event
                 && pieces.first().map(|it| it.event) == pieces.last().map(|it| it.event);
@@ -157,25 +161,22 @@ impl<'r, 'a> Rows<'r, 'a> {
             } else {
                 self.reader.find_each(&roots)?;
             }
-            let Reader { store, sources, nodes, values, .. } = &mut *self.reader;
+            let Reader { nodes, values, .. } = &mut *self.reader;
             let found = roots.iter().flat_map(|&run| nodes.within(run)).map(|(_, value)| value);
             found.chain(union).for_each(|value| values.pin(value));
-            sources.prefetch(store, keys())?;
         }
-        for (index, piece) in pieces.iter().enumerate() {
-            if index.is_multiple_of(RUNS_AHEAD) {
-                let ahead = pieces[index..].iter().take(RUNS_AHEAD);
-                self.reader
-                    .sources
-                    .look_ahead(ahead.flat_map(|it| batch.runs_of(it.record as usize)).copied());
-            }
-            let (head, runs) =
-                (batch.heads[piece.record as usize], batch.runs_of(piece.record as usize));
-            match self.reader.grain {
-                Grain::Byte => self.write_bytes(head, runs, piece.sinks)?,
-                Grain::Event => {
-                    self.add_to_event(piece.event, keys_at(head, runs, piece.sinks), union)?
-                }
+        let (keys, mut end) = (self.reader.sources.identify_all(&mut self.reader.store, keys)?, 0);
+        for &Piece { sinks, event, record } in &pieces {
+            let (head, runs) = (batch.heads[record as usize], batch.runs_of(record as usize));
+            let own = end..end + runs.len();
+            end = own.end;
+            if self.reader.grain == Grain::Event {
+                self.add_to_event(event, &keys, own, union)?;
+            } else if head.steps {
+                self.write_steps(sinks, runs[0].start + (sinks.start - head.start), &keys, own)?;
+            } else {
+                own.flat_map(|index| keys.get(index)).for_each(|&run| self.gather(run));
+                self.write_row(sinks)?;
             }
         }
         // The values may not outlive the batch.
@@ -199,25 +200,32 @@ impl<'r, 'a> Rows<'r, 'a> {
         Ok(pieces)
     }
 
+    /// The sinks hold one key each, from `first` on, and all of them hold the rest of `own`.
     #[inline]
-    fn write_bytes(&mut self, head: Head, runs: &[Run], sinks: Run) -> Result<(), Error> {
-        if !head.steps {
-            self.gather(runs.iter().copied())?;
-            return self.write_row(sinks);
+    fn write_steps(
+        &mut self,
+        sinks: Run,
+        first: u64,
+        keys: &Identified,
+        own: Range<usize>,
+    ) -> Result<(), Error> {
+        let stepping = keys.get(own.start);
+        if own.len() == 1 && first < LISTS {
+            return stepping.iter().try_for_each(|part| {
+                self.text.copied_rows(
+                    Run::at(sinks.start + (part.start - first), part.len()),
+                    part.start,
+                )
+            });
         }
-        let first = runs[0].start + (sinks.start - head.start);
-        if runs.len() == 1 && first < LISTS {
-            self.gather(keys_at(head, runs, sinks))?;
-            for part in self.ids.drain(..) {
-                let sinks = Run::at(sinks.start + (part.start - first), part.len());
-                self.text.copied_rows(sinks, part.start)?;
+        for (sink, key) in sinks.iter().zip(first..) {
+            if !Run::at(key, 1).among(stepping, |run| *run).is_empty() {
+                self.gather(Run::at(key, 1));
             }
-            return Ok(());
+            own.clone().skip(1).flat_map(|index| keys.get(index)).for_each(|&run| self.gather(run));
+            self.write_row(Run::at(sink, 1))?;
         }
-        sinks.iter().map(|sink| Run::at(sink, 1)).try_for_each(|sink| {
-            self.gather(keys_at(head, runs, sink))?;
-            self.write_row(sink)
-        })
+        Ok(())
     }
 
     /// `union`, if there is one, stands for all of the event's nodes in this batch.
@@ -225,7 +233,8 @@ impl<'r, 'a> Rows<'r, 'a> {
     fn add_to_event(
         &mut self,
         event: u64,
-        keys: impl Iterator<Item = Run>,
+        keys: &Identified,
+        own: Range<usize>,
         union: Option<Value>,
     ) -> Result<(), Error> {
         if self.open_event != Some(event) {
@@ -233,24 +242,22 @@ impl<'r, 'a> Rows<'r, 'a> {
             self.open_event = Some(event);
         }
         self.operands.extend(union);
-        self.gather(keys.filter(|keys| union.is_none() || keys.start < LISTS))
+        let runs = own.flat_map(|index| keys.get(index));
+        runs.filter(|run| union.is_none() || run.start < LISTS).for_each(|&run| self.gather(run));
+        Ok(())
     }
 
     fn close_event(&mut self) -> Result<(), Error> {
         self.open_event.take().map_or(Ok(()), |event| self.write_row(Run::at(event, 1)))
     }
 
+    /// Adds sources, or nodes, to the row.
     #[inline]
-    fn gather(&mut self, keys: impl Iterator<Item = Run>) -> Result<(), Error> {
-        let Reader { store, sources, nodes, .. } = &mut *self.reader;
-        for keys in keys {
-            if keys.start < LISTS {
-                sources.identify(store, keys, &mut self.ids)?;
-            } else {
-                nodes.append_within(keys, &mut self.operands);
-            }
+    fn gather(&mut self, run: Run) {
+        match run.start < LISTS {
+            true => append(&mut self.ids, run),
+            false => self.reader.nodes.append_within(run, &mut self.operands),
         }
-        Ok(())
     }
 
     /// Makes the sets of the row's operands, and returns how many runs they have.

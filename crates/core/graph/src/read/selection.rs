@@ -4,25 +4,50 @@ use std::rc::Rc;
 
 use contrail_machine::Span;
 use contrail_query::{Grain, Selector, Term};
+use contrail_summary::{STEPS_AHEAD, prefetch};
 use rustc_hash::FxHashMap;
 
 use super::{
     event_starts::EventStarts,
+    grouped::Grouped,
     store::{Place, Store, Table},
 };
 use crate::{
     Error, Manifest,
     error::damaged,
     events::{self, CHANNELS, LENGTHS, Outline, TIMES},
-    keys::{Run, normalize},
+    keys::{LISTS, Run, TIER_SHIFT, TIERS, append, normalize},
     manifest::EventBlock,
 };
 
 /// A position finds its chunk at once if the last look-up in the same region of this size did.
 const REGION_SHIFT: u32 = 16;
 const REGIONS: usize = 1 << 15;
-/// How many runs are worth giving to [`Selection::look_ahead`].
-pub(super) const RUNS_AHEAD: usize = 64;
+/// Runs are sorted into about this many stretches of positions before they are identified.
+const MOST_STRETCHES: usize = 2048;
+/// How many foreseen columns before a missing one are read with it.
+const BLOCKS_BEHIND: usize = 64;
+const SEVERAL: u64 = (TIERS as u64) << TIER_SHIFT;
+
+/// Runs of keys, in which each run of inputs has been replaced by what an answer calls it.
+pub(super) struct Identified {
+    /// A run with no selected input is empty. One from [`SEVERAL`] on gives a part of `more`.
+    keys: Vec<Run>,
+    more: Vec<Run>,
+}
+
+impl Identified {
+    /// The runs of nodes, or of sources, that stand for the run at `index`.
+    #[inline]
+    pub(super) fn get(&self, index: usize) -> &[Run] {
+        match &self.keys[index] {
+            run if run.start >= SEVERAL => {
+                &self.more[(run.start - SEVERAL) as usize..][..run.len() as usize]
+            }
+            run => &std::slice::from_ref(run)[..usize::from(!run.is_empty())],
+        }
+    }
+}
 
 pub(super) struct Selection<'a> {
     manifest: &'a Manifest,
@@ -38,6 +63,8 @@ pub(super) struct Selection<'a> {
     /// Indexes of `chunks`, by their first position and by region.
     by_start: FxHashMap<u64, u32>,
     by_region: Vec<u32>,
+    /// The columns that the last [`Selection::prefetch`] foresaw, each after its first position.
+    upcoming: Vec<(u64, Place)>,
     chunk_bytes: usize,
     budget_bytes: usize,
 }
@@ -116,6 +143,7 @@ impl<'a> Selection<'a> {
             chunks: vec![Chunk::default()],
             by_start: FxHashMap::default(),
             by_region: vec![0; if is_plain { 0 } else { REGIONS }],
+            upcoming: Vec::new(),
             chunk_bytes: 0,
             budget_bytes,
         }
@@ -159,7 +187,7 @@ impl<'a> Selection<'a> {
             .collect())
     }
 
-    /// Reads, in two round trips, as much as fits of what visiting these runs will need.
+    /// Notes what visiting these runs in ascending order will need, so that it is read in batches.
     pub(super) fn prefetch(
         &mut self,
         store: &mut Store<'_>,
@@ -169,21 +197,19 @@ impl<'a> Selection<'a> {
             return Ok(());
         }
         // A run that stays within the part of a region that has been noted adds nothing.
-        let (mut noted, mut missing) = (vec![Run::default(); REGIONS / 8], Vec::new());
+        let (mut noted, mut wanted) = (vec![Run::default(); REGIONS / 8], Vec::new());
         for run in runs.map(|run| run.within(self.hull)).filter(|run| !run.is_empty()) {
             let region = (run.start >> REGION_SHIFT) as usize;
-            if !self.chunks[self.by_region[region % REGIONS] as usize].positions.includes(run) {
-                let noted = &mut noted[region % (REGIONS / 8)];
-                if noted.is_empty() || (noted.start >> REGION_SHIFT) as usize != region {
-                    missing.push(std::mem::replace(noted, run));
-                }
-                *noted = noted.hull(run);
+            let noted = &mut noted[region % (REGIONS / 8)];
+            if noted.is_empty() || (noted.start >> REGION_SHIFT) as usize != region {
+                wanted.push(std::mem::replace(noted, run));
             }
+            *noted = noted.hull(run);
         }
-        missing.extend(noted);
-        missing.retain(|run| !run.is_empty());
-        normalize(&mut missing);
-        let segments = missing.iter().flat_map(|&run| self.segments(run).map(move |at| (at, run)));
+        wanted.extend(noted);
+        wanted.retain(|run| !run.is_empty());
+        normalize(&mut wanted);
+        let segments = wanted.iter().flat_map(|&run| self.segments(run).map(move |at| (at, run)));
         let tables =
             Vec::from_iter(segments.filter_map(|(at, run)| Some((self.table(at)?, at, run))));
         store.prefetch_tables(tables.iter().map(|&(table, ..)| table))?;
@@ -191,32 +217,61 @@ impl<'a> Selection<'a> {
         for (table, segment, run) in tables {
             let blocks = store.event_table(table)?;
             for block in &blocks[run.among(&blocks, |block| block.outline.positions)] {
-                if !self.by_start.contains_key(&block.outline.positions.start) {
+                let start = block.outline.positions.start;
+                if places.last().is_none_or(|&(last, _)| last < start) {
                     let terms = self.terms[segment].narrowed(&block.outline);
-                    places.extend(self.columns(segment, block, &terms).map(|(_, place)| place));
+                    places.extend(
+                        self.columns(segment, block, &terms).map(|(_, place)| (start, place)),
+                    );
                 }
             }
         }
-        store.prefetch(places)
+        self.upcoming = places;
+        Ok(())
     }
 
-    /// A hint that these few runs will soon be identified, which otherwise waits twice for memory.
-    #[inline]
-    pub(super) fn look_ahead(&self, runs: impl Iterator<Item = Run> + Clone) {
-        if self.grain == Grain::Event {
-            for is_second in [false, true] {
-                for Run { start, .. } in runs.clone() {
-                    let region = self.by_region[(start >> REGION_SHIFT) as usize % REGIONS];
-                    let Chunk { positions, events, .. } = &self.chunks[region as usize];
-                    if let Some(events) = events.as_ref().filter(|_| positions.contains(start)) {
-                        events.prefetch(start, is_second);
+    /// Does [`Selection::identify`] for each run of inputs among `keys`.
+    ///
+    /// They are taken in order of position, so that each block of events is decoded once and stays
+    /// in the processor's cache, however many blocks there are.
+    pub(super) fn identify_all(
+        &mut self,
+        store: &mut Store<'_>,
+        mut keys: Vec<Run>,
+    ) -> Result<Identified, Error> {
+        let (hull, mut more) = (self.hull, Vec::new());
+        let inputs = keys.iter_mut().filter(|run| run.start < LISTS);
+        inputs.for_each(|run| {
+            *run = Some(run.within(hull)).filter(|run| !run.is_empty()).unwrap_or_default()
+        });
+        if !self.is_plain {
+            self.prefetch(store, keys.iter().copied())?;
+            let shift =
+                (hull.len() / keys.len().clamp(1, MOST_STRETCHES) as u64).max(1).ilog2() + 1;
+            let inputs = (0..).zip(&keys).filter(|(_, run)| run.start < LISTS && !run.is_empty());
+            let inputs =
+                inputs.map(|(index, run)| (((run.start - hull.start) >> shift) as u32, index));
+            let order: Vec<u32> =
+                Grouped::new((hull.len() >> shift) as usize + 1, inputs).into_items();
+            let mut ids = Vec::new();
+            for (step, &index) in order.iter().enumerate() {
+                order.get(step + STEPS_AHEAD).inspect(|&&later| prefetch(&keys, later as usize));
+                ids.clear();
+                self.identify(store, keys[index as usize], &mut ids)?;
+                keys[index as usize] = match ids[..] {
+                    [] => Run::default(),
+                    [only] => only,
+                    _ => {
+                        more.extend_from_slice(&ids);
+                        Run::at(SEVERAL + (more.len() - ids.len()) as u64, ids.len() as u64)
                     }
-                }
+                };
             }
         }
+        Ok(Identified { keys, more })
     }
 
-    /// Visits the selected parts of `run` in order. At the event grain each lies within one event,
+    /// Visits the selected parts of `run` in order./// Visits the selected parts of `run` in order. At the event grain each lies within one event,
     /// and comes with that event's number.
     #[inline]
     pub(super) fn visit(
@@ -248,12 +303,7 @@ impl<'a> Selection<'a> {
             if let Some(events) = &chunk.events {
                 part = events.numbers_of(part);
             }
-            match ids.last_mut() {
-                Some(last) if (last.start..=last.end).contains(&part.start) => {
-                    *last = last.hull(part)
-                }
-                _ => ids.push(part),
-            }
+            append(ids, part);
         })
     }
 
@@ -331,15 +381,21 @@ impl<'a> Selection<'a> {
             (None, _) => Chunk { positions, is_all_selected: true, ..Chunk::default() },
         };
         if self.chunk_bytes > self.budget_bytes {
-            self.chunks.truncate(1);
-            self.by_start.clear();
-            self.by_region.fill(0);
-            self.chunk_bytes = 0;
+            self.drop_half_of_the_chunks();
         }
         self.chunk_bytes += chunk.bytes();
         self.by_start.insert(positions.start, self.chunks.len() as u32);
         self.chunks.push(chunk);
         Ok(self.chunks.len() as u32 - 1)
+    }
+
+    /// Batches pass over the same blocks in a cycle, which defeats dropping the oldest.
+    fn drop_half_of_the_chunks(&mut self) {
+        self.chunks = std::mem::take(&mut self.chunks).into_iter().step_by(2).collect();
+        let starts = self.chunks.iter().map(|chunk| chunk.positions.start);
+        self.by_start = starts.zip(0..).skip(1).collect();
+        self.by_region.fill(0);
+        self.chunk_bytes = self.chunks.iter().map(Chunk::bytes).sum();
     }
 
     fn columns(
@@ -360,6 +416,15 @@ impl<'a> Selection<'a> {
     ) -> Result<Chunk, Error> {
         let (outline, terms) = (&block.outline, self.terms[segment].narrowed(&block.outline));
         let (needed, places): (Vec<_>, Vec<_>) = self.columns(segment, block, &terms).unzip();
+        if places.iter().any(|place| !store.has(place)) {
+            // Runs are visited only roughly in order, so the blocks just before this one come last.
+            let (earlier, later) = self
+                .upcoming
+                .split_at(self.upcoming.partition_point(|it| it.0 < outline.positions.start));
+            let upcoming = later.iter().chain(earlier.iter().rev().take(BLOCKS_BEHIND));
+            let upcoming = upcoming.filter(|(start, _)| !self.by_start.contains_key(start));
+            store.prefetch(places.iter().copied().chain(upcoming.map(|&(_, place)| place)))?;
+        }
         let mut columns = <[Vec<u64>; 3]>::default();
         for (index, &column) in needed.iter().enumerate() {
             columns[column] = events::decode(outline, column, &store.first_of(&places[index..])?)?;

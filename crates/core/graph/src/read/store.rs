@@ -44,6 +44,8 @@ pub(super) struct Store<'a> {
     oldest_first: VecDeque<Address>,
     cached_bytes: usize,
     budget_bytes: usize,
+    /// The stored size of all the blocks of records that have been decoded, as a measure of work.
+    pub(super) decoded_bytes: u64,
     record_tables: FxHashMap<Table, Rc<[RecordBlock]>>,
     event_tables: FxHashMap<Table, Rc<[EventBlock]>>,
 }
@@ -67,6 +69,7 @@ impl<'a> Store<'a> {
             oldest_first: VecDeque::new(),
             cached_bytes: 0,
             budget_bytes,
+            decoded_bytes: 0,
             record_tables: FxHashMap::default(),
             event_tables: FxHashMap::default(),
         }
@@ -148,6 +151,7 @@ impl<'a> Store<'a> {
         places: &[Place],
         into: &mut Records,
     ) -> Result<(), Error> {
+        self.decoded_bytes += u64::from(places[0].stored.len);
         into.decode(&self.first_of(places)?)
     }
 

@@ -4,9 +4,10 @@
 //! that is asked for is quadratic when many are. So a union of large sets is *deferred*. Asking for
 //! it walks its deferred ancestors, and an ancestor that many walks have crossed is made after all.
 
-use rustc_hash::FxHashMap;
-
-use super::sets::{Set, Sets};
+use super::{
+    node_values::NodeValues,
+    sets::{Set, Sets},
+};
 use crate::keys::Run;
 
 /// A union of no more runs than this is made at once.
@@ -15,7 +16,7 @@ const MOST_EAGER_RUNS: u64 = 16;
 const MOST_WALKS: u8 = 8;
 
 /// A set, which may not have been made yet. A union's operands are older than it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Value(u32);
 
 #[derive(Clone, Copy, Default)]
@@ -41,19 +42,10 @@ pub(super) struct Values {
     scratch: Vec<Set>,
 }
 
-/// The values of some nodes, by key.
-pub(super) struct NodeValues {
-    pages: FxHashMap<u64, [Value; PAGE as usize]>,
-    /// A bit for the low bits of each page's number. A scan asks mostly for nodes that are absent.
-    filter: Box<[u64; FILTER_WORDS]>,
-}
-
-const FILTER_WORDS: usize = 1 << 11;
-const PAGE: u64 = 8;
-
 impl Value {
     pub(super) const EMPTY: Value = Value(0);
-    const UNKNOWN: Value = Value(u32::MAX);
+    /// Marks a node that has no value.
+    pub(super) const UNKNOWN: Value = Value(u32::MAX);
 }
 
 impl Values {
@@ -153,7 +145,7 @@ impl Values {
         // The next batch's running totals go on from this one's, so the largest sets are kept.
         let made = roots.filter_map(|(key, value)| Some((key, self.made(value)?)));
         let mut kept = Vec::from_iter(made);
-        kept.drain(..kept.len().saturating_sub(self.budget_bytes / 8 / NodeValues::PAGE_BYTES));
+        kept.drain(..kept.len().saturating_sub(self.budget_bytes / 8 / NodeValues::NODE_BYTES));
         self.sets.collect(kept.iter_mut().map(|(_, set)| set));
         if self.sets.bytes() > self.budget_bytes / 2 {
             (self.sets, kept) = (Sets::new(), Vec::new());
@@ -250,69 +242,5 @@ impl Values {
         self.scratch.clear();
         self.scratch.extend(values.iter().map(|value| self.slots[value.0 as usize].set));
         self.sets.union_of(runs, &self.scratch)
-    }
-}
-
-impl Default for NodeValues {
-    fn default() -> NodeValues {
-        NodeValues { pages: FxHashMap::default(), filter: bytemuck::zeroed_box() }
-    }
-}
-
-impl NodeValues {
-    const PAGE_BYTES: usize = 2 * size_of::<(u64, [Value; PAGE as usize])>();
-
-    #[inline]
-    pub(super) fn get(&self, key: u64) -> Option<Value> {
-        let value = self.page(key / PAGE)?[(key % PAGE) as usize];
-        (value != Value::UNKNOWN).then_some(value)
-    }
-
-    #[inline]
-    pub(super) fn insert(&mut self, key: u64, value: Value) {
-        self.filter[(key / PAGE / 64) as usize % FILTER_WORDS] |= 1 << (key / PAGE % 64);
-        let page = self.pages.entry(key / PAGE).or_insert([Value::UNKNOWN; PAGE as usize]);
-        page[(key % PAGE) as usize] = value;
-    }
-
-    #[inline]
-    pub(super) fn within(&self, keys: Run) -> impl Iterator<Item = (u64, Value)> {
-        keys.iter().filter_map(|key| Some((key, self.get(key)?)))
-    }
-
-    /// False only if none of `keys` is here. It has no branch, so that a scan can afford it.
-    #[inline]
-    pub(super) fn may_have_any(&self, keys: Run) -> bool {
-        self.may_have_page(keys.start / PAGE)
-            | self.may_have_page((keys.end - 1) / PAGE)
-            | (keys.len() > PAGE)
-    }
-
-    #[inline]
-    fn may_have_page(&self, number: u64) -> bool {
-        self.filter[(number / 64) as usize % FILTER_WORDS] >> (number % 64) & 1 == 1
-    }
-
-    #[inline]
-    pub(super) fn any_within(&self, keys: Run) -> bool {
-        keys.iter().any(|key| self.get(key).is_some())
-    }
-
-    #[inline]
-    pub(super) fn append_within(&self, keys: Run, values: &mut Vec<Value>) {
-        for key in keys.iter() {
-            if let Some(value) = self.get(key) {
-                values.push(value);
-            }
-        }
-    }
-
-    #[inline]
-    fn page(&self, number: u64) -> Option<&[Value; PAGE as usize]> {
-        self.may_have_page(number).then(|| self.pages.get(&number))?
-    }
-
-    pub(super) fn bytes(&self) -> usize {
-        self.pages.len() * NodeValues::PAGE_BYTES
     }
 }

@@ -1,0 +1,109 @@
+//! The values of some nodes, by key.
+//!
+//! It may hold ten nodes or ten million. Records list their keys in order, so a table that keeps
+//! neighbours together is read far faster than a hash table would be.
+
+use super::values::Value;
+use crate::keys::{Run, TIER_SHIFT, TIERS, number_of};
+
+const PAGE: u64 = 16;
+const PAGES_IN_DIRECTORY: usize = 1 << 10;
+const FILTER_WORDS: usize = 1 << 11;
+
+type Page = [Value; PAGE as usize];
+/// Indexes of pages.
+type Directory = [u32; PAGES_IN_DIRECTORY];
+
+pub(super) struct NodeValues {
+    /// By tier.
+    directories: [Vec<Option<Box<Directory>>>; TIERS],
+    directory_count: usize,
+    /// The first has no values, and stands in for every absent page.
+    pages: Vec<Page>,
+    /// A bit for the low bits of each page's number. A scan asks mostly for nodes that are absent.
+    filter: Box<[u64; FILTER_WORDS]>,
+}
+
+/// A key's tier, its directory, and its page within that.
+#[inline]
+fn locate(key: u64) -> (usize, usize, usize) {
+    let page = (number_of(key) / PAGE) as usize;
+    ((key >> TIER_SHIFT) as usize, page / PAGES_IN_DIRECTORY, page % PAGES_IN_DIRECTORY)
+}
+
+/// The word and the bit of a key in the filter.
+#[inline]
+fn filter_bit(key: u64) -> (usize, u64) {
+    ((key / PAGE / 64) as usize % FILTER_WORDS, 1 << (key / PAGE % 64))
+}
+
+impl Default for NodeValues {
+    fn default() -> NodeValues {
+        NodeValues {
+            directories: Default::default(),
+            directory_count: 0,
+            pages: vec![[Value::UNKNOWN; PAGE as usize]],
+            filter: bytemuck::zeroed_box(),
+        }
+    }
+}
+
+impl NodeValues {
+    /// About what a node takes that is far from any other.
+    pub(super) const NODE_BYTES: usize = 2 * size_of::<Page>();
+
+    #[inline]
+    pub(super) fn get(&self, key: u64) -> Option<Value> {
+        let (tier, directory, page) = locate(key);
+        let page = self.directories[tier].get(directory)?.as_deref()?[page];
+        Some(self.pages[page as usize][(key % PAGE) as usize]).filter(|&it| it != Value::UNKNOWN)
+    }
+
+    #[inline]
+    pub(super) fn insert(&mut self, key: u64, value: Value) {
+        let ((tier, directory, page), (word, bit)) = (locate(key), filter_bit(key));
+        self.filter[word] |= bit;
+        if self.directories[tier].len() <= directory {
+            self.directories[tier].resize(directory + 1, None);
+        }
+        let directory = &mut self.directories[tier][directory];
+        self.directory_count += usize::from(directory.is_none());
+        let page = &mut directory.get_or_insert_with(bytemuck::zeroed_box)[page];
+        if *page == 0 {
+            *page = u32::try_from(self.pages.len()).expect("the pages fit in memory");
+            self.pages.push(self.pages[0]);
+        }
+        self.pages[*page as usize][(key % PAGE) as usize] = value;
+    }
+
+    #[inline]
+    pub(super) fn within(&self, keys: Run) -> impl Iterator<Item = (u64, Value)> {
+        keys.iter().filter_map(|key| Some((key, self.get(key)?)))
+    }
+
+    #[inline]
+    pub(super) fn any_within(&self, keys: Run) -> bool {
+        keys.iter().any(|key| self.get(key).is_some())
+    }
+
+    /// Leaves out a value that repeats the last.
+    #[inline]
+    pub(super) fn append_within(&self, keys: Run, values: &mut Vec<Value>) {
+        for key in keys.iter() {
+            if let Some(value) = self.get(key).filter(|value| values.last() != Some(value)) {
+                values.push(value);
+            }
+        }
+    }
+
+    /// False only if none of `keys` is here. It has no branch, so that a scan can afford it.
+    #[inline]
+    pub(super) fn may_have_any(&self, keys: Run) -> bool {
+        let may_have = |(word, bit): (usize, u64)| self.filter[word] & bit != 0;
+        may_have(filter_bit(keys.start)) | may_have(filter_bit(keys.end - 1)) | (keys.len() > PAGE)
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        size_of_val(&self.pages[..]) + self.directory_count * size_of::<Directory>()
+    }
+}
