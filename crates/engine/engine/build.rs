@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// Relative to `crates/`.
-const SOURCES: [&str; 10] = [
+const SOURCES: [&str; 11] = [
     "../Cargo.lock",
     "engine/engine/src",
     "core/summary/src",
     "app/explain/src",
+    "core/graph/src",
     "core/jit/src",
     "core/machine/src",
     "core/passes/src",

@@ -47,7 +47,7 @@ export function ClusterView() {
               <th className="number">Queries</th>
               <th className="number">Summaries</th>
               <th className="number">Their size</th>
-              <th className="number">In memory</th>
+              <th className="number">Memory reserved</th>
             </tr>
           </thead>
           <tbody>
@@ -99,6 +99,6 @@ const Node = ({ node, load }: Schemas["LoadedNode"]) => (
     <td className="number">{load?.queries}</td>
     <td className="number">{load && digits(load.summaries)}</td>
     <td className="number">{load && size(load.summary_bytes)}</td>
-    <td className="number">{load && size(load.summary_bytes_in_memory)}</td>
+    <td className="number">{load && size(load.reserved_memory_bytes)}</td>
   </tr>
 );

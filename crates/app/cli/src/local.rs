@@ -1,21 +1,39 @@
 //! Answering a query on this machine.
 
-use std::{fmt::Display, num::NonZeroUsize, ops::ControlFlow, path::PathBuf};
+use std::{
+    fmt::Display, num::NonZeroUsize, ops::ControlFlow, path::PathBuf, sync::Arc, time::Duration,
+};
 
 use anyhow::{Context, anyhow};
 use bytesize::ByteSize;
-use contrail_engine::{Config, Engine, Failure, Progress, QueryId, Statistics};
+use contrail_engine::{Config, Engine, Failure, Monitor, Progress, QueryId, Source, Statistics};
 use contrail_oracle::Plan;
 use contrail_query::Query;
 use contrail_recording::Recording;
 use indicatif::ProgressBar;
+use object_store::ObjectStore;
 
-use crate::{exit::bad_input, progress, target::Deliver, values};
+use crate::{executor, exit::bad_input, progress, remote::DeliverText, target::Deliver, values};
 
 /// What `--memory` sets aside, beside the sequential pass, for code, threads and output.
 const PROGRAM_BYTES: u64 = 32 << 20;
 /// `--jobs` may pass the machine's cores up to this. Many more would only make work of scheduling.
 const JOBS_ALWAYS_ALLOWED: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Where a recording's linked graphs are kept, if anywhere.
+pub(crate) type GraphStore = Option<Arc<dyn ObjectStore>>;
+
+/// A query for the engine on this machine.
+#[derive(Clone, Copy)]
+pub(crate) struct Question<'a> {
+    pub(crate) recording: &'a Recording,
+    pub(crate) query: &'a Query,
+    pub(crate) source: Source,
+    /// A row that is longer than this is delivered in pieces.
+    pub(crate) row_bytes_max: usize,
+}
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "On this machine")]
@@ -23,8 +41,11 @@ pub(crate) struct Local {
     /// Use the plain single-threaded pass, against which the engine is checked
     #[arg(long)]
     pub(crate) sequential: bool,
+    /// Replay the recording even if it is linked; this also holds on a cluster
+    #[arg(long)]
+    pub(crate) cold: bool,
     #[command(flatten)]
-    resources: Resources,
+    pub(crate) resources: Resources,
 }
 
 #[derive(Debug, clap::Args)]
@@ -41,6 +62,9 @@ pub(crate) struct Resources {
     /// The most that the cache may hold
     #[arg(long, value_name = "SIZE", default_value = "20GiB")]
     cache_size: ByteSize,
+    /// Write a trace of the query's tasks to this file, which Perfetto opens
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
     /// Cut epochs at each multiple of this; it changes the speed, and never the answer
     #[arg(long, value_name = "N", value_parser = values::positive_count)]
     epoch_instructions: Option<u64>,
@@ -54,16 +78,8 @@ pub(crate) struct Jobs {
 }
 
 impl Local {
-    pub(crate) async fn answer(
-        &self,
-        recording: &Recording,
-        query: &Query,
-        deliver: Deliver<'_>,
-    ) -> anyhow::Result<()> {
-        match self.sequential {
-            true => self.resources.run_sequential(recording, query, deliver).await,
-            false => self.resources.run_engine(recording, query, deliver).await.map(drop),
-        }
+    pub(crate) fn source(&self) -> Source {
+        if self.cold { Source::Replay } else { Source::GraphIfLinked }
     }
 }
 
@@ -91,41 +107,46 @@ impl Resources {
 
     pub(crate) async fn run_engine(
         &self,
-        recording: &Recording,
-        query: &Query,
-        deliver: Deliver<'_>,
+        question: Question<'_>,
+        graph_store: GraphStore,
+        deliver: DeliverText<'_>,
     ) -> anyhow::Result<Statistics> {
-        let engine = self.start(self.config(), recording)?;
-        answer_on(&engine, recording, query, deliver).await?;
-        self.save(&engine);
-        Ok(engine.statistics())
+        let engine = self.start(self.config(), question.recording, graph_store)?;
+        let outcome = answer_on(&engine, question, deliver).await;
+        let statistics = engine.statistics();
+        engine.shut_down().await;
+        self.write_trace(&outcome?)?;
+        Ok(statistics)
     }
 
-    pub(crate) fn start(&self, config: Config, recording: &Recording) -> anyhow::Result<Engine> {
-        Engine::alone(config, recording.clone()).with_context(|| self.cannot_cache())
+    pub(crate) fn write_trace(&self, monitor: &Monitor) -> anyhow::Result<()> {
+        let Some(path) = &self.trace else { return Ok(()) };
+        let trace = monitor.trace(&|_| "this machine".into());
+        std::fs::write(path, trace).with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// The answer is whole by now, so a cache that cannot be written costs only later queries' time.
-    pub(crate) fn save(&self, engine: &Engine) {
-        let bar = progress::bar("saving summaries", None);
-        if let Err(error) = engine.save() {
-            bar.suspend(|| eprintln!("warning: {}: {error}", self.cannot_cache()));
-        }
-    }
-
-    fn cannot_cache(&self) -> String {
-        format!("cannot keep summaries in {}", self.cache.display())
+    pub(crate) fn start(
+        &self,
+        config: Config,
+        recording: &Recording,
+        graph_store: GraphStore,
+    ) -> anyhow::Result<Engine> {
+        Engine::local(config, recording.clone(), graph_store)
+            .with_context(|| format!("cannot keep summaries in {}", self.cache.display()))
     }
 
     pub(crate) fn config(&self) -> Config {
         let cores = self.jobs.count().get().try_into().unwrap_or(u32::MAX);
+        let cache = Some(self.cache.clone()).filter(|folder| folder != "none" && folder != "");
         Config {
             cores,
             cores_per_query: cores,
             memory_bytes: self.memory_bytes(),
-            cache: Some(self.cache.clone()).filter(|folder| folder != "none" && folder != ""),
+            cache,
             cache_bytes: self.cache_size.as_u64(),
             epoch_instructions: self.epoch_instructions,
+            links_after_queries: false,
+            launcher: executor::launcher(),
         }
     }
 
@@ -143,21 +164,27 @@ impl Jobs {
 
 pub(crate) async fn answer_on(
     engine: &Engine,
-    recording: &Recording,
-    query: &Query,
-    deliver: Deliver<'_>,
-) -> anyhow::Result<()> {
-    let run = engine.admit(QueryId(0), recording.id(), query.clone()).await;
-    let mut run = run.map_err(explain)?;
-    let (bar, mut progress) = (progress::bar("tracing", Some(1)), run.progress());
+    question: Question<'_>,
+    deliver: DeliverText<'_>,
+) -> anyhow::Result<Monitor> {
+    let Question { recording, query, source, row_bytes_max } = question;
+    let mut run =
+        engine.admit(QueryId(0), recording.id(), query.clone(), source).await.map_err(explain)?;
+    let (bar, monitor, mut unfinished) =
+        (progress::bar("tracing", Some(1)), run.monitor(), Vec::new());
     loop {
-        tokio::select! {
-            rows = run.next() => match rows.map_err(explain)? {
-                Some(rows) => deliver(&rows)?,
-                None => return Ok(()),
-            },
-            Ok(()) = progress.changed() => show(&bar, &progress.borrow_and_update()),
+        let Ok(text) = tokio::time::timeout(PROGRESS_INTERVAL, run.next()).await else {
+            show(&bar, &monitor.progress());
+            continue;
+        };
+        let Some(text) = text.map_err(explain)? else { return Ok(monitor) };
+        let whole = memchr::memrchr(b'\n', &text).map_or(0, |newline| newline + 1);
+        unfinished.extend_from_slice(&text[..whole]);
+        if whole > 0 || unfinished.len() > row_bytes_max {
+            deliver(&unfinished)?;
+            unfinished.clear();
         }
+        unfinished.extend_from_slice(&text[whole..]);
     }
 }
 

@@ -8,6 +8,7 @@ mod cluster;
 mod commands;
 mod crash;
 mod decisions;
+mod executor;
 mod exit;
 mod influence;
 mod listing;
@@ -37,6 +38,9 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    if executor::serve_if_asked() {
+        return ExitCode::SUCCESS;
+    }
     exit::report(run(CommandLine::parse().command))
 }
 

@@ -126,6 +126,11 @@ impl Printer {
         }
     }
 
+    /// Only canonical text can be printed before its row is whole.
+    pub(crate) fn row_bytes_max(&self) -> usize {
+        if matches!(self.encoder, Encoder::Canonical(_)) { 4 << 20 } else { usize::MAX }
+    }
+
     /// Canonical text passes straight through, since an answer may have gigabytes of it.
     pub(crate) fn print_text(&mut self, text: &[u8]) -> anyhow::Result<()> {
         let Encoder::Canonical(destination) = &mut self.encoder else {

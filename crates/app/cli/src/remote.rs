@@ -16,15 +16,31 @@ pub(crate) async fn answer(
     client: &Client,
     recording: RecordingId,
     query: &Query,
+    cold: bool,
     deliver: DeliverText<'_>,
 ) -> anyhow::Result<()> {
-    let id = client.submit(&recording.to_string(), query).await?.id;
+    let id = submit(client, recording, query, cold).await?;
     let outcome = follow(client, &id, None, deliver).await;
     if outcome.as_ref().is_err_and(|error| error.is::<ClosedPipe>()) {
         // Nobody has been told the ID, so nobody would read the rest.
         client.cancel(&id).await?;
     }
     outcome.with_context(|| format!("query {id}"))
+}
+
+/// Returns the query's ID.
+pub(crate) async fn submit(
+    client: &Client,
+    recording: RecordingId,
+    query: &Query,
+    cold: bool,
+) -> anyhow::Result<String> {
+    let recording = recording.to_string();
+    let status = match cold {
+        true => client.submit_cold(&recording, query).await?,
+        false => client.submit(&recording, query).await?,
+    };
+    Ok(status.id)
 }
 
 pub(crate) async fn follow(
@@ -57,6 +73,9 @@ pub(crate) fn rows(text: &[u8]) -> anyhow::Result<Vec<Row>> {
 /// Such as "12 of 40 epochs (cold), backward pass 3".
 pub(crate) fn describe(progress: &Progress) -> String {
     let Progress { epochs, epochs_done, warmth, .. } = progress;
+    if *warmth == contrail_api::Warmth::Linked {
+        return "reading the linked graph".into();
+    }
     let passes = [("backward", progress.backward_epochs), ("forward", progress.forward_epochs)];
     let passes = passes
         .into_iter()

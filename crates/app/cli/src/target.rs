@@ -8,7 +8,12 @@ use contrail_query::{Query, Row};
 use contrail_recording::{Ending, Recording, RecordingId};
 use tokio::sync::OnceCell;
 
-use crate::{cluster, cluster::Cluster, local::Local, remote};
+use crate::{
+    cluster,
+    cluster::Cluster,
+    local::{GraphStore, Local, Question},
+    remote::{self, DeliverText},
+};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Target {
@@ -66,14 +71,6 @@ impl Target {
         Ok(Some((client, id)))
     }
 
-    /// The cluster that is to answer queries. The plain pass runs here, wherever the recording is.
-    pub(crate) async fn answering_cluster(
-        &self,
-        local: &Local,
-    ) -> anyhow::Result<Option<(Client, RecordingId)>> {
-        if local.sequential { Ok(None) } else { self.on_cluster().await }
-    }
-
     /// Returns without an error only once the whole answer has been delivered.
     pub(crate) async fn answer(
         &self,
@@ -81,10 +78,35 @@ impl Target {
         local: &Local,
         deliver: Deliver<'_>,
     ) -> anyhow::Result<()> {
-        if let Some((client, id)) = self.answering_cluster(local).await? {
-            return remote::answer(&client, id, query, &mut |text| deliver(&remote::rows(text)?))
-                .await;
+        if local.sequential {
+            return local.resources.run_sequential(&self.open().await?, query, deliver).await;
         }
-        local.answer(&self.open().await?, query, deliver).await
+        self.answer_as_text(query, local, usize::MAX, &mut |text| deliver(&remote::rows(text)?))
+            .await
+    }
+
+    /// The same for the engine's text. A row of over `row_bytes_max` may come in pieces.
+    pub(crate) async fn answer_as_text(
+        &self,
+        query: &Query,
+        local: &Local,
+        row_bytes_max: usize,
+        deliver: DeliverText<'_>,
+    ) -> anyhow::Result<()> {
+        if let Some((client, id)) = self.on_cluster().await? {
+            return remote::answer(&client, id, query, local.cold, deliver).await;
+        }
+        let question = Question {
+            recording: &self.open().await?,
+            query,
+            source: local.source(),
+            row_bytes_max,
+        };
+        local.resources.run_engine(question, self.graph_store(), deliver).await.map(drop)
+    }
+
+    /// Only a recording in a folder has one on this machine.
+    pub(crate) fn graph_store(&self) -> GraphStore {
+        contrail_engine::graph_folder(&self.recording)
     }
 }

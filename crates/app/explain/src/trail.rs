@@ -10,6 +10,7 @@ use crate::{
 
 /// A trail's legs fail to meet only if a worker was replaced while it was being found.
 const MOST_TRAILS: u32 = 3;
+const REPORT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// From the source's leg to the sink's, or `None` if there is no flow.
 pub(crate) async fn legs(
@@ -51,17 +52,17 @@ async fn trail(
         Query { sources, sinks, policy: subject.policy, grain: Grain::Byte, ..Query::default() };
     let id = QueryId(rand::random());
     let mut run = engine.admit_trail(id, subject.recording.id(), query).await?;
-    let (mut legs, mut progress) = (Vec::new(), run.progress());
+    let (mut text, monitor) = (Vec::new(), run.monitor());
     loop {
-        tokio::select! {
-            rows = run.next() => match rows? {
-                Some(rows) => legs.extend(rows.iter().filter_map(Leg::from_row)),
-                None => return Ok(legs),
+        match tokio::time::timeout(REPORT_INTERVAL, run.next()).await {
+            Err(_) => report(Activity::FindingTrail(monitor.progress())),
+            Ok(more) => match more? {
+                Some(more) => text.extend_from_slice(&more),
+                None => break,
             },
-            Ok(()) = progress.changed() => {
-                let now = *progress.borrow_and_update();
-                report(Activity::FindingTrail(now));
-            }
         }
     }
+    // Two attempts may choose different paths. Where their texts meet, a line can be no row at all.
+    let text = String::from_utf8_lossy(&text);
+    Ok(text.lines().filter_map(|line| Leg::from_row(&line.parse().ok()?)).collect())
 }

@@ -11,6 +11,8 @@ use zstd::zstd_safe::CParameter;
 
 use crate::{Error, PART_BYTES};
 
+const TRACE_BYTES_MAX: usize = 16 << 20;
+
 #[derive(Clone, Debug)]
 pub struct PartStore {
     store: Arc<dyn ObjectStore>,
@@ -27,6 +29,29 @@ impl PartStore {
         let parts = self.store.list(Some(&self.path)).map_ok(|part| part.location).boxed();
         let deleted = self.store.delete_stream(parts).try_for_each(|_| async { Ok(()) });
         deleted.await.map_err(|error| Error::Store(error.to_string()))
+    }
+
+    /// Keeps a trace of the query beside its answer.
+    pub async fn write_trace(&self, trace: Vec<u8>) -> Result<(), Error> {
+        let packed = spawn_blocking(move || compress(&trace).expect("writing to memory")).await;
+        let packed = packed.map_err(|error| Error::Store(error.to_string()))?;
+        let outcome = self.store.put(&self.trace_name(), packed.into()).await;
+        outcome.map(drop).map_err(|error| Error::Store(error.to_string()))
+    }
+
+    /// `None` if it is missing or damaged.
+    pub async fn read_trace(&self) -> Result<Option<Bytes>, Error> {
+        match async { self.store.get(&self.trace_name()).await?.bytes().await }.await {
+            Ok(packed) => {
+                Ok(zstd::bulk::decompress(&packed, TRACE_BYTES_MAX).ok().map(Bytes::from))
+            }
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(Error::Store(error.to_string())),
+        }
+    }
+
+    fn trace_name(&self) -> Path {
+        format!("{}/trace", self.path).into()
     }
 
     pub(crate) async fn put(self, part: usize, text: Bytes) -> Result<(), Error> {

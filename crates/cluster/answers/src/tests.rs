@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
-use crate::writer::{PARTS_HELD_MAX, RUNS_AT_ONCE};
+use crate::writer::PARTS_HELD_MAX;
 use crate::{Answer, Cursor, Error, PART_BYTES, PartStore, SpareParts, Writer};
 
 /// Sinks 0, 2, 4 and so on, with `runs` runs of about 13 bytes each.
@@ -31,8 +31,9 @@ async fn write(part_store: &PartStore, rows: &[Row]) -> Writer {
 
 async fn write_with(part_store: &PartStore, rows: &[Row], spare: &SpareParts) -> Writer {
     let mut writer = Writer::new(part_store.clone(), u64::MAX, spare.clone());
-    for batch in rows.chunks(7) {
-        writer.append(batch).await.unwrap();
+    // A prime, so that the cuts fall anywhere in a row.
+    for piece in canonical_text(rows).as_bytes().chunks(99_991) {
+        writer.append(piece).await.unwrap();
     }
     writer.close();
     writer
@@ -71,10 +72,10 @@ async fn a_large_answer_resumes_at_any_cursor_in_bounded_memory() {
 
 #[tokio::test]
 async fn a_long_row_leaves_its_thread_to_others_while_it_is_written() {
-    let (part_store, rows) = (stalled_folder(), rows([1, 2 * RUNS_AT_ONCE as u64, 1]));
+    let (part_store, rows) = (stalled_folder(), rows([1, PART_BYTES as u64 / 6, 1]));
     let mut writer = Writer::new(part_store, u64::MAX, SpareParts::new(0));
     let (answer, expected) = (writer.answer(), canonical_text(&rows));
-    let mut appending = Box::pin(writer.append(&rows));
+    let mut appending = Box::pin(writer.append(expected.as_bytes()));
     assert!(futures::poll!(&mut appending).is_pending());
     assert!(answer.bytes() < expected.len() as u64 * 2 / 3);
     appending.await.unwrap();
@@ -129,8 +130,11 @@ async fn a_cut_answer_does_not_look_whole() {
     let limit = canonical_text(&rows[..2]).len() as u64;
     let mut writer = Writer::new(stalled_folder(), limit, SpareParts::new(0));
     let answer = writer.answer();
-    writer.append(&rows[..2]).await.unwrap();
-    assert!(matches!(writer.append(&rows[2..]).await, Err(Error::TooLarge(_))));
+    writer.append(canonical_text(&rows[..2]).as_bytes()).await.unwrap();
+    assert!(matches!(
+        writer.append(canonical_text(&rows[2..]).as_bytes()).await,
+        Err(Error::TooLarge(_))
+    ));
     drop(writer);
     assert!(matches!(read(&answer, None).await, Err(Error::Abandoned)));
 }

@@ -1,11 +1,11 @@
-//! Turns rows into text, and text into stored parts.
+//! Turns an answer's text into stored parts.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use contrail_api::AnswerSummary;
-use contrail_query::{Lines, Row, write_runs};
+use memchr::{memchr, memchr_iter, memrchr};
 use sha2::{Digest, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -15,8 +15,8 @@ use crate::{Answer, Error, INLINE_BYTES_MAX, IndexEntry, PART_BYTES, PartStore, 
 /// An answer of up to this many parts reaches its readers even while the store is stalled.
 pub(crate) const PARTS_HELD_MAX: usize = 8;
 const PUTS_AT_ONCE: usize = 8;
-/// A longer row is written this many runs at a time, so that its thread is never held for long.
-pub(crate) const RUNS_AT_ONCE: usize = 1 << 19;
+/// A sink and its tab.
+const ROW_HEAD_BYTES_MAX: usize = 21;
 
 /// Memory that a node's writers borrow, to hold more parts than their own few. Then neither a slow
 /// store nor a slow reader delays an answer of some hundred megabytes. Cheap to clone.
@@ -36,9 +36,11 @@ pub struct Writer {
     borrowed: Vec<OwnedSemaphorePermit>,
     bytes_max: u64,
     rows: u64,
-    last_sink: Option<u64>,
-    /// Where the first part begins that has no entry yet.
-    unmarked_part: u64,
+    /// Where the unfinished row begins, and its first bytes.
+    row_offset: u64,
+    row_head: Vec<u8>,
+    /// How many parts begin in that row, and have no entry because its sink is not whole yet.
+    unindexed_parts: usize,
     digest: Sha256,
     is_stored: bool,
 }
@@ -66,8 +68,9 @@ impl Writer {
             borrowed: Vec::new(),
             bytes_max,
             rows: 0,
-            last_sink: None,
-            unmarked_part: 0,
+            row_offset: 0,
+            row_head: Vec::new(),
+            unindexed_parts: 0,
             digest: Sha256::new(),
             is_stored: false,
         }
@@ -77,38 +80,23 @@ impl Writer {
         Answer { part_store: self.part_store.clone(), text: self.text.subscribe() }
     }
 
-    /// Waits only while the store is behind. After an error the writer must be dropped.
-    pub async fn append(&mut self, rows: &[Row]) -> Result<(), Error> {
-        let is_long = |row: &Row| row.sources.len() > RUNS_AT_ONCE;
-        for batch in rows.chunk_by(|one, next| !is_long(one) && !is_long(next)) {
-            match batch {
-                [row] if is_long(row) => self.append_long(row).await?,
-                _ => self.append_short(batch).await?,
+    /// Takes the next bytes of canonical text, cut anywhere. It waits only while the store is behind.
+    /// After an error the writer must be dropped.
+    pub async fn append(&mut self, mut rest: &[u8]) -> Result<(), Error> {
+        if self.bytes() + rest.len() as u64 > self.bytes_max {
+            return Err(Error::TooLarge(self.bytes_max));
+        }
+        while !rest.is_empty() {
+            if self.text.borrow().index.tail.len() == PART_BYTES {
+                self.seal().await?;
             }
-        }
-        Ok(())
-    }
-
-    async fn append_short(&mut self, rows: &[Row]) -> Result<(), Error> {
-        let (start, mut lines) = (self.bytes(), Lines::default());
-        for row in rows {
-            let entry = self.begin_row(row.sink, start + lines.text.len() as u64);
-            lines.push(row);
-            self.reach(entry, start + lines.text.len() as u64)?;
-        }
-        self.write(&lines.text).await
-    }
-
-    async fn append_long(&mut self, row: &Row) -> Result<(), Error> {
-        let entry = self.begin_row(row.sink, self.bytes());
-        let (mut text, mut separator) = (row.sink.to_string().into_bytes(), b'\t');
-        let mut stretches = row.sources.chunks(RUNS_AT_ONCE).peekable();
-        while let Some(runs) = stretches.next() {
-            write_runs(std::mem::replace(&mut separator, b','), runs.iter().copied(), &mut text);
-            text.extend(stretches.peek().is_none().then_some(b'\n'));
-            self.reach(entry, self.bytes() + text.len() as u64)?;
-            self.write(&text).await?;
-            text.clear();
+            let room = PART_BYTES - self.text.borrow().index.tail.len();
+            let fitting = rest.split_off(..rest.len().min(room)).expect("it is within the text");
+            self.unindexed_parts += usize::from(room == PART_BYTES);
+            self.index_rows(fitting);
+            self.digest.update(fitting);
+            self.text.send_modify(|text| text.index.tail.extend_from_slice(fitting));
+            // Hashing a part takes milliseconds, and heartbeats share this thread.
             tokio::task::yield_now().await;
         }
         Ok(())
@@ -118,37 +106,23 @@ impl Writer {
         self.text.borrow().index.bytes()
     }
 
-    fn begin_row(&mut self, sink: u64, offset: u64) -> IndexEntry {
-        assert!(self.last_sink < Some(sink), "rows must ascend, or cursors would skip");
-        (self.last_sink, self.rows) = (Some(sink), self.rows + 1);
-        IndexEntry { sink, offset }
-    }
-
-    /// Notes that the row at `entry` goes at least as far as `end`.
-    fn reach(&mut self, entry: IndexEntry, end: u64) -> Result<(), Error> {
-        if end > self.bytes_max {
-            return Err(Error::TooLarge(self.bytes_max));
+    /// `text` comes next, and lies within one part.
+    fn index_rows(&mut self, text: &[u8]) {
+        let missing = ROW_HEAD_BYTES_MAX - self.row_head.len();
+        self.row_head.extend_from_slice(&text[..text.len().min(missing)]);
+        let sink = memchr(b'\t', &self.row_head)
+            .and_then(|tab| str::from_utf8(&self.row_head[..tab]).ok());
+        if let Some(sink) = sink.and_then(|sink| sink.parse().ok()) {
+            let entry = IndexEntry { sink, offset: self.row_offset };
+            let entries = std::iter::repeat_n(entry, std::mem::take(&mut self.unindexed_parts));
+            self.text.send_modify(|text| text.index.entries.extend(entries));
         }
-        while self.unmarked_part < end {
-            self.text.send_modify(|text| text.index.entries.push(entry));
-            self.unmarked_part += PART_BYTES as u64;
+        self.rows += memchr_iter(b'\n', text).count() as u64;
+        if let Some(newline) = memrchr(b'\n', text) {
+            let row = &text[newline + 1..];
+            self.row_offset = self.bytes() + newline as u64 + 1;
+            self.row_head = row[..row.len().min(ROW_HEAD_BYTES_MAX)].to_vec();
         }
-        Ok(())
-    }
-
-    async fn write(&mut self, mut rest: &[u8]) -> Result<(), Error> {
-        self.digest.update(rest);
-        while !rest.is_empty() {
-            if self.text.borrow().index.tail.len() == PART_BYTES {
-                self.seal().await?;
-            }
-            self.text.send_modify(|text| {
-                let fitting;
-                (fitting, rest) = rest.split_at(rest.len().min(PART_BYTES - text.index.tail.len()));
-                text.index.tail.extend_from_slice(fitting);
-            });
-        }
-        Ok(())
     }
 
     /// Tells the readers that no more is coming.

@@ -54,7 +54,8 @@ pub struct NodeLoad {
     /// Each keeps one core busy.
     pub replays: u32,
     pub summaries: u32,
-    /// In memory or on disk.
+    /// On disk.
     pub summary_bytes: Big,
-    pub summary_bytes_in_memory: Big,
+    /// For executors.
+    pub reserved_memory_bytes: Big,
 }

@@ -4,6 +4,7 @@ mod audit;
 mod cluster;
 mod error;
 mod explanations;
+mod graphs;
 mod investigation;
 mod number;
 mod queries;
@@ -13,6 +14,7 @@ mod spec;
 mod tokens;
 mod views;
 
+pub use crate::graphs::{Graph, GraphList, GraphState};
 pub use audit::{AuditEntry, AuditFilter, AuditPage, AuditedAction};
 pub use cluster::{ClusterView, LoadPage, LoadRequest, LoadedNode, NodeLoad, NodeView};
 pub use error::{ApiError, ErrorCode};
@@ -23,9 +25,9 @@ pub use investigation::{
 };
 pub use number::Big;
 pub use queries::{
-    AnswerSummary, COMPACT_ROWS, EpochList, EpochProgress, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK,
-    NewQuery, Note, Progress, QueryFilter, QueryPage, QueryState, QueryStatus, ResultsFormat,
-    ResultsRequest, Warmth,
+    AnswerSummary, COMPACT_ROWS, EpochList, EpochProgress, Held, IDEMPOTENCY_KEY, JsonRow,
+    NOTE_MARK, NewQuery, Note, Progress, QueryFilter, QueryPage, QueryState, QueryStatus,
+    ResultsFormat, ResultsRequest, Warmth,
 };
 pub use recordings::{
     ClaimChange, ClaimChoice, NewUpload, Readers, Rebuild, RecordingFilter, RecordingList,

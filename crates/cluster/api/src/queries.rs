@@ -19,6 +19,9 @@ pub struct NewQuery {
     /// The recording's ID.
     pub recording: String,
     pub query: Spec,
+    /// Answers by replaying, even if the recording is linked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cold: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -77,6 +80,21 @@ pub struct Progress {
     pub core_seconds: f64,
     /// A guess at when the replay will end, from its rate so far and from its slowest epoch.
     pub seconds_left: Option<f64>,
+    /// `lookup`, `interactive`, `batch` or `bulk`. The earlier class is served first.
+    #[serde(default)]
+    pub class: Option<String>,
+    #[serde(default)]
+    pub held: Held,
+}
+
+/// What a query holds on all workers together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Held {
+    /// The tasks that have memory. Each has a core too, unless it is suspended.
+    pub tasks: u32,
+    pub memory_bytes: Big,
+    /// Its own files, and the summaries of its span, which other queries may share.
+    pub disk_bytes: Big,
 }
 
 /// The epochs of a running query, in order. There are none before it is planned, after its end, or
@@ -91,7 +109,7 @@ pub struct EpochProgress {
     pub first_instruction: Big,
     pub instructions: Big,
     pub instructions_done: Big,
-    /// The name of the node that has it.
+    /// The name of the node that has it, which is empty while none does.
     pub worker: String,
     pub sealed: bool,
     pub reused: bool,
@@ -105,7 +123,7 @@ pub struct EpochProgress {
     pub retries: u32,
 }
 
-/// How many of the summaries were there already: none, some or all.
+/// How many of the summaries were there already: none, some or all. A linked query needs none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Warmth {
@@ -113,6 +131,7 @@ pub enum Warmth {
     Cold,
     Mixed,
     Warm,
+    Linked,
 }
 
 /// Describes the whole canonical text, wherever a stream of it began.
@@ -198,6 +217,7 @@ impl Warmth {
             Warmth::Cold => "cold",
             Warmth::Mixed => "mixed",
             Warmth::Warm => "warm",
+            Warmth::Linked => "linked",
         }
     }
 }

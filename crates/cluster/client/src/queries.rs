@@ -1,10 +1,10 @@
 //! Submitting, watching and cancelling queries.
 
 use contrail_api::{
-    ClusterView, Explanation, ExplanationRequest, IDEMPOTENCY_KEY, NewQuery, QueryFilter,
-    QueryPage, QueryStatus, Spec,
+    ClusterView, Explanation, ExplanationRequest, Graph, GraphList, IDEMPOTENCY_KEY, NewQuery,
+    QueryFilter, QueryPage, QueryStatus, Spec,
 };
-use contrail_query::Query;
+use contrail_query::{Policy, Query};
 use contrail_recording::RecordingId;
 
 use crate::{Client, Error, Method};
@@ -12,7 +12,12 @@ use crate::{Client, Error, Method};
 impl Client {
     /// Returns once the query is saved. A busy cluster is an error, and is not asked again.
     pub async fn submit(&self, recording: &str, query: &Query) -> Result<QueryStatus, Error> {
-        self.submit_once(recording, query, &format!("{:032x}", rand::random::<u128>())).await
+        self.submit_once(recording, query, &fresh_key()).await
+    }
+
+    /// The same for a query that is to replay the recording, even if that is linked.
+    pub async fn submit_cold(&self, recording: &str, query: &Query) -> Result<QueryStatus, Error> {
+        self.post_query(recording, query, &fresh_key(), true).await
     }
 
     /// However often this is called with one `key`, by any of a user's clients, it makes one query.
@@ -22,7 +27,17 @@ impl Client {
         query: &Query,
         key: &str,
     ) -> Result<QueryStatus, Error> {
-        let body = NewQuery { recording: recording.into(), query: Spec::new(query) };
+        self.post_query(recording, query, key, false).await
+    }
+
+    async fn post_query(
+        &self,
+        recording: &str,
+        query: &Query,
+        key: &str,
+        cold: bool,
+    ) -> Result<QueryStatus, Error> {
+        let body = NewQuery { recording: recording.into(), query: Spec::new(query), cold };
         self.json(|node| {
             node.request(Method::POST, "/v1/queries").header(IDEMPOTENCY_KEY, key).json(&body)
         })
@@ -52,6 +67,28 @@ impl Client {
         self.json(|node| node.stream(&path).query(&request)).await
     }
 
+    /// JSON that Perfetto opens.
+    pub async fn trace(&self, id: &str) -> Result<bytes::Bytes, Error> {
+        let request = |node: &crate::Node| node.request(Method::GET, &query_path(id, "/trace"));
+        self.exchange(request, reqwest::Response::bytes).await
+    }
+
+    pub async fn graphs(&self, recording: RecordingId) -> Result<GraphList, Error> {
+        self.json(|node| node.request(Method::GET, &format!("/v1/recordings/{recording}/graphs")))
+            .await
+    }
+
+    /// Starts linking if need be, and says how far it is. Call it again while it is under way.
+    pub async fn link(&self, recording: RecordingId, policy: Policy) -> Result<Graph, Error> {
+        let path = format!("/v1/recordings/{recording}/graphs/{policy}");
+        self.json(|node| node.request(Method::PUT, &path)).await
+    }
+
+    pub async fn unlink(&self, recording: RecordingId, policy: Policy) -> Result<Graph, Error> {
+        let path = format!("/v1/recordings/{recording}/graphs/{policy}");
+        self.json(|node| node.request(Method::DELETE, &path)).await
+    }
+
     pub async fn cluster(&self) -> Result<ClusterView, Error> {
         self.json(|node| node.request(Method::GET, "/v1/cluster")).await
     }
@@ -72,4 +109,8 @@ impl Client {
 pub(crate) fn query_path(id: &str, action: &str) -> String {
     let id = id.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
     format!("/v1/queries/{id}{action}")
+}
+
+fn fresh_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
 }

@@ -11,8 +11,8 @@ use contrail_api::{
     ClaimChange, ClaimChoice, ErrorCode, NewUpload, Readers, Rebuild, RecordingFilter,
     RecordingList, SavedRecording, Upload,
 };
+use contrail_recording::WholeObjects;
 use contrail_recording::{Chunk, ChunkHash, MANIFEST_NAME, Manifest, RecordingId};
-use contrail_store::WholeObjects;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};

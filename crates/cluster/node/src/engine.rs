@@ -5,28 +5,37 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
-use contrail_catalog::Shelf;
-use contrail_engine::{Config, EDITION, Engine, Lane, Library, Member, NodeId, Transport};
-use contrail_peers::{Links, PeerId, Roster};
+use contrail_engine::{
+    BlobId, Config, EDITION, Engine, Launcher, Library, Member, NodeId, Transport,
+};
+use contrail_peers::{Dialer, Links, PeerId, Roster};
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::NodeSettings;
 
+use object_store::ObjectStore;
+
 use crate::health::Health;
+use crate::storage::Storage;
 
 /// The engine may use all of the node's memory but this part, which is for chunks, answers on
 /// their way, and queues.
 const RESERVED_MEMORY_DIVISOR: u64 = 8;
 
-struct Recordings(Shelf, Arc<Health>);
+struct Recordings {
+    shelf: contrail_catalog::Shelf,
+    catalog: contrail_catalog::Catalog,
+    health: Arc<Health>,
+}
 
-struct Network(Links);
+struct Network(Links, Dialer);
 
 pub(crate) fn start(
     id: PeerId,
     settings: &NodeSettings,
-    shelf: Shelf,
+    storage: &Storage,
     health: Arc<Health>,
-    links: Links,
+    (links, dialer): (Links, Dialer),
+    launcher: Launcher,
 ) -> anyhow::Result<Engine> {
     let memory = settings.memory.as_u64();
     let config = Config {
@@ -36,14 +45,13 @@ pub(crate) fn start(
         cache_bytes: settings.summary_cache.as_u64(),
         cores_per_query: settings.limits.cores_per_query,
         epoch_instructions: settings.limits.epoch_instructions,
+        links_after_queries: settings.limits.link_after_queries,
+        launcher,
     };
-    Engine::start(
-        NodeId(id.0),
-        config,
-        Arc::new(Recordings(shelf, health)),
-        Arc::new(Network(links)),
-    )
-    .context("cannot start the engine")
+    let recordings =
+        Recordings { shelf: storage.shelf.clone(), catalog: storage.catalog.clone(), health };
+    Engine::start(NodeId(id.0), config, Arc::new(recordings), Arc::new(Network(links, dialer)))
+        .context("cannot start the engine")
 }
 
 /// What nodes must have in common to work together.
@@ -59,24 +67,34 @@ pub(crate) fn set_members(engine: &Engine, roster: &Roster) {
     roster.with_known(|members| engine.set_members(members.into_iter().map(member).collect()));
 }
 
-pub(crate) fn bury_the_dead(engine: &Engine, roster: &Roster) {
+pub(crate) fn avoid_the_dead(engine: &Engine, roster: &Roster) {
     set_members(engine, roster);
-    roster.dead().for_each(|id| engine.bury(NodeId(id.0)));
+    roster.dead().for_each(|id| engine.suspect(NodeId(id.0)));
 }
 
 #[async_trait::async_trait]
 impl Library for Recordings {
     async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
-        self.1.consulting_catalog(self.0.open(id)).await
+        self.health.consulting_catalog(self.shelf.open(id)).await
+    }
+
+    fn graph_store(&self, id: RecordingId) -> Option<Arc<dyn ObjectStore>> {
+        Some(self.catalog.derived_store(&id))
     }
 }
 
+#[async_trait::async_trait]
 impl Transport for Network {
-    fn send(&self, to: NodeId, lane: Lane, message: Bytes, mentions: BTreeSet<NodeId>) {
-        let lane = match lane {
-            Lane::Control => contrail_peers::Lane::Control,
-            Lane::Bulk => contrail_peers::Lane::Bulk,
-        };
-        self.0.send(PeerId(to.0), lane, message, mentions.into_iter().map(|id| PeerId(id.0)));
+    fn send(&self, to: NodeId, message: Bytes, mentions: BTreeSet<NodeId>) {
+        self.0.send(PeerId(to.0), message, mentions.into_iter().map(|id| PeerId(id.0)));
+    }
+
+    async fn read_blob(
+        &self,
+        from: NodeId,
+        blob: BlobId,
+        offset: u64,
+    ) -> std::io::Result<Option<Bytes>> {
+        self.1.read_blob(PeerId(from.0), blob.0, offset).await.map_err(std::io::Error::other)
     }
 }

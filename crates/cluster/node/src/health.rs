@@ -73,7 +73,8 @@ impl Health {
                     HealthCondition::NoStore,
                     HealthCondition::Slow,
                 ]);
-                engine.set_fit_to_replay(!is_unfit);
+                engine.set_reaches_store(!is_unfit);
+                engine.set_store_is_down(self.has(&[HealthCondition::NoStore]));
             }
         };
         let watch_store =

@@ -4,6 +4,7 @@
 mod access;
 mod audit;
 mod engine;
+mod graphs;
 mod health;
 mod http;
 mod local_server;
@@ -25,7 +26,7 @@ use std::time::Duration;
 use anyhow::Context;
 use contrail_answers::SpareParts;
 use contrail_api::NodeView;
-use contrail_engine::Engine;
+use contrail_engine::{Engine, Launcher};
 use contrail_etcd::{Credentials, Etcd};
 use contrail_explain::{Explainer, Limits};
 use contrail_peers::{Dialer, Links, Member, Peer, PeerId, Roster};
@@ -35,6 +36,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::AccessControl;
 use crate::audit::AuditLog;
+pub use crate::graphs::describe_link;
 use crate::health::Health;
 pub use crate::http::openapi;
 pub use crate::local_server::{LocalServer, Machine};
@@ -58,6 +60,7 @@ struct Node {
     engine: Engine,
     etcd: Etcd,
     health: Arc<Health>,
+    link_on_upload: Vec<contrail_query::Policy>,
     links: Links,
     /// `None` if the cluster has no sign-on.
     provider: Option<Provider>,
@@ -70,12 +73,16 @@ struct Node {
 }
 
 /// Runs a node until `leave` is cancelled, and then hands its queries over.
-pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Result<()> {
+pub async fn run(
+    settings: NodeSettings,
+    launcher: Launcher,
+    leave: CancellationToken,
+) -> anyhow::Result<()> {
     let credentials = tls::read(&settings.tls)?;
     let acceptor = contrail_listener::api_acceptor(&credentials)?;
     let api_listener = listen(settings.api.listen).await?;
     let peer_listener = listen(settings.peer.listen).await?;
-    let node = Arc::new(Node::start(&settings, &credentials, &leave).await?);
+    let node = Arc::new(Node::start(&settings, &credentials, launcher, &leave).await?);
     let Node { dialer, engine, etcd, health, queries, roster, .. } = &*node;
     let peers = contrail_peers::serve(peer_listener, &credentials, dialer.clone(), queries.clone());
     let (router, client_timeout) = (http::router(node.clone()), node.quotas.client_timeout);
@@ -89,8 +96,9 @@ pub async fn run(settings: NodeSettings, leave: CancellationToken) -> anyhow::Re
         () = node.storage.catalog.clone().keep_clean(abandoned_after, retention) => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
-        () = roster.attend(|| engine::bury_the_dead(engine, roster)) => {}
+        () = roster.attend(|| engine::avoid_the_dead(engine, roster)) => {}
         () = queries.run_reaper() => {}
+        () = queries.follow_workers() => {}
         () = health.watch(etcd, &node.storage.gateways, engine) => {}
     }
     // The node's own log has the entries too, so a stalled store does not hold the node back.
@@ -112,6 +120,7 @@ impl Node {
     async fn start(
         settings: &NodeSettings,
         credentials: &Credentials,
+        launcher: Launcher,
         leave: &CancellationToken,
     ) -> anyhow::Result<Node> {
         let etcd_credentials = tls::read(settings.etcd_tls())?;
@@ -124,9 +133,10 @@ impl Node {
         let engine = engine::start(
             roster.me().peer.id,
             settings,
-            storage.shelf.clone(),
+            &storage,
             health.clone(),
-            links.clone(),
+            (links.clone(), dialer.clone()),
+            launcher,
         )?;
         let stall_timeout = Duration::from_secs(settings.limits.stall_timeout_seconds);
         let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
@@ -157,6 +167,7 @@ impl Node {
             engine,
             etcd,
             health,
+            link_on_upload: settings.limits.link_on_upload.clone(),
             links,
             provider,
             queries,

@@ -14,15 +14,17 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
+use bytes::Bytes;
 use contrail_api::{
     ApiError, ClusterView, EpochList, ErrorCode, Explanation, ExplanationRequest, LoadPage,
     LoadedNode, NodeView, QueryFilter, QueryPage, QueryStatus, SavedRecording, Token,
 };
 use contrail_engine::{Config, Engine, QueryId};
 use contrail_explain::{Explainer, Limits};
-use contrail_query::Query;
+use contrail_query::{Policy, Query};
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
+use object_store::ObjectStore;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -43,6 +45,8 @@ pub struct Machine {
     /// The recording's, for people.
     pub name: String,
     pub config: Config,
+    /// Where its linked graphs are kept, if anywhere.
+    pub graph_store: Option<Arc<dyn ObjectStore>>,
 }
 
 /// A server that is listening, and not yet answering.
@@ -66,7 +70,7 @@ struct LocalService {
 impl LocalServer {
     /// Port 0 stands for any that is free.
     pub async fn listen(machine: Machine, port: u16) -> anyhow::Result<LocalServer> {
-        let Machine { recording, name, config } = machine;
+        let Machine { recording, name, config, graph_store } = machine;
         let listener = crate::listen((Ipv4Addr::LOCALHOST, port).into()).await?;
         let node = NodeView {
             name: NAME.into(),
@@ -91,7 +95,8 @@ impl LocalServer {
         };
         let limits = Limits::beside_queries(config.cores, config.memory_bytes);
         let quotas = Quotas::new(config.memory_bytes, &Default::default());
-        let engine = Engine::alone(config, recording.clone()).context("cannot start the engine")?;
+        let engine = Engine::local(config, recording.clone(), graph_store)
+            .context("cannot start the engine")?;
         let queries = LocalQueries::new(engine.clone(), NAME).context("cannot keep answers")?;
         let secret = Secret::generate();
         let explainer = Explainer::new(engine.clone(), limits);
@@ -114,13 +119,13 @@ impl LocalServer {
         format!("{}/#/recordings/{}?token={}", node.url, entry.id, self.secret.reveal())
     }
 
-    /// Serves until `stop` is cancelled, and then saves the summaries, if there is a cache.
-    pub async fn serve(self, stop: CancellationToken) -> anyhow::Result<()> {
+    /// Serves until `stop` is cancelled.
+    pub async fn serve(self, stop: CancellationToken) {
         let router =
             crate::http::shared_router(self.service.clone()).layer(middleware::from_fn(guard));
         let client_timeout = self.service.quotas.client_timeout;
         crate::http::serve(self.listener, None, router, client_timeout, stop).await;
-        self.service.engine.save().context("cannot save the summaries")
+        self.service.engine.clone().shut_down().await;
     }
 }
 
@@ -217,9 +222,22 @@ impl Service for LocalService {
         key: &[u8],
         recording: RecordingId,
         query: Query,
+        cold: bool,
     ) -> Result<QueryStatus, ApiError> {
         self.open(recording).await?;
-        self.queries.submit(key, recording, query).await
+        self.queries.submit(key, recording, query, cold).await
+    }
+
+    fn engine(&self) -> &Engine {
+        &self.engine
+    }
+
+    async fn find_workers(&self, _: RecordingId, _: Policy) -> Result<(), ApiError> {
+        Ok(())
+    }
+
+    async fn trace(&self, id: QueryId) -> Result<Bytes, ApiError> {
+        self.queries.trace(id)
     }
 
     async fn queries(&self, _: &Token, filter: QueryFilter) -> Result<QueryPage, ApiError> {
@@ -231,7 +249,7 @@ impl Service for LocalService {
     }
 
     async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError> {
-        self.queries.epochs(id)
+        self.queries.epochs(id).await
     }
 
     async fn cancel(&self, id: QueryId, _: &Token) -> Result<QueryStatus, ApiError> {

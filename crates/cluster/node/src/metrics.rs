@@ -189,16 +189,28 @@ impl Sheet {
 
     fn engine(&mut self, statistics: &Statistics) {
         let load = statistics.load;
-        self.gauge("queries_served", "Those with epochs here", load.queries as u64);
-        self.gauge("epochs_replaying", "Not sealed yet", load.epochs_replaying as u64);
-        self.gauge("summaries", "Held here", load.epochs_sealed as u64);
-        self.gauge("summaries_bytes", "In memory or on disk", load.summary_bytes);
-        self.gauge("summaries_memory_bytes", "In memory", statistics.summary_bytes_in_memory);
+        self.gauge("queries_served", "Jobs that may use this worker", load.jobs as u64);
+        self.gauge(
+            "cores_wanted",
+            "By the jobs that are planned or refused here",
+            statistics.cores_wanted,
+        );
+        self.gauge("tasks_running", "Tasks that have a core", load.tasks_running as u64);
+        self.gauge("tasks_waiting", "Tasks that wait or are suspended", load.tasks_waiting as u64);
+        self.gauge("reserved_memory_bytes", "Reserved for executors", load.reserved_bytes);
+        self.gauge("epochs_replaying", "Not sealed yet", load.replays as u64);
+        self.gauge("summaries", "Held here", load.summaries as u64);
+        self.gauge("summaries_bytes", "On disk", load.summary_bytes);
+        self.gauge("scratch_bytes", "The other files of jobs", load.scratch_bytes);
+        self.counter("executors_lost", "Crashed or out of memory", statistics.executors_lost);
         self.counter("instructions_logged", "In sealed epochs", statistics.instructions_logged);
         let cpu = Family::<Label, Counter<f64, AtomicU64>>::default();
-        for phase in &statistics.phases {
-            cpu.get_or_create(&[("phase", phase.name)]).inc_by(phase.cpu.as_secs_f64());
+        for (name, tasks) in &statistics.tasks {
+            cpu.get_or_create(&[("phase", name)]).inc_by(tasks.cpu.as_secs_f64());
         }
+        let total = Counter::<f64, AtomicU64>::default();
+        total.inc_by(statistics.tasks.values().map(|tasks| tasks.cpu.as_secs_f64()).sum());
+        self.0.register("contrail_executor_cpu_seconds", "Of all executors", total);
         self.0.register("contrail_phase_cpu_seconds", "Of the engine's tasks", cpu);
     }
 

@@ -1,13 +1,14 @@
 //! What the routes for people need of a server. A node gives it from its cluster, and
 //! [`LocalServer`](crate::LocalServer) from one machine, so the web page cannot tell them apart.
 
+use bytes::Bytes;
 use contrail_api::{
     ApiError, ClusterView, EpochList, ErrorCode, Explanation, ExplanationRequest, LoadPage,
     QueryFilter, QueryPage, QueryStatus, SavedRecording, Token,
 };
-use contrail_engine::QueryId;
+use contrail_engine::{Engine, QueryId};
 use contrail_peers::Piece;
-use contrail_query::Query;
+use contrail_query::{Policy, Query};
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
 use futures::future::OptionFuture;
@@ -40,6 +41,11 @@ pub(crate) trait Service: Send + Sync {
         request: ExplanationRequest,
     ) -> Result<Explanation, ApiError>;
 
+    /// For the graphs of recordings that have been [described](Service::describe).
+    fn engine(&self) -> &Engine;
+    /// Tells the engine which workers it may use for linking.
+    async fn find_workers(&self, id: RecordingId, policy: Policy) -> Result<(), ApiError>;
+
     /// All of a user's requests with one `key` make one query.
     async fn submit(
         &self,
@@ -47,10 +53,13 @@ pub(crate) trait Service: Send + Sync {
         key: &[u8],
         recording: RecordingId,
         query: Query,
+        cold: bool,
     ) -> Result<QueryStatus, ApiError>;
     async fn queries(&self, token: &Token, filter: QueryFilter) -> Result<QueryPage, ApiError>;
     async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError>;
     async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError>;
+    /// JSON in the Trace Event format.
+    async fn trace(&self, id: QueryId) -> Result<Bytes, ApiError>;
     async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError>;
     /// The rows whose sinks are above `after`.
     async fn results(
@@ -143,6 +152,7 @@ impl Service for Node {
         key: &[u8],
         recording: RecordingId,
         query: Query,
+        cold: bool,
     ) -> Result<QueryStatus, ApiError> {
         // A repeat is answered even if its recording has been deleted since.
         let allowed = self.check_access(token, Subject::Recording(recording)).await;
@@ -151,11 +161,23 @@ impl Service for Node {
             let repeat = is_gone.then(|| self.queries.find_repeat(token, key, recording, query));
             return OptionFuture::from(repeat).await.transpose()?.flatten().ok_or(refusal);
         }
-        let status = self.queries.submit(token, key, recording, query).await?;
+        let status = self.queries.submit(token, key, recording, query, cold).await?;
         if let Ok(id) = status.id.parse() {
             self.access.remember(id, recording, token.user.clone()).await;
         }
         Ok(status)
+    }
+
+    fn engine(&self) -> &Engine {
+        &self.engine
+    }
+
+    async fn find_workers(&self, id: RecordingId, policy: Policy) -> Result<(), ApiError> {
+        self.queries.find_workers(id, policy).await.map(drop)
+    }
+
+    async fn trace(&self, id: QueryId) -> Result<Bytes, ApiError> {
+        self.queries.trace(id).await
     }
 
     async fn queries(&self, token: &Token, filter: QueryFilter) -> Result<QueryPage, ApiError> {

@@ -30,8 +30,15 @@ const READING_IDLE_MAX: Duration = Duration::from_secs(60);
 pub struct Dialer {
     pub(crate) roster: Arc<Roster>,
     tls: Arc<ClientTlsConfig>,
-    /// For reading answers, apart from the engines' lanes.
-    reading: Cache<PeerId, PeerClient<Channel>>,
+    /// For calls, apart from the engines' messages.
+    reading: Cache<(PeerId, Purpose), PeerClient<Channel>>,
+}
+
+/// Each has a TCP connection of its own, so that a short call never waits behind megabytes of files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Purpose {
+    Calls,
+    Files,
 }
 
 /// An answer as its coordinator sends it.
@@ -61,6 +68,22 @@ impl Dialer {
         let response = self.reader(peer).await?.follow(request).await;
         let pieces = response.map_err(|status| self.failed(peer, status))?.into_inner();
         Ok(Following { pieces, is_degraded: false })
+    }
+
+    /// `None` if the peer has no such file.
+    pub async fn read_blob(
+        &self,
+        from: PeerId,
+        blob: u64,
+        offset: u64,
+    ) -> Result<Option<Bytes>, Error> {
+        let peer = self.roster.find(from).ok_or_else(|| Error(format!("{from} has no address")))?;
+        let request = addressed(&peer, wire::BlobRequest { blob, offset });
+        match self.client(&peer, Purpose::Files).await?.read_blob(request).await {
+            Ok(response) => Ok(Some(response.into_inner().content)),
+            Err(status) if status.code() == Code::NotFound => Ok(None),
+            Err(status) => Err(self.failed(&peer, status)),
+        }
     }
 
     pub async fn inspect(&self, peer: &Peer, query: String) -> Result<Progress, Error> {
@@ -109,11 +132,15 @@ impl Dialer {
     }
 
     async fn reader(&self, peer: &Peer) -> Result<PeerClient<Channel>, Error> {
-        if let Some(client) = self.reading.get(&peer.id) {
+        self.client(peer, Purpose::Calls).await
+    }
+
+    async fn client(&self, peer: &Peer, purpose: Purpose) -> Result<PeerClient<Channel>, Error> {
+        if let Some(client) = self.reading.get(&(peer.id, purpose)) {
             return Ok(client);
         }
         let client = self.connect(peer, READING_PING_TIMEOUT).await?;
-        self.reading.insert(peer.id, client.clone());
+        self.reading.insert((peer.id, purpose), client.clone());
         Ok(client)
     }
 
@@ -151,7 +178,9 @@ impl Dialer {
             self.roster.note_refusal(peer.id);
         }
         if status.code() != Code::NotFound {
-            self.reading.invalidate(&peer.id);
+            for purpose in [Purpose::Calls, Purpose::Files] {
+                self.reading.invalidate(&(peer.id, purpose));
+            }
         }
         Error(format!("{}: {}", peer.address, status.message()))
     }

@@ -25,7 +25,7 @@ use contrail_api::Note;
 use serde::{Deserialize, Serialize};
 
 pub use crate::dial::{Dialer, Following};
-pub use crate::links::{Lane, Links, Traffic};
+pub use crate::links::{Links, Traffic};
 pub use crate::roster::{Member, Roster, Turnout};
 pub use crate::server::{Host, serve};
 
@@ -76,7 +76,7 @@ impl PeerId {
         (self.0 >> 48) as u16
     }
 
-    fn district(self) -> u8 {
+    fn bucket(self) -> u8 {
         self.0.to_be_bytes()[0]
     }
 }

@@ -18,22 +18,16 @@ use tonic::transport::Channel;
 use crate::wire::peer_client::PeerClient;
 use crate::{Dialer, Error, Peer, PeerId, wire};
 
-const LINK_QUEUE_BYTES_MAX: usize = 32 << 20;
-/// For all of one lane's links together.
-const LANE_QUEUE_BYTES_MAX: usize = 512 << 20;
+pub(crate) const LINK_QUEUE_BYTES_MAX: usize = 32 << 20;
+/// For all links together.
+const QUEUED_BYTES_MAX: usize = 128 << 20;
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// What a queued message costs beyond its bytes, so that empty ones are bounded too.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 const IDLE_MAX: Duration = Duration::from_secs(60);
 /// The rest after a connection could not be made, or broke before it had settled.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const SETTLED_AFTER: Duration = Duration::from_millis(500);
-
-/// Each lane to a peer is a TCP connection of its own, so control never waits behind bulk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
-    Control,
-    Bulk,
-}
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
@@ -53,8 +47,8 @@ pub struct Traffic {
 struct Shared {
     dialer: Dialer,
     runtime: Handle,
-    links: Mutex<HashMap<(PeerId, Lane), Link>>,
-    lane_room: [Arc<Semaphore>; 2],
+    links: Mutex<HashMap<PeerId, Link>>,
+    room: Arc<Semaphore>,
     traffic: Traffic,
 }
 
@@ -81,23 +75,17 @@ impl Links {
             dialer,
             runtime: Handle::current(),
             links: Mutex::default(),
-            lane_room: [(); 2].map(|()| Arc::new(Semaphore::new(LANE_QUEUE_BYTES_MAX))),
+            room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
             traffic: Traffic::default(),
         }))
     }
 
     /// Never blocks. Messages may be lost, and reordered when a connection breaks. The receiver is
     /// told the addresses of the peers that the message `mentions`.
-    pub fn send(
-        &self,
-        to: PeerId,
-        lane: Lane,
-        message: Bytes,
-        mentions: impl Iterator<Item = PeerId>,
-    ) {
+    pub fn send(&self, to: PeerId, message: Bytes, mentions: impl Iterator<Item = PeerId>) {
         let peers = mentions.filter(|&id| id != to).filter_map(|id| self.0.dialer.roster.find(id));
         let addresses = peers.map(|peer| (peer.id.0, peer.address)).collect();
-        if self.enqueue(to, lane, wire::Envelope { message, addresses }).is_none() {
+        if self.enqueue(to, wire::Envelope { message, addresses }).is_none() {
             self.0.traffic.dropped_messages.fetch_add(1, Ordering::Relaxed);
         }
     }
@@ -110,34 +98,32 @@ impl Links {
         self.0.links.lock().unwrap().len()
     }
 
-    fn enqueue(&self, to: PeerId, lane: Lane, envelope: wire::Envelope) -> Option<()> {
+    fn enqueue(&self, to: PeerId, envelope: wire::Envelope) -> Option<()> {
         let cost = u32::try_from(envelope.encoded_len() + MESSAGE_OVERHEAD_BYTES).ok()?;
         let take = |room: &Arc<Semaphore>| room.clone().try_acquire_many_owned(cost).ok();
-        let lane_room = take(&self.0.lane_room[lane as usize])?;
+        let shared_room = take(&self.0.room)?;
         let mut links = self.0.links.lock().unwrap();
-        let link = match links.entry((to, lane)) {
+        let link = match links.entry(to) {
             Entry::Occupied(link) => link.into_mut(),
             Entry::Vacant(vacancy) => {
                 let peer = self.0.dialer.roster.find(to)?;
                 let (queue, receiver) = mpsc::unbounded_channel();
-                self.0.runtime.spawn(self.clone().carry(peer, lane, Arc::new(receiver.into())));
+                self.0.runtime.spawn(self.clone().carry(peer, Arc::new(receiver.into())));
                 vacancy.insert(Link { queue, room: Arc::new(Semaphore::new(LINK_QUEUE_BYTES_MAX)) })
             }
         };
-        link.queue.send(Queued { envelope, _room: [lane_room, take(&link.room)?] }).ok()
+        link.queue.send(Queued { envelope, _room: [shared_room, take(&link.room)?] }).ok()
     }
 
     /// Runs a link until it is idle, or its peer cannot be reached and nothing more is sent to it.
-    async fn carry(self, peer: Peer, lane: Lane, queue: Queue) {
+    async fn carry(self, peer: Peer, queue: Queue) {
         loop {
             let started = Instant::now();
-            // On the bulk lane a ping waits behind megabytes.
-            let ping_timeout = Duration::from_secs(if lane == Lane::Bulk { 10 } else { 2 });
-            match self.0.dialer.connect(&peer, ping_timeout).await {
+            match self.0.dialer.connect(&peer, PING_TIMEOUT).await {
                 Ok(client) => {
                     let outcome = self.converse(client, &peer, queue.clone()).await;
                     if let Err(error) = outcome {
-                        tracing::debug!(%error, ?lane, "a link broke");
+                        tracing::debug!(%error, "a link broke");
                         // A connection that had been working is made again at once, even with
                         // nothing to send, because a refusal is the quickest news of a crash.
                         if started.elapsed() > SETTLED_AFTER {
@@ -147,7 +133,7 @@ impl Links {
                     }
                 }
                 Err(error) => {
-                    tracing::debug!(%error, ?lane, "cannot open a link");
+                    tracing::debug!(%error, "cannot open a link");
                     self.discard(&queue).await;
                     sleep(RECONNECT_INTERVAL).await;
                 }
@@ -155,7 +141,7 @@ impl Links {
             let queue = queue.lock().await;
             let mut links = self.0.links.lock().unwrap();
             if queue.is_empty() {
-                links.remove(&(peer.id, lane));
+                links.remove(&peer.id);
                 return;
             }
         }

@@ -1,7 +1,7 @@
 //! The list of members, which is in etcd. No node watches it, and none needs all of it.
 //!
 //! A node that only works keeps its own entry alive, and learns addresses from those who call it.
-//! One that coordinates reads the few *districts* that its queries prefer. A district is the
+//! One that coordinates reads the few *hash buckets* that its queries prefer. A bucket is the
 //! members whose IDs begin with one byte, which is one range of etcd's keys.
 
 use std::collections::BTreeMap;
@@ -31,11 +31,11 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
 const PLACE_CHECK_PAUSE_PER_MEMBER: Duration = Duration::from_millis(250);
 const PLACE_CHECK_PAUSE_MIN: Duration = Duration::from_secs(1);
 /// The most operations that etcd takes in a transaction. Beyond it the whole list is read.
-const DISTRICTS_PER_READ_MAX: usize = 128;
-const DISTRICTS_IN_FIRST_READ: usize = 16;
+const BUCKETS_PER_READ_MAX: usize = 128;
+const BUCKETS_IN_FIRST_READ: usize = 16;
 /// A read takes this much more than the last one would have needed, so that one usually does.
 const READ_MARGIN: f64 = 1.25;
-const DISTRICT_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+const BUCKET_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// A refusal is believed only this long and only once for each process, since a process dies only
 /// once. So a firewall that rejects connections cannot make two nodes depose each other for ever.
 const REFUSAL_BELIEVED_FOR: Duration = Duration::from_secs(3);
@@ -52,14 +52,14 @@ pub struct Roster {
     me: Member,
     lease: Mutex<Option<Arc<Lease>>>,
     place: Mutex<Option<usize>>,
-    districts: Mutex<BTreeMap<u8, District>>,
-    districts_to_read: AtomicUsize,
+    buckets: Mutex<BTreeMap<u8, Bucket>>,
+    buckets_to_read: AtomicUsize,
     addresses: Cache<PeerId, Arc<str>>,
     first_refusals: Cache<PeerId, Instant>,
     refused: Notify,
 }
 
-/// The cores that some districts have.
+/// The cores that some buckets have.
 #[derive(Clone, Copy, Debug)]
 pub struct Turnout {
     /// On nodes of this node's edition, which are the only ones that it can work with.
@@ -68,7 +68,7 @@ pub struct Turnout {
     pub largest: u64,
 }
 
-struct District {
+struct Bucket {
     members: Vec<Member>,
     /// When the read began.
     read_at: Instant,
@@ -84,8 +84,8 @@ impl Roster {
             me,
             lease: Mutex::default(),
             place: Mutex::default(),
-            districts: Mutex::default(),
-            districts_to_read: DISTRICTS_IN_FIRST_READ.into(),
+            buckets: Mutex::default(),
+            buckets_to_read: BUCKETS_IN_FIRST_READ.into(),
             addresses: addresses.build(),
             first_refusals: Cache::new(PEERS_REMEMBERED_MAX),
             refused: Notify::new(),
@@ -115,26 +115,25 @@ impl Roster {
         &self.me
     }
 
-    /// Learns the members of the first of `districts` that together have `cores`, or of all of
+    /// Learns the members of the first of `buckets` that together have `cores`, or of all of
     /// them. What was read after `since` is not read again.
     pub async fn canvass(
         &self,
-        districts: &[u8],
+        buckets: &[u8],
         cores: u64,
         since: Instant,
     ) -> Result<Turnout, Error> {
-        let mut count = self.districts_to_read.load(Relaxed);
+        let mut count = self.buckets_to_read.load(Relaxed);
         loop {
-            let first =
-                if count > DISTRICTS_PER_READ_MAX { districts } else { &districts[..count] };
+            let first = if count > BUCKETS_PER_READ_MAX { buckets } else { &buckets[..count] };
             self.read(first, since).await?;
             let turnout = self.turnout(first);
             // The first nodes of a new edition must not search the whole list for one another.
             let found = turnout.usable.max(turnout.largest / 2);
             let shortfall = cores as f64 / found.max(1) as f64;
             count = (first.len() as f64 * shortfall * READ_MARGIN).ceil() as usize;
-            self.districts_to_read.store(count, Relaxed);
-            if found >= cores || first.len() == districts.len() {
+            self.buckets_to_read.store(count, Relaxed);
+            if found >= cores || first.len() == buckets.len() {
                 return Ok(turnout);
             }
         }
@@ -143,8 +142,8 @@ impl Roster {
     /// Shows the members that this node knows of and can work with. Calls take turns, so an older
     /// list is never shown after a newer one.
     pub fn with_known<T>(&self, look: impl FnOnce(Vec<&Member>) -> T) -> T {
-        let districts = self.districts.lock().unwrap();
-        let members = districts.values().flat_map(|district| &district.members);
+        let buckets = self.buckets.lock().unwrap();
+        let members = buckets.values().flat_map(|bucket| &bucket.members);
         let is_usable = |member: &&Member| {
             member.view.edition == self.me.view.edition && !self.is_dead(member.peer.id)
         };
@@ -153,7 +152,7 @@ impl Roster {
 
     /// The part of the cluster that this node knows of, from 0 to 1.
     pub fn coverage(&self) -> f64 {
-        self.districts.lock().unwrap().len() as f64 / (f64::from(u8::MAX) + 1.0)
+        self.buckets.lock().unwrap().len() as f64 / (f64::from(u8::MAX) + 1.0)
     }
 
     /// Reads the whole list, which only an operator has a use for.
@@ -259,15 +258,15 @@ impl Roster {
         }
     }
 
-    async fn read(&self, districts: &[u8], since: Instant) -> Result<(), Error> {
-        let mut stale = districts.to_vec();
+    async fn read(&self, buckets: &[u8], since: Instant) -> Result<(), Error> {
+        let mut stale = buckets.to_vec();
         {
-            let known = self.districts.lock().unwrap();
+            let known = self.buckets.lock().unwrap();
             stale.retain(|number| known.get(number).is_none_or(|one| one.read_at < since));
         }
         let gets = match stale.len() {
             0 => return Ok(()),
-            1..=DISTRICTS_PER_READ_MAX => {
+            1..=BUCKETS_PER_READ_MAX => {
                 stale.iter().map(|number| get_prefix(format!("{PREFIX}{number:02x}"))).collect()
             }
             _ => vec![get_prefix(PREFIX.into())],
@@ -277,24 +276,24 @@ impl Roster {
         let mut found: BTreeMap<u8, Vec<Member>> = BTreeMap::new();
         for member in entries.iter().flatten().filter_map(member) {
             self.note_address(member.peer.id, &member.peer.address);
-            found.entry(member.peer.id.district()).or_default().push(member);
+            found.entry(member.peer.id.bucket()).or_default().push(member);
         }
-        let mut known = self.districts.lock().unwrap();
-        known.retain(|_, district| district.read_at.elapsed() < DISTRICT_FORGOTTEN_AFTER);
+        let mut known = self.buckets.lock().unwrap();
+        known.retain(|_, bucket| bucket.read_at.elapsed() < BUCKET_FORGOTTEN_AFTER);
         for number in stale {
-            if known.get(&number).is_none_or(|district| district.read_at < read_at) {
+            if known.get(&number).is_none_or(|bucket| bucket.read_at < read_at) {
                 let members = found.remove(&number).unwrap_or_default();
-                known.insert(number, District { members, read_at });
+                known.insert(number, Bucket { members, read_at });
             }
         }
         Ok(())
     }
 
-    fn turnout(&self, districts: &[u8]) -> Turnout {
-        let known = self.districts.lock().unwrap();
+    fn turnout(&self, buckets: &[u8]) -> Turnout {
+        let known = self.buckets.lock().unwrap();
         let mut editions: BTreeMap<&str, u64> = BTreeMap::new();
-        let districts = districts.iter().filter_map(|number| known.get(number));
-        for Member { view, .. } in districts.flat_map(|district| &district.members) {
+        let buckets = buckets.iter().filter_map(|number| known.get(number));
+        for Member { view, .. } in buckets.flat_map(|bucket| &bucket.members) {
             *editions.entry(&view.edition).or_default() += u64::from(view.cores);
         }
         Turnout {

@@ -9,9 +9,11 @@ use contrail_etcd::Credentials;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::net::TcpListener;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Server;
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::links::LINK_QUEUE_BYTES_MAX;
 use crate::wire::peer_server::PeerServer;
 use crate::{
     ADDRESS, CONNECTION_WINDOW_BYTES, Dialer, EDITION, FROM, Peer, PeerId, Piece, Roster,
@@ -28,7 +30,8 @@ pub trait Host: Send + Sync + 'static {
     /// `None` if this node does not coordinate the query.
     fn follow(&self, query: &str, after: Option<u64>) -> Option<BoxStream<'static, Piece>>;
     async fn inspect(&self, query: &str) -> Option<Progress>;
-    fn epochs(&self, query: &str) -> EpochList;
+    async fn read_blob(&self, blob: u64, offset: u64) -> Option<Bytes>;
+    async fn epochs(&self, query: &str) -> EpochList;
     fn load(&self) -> NodeLoad;
     /// `None` if this node cannot do it now.
     async fn trace(&self, errand: Bytes) -> Option<Bytes>;
@@ -59,11 +62,13 @@ pub async fn serve(
             Err(Status::failed_precondition("another process has this address now"))
         }
     };
+    let service = PeerServer::new(Service { roster, dialer, host })
+        .max_decoding_message_size(LINK_QUEUE_BYTES_MAX);
     Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .http2_keepalive_interval(Some(PING_INTERVAL))
-        .add_service(PeerServer::with_interceptor(Service { roster, dialer, host }, meant_for_me))
+        .add_service(InterceptedService::new(service, meant_for_me))
         .serve_with_incoming(connections)
         .await?;
     Ok(())
@@ -92,6 +97,17 @@ impl wire::peer_server::Peer for Service {
         Ok(Response::new(wire::Nothing {}))
     }
 
+    async fn read_blob(
+        &self,
+        request: Request<wire::BlobRequest>,
+    ) -> Result<Response<wire::BlobPiece>, Status> {
+        let wire::BlobRequest { blob, offset } = request.into_inner();
+        let content = self.host.read_blob(blob, offset).await;
+        Ok(Response::new(wire::BlobPiece {
+            content: content.ok_or_else(|| Status::not_found("no such file"))?,
+        }))
+    }
+
     async fn follow(
         &self,
         request: Request<wire::FollowRequest>,
@@ -116,7 +132,7 @@ impl wire::peer_server::Peer for Service {
         &self,
         request: Request<wire::InspectRequest>,
     ) -> Result<Response<wire::Json>, Status> {
-        Ok(Response::new(wire::Json::of(&self.host.epochs(&request.get_ref().query))))
+        Ok(Response::new(wire::Json::of(&self.host.epochs(&request.get_ref().query).await)))
     }
 
     async fn trace(

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use contrail_api::{EpochList, NodeLoad, NodeView, Progress};
 use contrail_etcd::{Credentials, Etcd, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
-use contrail_peers::{Dialer, Host, Lane, Links, Member, Peer, PeerId, Piece, Roster};
+use contrail_peers::{Dialer, Host, Links, Member, Peer, PeerId, Piece, Roster};
 use futures::stream::BoxStream;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -57,7 +57,7 @@ async fn workers_are_introduced_to_each_other_and_hear_only_their_own_edition() 
     let (coordinator, stranger) = (site.node("c", "old").await, site.node("s", "new").await);
     let (mut first, mut second) = (site.node("1", "old").await, site.node("2", "old").await);
     for node in [&coordinator, &stranger] {
-        node.roster.canvass(&districts(), CORES_WANTED, Instant::now()).await.unwrap();
+        node.roster.canvass(&buckets(), CORES_WANTED, Instant::now()).await.unwrap();
     }
     let known = coordinator.roster.with_known(|members| members.len());
     assert_eq!((known, first.roster.coverage()), (3, 0.0));
@@ -104,7 +104,7 @@ impl Site {
     /// How many members a new node comes to know, and their cores.
     async fn canvass_as(&self, edition: &str) -> (usize, u64) {
         let roster = Roster::new(self.etcd.clone(), member("reader", "", edition));
-        let turnout = roster.canvass(&districts(), CORES_WANTED, Instant::now()).await.unwrap();
+        let turnout = roster.canvass(&buckets(), CORES_WANTED, Instant::now()).await.unwrap();
         let read = roster.coverage() * roster.everyone().await.unwrap().len() as f64;
         assert!(read < 800.0, "about {read} entries were read");
         (roster.with_known(|members| members.len()), turnout.usable)
@@ -132,7 +132,7 @@ impl Node {
     }
 
     fn send(&self, to: &Node, mentions: Option<PeerId>) {
-        self.links.send(to.id(), Lane::Control, Bytes::new(), mentions.into_iter());
+        self.links.send(to.id(), Bytes::new(), mentions.into_iter());
     }
 
     fn connections(&self) -> u64 {
@@ -158,7 +158,11 @@ impl Host for Inbox {
         None
     }
 
-    fn epochs(&self, _: &str) -> EpochList {
+    async fn read_blob(&self, _: u64, _: u64) -> Option<Bytes> {
+        None
+    }
+
+    async fn epochs(&self, _: &str) -> EpochList {
         EpochList::default()
     }
 
@@ -182,6 +186,6 @@ fn member(name: &str, address: &str, edition: &str) -> Member {
     Member { peer: Peer { id: PeerId::fresh(name), address: address.into() }, view }
 }
 
-fn districts() -> Vec<u8> {
+fn buckets() -> Vec<u8> {
     (0..=u8::MAX).collect()
 }

@@ -2,6 +2,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
+use contrail_query::Policy;
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Error, Secret};
@@ -131,6 +132,10 @@ pub struct Limits {
     /// The queries that this node coordinates are cut at every multiple of this, and not where the
     /// planner would. No answer depends on the cuts, which is what it is for checking.
     pub epoch_instructions: Option<u64>,
+    /// Whether a recording is linked once its first query under a policy has been answered.
+    pub link_after_queries: bool,
+    /// The policies under which every recording is linked as soon as it is uploaded.
+    pub link_on_upload: Vec<Policy>,
     /// Nodes of different generations keep apart as those of different builds do. So raising it
     /// rehearses an upgrade.
     pub generation: u32,
@@ -151,6 +156,8 @@ impl Default for Limits {
             abandoned_upload_seconds: 86_400,
             recording_retention_seconds: None,
             epoch_instructions: None,
+            link_after_queries: true,
+            link_on_upload: Vec::new(),
             generation: 0,
         }
     }

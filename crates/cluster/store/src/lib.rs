@@ -7,14 +7,12 @@ mod cache;
 mod failover;
 mod gateways;
 mod reach;
-mod whole;
 
 use std::io;
 
 pub use crate::cache::{CacheError, CacheStatistics, ChunkCache};
 pub use crate::failover::STORE_DEADLINE;
 pub use crate::gateways::Gateways;
-pub use crate::whole::WholeObjects;
 
 /// The error of a write for which the store has no room. Trying again soon will not help.
 pub fn full(message: impl Into<String>) -> object_store::Error {

@@ -1,28 +1,51 @@
-//! A query, with what has been decided about how to answer it.
+//! What a client asks for, and the stages in which it is done.
 
-use contrail_machine::Span;
+use std::time::Duration;
+
+use contrail_machine::{InstructionCount, Span};
 use contrail_passes::Pass;
 use contrail_query::{Grain, Policy, Query};
 use serde::{Deserialize, Serialize};
 
-use crate::Sealed;
+use crate::tuning::{
+    INTERACTIVE_EVENTS_MAX, NARROW_IDENTITIES_MAX, RECORDINGS_WINDOW, jobs_window,
+};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A query with the way to answer it, or the linking of a series.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Job {
     pub series: Series,
+    pub layout: Layout,
     pub query: Query,
-    sources: Span,
-    sinks: Span,
-    strategy: Strategy,
-    is_narrow: bool,
+    pub method: Method,
+    pub(crate) sources: Span,
+    pub(crate) sinks: Span,
+    /// The best class that it can have. Its cost may put it in a worse one.
+    pub(crate) best_class: Class,
 }
 
-/// The summaries of one recording under one policy, which all its queries can share.
+/// The summaries that a set of jobs can share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Series {
     /// The hash that names the recording.
     pub recording: [u8; 32],
     pub policy: Policy,
+    /// Zero if the sinks are the run's outputs, and otherwise a hash of what they are.
+    pub sinks: u128,
+}
+
+/// What the scheduler needs to know of a recording.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub instructions: InstructionCount,
+    /// Ascending.
+    pub checkpoints: Vec<InstructionCount>,
+    /// Cuts epochs at every multiple of this, in place of the planner's choice.
+    pub fixed_stride: Option<u64>,
+    /// What a replay holds apart from its graph.
+    pub guest_bytes: u64,
+    /// How long one core would take to log the whole run, if the guest were an ordinary one.
+    pub usual_replay_time: Duration,
 }
 
 /// Where a selector's bytes lie, and roughly how many there are.
@@ -34,84 +57,115 @@ pub struct Extent {
     pub bytes: u64,
 }
 
-/// Where a wide query waits for its turn, by when its answer is expected. A window must not wait
-/// behind all-to-all queries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Queue {
-    Minutes,
-    Hour,
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Method {
+    /// The query's own passes, which carry the identities of a few sinks.
+    Backward,
+    /// The same for a few sources.
+    Forward,
+    /// The same where both ends are wide.
+    PruneThenForward,
+    /// For one source and one sink. Each row is a [`Leg`](crate::Leg) of a path between them.
+    Trail,
+    /// Reads the linked graph whose manifest is the object `manifest`.
+    Read { manifest: String, manifest_bytes: u32, parts: Vec<contrail_graph::read::Part> },
+    /// Makes the linked graph, or gives up if its pruned epochs would pass `bytes_max`.
+    Link { bytes_max: u64 },
 }
 
-/// Why a query has no answer.
+/// Decides whose task gets a core or memory first. The earlier variant wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Class {
+    /// Costs less than a core-second, as most narrow queries of a linked graph do.
+    Lookup,
+    /// Any other narrow query of ordinary cost.
+    Interactive,
+    /// A wide query over a part of the run.
+    Batch,
+    /// All-to-all, linking, and whatever has turned out to be expensive.
+    Bulk,
+}
+
+/// One kind of work that is done for each epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// Takes the epoch's own sources or sinks to its far side.
+    Launch(Pass),
+    /// Takes the frontier across the epoch.
+    Carry(Pass),
+    /// Marks the vertices that some sink uses.
+    Prune,
+    /// Writes the rows of the epoch's own sinks.
+    Rows,
+    /// Finds the epoch's own sources for every row.
+    Sources,
+    /// The remaining five are the stages of `contrail_graph::link`.
+    Extract,
+    MarkLive,
+    DropDead,
+    Name,
+    WriteSegment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Direction {
+    Backward,
+    Forward,
+}
+
+/// Why a job has no answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
     #[error("there is no room for another query now")]
     Busy,
-    #[error("another coordinator has taken over the query")]
-    Superseded,
     /// Worth trying again.
     #[error("the recording cannot be reached: {0}")]
     Unavailable(String),
     /// The recording is damaged, or its replay diverges.
     #[error("{0}")]
     Recording(String),
+    /// The query's own passes can still answer it.
+    #[error("the linked graph is damaged: {0}")]
+    Graph(String),
     #[error("the query does not fit its budget: {0}")]
     OverBudget(String),
-    #[error("the query keeps crashing its workers: {0}")]
+    #[error("the query keeps crashing its executors: {0}")]
     Crashed(String),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Strategy {
-    Backward,
-    Forward,
-    PruneThenForward,
-    Trail,
-}
-
-/// An end with at most this many identities is narrow. A backward pass can report nothing until
-/// it is over, and then gathers each row from every epoch, so it suits only a few sinks: a
-/// handful of replies at byte grain, or some seconds' worth at event grain.
-const NARROW: u64 = 16_384;
-/// A query about no more events than this, at one of its ends, is one that somebody sits and waits for.
-const FEW_EVENTS: u64 = 16;
-
 impl Job {
-    /// `None` if no source comes before a sink, so that the answer is empty.
-    pub fn new(recording: [u8; 32], query: Query, sources: Extent, sinks: Extent) -> Option<Job> {
-        let [source_ids, sink_ids] = [sources, sinks].map(|extent| match query.grain {
+    /// Answers by the query's own passes. `None` if no source comes before a sink.
+    pub fn query(series: Series, layout: Layout, query: Query, ends: [Extent; 2]) -> Option<Job> {
+        let [sources, sinks] = ends;
+        let span = Span { start: sources.span.start, end: sinks.span.end };
+        let [source_ids, sink_ids] = ends.map(|extent| match query.grain {
             Grain::Byte => extent.bytes,
             Grain::Event => extent.events,
         });
-        let strategy = match source_ids.min(sink_ids) {
-            fewest if fewest > NARROW => Strategy::PruneThenForward,
-            _ if sink_ids <= source_ids => Strategy::Backward,
-            _ => Strategy::Forward,
+        let is_wide = source_ids.min(sink_ids) > NARROW_IDENTITIES_MAX;
+        let method = match (is_wide, sink_ids <= source_ids) {
+            (true, _) => Method::PruneThenForward,
+            (false, true) => Method::Backward,
+            (false, false) => Method::Forward,
         };
-        let series = Series { recording, policy: query.policy };
-        let is_narrow = sources.events.min(sinks.events) <= FEW_EVENTS
-            && strategy != Strategy::PruneThenForward;
-        let job =
-            Job { series, query, sources: sources.span, sinks: sinks.span, strategy, is_narrow };
-        (!job.span().is_empty()).then_some(job)
+        let fills_span = |end: Extent| end.span.len() > span.len() / 2;
+        let best_class = if !is_wide && sources.events.min(sinks.events) <= INTERACTIVE_EVENTS_MAX {
+            Class::Lookup
+        } else if is_wide && fills_span(sources) && fills_span(sinks) {
+            Class::Bulk
+        } else {
+            Class::Batch
+        };
+        let (sources, sinks) = (sources.span, sinks.span);
+        let job = Job { series, layout, query, method, sources, sinks, best_class };
+        (!span.is_empty()).then_some(job)
     }
 
-    /// For one source and one sink: each row is then a [`Leg`](crate::Leg) of a path between them.
-    pub fn into_trail(self) -> Job {
-        Job { strategy: Strategy::Trail, ..self }
-    }
-
-    /// Whether `pass` follows a single location.
-    pub(crate) fn follows(&self, pass: Pass) -> bool {
-        self.strategy == Strategy::Trail && pass.is_forward()
-    }
-
-    /// Whether a frontier may cross an epoch a part at a time. A trail chooses from the whole of one.
-    /// Going forward under `index`, every batch would sweep most of the graph with its own labels.
-    /// Summaries on the disk would be read again for every part.
-    pub(crate) fn may_overlap_at(&self, pass: Pass, epoch: &dyn Sealed) -> bool {
-        let is_dense = pass.is_forward() && self.series.policy == Policy::Index;
-        !self.follows(pass) && !is_dense && epoch.is_in_memory()
+    pub fn link(series: Series, layout: Layout, bytes_max: u64) -> Job {
+        let run = Span { start: InstructionCount(0), end: layout.instructions };
+        let query = Query { policy: series.policy, ..Query::default() };
+        let method = Method::Link { bytes_max };
+        Job { series, layout, query, method, sources: run, sinks: run, best_class: Class::Bulk }
     }
 
     /// The only part of the run that can matter.
@@ -119,53 +173,145 @@ impl Job {
         Span { start: self.sources.start, end: self.sinks.end }
     }
 
-    pub fn passes(&self) -> &'static [Pass] {
-        match self.strategy {
-            Strategy::Backward => &[Pass::Backward],
-            Strategy::Forward => &[Pass::Forward],
-            Strategy::PruneThenForward | Strategy::Trail => &[Pass::Prune, Pass::Forward],
+    pub fn is_link(&self) -> bool {
+        matches!(self.method, Method::Link { .. })
+    }
+
+    /// In the order in which they are done at one epoch.
+    pub(crate) fn stages(&self) -> &'static [Stage] {
+        use Stage::*;
+        match self.method {
+            Method::Backward => &[Launch(Pass::Backward), Carry(Pass::Backward), Sources],
+            Method::Forward => &[Launch(Pass::Forward), Carry(Pass::Forward), Rows],
+            Method::PruneThenForward | Method::Trail => &[
+                Launch(Pass::Prune),
+                Carry(Pass::Prune),
+                Prune,
+                Launch(Pass::Forward),
+                Carry(Pass::Forward),
+                Rows,
+            ],
+            Method::Link { .. } => &[Extract, MarkLive, DropDead, Name, WriteSegment],
+            Method::Read { .. } => &[],
         }
     }
 
-    pub(crate) fn is_wide(&self) -> bool {
-        self.strategy == Strategy::PruneThenForward
+    /// The places in [`Job::stages`] of the stages whose outputs `stage` reads at its own epoch.
+    pub(crate) fn inputs_of(&self, stage: Stage) -> impl Iterator<Item = usize> + use<> {
+        use Stage::*;
+        let inputs: &[Stage] = match stage {
+            Extract | Launch(Pass::Prune | Pass::Backward) => &[],
+            Launch(Pass::Forward) => &[Prune],
+            Carry(Pass::Prune) => &[Launch(Pass::Prune)],
+            Carry(Pass::Backward) => &[Launch(Pass::Backward)],
+            Carry(Pass::Forward) => &[Launch(Pass::Forward), Prune],
+            Prune => &[Launch(Pass::Prune), Carry(Pass::Prune)],
+            Rows => &[Carry(Pass::Forward), Prune],
+            Sources => &[Carry(Pass::Backward)],
+            MarkLive => &[Extract],
+            DropDead => &[Extract, MarkLive],
+            Name => &[DropDead],
+            WriteSegment => &[DropDead, Name],
+        };
+        let stages = self.stages();
+        inputs.iter().filter_map(move |input| stages.iter().position(|stage| stage == input))
     }
 
-    /// `None` unless it is wide.
-    pub(crate) fn queue(&self) -> Option<Queue> {
-        let fills_span = |end: Span| end.len() > self.span().len() / 2;
-        let is_vast = fills_span(self.sources) && fills_span(self.sinks);
-        let has_an_hour = is_vast || self.series.policy == Policy::Index;
-        self.is_wide().then_some(if has_an_hour { Queue::Hour } else { Queue::Minutes })
-    }
-
-    /// Whether its answer is expected within seconds, so that its work goes before all other.
-    pub(crate) fn is_urgent(&self) -> bool {
-        self.is_narrow && self.series.policy != Policy::Index
-    }
-
-    /// The pass that carries identities, and finds the answer.
-    pub(crate) fn last_pass(&self) -> Pass {
-        self.passes()[self.passes().len() - 1]
-    }
-
-    /// Covers the events at which a pass starts.
-    pub(crate) fn seeds(&self, pass: Pass) -> Span {
-        if pass.is_forward() { self.sources } else { self.sinks }
-    }
-
-    /// Whether `epoch` has any of the events at which the last pass ends, or a leg of a trail.
-    pub(crate) fn may_find_in(&self, epoch: Span) -> bool {
-        let events = if self.last_pass().is_forward() { self.sinks } else { self.sources };
-        epoch.overlaps(events) || self.strategy == Strategy::Trail
-    }
-
-    /// Whether a pass has any seeds left once it has crossed `epoch`.
-    pub(crate) fn has_seeds_beyond(&self, pass: Pass, epoch: Span) -> bool {
-        if pass.is_forward() {
-            self.sources.end > epoch.end
-        } else {
-            self.sinks.start < epoch.start
+    /// Covers the events at which a pass in this direction starts.
+    pub(crate) fn seeds(&self, direction: Direction) -> Span {
+        match direction {
+            Direction::Backward => self.sinks,
+            Direction::Forward => self.sources,
         }
+    }
+}
+
+impl Layout {
+    /// Where a replay that must reach `at` starts from.
+    pub(crate) fn checkpoint_for(&self, at: InstructionCount) -> InstructionCount {
+        let after = self.checkpoints.partition_point(|&checkpoint| checkpoint <= at);
+        after.checked_sub(1).map_or(InstructionCount(0), |index| self.checkpoints[index])
+    }
+
+    /// In ticks for each instruction.
+    pub(crate) fn usual_pace(&self) -> f64 {
+        self.usual_replay_time.div_duration_f64(crate::TICK) / self.instructions.0.max(1) as f64
+    }
+}
+
+impl Class {
+    pub const ALL: [Class; 4] = [Class::Lookup, Class::Interactive, Class::Batch, Class::Bulk];
+
+    /// The part of the places for this class that one job takes.
+    pub fn share(self, is_cold: bool) -> f64 {
+        let [.., places] =
+            if is_cold && self != Class::Lookup { RECORDINGS_WINDOW } else { jobs_window(self) };
+        1.0 / places as f64
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Class::Lookup => "lookup",
+            Class::Interactive => "interactive",
+            Class::Batch => "batch",
+            Class::Bulk => "bulk",
+        }
+    }
+}
+
+impl Stage {
+    /// A serial stage takes a blob from each epoch to the next. The others need no neighbour.
+    pub(crate) fn is_serial(self) -> bool {
+        matches!(self, Stage::Carry(_) | Stage::MarkLive | Stage::Name)
+    }
+
+    pub(crate) fn reads_summary(self) -> bool {
+        !matches!(self, Stage::Name | Stage::WriteSegment)
+    }
+
+    /// The order in which the epochs are wanted.
+    pub(crate) fn direction(self) -> Direction {
+        match self {
+            Stage::Launch(pass) | Stage::Carry(pass) if pass.is_forward() => Direction::Forward,
+            Stage::Rows | Stage::Name | Stage::WriteSegment => Direction::Forward,
+            _ => Direction::Backward,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Stage::Launch(_) => "launch",
+            Stage::Carry(_) => "carry",
+            Stage::Prune => "prune",
+            Stage::Rows => "rows",
+            Stage::Sources => "sources",
+            Stage::Extract => "extract",
+            Stage::MarkLive => "mark live",
+            Stage::DropDead => "drop dead",
+            Stage::Name => "name",
+            Stage::WriteSegment => "write segment",
+        }
+    }
+}
+
+impl Direction {
+    /// The cut at which a pass enters `span`.
+    pub(crate) fn entry(self, span: Span) -> InstructionCount {
+        if self == Direction::Forward { span.start } else { span.end }
+    }
+
+    /// The cut at which a pass leaves `span`.
+    pub(crate) fn exit(self, span: Span) -> InstructionCount {
+        if self == Direction::Forward { span.end } else { span.start }
+    }
+
+    /// Is less for a span that a pass reaches sooner.
+    pub(crate) fn rank(self, span: Span) -> u64 {
+        if self == Direction::Forward { span.start.0 } else { u64::MAX - span.end.0 }
+    }
+
+    /// Where the `step`th of `count` items in the order of the run lies, going this way.
+    pub(crate) fn index(self, step: usize, count: usize) -> usize {
+        if self == Direction::Forward { step } else { count - 1 - step }
     }
 }

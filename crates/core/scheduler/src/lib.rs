@@ -1,39 +1,46 @@
-//! Who replays which epoch, and how frontiers and findings travel between them.
+//! Decides what runs where and when, and who holds which memory and disk.
 //!
 //! A [`Peer`] is one node's part, as a state machine with no I/O, no threads and no clock. It is
-//! given messages, ticks and finished tasks, and asks for messages to be sent and tasks to be run.
-//! `engine` drives it on real threads, and a simulator drives the same code from a seed.
+//! given messages, ticks and news of tasks, and answers with [`Effect`]s. `engine` drives it with
+//! real processes, and the simulation drives the same code from a seed.
 //!
-//! Nothing here relies on a message arriving, arriving once, or arriving in order. Every message
-//! states a standing wish or a true fact, and is repeated for as long as it matters:
+//! A peer plays three roles:
 //!
-//! - A coordinator keeps telling each worker which epochs are its, and what it wants from them.
-//! - A worker works out what it lacks to satisfy those wishes, and keeps asking its neighbours for
-//!   the frontiers among that.
+//! - As a *client* it submits a [`Job`], and is told where the parts of its answer are.
+//! - As a *planner* it turns jobs into [`Task`]s and places those. All jobs that need the
+//!   summaries of one [`Series`] go to the same planner, and so share one replay.
+//! - As a *worker* it gives cores and memory to tasks, in one order, and keeps what they make.
 //!
-//! So there is no recovery code as such. An epoch given to a new worker lacks everything, and the
-//! same rules that ran it the first time run it again.
+//! Nothing relies on a message arriving, arriving once, or arriving in order: each states the
+//! sender's whole present wish or knowledge, and is repeated for as long as it matters. Tasks are
+//! pure functions of immutable blobs, so recovery is the ordinary rule of running what is missing.
+//!
+//! `docs/internals/architecture.md` has the essay on the policy, and `tuning.rs` every constant.
 
-mod build;
-mod coordinator;
-mod crossing;
-mod district;
-mod forecast;
+mod client;
+mod event;
+mod execute;
 mod job;
 mod message;
 mod peer;
-mod room;
+mod planner;
+mod preference;
 mod task;
+pub mod tuning;
 mod units;
 mod worker;
 
-pub use build::{Build, BuildControl};
+pub use client::{Admission, Answer, Part};
 pub use contrail_passes::{Helpers, InTurn, Leg};
-pub use coordinator::{Admission, Answer, EpochView, FinalRows, Layout, Progress};
-pub use district::Preference;
-pub use job::{Extent, Failure, Job, Series};
-pub use message::{Lane, Message};
-pub use peer::{Effect, Limits, Litter, Member, Peer};
-pub use task::{Finished, Mishap, Sealed, Step, TaskId};
-pub use units::{Fence, NodeId, Owner, QueryId, TICK};
+pub use event::{Event, TraceEntry};
+pub use execute::{Host, LinkOutcome, OutputKind, execute};
+pub use job::{Class, Extent, Failure, Job, Layout, Method, Series, Stage};
+pub use message::{EpochView, Message, Progress};
+pub use peer::{Effect, Limits, Member, Peer};
+pub use preference::Preference;
+pub use task::{
+    Blob, BlobId, EpochInput, Grant, Output, Phase, Position, Stored, Task, TaskError, TaskId, Work,
+};
+pub use tuning::TICK;
+pub use units::{ExecutorId, JobId, NodeId, QueryId};
 pub use worker::Load;

@@ -1,321 +1,280 @@
-//! What peers say to each other.
+//! What peers say to each other. Each message has a sequence number from its sender, and replaces
+//! all that the sender has said before about the same job or scope.
+//!
+//! ```text
+//! client ── Request ──► planner ── Orders ──► worker
+//!        ◄── Status ───             ◄── Report ──
+//! ```
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use contrail_machine::{InstructionCount, Span};
-use contrail_passes::{Cursor, Page, Pass, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Failure, Job, NodeId, Owner, QueryId, Series,
-    forecast::{Costs, Prospect},
-    job::Queue,
-    room::Room,
+    Admission, BlobId, Class, Failure, Job, JobId, Member, Method, NodeId, Output, Part, Position,
+    Series, Stored, Task, TaskError, TaskId, TraceEntry,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message(pub(crate) Body);
-
-/// Liveness is judged on the control lane, which must not wait behind the bulk lane.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
-    Control,
-    Bulk,
+pub struct Message {
+    pub(crate) sequence: u64,
+    pub(crate) body: Body,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    // From a coordinator to a worker.
-    Survey {
-        owner: Owner,
-        series: Series,
-        span: Span,
-        queue: Option<Queue>,
-    },
+    Request(Request),
+    /// The client wants no more of this job.
+    Release(Scope, JobId),
+    Status(Status),
     Orders(Orders),
-    Duties(Duties),
-    /// With `warm`, the worker goes on to seal the epochs it was given, when it has nothing else.
-    Release {
-        owner: Owner,
-        warm: bool,
-    },
-
-    // From a worker to a coordinator.
-    Holdings {
-        owner: Owner,
-        holdings: Holdings,
-    },
+    /// The planner has no job left.
+    Close(Scope),
     Report(Report),
-    Findings(Findings),
-
-    // Between neighbours.
-    Want {
-        name: FrontierName,
-        resume: Option<Resume>,
-    },
-    NotYet {
-        name: FrontierName,
-    },
-    Piece {
-        name: FrontierName,
-        piece: Piece,
-    },
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Holdings {
-    /// The epochs that are sealed here, or are going to be.
-    pub(crate) epochs: Vec<Span>,
-    pub(crate) is_replaying: bool,
-    pub(crate) is_fit_to_replay: bool,
-    pub(crate) room_for_query: bool,
-    pub(crate) room_for_replay: bool,
-    /// It would take its part of a replay that most others have room for. Nodes never finish a
-    /// replay together, and leaving out the last of them would slow the next one from end to end.
-    pub(crate) room_at_a_pinch: bool,
-    /// Replays of other series that would share the cores.
-    pub(crate) rivals: u32,
+/// What one planner is in charge of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Scope {
+    /// Every job that needs these summaries.
+    Series(Series),
+    /// One job that reads a linked graph, and so shares nothing.
+    Job(JobId),
 }
 
-/// All that a coordinator wants of one worker. It replaces any earlier orders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Orders {
-    pub(crate) owner: Owner,
-    pub(crate) sequence: u64,
-    /// Left out once the worker is known to have it.
+pub(crate) struct Request {
+    pub(crate) scope: Scope,
+    pub(crate) id: JobId,
+    /// Left out once the planner knows it.
     pub(crate) job: Option<Arc<Job>>,
-    /// Sent with the job. Without any, the epochs are to keep the cuts that they have.
-    pub(crate) checkpoints: Arc<[InstructionCount]>,
-    /// A query that has not been acknowledged yet may be refused.
-    pub(crate) refusable: bool,
-    /// In ascending order.
-    pub(crate) epochs: Vec<Order>,
-    pub(crate) volunteers: Vec<Volunteer>,
-    /// `None` until most workers know their pace.
-    pub(crate) prospect: Option<Prospect>,
-}
-
-/// Another worker, with idle cores that replays may be handed over to.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Volunteer {
-    pub(crate) node: NodeId,
-    pub(crate) cores: u32,
-    pub(crate) costs: Costs,
-}
-
-/// From one volunteer, however many it offers.
-pub(crate) const MOST_CORES_TAKEN: u32 = 256;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Order {
-    pub(crate) span: Span,
-    /// Who has the epoch before, and the one after.
-    pub(crate) neighbours: [Option<NodeId>; 2],
-    pub(crate) duty: Duty,
-    /// Grows when the coordinator wants an epoch that failed to be tried again.
-    pub(crate) attempt: u32,
-    /// From the handover that brought it here.
-    pub(crate) pace: Option<f64>,
-}
-
-/// A few changes to long orders. It gets no report, and if it is lost the next orders make up for it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Duties {
-    pub(crate) owner: Owner,
-    /// The sequence of the orders that it amends.
-    pub(crate) orders: u64,
-    pub(crate) sequence: u64,
-    pub(crate) epochs: Vec<(Span, Duty)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Duty {
-    /// Its findings will be wanted, but not yet. Holding back bounds the memory that they take.
-    Prepare,
-    Send {
-        from: Cursor,
-        runs: u32,
-    },
-    /// Its findings are gathered. It works again only if a neighbour wants a frontier.
-    Rest,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
-    pub(crate) owner: Owner,
-    /// Of the latest orders. Only if this grows is the link known to work both ways.
-    pub(crate) sequence: u64,
-    pub(crate) standing: Standing,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Standing {
-    Working(Box<Status>),
-    NeedsJob,
-    Refused,
-    Superseded,
+    /// The workers to use, the most preferred first. Left out unless they have lately changed.
+    pub(crate) members: Option<Vec<Member>>,
+    pub(crate) admission: Admission,
+    /// How much of the answer, and of the trace, the client has.
+    pub(crate) bytes_taken: u64,
+    /// The planners that the client has given up on.
+    pub(crate) abandoned: Vec<NodeId>,
+    pub(crate) trace_taken: usize,
+    /// A part that the client could not fetch.
+    pub(crate) fetch_error: Option<TaskError>,
+    pub(crate) wants_epochs: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Status {
-    pub(crate) epochs: Vec<(Span, EpochStatus)>,
-    /// A node that this one cannot exchange data with.
-    pub(crate) unreachable: Option<NodeId>,
-    pub(crate) is_fit_to_replay: bool,
-    pub(crate) cpu: Duration,
-    pub(crate) outlook: Outlook,
-    pub(crate) room: Room,
-    pub(crate) handovers: Vec<Handover>,
+    pub(crate) id: JobId,
+    /// The sequence number of the last request that has been heeded.
+    pub(crate) heeded: u64,
+    pub(crate) state: JobState,
+    /// Consecutive, from the first that the client has not taken.
+    pub(crate) parts: Vec<Part>,
+    pub(crate) progress: Progress,
+    pub(crate) epochs: Option<Vec<EpochView>>,
+    /// The index of the first entry, and the entries.
+    pub(crate) trace: (usize, Vec<TraceEntry>),
 }
 
-/// How a worker stands with the replays of one series.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Outlook {
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum JobState {
+    /// The request must be repeated with the job in it.
+    Unknown,
+    Asking,
+    Running,
+    /// All of the answer's text has been made.
+    Complete {
+        bytes: u64,
+    },
+    Failed(Failure),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    pub(crate) scope: Scope,
+    pub(crate) jobs: Vec<JobOrder>,
+    /// `None` leaves the tasks as they are, until the planner has heard of them.
+    pub(crate) tasks: Option<Vec<TaskOrder>>,
+    /// Files to delete.
+    pub(crate) deletions: Vec<BlobId>,
+    /// The version of the worker's list of summaries that the planner has.
+    pub(crate) inventory_seen: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct JobOrder {
+    pub(crate) id: JobId,
+    /// Left out once the worker knows it.
+    pub(crate) job: Option<Arc<Job>>,
+    pub(crate) class: Class,
+    /// Its place in the queue of its class, which is the same at every worker.
+    pub(crate) ticket: u64,
+    /// Whether it waits for any replay.
+    pub(crate) is_cold: bool,
+    /// [`Admission::Ask`] makes this worker decide whether the job is admitted.
+    pub(crate) admission: Admission,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TaskOrder {
+    pub(crate) id: TaskId,
+    /// Left out once the worker knows it.
+    pub(crate) task: Option<Arc<Task>>,
+    /// The job on whose account it runs, and its place among that job's tasks.
+    pub(crate) job: JobId,
+    pub(crate) rank: u64,
+    pub(crate) outputs_seen: usize,
+    /// A replay should stop here, or as soon after as it can.
+    pub(crate) stop_at: Option<InstructionCount>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) scope: Scope,
+    /// The sequence number of the last orders that have been heeded.
+    pub(crate) heeded: u64,
+    /// The jobs that the worker knows, each with whether it has been admitted.
+    pub(crate) jobs: Vec<(JobId, bool)>,
+    /// This planner's tasks, and every replay of the series, whoever ordered it.
+    pub(crate) tasks: Vec<TaskReport>,
+    /// The version and the list of the series' summaries, unless the planner has that version.
+    pub(crate) inventory: Option<(u64, Vec<(Span, Stored)>)>,
+    pub(crate) capacity: Capacity,
+}
+
+/// What a worker can offer one planner.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Capacity {
+    pub(crate) cores: u32,
+    /// The cores that nothing of the planner's best class, or of a better one, wants.
     pub(crate) idle_cores: u32,
-    pub(crate) costs: Costs,
-    /// Whether it knows the pace of every replay that has a core.
-    pub(crate) is_settled: bool,
-    /// Until each replay is sealed, in descending order, and for no more of them than it has cores.
-    pub(crate) ticks_left: Vec<u32>,
+    /// For the series' summaries, those that are there included.
+    pub(crate) summary_bytes: u64,
+    /// The most that one task can reserve.
+    pub(crate) task_memory_bytes: u64,
+    /// False while the worker cannot read the store.
+    pub(crate) reaches_store: bool,
+    /// The greatest ticket that it has seen. A new job takes one that is greater than all of these.
+    pub(crate) last_ticket: u64,
 }
 
-/// A worker's wish that these instructions be another's. If it names itself, it has sealed them
-/// after all.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Handover {
-    pub(crate) span: Span,
-    pub(crate) to: NodeId,
-    /// Ticks for each instruction, so that the next worker need not reach a dear stretch to know it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TaskReport {
+    pub(crate) id: TaskId,
+    pub(crate) outcome: Option<Result<(), TaskError>>,
+    /// The index of the first output that the planner lacks, and all from there on.
+    pub(crate) outputs: (usize, Vec<Output>),
+    /// Its reservation, which is zero until it starts.
+    pub(crate) memory_bytes: u64,
+    pub(crate) ran: Duration,
+    pub(crate) cpu: Duration,
+    pub(crate) replay: Option<ReplayReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReplayReport {
+    /// Where the summary that it is working on starts.
+    pub(crate) unsealed_from: InstructionCount,
+    pub(crate) position: Position,
+    /// Recent ticks for each instruction logged, suspensions included.
     pub(crate) pace: Option<f64>,
+    /// How long it has had a core in these two phases, and since it last moved.
+    /// What its last sealing took for each instruction. It is zero before the first.
+    pub(crate) seal_pace: f64,
+    pub(crate) ticks_restoring: u64,
+    pub(crate) ticks_logging: u64,
+    pub(crate) ticks_stalled: u64,
+    pub(crate) instructions_logged: u64,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct EpochStatus {
-    pub(crate) replayed: u64,
-    pub(crate) sealed: bool,
-    /// If the worker dies now, these instructions may be why.
-    pub(crate) at_hand: Option<Span>,
-    /// How many passes have crossed it.
-    pub(crate) crossings: u8,
-    /// What became of the given attempt.
-    pub(crate) failure: Option<(u32, Failure)>,
+/// How far a job has come, and what it holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// `None` until it is admitted.
+    pub class: Option<Class>,
+    pub epochs: u64,
+    pub epochs_sealed: u64,
+    /// Those that were sealed before the job came.
+    pub epochs_reused: u64,
+    pub epochs_moved: u64,
+    pub instructions: u64,
+    pub instructions_replayed: u64,
+    /// How many epochs each pass has crossed, if the job has that pass.
+    pub backward: Option<u64>,
+    pub forward: Option<u64>,
+    pub workers: u64,
+    pub cpu: Duration,
+    /// For the slowest replay that is under way.
+    pub replay_left: Duration,
+    /// Its tasks that have a reservation, the sum of those, and the files that it needs.
+    pub tasks: u64,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Findings {
-    pub(crate) owner: Owner,
-    pub(crate) epoch: Span,
-    pub(crate) from: Cursor,
-    pub(crate) page: Page,
-    /// The pass left this epoch with nothing and has no seeds left, so no further epoch matters.
-    pub(crate) ends_pass: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct FrontierName {
-    pub(crate) query: QueryId,
-    pub(crate) pass: Pass,
-    pub(crate) cut: InstructionCount,
-}
-
-/// Names one attempt to make a frontier. Two attempts may divide and pack it differently, so parts
-/// fit together only under one stamp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stamp {
-    pub(crate) node: NodeId,
-    pub(crate) number: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PartName {
-    pub(crate) stamp: Stamp,
-    pub(crate) index: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Resume {
-    pub(crate) part: PartName,
-    pub(crate) offset: u64,
-}
-
-/// A part counts only when all `len` bytes have come and they match the digest. A frontier is
-/// complete only with its last part, and all before that under the same stamp.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Piece {
-    pub(crate) at: Resume,
-    pub(crate) role: Role,
-    pub(crate) len: u64,
-    pub(crate) digest: [u8; 32],
-    pub(crate) bytes: Bytes,
-    /// No more will be sent until they are asked for.
-    pub(crate) ends_answer: bool,
-}
-
-impl Stamp {
-    /// No peer gives out the number 0.
-    pub(crate) const NOBODY: Stamp = Stamp { node: NodeId(0), number: 0 };
-
-    pub(crate) fn first_part(self) -> PartName {
-        PartName { stamp: self, index: 0 }
-    }
-}
-
-impl PartName {
-    pub(crate) fn after(self, parts: usize) -> PartName {
-        PartName { index: self.index + parts as u32, ..self }
-    }
+/// One epoch of a job, for display.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EpochView {
+    pub span: Span,
+    pub worker: Option<NodeId>,
+    pub instructions_replayed: u64,
+    pub sealed: bool,
+    pub reused: bool,
+    /// Whether each pass has crossed it, or has no need to.
+    pub backward: bool,
+    pub forward: bool,
+    /// How often these instructions went to an idle core, and how often they were lost.
+    pub thefts: u32,
+    pub retries: u32,
 }
 
 impl Message {
-    pub fn lane(&self) -> Lane {
-        match self.0 {
-            Body::Findings(_) | Body::Piece { .. } => Lane::Bulk,
-            // It opens the connection that the frontier will take, before the chain waits for that.
-            Body::NotYet { .. } => Lane::Bulk,
-            _ => Lane::Control,
-        }
-    }
-
-    /// The nodes that this may lead its receiver to call. A worker has no list of members, so the
-    /// transport must tell it where they are.
-    pub fn mentions(&self) -> BTreeSet<NodeId> {
-        match &self.0 {
-            Body::Orders(Orders { epochs, volunteers, .. }) => {
-                let neighbours = epochs.iter().flat_map(|order| order.neighbours).flatten();
-                neighbours.chain(volunteers.iter().map(|volunteer| volunteer.node)).collect()
-            }
-            Body::Report(Report { standing: Standing::Working(status), .. }) => {
-                status.handovers.iter().map(|handover| handover.to).collect()
-            }
-            _ => BTreeSet::new(),
-        }
-    }
-
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("writing to memory").into()
+        postcard::to_stdvec(self).expect("a message has only plain fields").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Message> {
-        postcard::from_bytes(bytes).ok().filter(|Message(body)| body.is_well_formed())
+        postcard::from_bytes(bytes).ok()
+    }
+
+    /// The nodes that the receiver may have to turn to, and so needs the addresses of.
+    pub fn mentions(&self) -> BTreeSet<NodeId> {
+        let mut nodes = BTreeSet::new();
+        match &self.body {
+            Body::Request(request) => {
+                nodes.extend(request.members.iter().flatten().map(|member| member.id))
+            }
+            Body::Status(status) => {
+                nodes.extend(status.parts.iter().filter_map(|part| Some(part.text.stored()?.node)));
+            }
+            Body::Orders(orders) => {
+                let tasks = orders.tasks.iter().flatten().filter_map(|order| order.task.as_ref());
+                tasks.for_each(|task| task.work.mention(&mut nodes));
+            }
+            _ => {}
+        }
+        nodes
     }
 }
 
-impl Body {
-    /// What a peer relies on, so that a faulty node cannot make it hang or panic.
-    fn is_well_formed(&self) -> bool {
-        match self {
-            Body::Orders(Orders { epochs, .. }) => are_in_order(epochs.iter().map(|one| one.span)),
-            Body::Report(Report { standing: Standing::Working(status), .. }) => {
-                are_in_order(status.epochs.iter().map(|epoch| epoch.0))
-                    && status.handovers.iter().all(|handover| !handover.span.is_empty())
-            }
-            _ => true,
+impl Scope {
+    pub(crate) fn of(id: JobId, job: &Job) -> Scope {
+        match job.method {
+            Method::Read { .. } => Scope::Job(id),
+            _ => Scope::Series(job.series),
         }
     }
 }
 
-fn are_in_order(spans: impl Iterator<Item = Span> + Clone) -> bool {
-    spans.clone().all(|span| !span.is_empty())
-        && spans.is_sorted_by(|earlier, later| earlier.end <= later.start)
+impl ReplayReport {
+    /// The instructions that it has yet to seal.
+    pub(crate) fn unsealed(&self) -> Span {
+        Span { start: self.unsealed_from, end: self.position.end }
+    }
+
+    /// How many of those it has logged.
+    pub(crate) fn logged(&self) -> u64 {
+        Span { start: self.unsealed_from, end: self.position.at }.len()
+    }
 }

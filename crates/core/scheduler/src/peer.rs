@@ -1,30 +1,36 @@
-//! One node: a worker, and the coordinators of the queries that it owns.
+//! One node: its clients, its planners and its worker.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    fmt,
     sync::Arc,
+    time::Duration,
 };
 
-use contrail_machine::Span;
+use contrail_machine::{InstructionCount, Span};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Answer, Build, EpochView, Failure, Finished, Job, Layout, Load, Message, NodeId,
-    Owner, Progress, QueryId, Sealed, Series, Step, TaskId,
-    coordinator::Coordinator,
-    message::{Body, Standing},
+    Admission, Answer, BlobId, Class, EpochView, Event, ExecutorId, Failure, Grant, Job, JobId,
+    Load, Message, NodeId, Output, Position, Progress, QueryId, Series, Stored, TaskError, TaskId,
+    TraceEntry,
+    client::Client,
+    message::{Body, JobState, Request, Scope, Status},
+    planner::Planner,
+    tuning::{SUSPICION_LASTS, UNREAD_TEXT_BYTES},
     units::Tick,
     worker::Worker,
 };
 
+/// Tell it what has happened through any of its methods, and then call [`Peer::take_effects`].
 #[derive(Debug)]
 pub struct Peer {
     context: Context,
+    clients: BTreeMap<JobId, Client>,
+    planners: BTreeMap<Scope, Planner>,
     worker: Worker,
-    coordinators: BTreeMap<Owner, Coordinator>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub id: NodeId,
     pub cores: u32,
@@ -32,287 +38,349 @@ pub struct Member {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// How many epochs this node replays at once.
     pub cores: u32,
     pub cores_per_query: u32,
-    /// Beyond this, sealed epochs that no query is using are dropped.
-    pub summary_bytes: u64,
-    /// For each query, the findings that wait for its coordinator. The rest are harvested later.
-    pub findings_bytes: u64,
-    /// For each query, the frontiers that are kept in case a neighbour is lost.
-    pub kept_frontier_bytes: u64,
-    /// A coordinator holds a row whole, and fails a query whose row has many more runs than this.
-    pub row_runs: usize,
-    /// How fast a core is taken to log a recording, until it has been seen to.
-    pub instructions_per_tick: f64,
-    /// The most runs in a page of findings, and bytes of a frontier in answer to one request.
-    pub page_runs: u32,
-    pub piece_bytes: u32,
-    /// The least runs in a part of a frontier that is to go ahead of the rest.
-    pub part_runs: u32,
+    /// The pool from which every executor's memory is reserved.
+    pub memory_bytes: u64,
+    /// Summaries that no job is using are kept up to this.
+    pub cache_bytes: u64,
+    /// What one job may keep on this node's disk between its stages.
+    pub scratch_bytes: u64,
+    /// A task whose client has yet to take more of its text than this is suspended.
+    pub unread_text_bytes: u64,
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most effects are messages")]
 pub enum Effect {
     /// Never to the peer itself.
     Send(NodeId, Message),
-    /// At most `cores` of these are outstanding and not suspended.
-    Build(Build),
-    Step(Step),
-    /// The query may have been admitted, have failed or have more rows.
-    Wake(Owner),
-    /// Freeing this may take long, so it should be dropped on another thread.
-    Discard(Box<dyn Litter>),
+    /// Must be answered by [`Peer::task_ended`].
+    Start(Grant),
+    Suspend(TaskId),
+    Resume(TaskId),
+    /// Asks a replay to end at this cut. Its next [`Position`] says where it will.
+    StopAt(TaskId, InstructionCount),
+    /// Ends a task and its executor. The memory counts as held until [`Peer::task_ended`].
+    Kill(TaskId),
+    /// Ends an idle executor.
+    Retire(ExecutorId),
+    Delete(BlobId),
+    /// A job of this node's has been admitted, has more of its answer, or has ended.
+    Wake(JobId),
+    Event(QueryId, Event),
 }
 
-pub trait Litter: fmt::Debug + Send {}
-
-impl<T: fmt::Debug + Send> Litter for T {}
-
-/// What the worker and the coordinators share.
+/// What the three roles share.
 #[derive(Debug)]
 pub(crate) struct Context {
     pub(crate) id: NodeId,
     pub(crate) limits: Limits,
     pub(crate) now: Tick,
-    /// Those that this node's queries prefer, and always this node.
+    pub(crate) trace_time: Duration,
+    /// Those that this node's jobs prefer, and always this node.
     pub(crate) members: Vec<Member>,
-    /// Members that some query found silent, and that have not answered since. Other queries
-    /// still ask them, but do not wait for them.
-    pub(crate) doubted: BTreeSet<NodeId>,
-    pub(crate) is_fit_to_replay: bool,
-    /// What memory and disk can take of summaries, those that they have included.
-    pub(crate) room_bytes: u64,
+    /// The peers that were found silent, and when.
+    suspects: BTreeMap<NodeId, Tick>,
     pub(crate) effects: Vec<Effect>,
-    to_self: VecDeque<Body>,
-    counter: u64,
+    to_self: VecDeque<Message>,
+    serial: u64,
 }
 
 impl Limits {
-    /// With pages and pieces that keep every message under 2 MiB.
-    pub fn new(cores: u32, cores_per_query: u32, summary_bytes: u64) -> Limits {
+    /// With no limit on memory or on scratch files.
+    pub fn new(cores: u32, cores_per_query: u32, cache_bytes: u64) -> Limits {
+        let (memory_bytes, scratch_bytes, unread_text_bytes) =
+            (1 << 50, 1 << 50, UNREAD_TEXT_BYTES);
         Limits {
             cores,
             cores_per_query,
-            summary_bytes,
-            findings_bytes: u64::MAX,
-            kept_frontier_bytes: u64::MAX,
-            row_runs: usize::MAX,
-            instructions_per_tick: 5e7,
-            page_runs: 1 << 15,
-            piece_bytes: 3 << 19,
-            part_runs: 12_000,
+            memory_bytes,
+            cache_bytes,
+            scratch_bytes,
+            unread_text_bytes,
         }
     }
 }
 
 impl Peer {
     pub fn new(id: NodeId, limits: Limits) -> Peer {
+        assert!(limits.cores > 0 && limits.cores_per_query > 0);
         let context = Context {
             id,
             limits,
             now: Tick::default(),
+            trace_time: Duration::ZERO,
             members: vec![Member { id, cores: limits.cores }],
-            doubted: BTreeSet::new(),
-            is_fit_to_replay: true,
-            room_bytes: u64::MAX,
+            suspects: BTreeMap::new(),
             effects: Vec::new(),
             to_self: VecDeque::new(),
-            counter: 0,
+            serial: 0,
         };
-        Peer { context, worker: Worker::default(), coordinators: BTreeMap::new() }
+        let (clients, planners) = Default::default();
+        Peer { context, clients, planners, worker: Worker::new(limits) }
     }
 
-    /// Where work may be sent: at least the [`Preference`](crate::Preference) of each query that is
-    /// coordinated here. A member that leaves the list keeps its work while it answers, but is
-    /// given up on sooner.
+    /// Lets every role act on what it has been told, and returns what is to be done.
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        loop {
+            while let Some(message) = self.context.to_self.pop_front() {
+                self.receive(self.context.id, message);
+            }
+            self.clients.values_mut().for_each(|client| client.act(&mut self.context));
+            self.planners.retain(|_, planner| planner.act(&mut self.context));
+            self.worker.act(&mut self.context);
+            if self.context.to_self.is_empty() {
+                return std::mem::take(&mut self.context.effects);
+            }
+        }
+    }
+
+    /// Panics if the state contradicts itself, or passes a limit. It looks at everything, so it is
+    /// for the simulation, which calls it after every [`Peer::take_effects`].
+    pub fn check_invariants(&self) {
+        self.worker.check_invariants();
+        self.planners.values().for_each(Planner::check_invariants);
+    }
+
+    // News from the node.
+
+    pub fn tick(&mut self) {
+        let context = &mut self.context;
+        context.now = context.now.after(1);
+        context.suspects.retain(|_, since| context.now.since(*since) < SUSPICION_LASTS);
+        self.clients.values_mut().for_each(|client| client.tick(context));
+        self.planners.values_mut().for_each(|planner| planner.tick(context));
+        self.worker.tick(context);
+    }
+
+    /// Stamps the entries of traces. No decision depends on it.
+    pub fn set_trace_time(&mut self, time: Duration) {
+        self.context.trace_time = time;
+    }
+
+    pub fn receive(&mut self, from: NodeId, Message { sequence, body }: Message) {
+        let context = &mut self.context;
+        context.suspects.remove(&from);
+        match body {
+            Body::Request(request) => self.receive_request(from, sequence, request),
+            Body::Release(scope, id) => {
+                if let Some(planner) = self.planners.get_mut(&scope) {
+                    planner.release(from, sequence, id);
+                }
+            }
+            Body::Status(status) => {
+                if let Some(client) = self.clients.get_mut(&status.id) {
+                    client.receive(from, sequence, status, context);
+                }
+            }
+            Body::Orders(orders) => self.worker.receive(from, sequence, orders, context),
+            Body::Close(scope) => self.worker.close(from, sequence, scope, context.now),
+            Body::Report(report) => {
+                if let Some(planner) = self.planners.get_mut(&report.scope) {
+                    planner.receive(from, sequence, report, context);
+                }
+            }
+        }
+    }
+
+    /// Running jobs use new members at once.
     pub fn set_members(&mut self, mut members: Vec<Member>) {
-        let Context { id, limits, doubted, .. } = &mut self.context;
-        members.retain(|member| member.id != *id && member.cores > 0);
-        members.push(Member { id: *id, cores: limits.cores });
-        doubted.retain(|node| members.iter().any(|member| member.id == *node));
-        self.context.members = members;
-    }
-
-    /// Replaces a worker without waiting for its silence, since its process is known to be gone.
-    pub fn bury(&mut self, node: NodeId) {
-        for coordinator in self.coordinators.values_mut() {
-            coordinator.bury(node, &mut self.context);
+        let context = &mut self.context;
+        members.retain(|member| member.id != context.id && member.cores > 0);
+        members.push(Member { id: context.id, cores: context.limits.cores });
+        members.sort_by_key(|member| member.id);
+        if std::mem::replace(&mut context.members, members) != context.members {
+            self.clients.values_mut().for_each(|client| client.update_members(context));
         }
-        self.settle();
     }
 
-    /// Surveys do not wait for the node, until it has answered one.
-    pub fn doubt(&mut self, node: NodeId) {
+    /// For a node that is known to be dead or has been found silent. Nothing waits for it again
+    /// until it is heard from.
+    pub fn suspect(&mut self, node: NodeId) {
         if node != self.context.id {
-            self.context.doubted.insert(node);
+            self.context.suspect(node);
+            self.clients.values_mut().for_each(|one| one.avoid(node, &mut self.context));
+            self.planners.values_mut().for_each(|one| one.avoid(node));
         }
     }
 
-    /// While this node is slow or cannot read the store, coordinators give it no more to replay,
-    /// and move what it is stuck on.
-    pub fn set_fit_to_replay(&mut self, is_fit: bool) {
-        self.context.is_fit_to_replay = is_fit;
+    pub fn set_reaches_store(&mut self, reaches_store: bool) {
+        self.worker.reaches_store = reaches_store;
     }
 
-    /// How much of summaries memory and disk can take, those that they have included. From the next
-    /// tick on, epochs that would not fit wait until a pass has made room.
-    pub fn set_room(&mut self, bytes: u64) {
-        self.context.room_bytes = bytes;
+    /// What the disk can take of summaries, those that it has included.
+    pub fn set_summary_room(&mut self, bytes: u64) {
+        self.worker.summaries.room_bytes = bytes;
     }
 
-    /// For when `bytes` of summaries fit neither in memory nor on the disk. Those that no query
-    /// uses go first. If the shortage lasts, a query of the `largest` series loses its epochs here.
-    pub fn make_room(&mut self, bytes: u64, largest: Series) {
-        self.worker.make_room(bytes, largest, &mut self.context);
-        self.settle();
+    /// For a summary that an earlier process left on the disk.
+    pub fn adopt(&mut self, series: Series, span: Span, file: Stored) {
+        self.worker.summaries.insert(series, span, file, &mut self.context);
     }
 
-    /// Offers an epoch that was sealed before this peer began.
-    pub fn adopt(&mut self, series: Series, span: Span, sealed: Arc<dyn Sealed>) {
-        self.worker.adopt(series, span, sealed);
-    }
-
-    /// Keeps only the summaries that running queries may need.
+    /// Deletes the summaries that no job is using.
     pub fn forget_summaries(&mut self) {
         self.worker.forget_summaries(&mut self.context);
     }
 
-    pub fn receive(&mut self, from: NodeId, message: Message) {
-        self.dispatch(from, message.0);
-        self.settle();
-    }
-
-    pub fn tick(&mut self) {
-        self.context.now.0 += 1;
-        self.worker.tick(&mut self.context);
-        for coordinator in self.coordinators.values_mut() {
-            coordinator.tick(&mut self.context);
-        }
-        self.settle();
-    }
-
-    pub fn finish(&mut self, finished: Finished) {
-        self.worker.finish(finished, &mut self.context);
-        self.settle();
-    }
-
-    /// Starts to coordinate a query, until [`Peer::release`].
-    pub fn coordinate(&mut self, owner: Owner, job: Job, layout: Layout, admission: Admission) {
-        let coordinator = Coordinator::new(owner, job, layout, admission, &mut self.context);
-        self.coordinators.insert(owner, coordinator);
-        self.settle();
-    }
-
-    /// Whether every worker has made room for the query.
-    pub fn is_admitted(&self, owner: Owner) -> Result<bool, Failure> {
-        self.coordinators.get(&owner).ok_or(Failure::Superseded)?.is_admitted()
-    }
-
-    /// The rows that have become final since the last call. Workers wait while nobody calls.
-    pub fn take_rows(&mut self, owner: Owner) -> Result<Answer, Failure> {
-        let coordinator = self.coordinators.get_mut(&owner).ok_or(Failure::Superseded)?;
-        let answer = coordinator.take_rows(&mut self.context);
-        self.settle();
-        answer
-    }
-
-    pub fn progress(&self, owner: Owner) -> Option<Progress> {
-        self.coordinators.get(&owner).map(Coordinator::progress)
-    }
-
-    /// Empty unless this node coordinates the query, and has planned it.
-    pub fn epochs(&self, query: QueryId) -> Vec<EpochView> {
-        let latest = self.coordinators.iter().rfind(|(owner, _)| owner.query == query);
-        latest.map_or_else(Vec::new, |(_, coordinator)| coordinator.epochs())
-    }
-
-    /// The part of the known members' room for queries that this one took, from 0 to 1.
-    pub fn share(&self, owner: Owner) -> f64 {
-        self.coordinators.get(&owner).map_or(0.0, Coordinator::share)
-    }
-
-    pub fn release(&mut self, owner: Owner) {
-        if let Some(mut coordinator) = self.coordinators.remove(&owner) {
-            coordinator.release_workers(&mut self.context);
-            self.settle();
-        }
+    pub fn has_summaries(&self, series: Series) -> bool {
+        self.worker.summaries.of(series).next().is_some()
     }
 
     pub fn load(&self) -> Load {
         self.worker.load()
     }
 
-    pub fn take_effects(&mut self) -> Vec<Effect> {
-        std::mem::take(&mut self.context.effects)
+    /// The most that one job could be given of the members that are known.
+    pub fn cores_for_query(&self) -> u32 {
+        let cores =
+            self.context.members.iter().map(|member| member.cores).fold(0, u32::saturating_add);
+        cores.min(self.context.limits.cores_per_query)
     }
 
-    fn settle(&mut self) {
-        while let Some(body) = self.context.to_self.pop_front() {
-            self.dispatch(self.context.id, body);
+    /// Those of this node's jobs, for which [`Peer::set_members`] must be kept up to date.
+    pub fn active_series(&self) -> BTreeSet<Series> {
+        self.clients.values().map(Client::series).collect()
+    }
+
+    /// How many cores the jobs that are planned here could use.
+    pub fn cores_wanted(&self) -> u64 {
+        let wanted = self.planners.values().map(|one| one.cores_wanted(&self.context));
+        wanted.sum::<u64>() + self.worker.cores_refused(&self.context)
+    }
+
+    // News from executors.
+
+    pub fn task_emitted(&mut self, id: TaskId, output: Output) {
+        self.worker.task_emitted(id, output, &mut self.context);
+    }
+
+    /// `cpu` is all that the task has used so far, and only a replay has a position.
+    pub fn task_advanced(&mut self, id: TaskId, cpu: Duration, position: Option<Position>) {
+        self.worker.task_advanced(id, cpu, position);
+    }
+
+    /// `retained_bytes` is what the executor still holds, or `None` if it has exited.
+    pub fn task_ended(
+        &mut self,
+        id: TaskId,
+        outcome: Result<(), TaskError>,
+        retained_bytes: Option<u64>,
+    ) {
+        self.worker.task_ended(id, outcome, retained_bytes, &mut self.context);
+    }
+
+    // Calls from this node's users.
+
+    /// The answer is given from byte `bytes_taken` on. Submitting a link that is already submitted
+    /// here gives the same ID, and one [`Peer::release`] ends both.
+    pub fn submit(
+        &mut self,
+        query: QueryId,
+        job: Arc<Job>,
+        admission: Admission,
+        bytes_taken: u64,
+    ) -> JobId {
+        let id = match job.is_link() {
+            true => JobId { query, client: NodeId(0), serial: 0 },
+            false => JobId { query, client: self.context.id, serial: self.context.next_serial() },
+        };
+        let context = &mut self.context;
+        let client = || Client::new(id, job, admission, bytes_taken, context);
+        self.clients.entry(id).or_insert_with(client);
+        id
+    }
+
+    /// Cancels a query that has not ended. Linking goes on without its client.
+    pub fn release(&mut self, id: JobId) {
+        if let Some(client) = self.clients.remove(&id) {
+            client.release(&mut self.context);
         }
     }
 
-    fn dispatch(&mut self, from: NodeId, body: Body) {
-        let Peer { context, worker, coordinators } = self;
-        match body {
-            Body::Survey { owner, series, span, queue } => {
-                let mut holdings = worker.survey(series, span, queue);
-                holdings.is_fit_to_replay = context.is_fit_to_replay;
-                context.send(from, Body::Holdings { owner, holdings });
-            }
-            Body::Orders(orders) => worker.take_orders(from, orders, context),
-            Body::Duties(duties) => worker.take_duties(from, duties, context),
-            Body::Release { owner, warm } => worker.release(from, owner, warm, context),
-            Body::Want { name, resume } => worker.want(from, name, resume, context),
-            Body::NotYet { name } => worker.hear(from, name, None, context),
-            Body::Piece { name, piece } => worker.hear(from, name, Some(piece), context),
-            Body::Holdings { owner, holdings } => {
-                context.doubted.remove(&from);
-                if let Some(coordinator) = coordinators.get_mut(&owner) {
-                    coordinator.take_holdings(from, holdings, context);
-                }
-            }
-            Body::Report(report) => match coordinators.get_mut(&report.owner) {
-                Some(coordinator) => coordinator.take_report(from, report, context),
-                None if matches!(report.standing, Standing::Working(_)) => {
-                    context.send(from, Body::Release { owner: report.owner, warm: false });
-                }
-                None => {}
-            },
-            Body::Findings(findings) => {
-                if let Some(coordinator) = coordinators.get_mut(&findings.owner) {
-                    coordinator.take_findings(from, findings, context);
-                }
-            }
+    /// The class that it was admitted in, once it has been.
+    pub fn admission(&self, id: JobId) -> Result<Option<Class>, Failure> {
+        self.clients[&id].admission()
+    }
+
+    pub fn answer(&self, id: JobId) -> Result<Answer, Failure> {
+        self.clients[&id].answer()
+    }
+
+    /// The client has the answer's text up to this offset.
+    pub fn take_answer(&mut self, id: JobId, bytes_taken: u64) {
+        self.client(id).take(bytes_taken);
+    }
+
+    /// A part of the answer could not be fetched, and must be made again.
+    pub fn fetch_failed(&mut self, id: JobId, error: TaskError) {
+        let client = self.clients.get_mut(&id).expect("the job has been submitted");
+        client.fetch_failed(error, &mut self.context);
+    }
+
+    pub fn progress(&self, id: JobId) -> Progress {
+        self.clients[&id].progress
+    }
+
+    pub fn trace(&self, id: JobId) -> &[TraceEntry] {
+        &self.clients[&id].trace
+    }
+
+    /// The planner's last list. Asking makes it send lists for a while.
+    pub fn epochs(&mut self, id: JobId) -> Option<Vec<EpochView>> {
+        let now = self.context.now;
+        self.client(id).epochs(now)
+    }
+
+    fn client(&mut self, id: JobId) -> &mut Client {
+        self.clients.get_mut(&id).expect("the job has been submitted")
+    }
+
+    fn receive_request(&mut self, from: NodeId, sequence: u64, request: Request) {
+        let (context, scope, id) = (&mut self.context, request.scope, request.id);
+        if let Some(job) = request.job.as_ref().filter(|job| Scope::of(id, job) == scope) {
+            let planner = || Planner::new(scope, job, context);
+            let planner = self.planners.entry(scope).or_insert_with(planner);
+            planner.add_job(id, job, context);
+        }
+        let planner = self.planners.get_mut(&scope);
+        if !planner.is_some_and(|one| one.heed(from, sequence, request, context)) {
+            let (parts, progress, trace) = Default::default();
+            let (heeded, state) = (sequence, JobState::Unknown);
+            let status = Status { id, heeded, state, parts, progress, epochs: None, trace };
+            context.send(from, Body::Status(status));
         }
     }
 }
 
 impl Context {
-    pub(crate) fn send(&mut self, to: NodeId, body: Body) {
-        if to == self.id {
-            self.to_self.push_back(body);
-        } else {
-            self.effects.push(Effect::Send(to, Message(body)));
+    /// Returns the message's sequence number.
+    pub(crate) fn send(&mut self, to: NodeId, body: Body) -> u64 {
+        let sequence = self.next_serial();
+        match to == self.id {
+            true => self.to_self.push_back(Message { sequence, body }),
+            false => self.effects.push(Effect::Send(to, Message { sequence, body })),
         }
+        sequence
     }
 
-    pub(crate) fn discard(&mut self, litter: impl Litter + 'static) {
-        self.effects.push(Effect::Discard(Box::new(litter)));
+    /// Is greater each time, and never zero.
+    pub(crate) fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
     }
 
-    pub(crate) fn is_member(&self, node: NodeId) -> bool {
-        self.members.iter().any(|member| member.id == node)
+    pub(crate) fn suspect(&mut self, node: NodeId) {
+        assert_ne!(node, self.id);
+        self.suspects.insert(node, self.now);
     }
 
-    /// Greater than any that this peer has given before.
-    pub(crate) fn next_number(&mut self) -> u64 {
-        self.counter += 1;
-        self.counter
+    pub(crate) fn is_suspect(&self, node: NodeId) -> bool {
+        self.suspects.contains_key(&node)
     }
 
-    pub(crate) fn next_task(&mut self) -> TaskId {
-        TaskId(self.next_number())
+    pub(crate) fn log(&mut self, job: JobId, event: Event) {
+        self.effects.push(Effect::Event(job.query, event));
     }
 }

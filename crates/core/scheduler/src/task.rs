@@ -1,274 +1,245 @@
-//! The work that a peer asks to have done away from its own thread.
+//! The unit of work, and what it reads and makes.
 
-use std::{
-    fmt,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use contrail_passes::{
-    Allowance, Arrivals, Cursor, Findings, Frontier, Harvest, Headway, Helpers, Hop, Interrupted,
-    Pass, Pruning,
-};
-use contrail_summary::Summary;
+use contrail_machine::{InstructionCount, Span};
+use serde::{Deserialize, Serialize};
 
-use crate::{
-    Failure, Job,
-    crossing::{Crossing, Intake, Output, Parcel},
-};
+use crate::{ExecutorId, Failure, Job, JobId, NodeId, Stage};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TaskId(pub(crate) u64);
-
-/// A sealed epoch, wherever it is kept. Dropping the last handle frees it.
-///
-/// It is several summaries in a row if the memory budget ended some early.
-pub trait Sealed: fmt::Debug + Send + Sync {
-    fn summary_count(&self) -> usize;
-    fn bytes(&self) -> u64;
-    /// `None` if the copy on disk has gone bad.
-    fn summary(&self, index: usize) -> Option<Arc<Summary>>;
-    /// A hint that a query will come to the summary, after those with a lower `turn`. It is given
-    /// again at every tick for as long as that is so, and does not wait.
-    fn expect(&self, _index: usize, _turn: u64) {}
-    /// A hint that the summary will soon be asked for. It does not wait.
-    fn read_ahead(&self, _index: usize) {}
-    /// Whether all its summaries can be had without the disk, for now.
-    fn is_in_memory(&self) -> bool {
-        true
-    }
-    /// What it was joined from, if it was.
-    fn pieces(&self) -> &[Arc<dyn Sealed>] {
-        &[]
-    }
+/// Never reused, by any planner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    pub(crate) planner: NodeId,
+    pub(crate) serial: u64,
 }
 
-/// Shared between a running step and the peer that asked for it.
-#[derive(Debug, Default)]
-pub(crate) struct Control {
-    abandoned: AtomicBool,
+/// A pure function of its job and its inputs, which one executor runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Task {
+    pub work: Work,
+    /// The worker reserves its usual amount of memory, or this much if that is more.
+    pub memory_bytes_min: u64,
 }
 
-/// One step of a pass at one epoch. It is a pure function, so a driver just calls [`Step::run`].
-#[derive(Debug)]
-pub struct Step {
-    pub id: TaskId,
-    /// Steps that are not urgent may fill every core for long, and should give way to replays that are.
-    pub is_urgent: bool,
-    pub(crate) control: Arc<Control>,
-    pub(crate) work: Work,
-}
-
-#[derive(Debug)]
-pub struct Finished {
-    pub(crate) id: TaskId,
-    pub(crate) outcome: Result<Product, Mishap>,
-    pub cpu: Duration,
-}
-
-#[derive(Debug)]
-pub enum Mishap {
-    /// The peer no longer wanted it.
-    Abandoned,
-    /// The epoch has to be sealed again.
-    SummaryLost,
-    Failed(Failure),
-}
-
-#[derive(Debug)]
-pub(crate) enum Work {
-    Launch(Site),
-    Carry { site: Site, intake: Intake, crossing: Box<Crossing> },
-    SweepAhead { site: Site, crossing: Box<Crossing> },
-    Prune { site: Site, arrivals: Arc<[Arrivals]> },
-    Harvest { site: Site, arrivals: Arc<[Arrivals]>, from: Cursor, allowance: Allowance },
-    Pack(Arc<Frontier>),
-}
-
-/// The lists in these have one item for each of the epoch's summaries.
-#[derive(Debug)]
-pub(crate) enum Product {
-    Sealed(Arc<dyn Sealed>),
-    Launched(Pass, Vec<Headway>),
-    /// The last part of the frontier has yet to come.
-    Relayed {
-        pass: Pass,
-        output: Option<Output>,
-        crossing: Box<Crossing>,
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Work {
+    /// Seals summaries one after another, ending one at each of `cuts`. It stops early once they
+    /// take `bytes_max` together.
+    Replay {
+        span: Span,
+        cuts: Vec<InstructionCount>,
+        bytes_max: u64,
     },
-    /// Freeing `spent` would keep the chain waiting, so it is handed back.
+    /// Makes one output for each epoch, or text. A serial stage starts from `carried`.
+    Epochs {
+        stage: Stage,
+        epochs: Vec<EpochInput>,
+        carried: Option<Blob>,
+    },
+    /// Makes the text of a backward query from the sources of each epoch.
+    Merge {
+        sources: Vec<Blob>,
+    },
+    /// Makes the text of one of the job's parts from the linked graph.
+    Read {
+        part: usize,
+    },
+    WriteBucket {
+        index: usize,
+        segments: Vec<Blob>,
+    },
+    /// Stores the graph's manifest, which makes the graph usable.
+    Publish {
+        segments: Vec<Blob>,
+        buckets: Vec<Blob>,
+    },
+    /// Stores the verdict that the graph would be too large.
+    GiveUp {
+        reason: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EpochInput {
+    pub span: Span,
+    /// `None` if the stage does not read it.
+    pub summary: Option<Stored>,
+    /// The outputs of earlier stages at this epoch.
+    pub blobs: Vec<Blob>,
+}
+
+/// Immutable bytes. Small ones travel in messages, and the others stay where they were made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Blob {
+    Inline(Bytes),
+    Stored(Stored),
+}
+
+/// A file on one node's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    pub node: NodeId,
+    pub id: BlobId,
+    pub bytes: u64,
+    pub hash: u128,
+}
+
+/// Unique within its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlobId(pub u64);
+
+/// A task emits these one at a time, as it goes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Output {
+    Summary(Span, Stored),
+    /// What a stage made of the task's next epoch, or the one result of any other task.
+    Result(Blob),
+    /// What a serial stage hands to the next epoch. If it `is_empty`, no taint crosses that cut.
     Carried {
-        pass: Pass,
-        output: Output,
-        arrivals: Arc<[Arrivals]>,
-        spent: Option<Arc<Frontier>>,
+        blob: Blob,
+        is_empty: bool,
     },
-    Pruned(Arc<[Pruning]>),
-    Harvested(Findings),
-    Packed(Parcel),
+    /// The next bytes of an answer, cut anywhere.
+    Text(Blob),
 }
 
-/// A pass at an epoch.
-#[derive(Debug)]
-pub(crate) struct Site {
-    pub(crate) job: Arc<Job>,
-    pub(crate) pass: Pass,
-    pub(crate) sealed: Arc<dyn Sealed>,
-    pub(crate) pruning: Option<Arc<[Pruning]>>,
+/// How far a replay has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub phase: Phase,
+    /// Before the task's span while it replays plainly from a checkpoint.
+    pub at: InstructionCount,
+    /// It has promised not to go past this.
+    pub end: InstructionCount,
 }
 
-impl Control {
-    fn is_abandoned(&self) -> bool {
-        self.abandoned.load(Relaxed)
-    }
-
-    pub(crate) fn abandon(&self) {
-        self.abandoned.store(true, Relaxed);
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    Waiting,
+    Restoring,
+    Replaying,
+    Sealing,
 }
 
-impl Finished {
-    pub fn sealed(id: TaskId, sealed: Arc<dyn Sealed>) -> Finished {
-        Finished { id, outcome: Ok(Product::Sealed(sealed)), cpu: Duration::ZERO }
-    }
-
-    pub fn with_mishap(id: TaskId, mishap: Mishap) -> Finished {
-        Finished { id, outcome: Err(mishap), cpu: Duration::ZERO }
-    }
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TaskError {
+    Failed(Failure),
+    /// It outgrew its reservation.
+    OutOfMemory,
+    /// Its memory was taken for a more urgent task, after it had emitted something.
+    Preempted,
+    /// The input's node has no such file, or a damaged one.
+    Missing(Stored),
+    /// The input's node does not answer.
+    Unreachable(Stored),
 }
 
-impl Step {
-    /// What to call it in a profile.
-    pub fn name(&self) -> &'static str {
-        match &self.work {
-            Work::Launch(_) => "launch",
-            Work::Carry { intake, .. } if !intake.is_last() => "relay",
-            Work::Carry { .. } => "carry",
-            Work::SweepAhead { .. } => "sweep",
-            Work::Prune { .. } => "prune",
-            Work::Harvest { .. } => "harvest",
-            Work::Pack(_) => "pack",
-        }
-    }
-
-    /// Whether other epochs are waiting for it.
-    pub fn is_on_chain(&self) -> bool {
-        matches!(self.work, Work::Carry { .. } | Work::Pack(_))
-    }
-
-    /// `out_of_memory` is asked now and then, and fails the step when it says yes.
-    pub fn run(self, out_of_memory: &(dyn Fn() -> bool + Sync), helpers: &dyn Helpers) -> Finished {
-        let control = self.control;
-        let outcome = self.work.run(&|| control.is_abandoned() || out_of_memory(), helpers);
-        let outcome = outcome.map_err(|mishap| match mishap {
-            Mishap::Abandoned if !control.is_abandoned() => Mishap::Failed(Failure::OverBudget(
-                "its passes need more memory than there is; select fewer bytes, or use event grain"
-                    .into(),
-            )),
-            mishap => mishap,
-        });
-        Finished { id: self.id, outcome, cpu: Duration::ZERO }
-    }
-}
-
-impl Product {
-    pub(crate) fn into_sealed(self) -> Arc<dyn Sealed> {
-        let Product::Sealed(sealed) = self else { panic!("a build gave {self:?}") };
-        sealed
-    }
+/// A task that has been given a core and memory.
+#[derive(Clone, Debug)]
+pub struct Grant {
+    pub id: TaskId,
+    pub job_id: JobId,
+    pub job: Arc<Job>,
+    pub task: Arc<Task>,
+    /// Is to be started, if the scheduler has not named it before.
+    pub executor: ExecutorId,
+    /// The executor's hard limit.
+    pub memory_bytes: u64,
+    /// More than one if cores were idle.
+    pub threads: u32,
 }
 
 impl Work {
-    fn run(
-        self,
-        stop: &(dyn Fn() -> bool + Sync),
-        helpers: &dyn Helpers,
-    ) -> Result<Product, Mishap> {
-        Ok(match self {
-            Work::Launch(site) => {
-                Product::Launched(site.pass, site.each(stop, helpers, |hop, _| hop.launch())?)
+    pub fn is_replay(&self) -> bool {
+        matches!(self, Work::Replay { .. })
+    }
+
+    pub fn name(&self) -> &'static str {
+        match self {
+            Work::Replay { .. } => "replay",
+            Work::Epochs { stage, .. } => stage.name(),
+            Work::Merge { .. } => "merge",
+            Work::Read { .. } => "read graph",
+            Work::WriteBucket { .. } => "write bucket",
+            Work::Publish { .. } => "publish",
+            Work::GiveUp { .. } => "give up",
+        }
+    }
+
+    /// The instructions that it is about, if it is about any.
+    pub fn span(&self) -> Option<Span> {
+        match self {
+            Work::Replay { span, .. } => Some(*span),
+            Work::Epochs { epochs, .. } => {
+                let start = epochs.iter().map(|epoch| epoch.span.start).min()?;
+                Some(Span { start, end: epochs.iter().map(|epoch| epoch.span.end).max()? })
             }
-            Work::Carry { site, intake, crossing } => {
-                crossing.take(intake, &site, stop, helpers)?
+            _ => None,
+        }
+    }
+
+    /// Every file that it reads, on whichever node.
+    pub fn files(&self) -> Vec<Stored> {
+        let stored = |blobs: &[Blob]| blobs.iter().filter_map(Blob::stored).collect::<Vec<_>>();
+        match self {
+            Work::Epochs { epochs, carried, .. } => {
+                let mut files = stored(carried.as_slice());
+                for epoch in epochs {
+                    files.extend(epoch.summary);
+                    files.extend(stored(&epoch.blobs));
+                }
+                files
             }
-            Work::SweepAhead { site, crossing } => crossing.sweep_ahead(&site, stop, helpers)?,
-            Work::Prune { site, arrivals } => Product::Pruned(
-                site.each(stop, helpers, |hop, index| hop.prune(&arrivals[index]))?.into(),
-            ),
-            Work::Harvest { site, arrivals, from, allowance } => {
-                let mut harvest = Harvest::new(from, allowance);
-                let indexes = (0..arrivals.len()).filter(|&index| !arrivals[index].precede(from));
-                site.visit(indexes, stop, helpers, |hop, index| {
-                    hop.harvest(&arrivals[index], &mut harvest)?;
-                    Ok(!harvest.is_full())
-                })?;
-                Product::Harvested(harvest.finish(stop).map_err(|Interrupted| Mishap::Abandoned)?)
+            Work::Merge { sources: blobs } | Work::WriteBucket { segments: blobs, .. } => {
+                stored(blobs)
             }
-            Work::Pack(frontier) => {
-                let bytes = Bytes::from(frontier.pack(helpers));
-                Product::Packed(Parcel::Packed { digest: blake3::hash(&bytes).into(), bytes })
-            }
-        })
+            Work::Publish { segments, buckets } => [stored(segments), stored(buckets)].concat(),
+            Work::Replay { .. } | Work::Read { .. } | Work::GiveUp { .. } => Vec::new(),
+        }
+    }
+
+    pub(crate) fn mention(&self, nodes: &mut BTreeSet<NodeId>) {
+        nodes.extend(self.files().iter().map(|file| file.node));
     }
 }
 
-/// Reading a summary from the disk takes far longer than a narrow hop through it.
-const SUMMARIES_READ_AHEAD: usize = 4;
+impl Blob {
+    pub const EMPTY: Blob = Blob::Inline(Bytes::new());
 
-impl Site {
-    /// Visits the summaries in the order of the pass, and returns the results in the order of the
-    /// run.
-    pub(crate) fn each<T>(
-        &self,
-        should_stop: &(dyn Fn() -> bool + Sync),
-        helpers: &dyn Helpers,
-        mut visit: impl FnMut(Hop<'_>, usize) -> Result<T, Interrupted>,
-    ) -> Result<Vec<T>, Mishap> {
-        let (count, pass) = (self.sealed.summary_count(), self.pass);
-        let mut results = Vec::with_capacity(count);
-        let index_at = |step| if pass.is_forward() { step } else { count - 1 - step };
-        self.visit((0..count).map(index_at), should_stop, helpers, |hop, index| {
-            results.push(visit(hop, index)?);
-            Ok(true)
-        })?;
-        if !pass.is_forward() {
-            results.reverse();
+    pub fn len(&self) -> u64 {
+        match self {
+            Blob::Inline(bytes) => bytes.len() as u64,
+            Blob::Stored(stored) => stored.bytes,
         }
-        Ok(results)
     }
 
-    /// Holds one summary at a time, and goes on while `visit` says so.
-    fn visit(
-        &self,
-        indexes: impl Iterator<Item = usize> + Clone,
-        should_stop: &(dyn Fn() -> bool + Sync),
-        helpers: &dyn Helpers,
-        mut visit: impl FnMut(Hop<'_>, usize) -> Result<bool, Interrupted>,
-    ) -> Result<(), Mishap> {
-        let (mut ahead, pass) = (indexes.clone().skip(1), self.pass);
-        for (step, index) in indexes.enumerate() {
-            let more = if step == 0 { SUMMARIES_READ_AHEAD } else { 1 };
-            ahead.by_ref().take(more).for_each(|index| self.sealed.read_ahead(index));
-            if should_stop() {
-                return Err(Mishap::Abandoned);
-            }
-            let hop = Hop {
-                summary: &*self.sealed.summary(index).ok_or(Mishap::SummaryLost)?,
-                query: &self.job.query,
-                pass,
-                seeds: self.job.seeds(pass),
-                pruning: self.pruning.as_ref().map(|pruning| &pruning[index]),
-                should_stop,
-                helpers,
-            };
-            if !visit(hop, index).map_err(|Interrupted| Mishap::Abandoned)? {
-                break;
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn stored(&self) -> Option<Stored> {
+        match self {
+            Blob::Inline(_) => None,
+            Blob::Stored(stored) => Some(*stored),
+        }
+    }
+}
+
+impl Output {
+    pub fn stored(&self) -> Option<Stored> {
+        match self {
+            Output::Summary(_, stored) => Some(*stored),
+            Output::Result(blob) | Output::Carried { blob, .. } | Output::Text(blob) => {
+                blob.stored()
             }
         }
-        Ok(())
+    }
+}
+
+impl From<Failure> for TaskError {
+    fn from(failure: Failure) -> TaskError {
+        TaskError::Failed(failure)
     }
 }

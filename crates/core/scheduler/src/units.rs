@@ -1,6 +1,6 @@
 //! Names, and time.
 
-use std::{fmt, num::ParseIntError, str::FromStr, time::Duration};
+use std::{fmt, num::ParseIntError, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,19 +11,17 @@ pub struct NodeId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QueryId(pub u128);
 
-/// Orders the successive coordinators of a query. The first has 0.
+/// One submission of a query, by one client. All who want a series linked use the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Fence(pub u64);
-
-/// One coordinator's hold on one query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Owner {
+pub struct JobId {
     pub query: QueryId,
-    pub fence: Fence,
+    pub(crate) client: NodeId,
+    pub(crate) serial: u64,
 }
 
-/// How often a peer expects to be ticked.
-pub const TICK: Duration = Duration::from_millis(100);
+/// One executor process of this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ExecutorId(pub u64);
 
 /// A count of ticks. A node that was paused has not ticked, so on waking it does not take
 /// everybody else for dead; and no jump of a clock can reach the scheduler.
@@ -32,7 +30,11 @@ pub(crate) struct Tick(pub(crate) u64);
 
 impl Tick {
     pub(crate) fn since(self, earlier: Tick) -> u64 {
-        self.0 - earlier.0
+        self.0.saturating_sub(earlier.0)
+    }
+
+    pub(crate) fn after(self, ticks: u64) -> Tick {
+        Tick(self.0 + ticks)
     }
 }
 

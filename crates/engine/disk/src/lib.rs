@@ -1,15 +1,11 @@
 //! A node's local disk holds only caches, but it may be shared with etcd and Ceph, which stop when
 //! it is full. So whatever caches there asks a [`Disk`] for room first.
 
-mod scratch;
-
 use std::{
     io,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
-
-pub use crate::scratch::{Extent, Scratch};
 
 /// The part of a file system that is left free.
 #[derive(Clone, Copy, Debug)]

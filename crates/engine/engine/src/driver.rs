@@ -1,66 +1,72 @@
-//! Carries out what the peer asks for.
+//! Carries out what the peer decides.
 //!
-//! The peer sits behind a lock, and whichever thread has news takes it. A thread that finishes a
-//! step goes straight on to the next, so a pass crosses a node's epochs with no hand-overs.
+//! The peer sits behind a lock, and whichever thread has news takes it. Effects are handed on under
+//! that lock, so that they keep their order, and none of them waits for anything.
 
 use std::{
     collections::HashMap,
     fmt, io,
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, Mutex, MutexGuard, Weak},
+    sync::{Arc, Mutex, Weak},
     thread,
     time::{Duration, Instant},
 };
 
-use contrail_disk::Reserve;
-use contrail_recording::RecordingId;
+use bytes::Bytes;
+use contrail_executor::Executor;
 use contrail_scheduler::{
-    Build, Effect, Failure, Finished, Limits, Mishap, NodeId, Owner, Peer, Step, TICK, TaskId,
+    Effect, Event, ExecutorId, JobId, Limits, NodeId, Peer, QueryId, Series, Stored, TICK,
+    TaskError, TaskId,
 };
-use tokio::{runtime::Handle, sync::oneshot};
+use futures::{Stream, StreamExt, stream};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, mpsc, watch},
+    time::timeout,
+};
+use tokio_util::task::TaskTracker;
 
 use crate::{
     Config, Library, Statistics, Transport,
-    allocator::{self, Habit},
-    failure,
-    lender::Slack,
-    meter::{Meter, thread_cpu},
-    pool::Pool,
-    priority::{self, Priority},
-    run::Watcher,
-    shelf::Shelf,
-    workshop::Workshop,
+    files::{Files, PIECE_BYTES},
+    graphs::Graphs,
+    lock,
+    task::{self, Control},
 };
 
 pub(crate) struct Driver {
+    pub(crate) id: NodeId,
     pub(crate) config: Config,
     pub(crate) library: Arc<dyn Library>,
-    pub(crate) shelf: Arc<Shelf>,
+    pub(crate) files: Files,
+    pub(crate) graphs: Graphs,
+    pub(crate) store_is_down: watch::Sender<bool>,
+    pub(crate) runtime: Handle,
+    pub(crate) statistics: Mutex<Statistics>,
+    /// The executors that have no task.
+    pub(crate) idle: Mutex<HashMap<ExecutorId, Executor>>,
+    pub(crate) running: Mutex<HashMap<TaskId, mpsc::UnboundedSender<Control>>>,
+    /// Who waits for news of each job.
+    pub(crate) wakers: Mutex<HashMap<JobId, Arc<Notify>>>,
     peer: Mutex<Peer>,
-    watchers: Mutex<HashMap<Owner, Arc<Watcher>>>,
     transport: Arc<dyn Transport>,
-    pub(crate) workshop: Arc<Workshop>,
-    /// For urgent steps, and for the others.
-    pools: [Pool; 2],
-    meter: Arc<Meter>,
-    runtime: Handle,
-    pub(crate) ticked_at: Mutex<Instant>,
+    /// Tasks, and executors and files on their way out.
+    chores: TaskTracker,
+    /// What the files may take if they are kept in memory.
+    files_bytes_max: u64,
+    started_at: Instant,
+    ticked_at: Mutex<Instant>,
 }
 
-/// How the memory is shared out, in percent. The rest is for the passes and the process itself.
-const REPLAY_SHARE: u64 = 45;
-const SUMMARY_SHARE: u64 = 30;
-/// Copies of summaries may fill the process up to this. They give way to all else within a tick.
-const COPIES_UP_TO: u64 = 78;
-/// Past this, summaries give up even their share, or reading ahead would undo every shedding.
-const SHARE_UP_TO: u64 = 82;
-/// These are for each query. Few but the wide ones come near them, and those take turns.
-const FINDINGS_SHARE: u64 = 3;
-const KEPT_FRONTIER_SHARE: u64 = 1;
-/// For one very long row, at its coordinator. The caches give way to it.
-const ROW_SHARE: u64 = 35;
-/// How often memory that is kept for later replays, or by the allocator, may be taken back for summaries.
-const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// The front's own part of the memory, for the scheduler, cached blocks and text on its way, is
+/// this much and one part in this many of the whole.
+const FRONT_BYTES: u64 = 24 << 20;
+const FRONT_MEMORY_DIVISOR: u64 = 16;
+/// Summaries may take this much of the disk's free room, and each job's other files the rest.
+const SUMMARY_DISK_PERCENT: u64 = 60;
+/// A node that has not sent a piece of a file in this time is taken to be out of reach.
+const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
+const PIECES_AT_ONCE: usize = 4;
+const UNRESPONSIVE_AFTER: Duration = Duration::from_secs(3);
 
 impl Driver {
     pub(crate) fn start(
@@ -69,194 +75,172 @@ impl Driver {
         library: Arc<dyn Library>,
         transport: Arc<dyn Transport>,
     ) -> io::Result<Arc<Driver>> {
-        let share = |percent| config.memory_bytes / 100 * percent;
-        let (shelf, saved) =
-            Shelf::open(config.cache.as_deref(), share(SUMMARY_SHARE), Reserve::USUAL)?;
-        // With no cache, unused summaries should be dropped before the shelf has to spill them.
-        let disk_bytes = if config.cache.is_some() { config.cache_bytes } else { 0 };
-        let summary_bytes = disk_bytes.max(share(SUMMARY_SHARE) / 4 * 3);
-        let cores = config.cores.max(1);
+        let files = Files::open(id, config.cache.as_deref())?;
+        let front_bytes = FRONT_BYTES + config.memory_bytes / FRONT_MEMORY_DIVISOR;
+        let mut pool_bytes = config.memory_bytes.saturating_sub(front_bytes);
+        let files_bytes_max = if files.is_in_memory() { pool_bytes / 2 } else { u64::MAX };
+        if files.is_in_memory() {
+            pool_bytes -= files_bytes_max;
+        }
+        let disk_bytes = files.free_bytes().min(files_bytes_max);
         let limits = Limits {
-            findings_bytes: share(FINDINGS_SHARE),
-            kept_frontier_bytes: share(KEPT_FRONTIER_SHARE),
-            row_runs: share(ROW_SHARE) as usize / size_of::<contrail_query::Range>(),
-            ..Limits::new(cores, config.cores_per_query.max(1), summary_bytes)
+            memory_bytes: pool_bytes,
+            scratch_bytes: disk_bytes / 100 * (100 - SUMMARY_DISK_PERCENT),
+            ..Limits::new(config.cores.max(1), config.cores_per_query.max(1), config.cache_bytes)
         };
         let mut peer = Peer::new(id, limits);
-        for (series, span, sealed) in saved {
-            peer.adopt(series, span, sealed);
-        }
+        files
+            .recover()?
+            .into_iter()
+            .for_each(|(series, span, file)| peer.adopt(series, span, file));
 
-        let meter = Arc::new(Meter::new());
-        let habit = Habit::Return.next(meter.resident_bytes(), config.memory_bytes, cores);
-        habit.adopt();
+        let (statistics, idle, running, wakers, chores) = Default::default();
         let driver = Arc::new(Driver {
-            workshop: Arc::new(Workshop::new(
-                share(REPLAY_SHARE),
-                config.memory_bytes,
-                cores,
-                shelf.clone(),
-                meter.clone(),
-            )),
+            id,
+            graphs: Graphs::new(library.clone(), front_bytes / 4),
+            store_is_down: watch::Sender::new(false),
             config,
             library,
-            shelf,
-            peer: Mutex::new(peer),
-            watchers: Mutex::default(),
-            transport,
-            pools: [
-                Pool::new(cores, Priority::UrgentStep, meter.clone())?,
-                Pool::new(cores, Priority::Step, meter.clone())?,
-            ],
-            meter,
+            files,
             runtime: Handle::current(),
+            statistics,
+            idle,
+            running,
+            wakers,
+            peer: Mutex::new(peer),
+            transport,
+            chores,
+            files_bytes_max,
+            started_at: Instant::now(),
             ticked_at: Mutex::new(Instant::now()),
         });
+        driver.measure_disk();
         let weak = Arc::downgrade(&driver);
-        thread::Builder::new().name("ticker".into()).spawn(move || tick(&weak, habit))?;
+        thread::Builder::new().name("ticker".into()).spawn(move || tick(&weak))?;
         Ok(driver)
     }
 
     pub(crate) fn with_peer<T>(self: &Arc<Self>, act: impl FnOnce(&mut Peer) -> T) -> T {
-        let (result, effects) = self.consult(act);
-        self.perform(effects);
-        self.shelf.read_what_is_expected();
+        // After a panic the peer's state cannot be trusted. Dying lets the others take over.
+        let mut peer = self.peer.lock().unwrap_or_else(|_| std::process::abort());
+        peer.set_trace_time(self.started_at.elapsed());
+        let result = act(&mut peer);
+        peer.take_effects().into_iter().for_each(|effect| self.perform(effect));
         result
     }
 
-    pub(crate) fn watch(&self, owner: Owner, watcher: Arc<Watcher>) {
-        lock(&self.watchers).insert(owner, watcher);
+    pub(crate) fn cores_for_query(&self) -> u32 {
+        lock(&self.peer).cores_for_query()
     }
 
-    pub(crate) fn unwatch(&self, owner: Owner) {
-        lock(&self.watchers).remove(&owner);
+    /// Returns once a query on the series should do without its graph: the store is down, and workers
+    /// seem to hold the summaries. Without those, a replay would only wait for the store as well.
+    pub(crate) async fn prefers_summaries(&self, series: Series) {
+        let mut store_is_down = self.store_is_down.subscribe();
+        _ = store_is_down.wait_for(|is_down| *is_down).await;
+        if !lock(&self.peer).has_summaries(series) {
+            std::future::pending().await
+        }
+    }
+
+    pub(crate) fn is_responsive(&self) -> bool {
+        lock(&self.ticked_at).elapsed() < UNRESPONSIVE_AFTER
     }
 
     pub(crate) fn statistics(&self) -> Statistics {
-        let load = lock(&self.peer).load();
-        Statistics {
-            load,
-            summary_bytes_in_memory: self.shelf.resident_bytes(),
-            ..self.meter.statistics()
-        }
+        let peer = lock(&self.peer);
+        let (load, cores_wanted) = (peer.load(), peer.cores_wanted());
+        Statistics { load, cores_wanted, ..lock(&self.statistics).clone() }
     }
 
-    fn consult<T>(&self, act: impl FnOnce(&mut Peer) -> T) -> (T, Vec<Effect>) {
-        // After a panic the peer's state cannot be trusted. Dying lets the others take over.
-        let mut peer = self.peer.lock().unwrap_or_else(|_| std::process::abort());
-        (act(&mut peer), peer.take_effects())
-    }
-
-    fn perform(self: &Arc<Self>, effects: Vec<Effect>) {
-        let mut litter = Vec::new();
-        for effect in effects {
-            match effect {
-                Effect::Send(to, message) => {
-                    self.transport.send(to, message.lane(), message.encode(), message.mentions())
-                }
-                Effect::Build(build) => self.start_build(build),
-                Effect::Step(step) => {
-                    let driver = self.clone();
-                    self.runtime.spawn_blocking(move || driver.run_steps(step));
-                }
-                Effect::Wake(owner) => {
-                    if let Some(watcher) = lock(&self.watchers).get(&owner) {
-                        watcher.wake.notify_one();
-                    }
-                }
-                Effect::Discard(item) => litter.push(item),
-            }
-        }
-        if !litter.is_empty() {
-            self.runtime.spawn_blocking(move || drop(litter));
-        }
-    }
-
-    fn run_steps(self: Arc<Self>, first: Step) {
-        let mut next = Some(first);
-        while let Some(step) = next.take() {
-            let (id, name, is_urgent) = (step.id, step.name(), step.is_urgent);
-            let helpers = self.pools[usize::from(!is_urgent)].helpers();
-            let run = || step.run(&|| self.workshop.is_out_of_memory(), &helpers);
-            let timed = || guarded(id, || self.meter.time(name, run));
-            let mut finished = if is_urgent {
-                timed()
-            } else {
-                priority::run_lowered(timed).unwrap_or_else(|error| {
-                    Finished::with_mishap(id, Mishap::Failed(no_thread(error)))
-                })
-            };
-            finished.cpu += helpers.cpu();
-            let ((), mut effects) = self.consult(|peer| peer.finish(finished));
-            let is_on_chain =
-                |effect: &Effect| matches!(effect, Effect::Step(step) if step.is_on_chain());
-            let is_step = |effect: &Effect| matches!(effect, Effect::Step(_));
-            let own =
-                effects.iter().position(is_on_chain).or_else(|| effects.iter().position(is_step));
-            if let Some(Effect::Step(step)) = own.map(|index| effects.remove(index)) {
-                next = Some(step);
-            }
-            self.perform(effects);
-        }
-    }
-
-    /// The replay holds the driver weakly, so that dropping the engine abandons it.
-    fn start_build(self: &Arc<Self>, build: Build) {
-        let (id, driver) = (build.id, Arc::downgrade(self));
-        let (library, workshop) = (self.library.clone(), self.workshop.clone());
-        self.runtime.spawn(async move {
-            let outcome = async {
-                let recording =
-                    library.open(RecordingId(build.series.recording)).await.map_err(failure)?;
-                let (sender, receiver) = oneshot::channel();
-                let replay = move || {
-                    Priority::of_replay(build.series.policy).adopt();
-                    _ = sender.send(guarded(id, || match workshop.build(&recording, &build) {
-                        Ok(sealed) => Finished::sealed(id, sealed),
-                        Err(mishap) => Finished::with_mishap(id, mishap),
-                    }));
+    /// A file of this node's or another's, in order and unverified.
+    pub(crate) fn read_file(
+        self: Arc<Self>,
+        file: Stored,
+    ) -> impl Stream<Item = Result<Bytes, TaskError>> {
+        let read = move |offset: u64| {
+            let driver = self.clone();
+            async move {
+                let piece = match file.node == driver.id {
+                    true => driver.files.read_piece(file.id, offset).await,
+                    false => timeout(
+                        PIECE_TIMEOUT,
+                        driver.transport.read_blob(file.node, file.id, offset),
+                    )
+                    .await
+                    .ok()
+                    .and_then(Result::ok)
+                    .ok_or(TaskError::Unreachable(file))?,
                 };
-                thread::Builder::new().name("replay".into()).spawn(replay).map_err(no_thread)?;
-                receiver.await.map_err(|_| Failure::Crashed("a replay's thread died".into()))
-            };
-            let finished = outcome
-                .await
-                .unwrap_or_else(|failure| Finished::with_mishap(id, Mishap::Failed(failure)));
-            if let Some(driver) = driver.upgrade() {
-                driver.with_peer(|peer| peer.finish(finished));
+                let len = PIECE_BYTES.min(file.bytes - offset);
+                piece.filter(|piece| piece.len() as u64 == len).ok_or(TaskError::Missing(file))
             }
+        };
+        stream::iter((0..file.bytes).step_by(PIECE_BYTES as usize))
+            .map(read)
+            .buffered(PIECES_AT_ONCE)
+    }
+
+    pub(crate) async fn shut_down(self: &Arc<Self>) {
+        lock(&self.running).values().for_each(|task| _ = task.send(Control::Kill));
+        self.chores.close();
+        while !self.chores.is_empty() || !lock(&self.idle).is_empty() {
+            let idle: Vec<ExecutorId> = lock(&self.idle).keys().copied().collect();
+            idle.into_iter().for_each(|executor| self.perform(Effect::Retire(executor)));
+            self.chores.wait().await;
+        }
+        // Left to the end of the process, the kernel would free them one after another.
+        for entry in self.files.remove_unnamed() {
+            self.chores.spawn_blocking_on(|| entry.delete(), &self.runtime);
+        }
+        self.chores.wait().await;
+    }
+
+    fn perform(self: &Arc<Self>, effect: Effect) {
+        let control = |task, control| _ = lock(&self.running).get(&task).map(|to| to.send(control));
+        if let Effect::Retire(executor) = &effect {
+            lock(&self.statistics).resident_bytes.remove(executor);
+        }
+        match effect {
+            Effect::Send(to, message) => {
+                self.transport.send(to, message.encode(), message.mentions())
+            }
+            Effect::Start(_) if self.chores.is_closed() => {}
+            Effect::Start(grant) => {
+                let (sender, controls) = mpsc::unbounded_channel();
+                lock(&self.running).insert(grant.id, sender);
+                let executor = lock(&self.idle).remove(&grant.executor);
+                self.chores
+                    .spawn_on(task::run(self.clone(), grant, executor, controls), &self.runtime);
+            }
+            Effect::Suspend(task) => control(task, Control::Suspend),
+            Effect::Resume(task) => control(task, Control::Resume),
+            Effect::StopAt(task, cut) => control(task, Control::StopAt(cut)),
+            Effect::Kill(task) => control(task, Control::Kill),
+            Effect::Retire(id) => {
+                if let Some(executor) = lock(&self.idle).remove(&id) {
+                    executor.kill();
+                    self.chores.spawn_on(async move { executor.exit().await }, &self.runtime);
+                }
+            }
+            Effect::Delete(blob) => {
+                if let Some(entry) = self.files.remove(blob) {
+                    self.chores.spawn_blocking_on(|| entry.delete(), &self.runtime);
+                }
+            }
+            Effect::Wake(job) => _ = lock(&self.wakers).get(&job).map(|waker| waker.notify_one()),
+            Effect::Event(query, event) => log(query, &event),
+        }
+    }
+
+    fn measure_disk(self: &Arc<Self>) {
+        let free_bytes = self.files.free_bytes();
+        self.with_peer(|peer| {
+            let load = peer.load();
+            let disk_bytes =
+                (free_bytes + load.summary_bytes + load.scratch_bytes).min(self.files_bytes_max);
+            peer.set_summary_room(disk_bytes / 100 * SUMMARY_DISK_PERCENT);
         });
-    }
-
-    fn share_out_idle_memory(&self, swept_at: &mut Instant) {
-        let Config { memory_bytes, cores, .. } = self.config;
-        let (shelf, process_bytes) = (self.shelf.clone(), self.meter.resident_bytes());
-        let is_elastic = Slack::is_possible(process_bytes, memory_bytes, cores);
-        let other_bytes = process_bytes.saturating_sub(shelf.resident_bytes());
-        let left_below = |percent: u64| (memory_bytes / 100 * percent).saturating_sub(other_bytes);
-        let own_bytes = left_below(SHARE_UP_TO).min(memory_bytes / 100 * SUMMARY_SHARE);
-        shelf.allow(if is_elastic { left_below(COPIES_UP_TO).max(own_bytes) } else { own_bytes });
-
-        let workshop = self.workshop.clone();
-        let may_sweep = is_elastic && swept_at.elapsed() >= SWEEP_EVERY && workshop.is_idle();
-        if may_sweep && shelf.wants_memory() {
-            *swept_at = Instant::now();
-            self.runtime.spawn_blocking(move || {
-                workshop.shed_benches();
-                allocator::return_what_is_kept();
-            });
-        } else if workshop.has_surplus() {
-            self.runtime.spawn_blocking(move || workshop.shed_benches());
-        }
-        if shelf.is_behind() {
-            self.runtime.spawn_blocking(move || shelf.catch_up());
-        }
-    }
-}
-
-impl Drop for Driver {
-    fn drop(&mut self) {
-        self.shelf.close();
     }
 }
 
@@ -266,53 +250,23 @@ impl fmt::Debug for Driver {
     }
 }
 
-/// For locks whose contents stay valid even if a holder panics.
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}
-
-fn tick(driver: &Weak<Driver>, mut habit: Habit) {
-    let mut swept_at = Instant::now();
-    loop {
-        thread::sleep(TICK);
-        let Some(driver) = driver.upgrade() else { return };
-        driver.meter.sample_memory();
-        let Config { memory_bytes, cores, .. } = driver.config;
-        let next = habit.next(driver.meter.resident_bytes(), memory_bytes, cores);
-        if std::mem::replace(&mut habit, next) != next {
-            next.adopt();
-            if next == Habit::Return {
-                // Gigabytes take long enough to return that heartbeats would be missed.
-                driver.runtime.spawn_blocking(allocator::return_what_is_kept);
-            }
-        }
-        driver.share_out_idle_memory(&mut swept_at);
-        let watchers = lock(&driver.watchers).clone();
-        let (room_bytes, shortage) = (driver.shelf.room_bytes(), driver.shelf.shortage());
-        driver.with_peer(|peer| {
-            peer.set_room(room_bytes);
-            peer.tick();
-            if let Some((bytes, largest)) = shortage {
-                peer.make_room(bytes, largest);
-            }
-            watchers.iter().for_each(|(&owner, watcher)| watcher.refresh(peer, owner));
-        });
-        *lock(&driver.ticked_at) = Instant::now();
+fn log(query: QueryId, event: &Event) {
+    match event.is_routine() {
+        true => tracing::debug!(target: "contrail_scheduler", %query, ?event, "decided"),
+        false => tracing::info!(target: "contrail_scheduler", %query, ?event, "decided"),
     }
 }
 
-fn no_thread(error: io::Error) -> Failure {
-    Failure::OverBudget(format!("no thread can be started: {error}"))
-}
-
-/// Times a task, and turns its panic into a failure of the query and not of the node.
-fn guarded(id: TaskId, task: impl FnOnce() -> Finished) -> Finished {
-    let before = thread_cpu();
-    let mut finished = catch_unwind(AssertUnwindSafe(task)).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let reason = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
-        Finished::with_mishap(id, Mishap::Failed(Failure::Crashed(reason.into())))
-    });
-    finished.cpu = thread_cpu() - before;
-    finished
+fn tick(driver: &Weak<Driver>) {
+    const TICKS_PER_DISK_MEASUREMENT: u64 = 10;
+    for count in 1.. {
+        thread::sleep(TICK);
+        let Some(driver) = driver.upgrade() else { return };
+        driver.with_peer(Peer::tick);
+        *lock(&driver.ticked_at) = Instant::now();
+        if count % TICKS_PER_DISK_MEASUREMENT == 0 {
+            // A stalled disk must not stop the heartbeats.
+            driver.runtime.clone().spawn_blocking(move || driver.measure_disk());
+        }
+    }
 }

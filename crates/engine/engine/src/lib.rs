@@ -1,36 +1,42 @@
 //! Answers queries. One machine and a cluster node run this same engine, and differ only in their
 //! [`Library`] and [`Transport`].
 //!
-//! All decisions are made by a `pipeline::Peer`. This crate gives it threads, ticks, memory, a
-//! disk and messages.
+//! Every decision is made by a [`contrail_scheduler::Peer`]. This crate carries those out: it gives
+//! the peer ticks and messages, runs its tasks in executor processes, and keeps their files.
+//! All but the module `child` runs in the front process, which never runs a guest's code.
 
-mod allocator;
-mod ceiling;
+mod child;
 mod driver;
-mod lender;
-mod meter;
-mod pool;
-mod priority;
+mod files;
+mod graphs;
+mod jobs;
+mod protocol;
 mod run;
-mod shelf;
-mod workshop;
+mod statistics;
+mod task;
+mod trace;
 
 use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use contrail_executor::Launcher;
 use contrail_query::{Policy, Query};
-use contrail_recording::{Recording, RecordingId, Side};
-use contrail_scheduler::{Admission, Extent, Job, Layout, Message, Owner, Series};
+use contrail_recording::{Recording, RecordingId};
+use contrail_scheduler::{Admission, Message, Method};
 pub use contrail_scheduler::{
-    EpochView, Failure, Fence, Lane, Leg, Load, Member, NodeId, Preference, Progress, QueryId,
+    BlobId, Class, EpochView, Failure, Leg, Load, Member, NodeId, Preference, Progress, QueryId,
 };
+use object_store::ObjectStore;
 
-use crate::driver::Driver;
 pub use crate::{
-    meter::{Phase, Statistics},
-    run::Run,
+    child::serve,
+    files::{graph_folder, temporary_folder},
+    graphs::{GraphState, LinkState},
+    run::{Monitor, Run},
+    statistics::{Statistics, TaskStatistics},
 };
+use crate::{driver::Driver, jobs::Prepared};
 
 /// Cheap to clone. It stops when the last clone and the last [`Run`] are dropped.
 #[derive(Clone, Debug)]
@@ -39,33 +45,49 @@ pub struct Engine(Arc<Driver>);
 #[derive(Clone, Debug)]
 pub struct Config {
     pub cores: u32,
-    /// For the whole process.
+    /// For the engine and all its executors together.
     pub memory_bytes: u64,
-    /// Where summaries are kept when memory is full, and by [`Engine::save`]. Without it, those
-    /// that a running query needs go to a temporary folder, and the others are dropped.
+    /// Where summaries are kept, also for later engines. Without it they are temporary files.
     pub cache: Option<PathBuf>,
+    /// What summaries may take once no query is using them.
     pub cache_bytes: u64,
     pub cores_per_query: u32,
     /// Cuts epochs at every multiple of this, in place of the planner's choice. No answer depends
     /// on it, which is what it is for checking.
     pub epoch_instructions: Option<u64>,
+    /// Whether a recording is linked once a query has been answered without a graph.
+    pub links_after_queries: bool,
+    /// Must start a process, or a thread, that calls [`serve`].
+    pub launcher: Launcher,
+}
+
+/// Whether a query may use the linked graph.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Source {
+    #[default]
+    GraphIfLinked,
+    /// The query's own passes, over the summaries of a replay.
+    Replay,
 }
 
 #[async_trait]
 pub trait Library: Send + Sync {
     async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error>;
+    /// Where the recording's linked graphs are kept. `None` if it has no such place.
+    fn graph_store(&self, id: RecordingId) -> Option<Arc<dyn ObjectStore>>;
 }
 
-/// Best effort, and never blocking: the engine repeats whatever is lost.
+#[async_trait]
 pub trait Transport: Send + Sync {
-    /// Messages are at most [`MOST_MESSAGE_BYTES`], and never to the sender. The receiver must
-    /// then be able to reach the sender, and the nodes that the message `mentions`.
-    fn send(&self, to: NodeId, lane: Lane, message: Bytes, mentions: BTreeSet<NodeId>);
+    /// Best effort, and never blocking: the scheduler repeats whatever is lost. A message is never
+    /// to the sender. Its receiver must then be able to reach the sender and the nodes it `mentions`.
+    fn send(&self, to: NodeId, message: Bytes, mentions: BTreeSet<NodeId>);
+    /// Calls [`Engine::read_blob`] on another node.
+    async fn read_blob(&self, from: NodeId, blob: BlobId, offset: u64)
+    -> io::Result<Option<Bytes>>;
 }
 
-pub const MOST_MESSAGE_BYTES: usize = 2 << 20;
-
-/// A hash of the engine's source. Engines may exchange messages and summaries only if theirs agree.
+/// A hash of the engine's source. Engines may exchange messages and files only if theirs agree.
 pub const EDITION: &str = env!("CONTRAIL_EDITION");
 
 impl Engine {
@@ -80,49 +102,25 @@ impl Engine {
     }
 
     /// An engine with no peers, for one recording.
-    pub fn alone(config: Config, recording: Recording) -> io::Result<Engine> {
-        let alone = Arc::new(Alone(recording));
-        Engine::start(NodeId(0), config, alone.clone(), alone)
+    pub fn local(
+        config: Config,
+        recording: Recording,
+        graph_store: Option<Arc<dyn ObjectStore>>,
+    ) -> io::Result<Engine> {
+        let local = Arc::new(Local { recording, graph_store });
+        Engine::start(NodeId(0), config, local.clone(), local)
     }
 
-    /// The members that [`Engine::set_members`] must include, for such a query to be coordinated.
-    pub fn preference(&self, recording: RecordingId, policy: Policy) -> Preference {
-        Preference::new(Series { recording: recording.0, policy }, self.0.config.cores_per_query)
-    }
-
-    pub fn set_members(&self, members: Vec<Member>) {
-        self.0.with_peer(|peer| peer.set_members(members));
-    }
-
-    /// For a node whose process is known to be gone.
-    pub fn bury(&self, node: NodeId) {
-        self.0.with_peer(|peer| peer.bury(node));
-    }
-
-    /// For a node that has just been found silent. New queries will not wait for it.
-    pub fn doubt(&self, node: NodeId) {
-        self.0.with_peer(|peer| peer.doubt(node));
-    }
-
-    pub fn set_fit_to_replay(&self, is_fit: bool) {
-        self.0.with_peer(|peer| peer.set_fit_to_replay(is_fit));
-    }
-
-    pub fn deliver(&self, from: NodeId, message: Bytes) {
-        match Message::decode(&message) {
-            Some(message) => self.0.with_peer(|peer| peer.receive(from, message)),
-            None => tracing::warn!(%from, "ignoring a malformed message"),
-        }
-    }
-
-    /// Coordinates a new query. Returns once its workers have made room for it.
+    /// Starts a new query. Returns once it has been admitted.
     pub async fn admit(
         &self,
         id: QueryId,
         recording: RecordingId,
         query: Query,
+        source: Source,
     ) -> Result<Run, Failure> {
-        self.ask(id, self.prepare(recording, query).await?).await
+        let prepared = Prepared::query(&self.0, recording, query, source).await?;
+        Run::start(self.0.clone(), id, prepared, Admission::Ask).admitted().await
     }
 
     /// Like [`Engine::admit`] for a query of one source and one sink, but each row is a [`Leg`].
@@ -132,116 +130,154 @@ impl Engine {
         recording: RecordingId,
         query: Query,
     ) -> Result<Run, Failure> {
-        let work = self.prepare(recording, query).await?;
-        self.ask(id, work.map(|(job, layout)| (job.into_trail(), layout))).await
+        let mut prepared = Prepared::query(&self.0, recording, query, Source::Replay).await?;
+        prepared.iter_mut().for_each(|prepared| prepared.own_passes.method = Method::Trail);
+        Run::start(self.0.clone(), id, prepared, Admission::Ask).admitted().await
     }
 
     /// Takes over an acknowledged query, and gives its answer from the start. It is never refused,
-    /// and reuses what the workers still hold. Each fence may be used once.
+    /// and reuses the summaries that workers still hold.
     pub async fn resume(
         &self,
         id: QueryId,
-        fence: Fence,
         recording: RecordingId,
         query: Query,
+        source: Source,
     ) -> Result<Run, Failure> {
-        let work = self.prepare(recording, query).await?;
-        let work = work.map(|(job, layout)| (job, layout, Admission::Granted));
-        Ok(Run::start(self.0.clone(), Owner { query: id, fence }, work))
+        let prepared = Prepared::query(&self.0, recording, query, source).await?;
+        Ok(Run::start(self.0.clone(), id, prepared, Admission::Granted))
     }
 
-    /// Empty unless the query is being coordinated here.
-    pub fn epochs(&self, query: QueryId) -> Vec<EpochView> {
-        self.0.with_peer(|peer| peer.epochs(query))
+    /// What the store says of a recording's graph. `None` if it has not been linked.
+    pub async fn graph(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<GraphState>, Failure> {
+        self.0.graphs.read_state(id, policy).await
+    }
+
+    /// Starts linking unless that is done or under way, and says how far it is. Call it until it is
+    /// finished. A failure is reported once, and the next call starts again.
+    pub async fn link(&self, id: RecordingId, policy: Policy) -> Result<LinkState, Failure> {
+        graphs::link(&self.0, id, policy).await
+    }
+
+    /// `None` unless this node is waiting for the recording to be linked.
+    pub fn link_monitor(&self, id: RecordingId, policy: Policy) -> Option<Monitor> {
+        self.0.graphs.monitor(id, policy)
+    }
+
+    /// Deletes a graph, or the verdict that it is too large.
+    pub async fn unlink(&self, id: RecordingId, policy: Policy) -> Result<(), Failure> {
+        self.0.graphs.delete(id, policy).await
     }
 
     pub async fn open(&self, id: RecordingId) -> Result<Recording, Failure> {
         self.0.library.open(id).await.map_err(failure)
     }
 
+    /// The members that [`Engine::set_members`] must include, for such a query to run.
+    pub fn preference(&self, recording: RecordingId, policy: Policy) -> Preference {
+        Preference::new(jobs::series(recording, policy), self.0.config.cores_per_query)
+    }
+
+    pub fn set_members(&self, members: Vec<Member>) {
+        self.0.with_peer(|peer| peer.set_members(members));
+    }
+
+    /// What this node's queries and links are about. It must keep knowing the members they prefer.
+    pub fn active_recordings(&self) -> BTreeSet<(RecordingId, Policy)> {
+        let series = self.0.with_peer(|peer| peer.active_series());
+        series.into_iter().map(|series| (RecordingId(series.recording), series.policy)).collect()
+    }
+
+    /// For a node that is dead or has just been found silent. No query will wait for it.
+    pub fn suspect(&self, node: NodeId) {
+        self.0.with_peer(|peer| peer.suspect(node));
+    }
+
+    pub fn set_reaches_store(&self, reaches_store: bool) {
+        self.0.with_peer(|peer| peer.set_reaches_store(reaches_store));
+    }
+
+    /// While it is, queries do without their graphs where summaries are at hand.
+    pub fn set_store_is_down(&self, is_down: bool) {
+        self.0.store_is_down.send_replace(is_down);
+    }
+
+    pub fn deliver(&self, from: NodeId, message: Bytes) {
+        match Message::decode(&message) {
+            Some(message) => self.0.with_peer(|peer| peer.receive(from, message)),
+            None => tracing::warn!(%from, "ignoring a malformed message"),
+        }
+    }
+
+    /// The next bytes of one of this node's files, at most a few megabytes. `None` if it is gone.
+    pub async fn read_blob(&self, blob: BlobId, offset: u64) -> Option<Bytes> {
+        self.0.files.read_piece(blob, offset).await
+    }
+
     /// Whether the scheduler has taken a tick in the last few seconds. It never waits for the scheduler.
     pub fn is_responsive(&self) -> bool {
-        driver::lock(&self.0.ticked_at).elapsed() < std::time::Duration::from_secs(3)
+        self.0.is_responsive()
     }
 
     pub fn statistics(&self) -> Statistics {
         self.0.statistics()
     }
 
-    /// Keeps only the summaries that running queries may need.
-    pub fn forget_summaries(&self) {
+    /// Keeps only the summaries that running queries may need, and nothing of any graph.
+    pub fn forget_cached(&self) {
+        self.0.graphs.forget_cached();
         self.0.with_peer(|peer| peer.forget_summaries());
     }
 
-    /// Writes the summaries to the cache folder, if there is one, for a later engine to find.
-    pub fn save(&self) -> io::Result<()> {
-        self.0.shelf.save()
-    }
-
-    async fn ask(&self, id: QueryId, work: Option<(Job, Layout)>) -> Result<Run, Failure> {
-        let work = work.map(|(job, layout)| (job, layout, Admission::Ask));
-        let run = Run::start(self.0.clone(), Owner { query: id, fence: Fence(0) }, work);
-        run.admitted().await?;
-        Ok(run)
-    }
-
-    /// `None` if the answer is known to be empty.
-    async fn prepare(
-        &self,
-        id: RecordingId,
-        query: Query,
-    ) -> Result<Option<(Job, Layout)>, Failure> {
-        if query.sources.terms.len() + query.sinks.terms.len() > MOST_TERMS {
-            return Err(Failure::OverBudget(format!("it has more than {MOST_TERMS} terms")));
-        }
-        if query.observed != contrail_query::Observed::Outputs {
-            let refusal = "only --sequential answers about the state or about branches";
-            return Err(Failure::Recording(refusal.into()));
-        }
-        let recording = self.open(id).await?;
-        let (sources, sinks) = tokio::try_join!(
-            recording.extent(Side::Inputs, &query.sources),
-            recording.extent(Side::Outputs, &query.sinks),
-        )
-        .map_err(failure)?;
-        let extent = |found: contrail_recording::Extent| Extent {
-            span: found.span,
-            events: found.events,
-            bytes: found.bytes,
-        };
-        let job = sources
-            .zip(sinks)
-            .and_then(|ends| Job::new(id.0, query, extent(ends.0), extent(ends.1)));
-        let layout = Layout {
-            instructions: recording.facts().instructions,
-            checkpoints: recording.checkpoints(),
-            fixed_stride: self.0.config.epoch_instructions,
-        };
-        Ok(job.map(|job| (job, layout)))
+    /// Ends the executors, and waits until they and the unwanted files are gone.
+    pub async fn shut_down(self) {
+        self.0.shut_down().await;
     }
 }
 
-/// A query travels to its workers in one message, and a term takes up to 80 bytes.
-const MOST_TERMS: usize = MOST_MESSAGE_BYTES / 100;
-
 fn failure(error: contrail_recording::Error) -> Failure {
-    let causes =
-        std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    let reason = causes.map(ToString::to_string).collect::<Vec<_>>().join(": ");
+    let reason = with_causes(&error);
     if error.is_transient() { Failure::Unavailable(reason) } else { Failure::Recording(reason) }
 }
 
-struct Alone(Recording);
+fn with_causes(error: &dyn std::error::Error) -> String {
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}
+
+/// For locks whose contents stay valid even if a holder panics.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
+
+struct Local {
+    recording: Recording,
+    graph_store: Option<Arc<dyn ObjectStore>>,
+}
 
 #[async_trait]
-impl Library for Alone {
+impl Library for Local {
     async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
-        (id == self.0.id()).then(|| self.0.clone()).ok_or(contrail_recording::Error::Missing)
+        let is_known = id == self.recording.id();
+        is_known.then(|| self.recording.clone()).ok_or(contrail_recording::Error::Missing)
+    }
+
+    fn graph_store(&self, _: RecordingId) -> Option<Arc<dyn ObjectStore>> {
+        self.graph_store.clone()
     }
 }
 
-impl Transport for Alone {
-    fn send(&self, to: NodeId, _lane: Lane, _message: Bytes, _mentions: BTreeSet<NodeId>) {
+#[async_trait]
+impl Transport for Local {
+    fn send(&self, to: NodeId, _message: Bytes, _mentions: BTreeSet<NodeId>) {
         unreachable!("an engine with no members sent to {to}");
+    }
+
+    async fn read_blob(&self, from: NodeId, _: BlobId, _: u64) -> io::Result<Option<Bytes>> {
+        unreachable!("an engine with no members read from {from}");
     }
 }

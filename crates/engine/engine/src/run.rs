@@ -1,136 +1,297 @@
-//! The caller's end of a query.
+//! The caller's end of a query: it fetches the answer's parts from the workers that made them.
 
-use std::sync::Arc;
-
-use contrail_query::{Range, Row};
-use contrail_scheduler::{Admission, Answer, Failure, Job, Layout, Owner, Peer, Progress};
-use tokio::{
-    sync::{Notify, watch},
-    task::block_in_place,
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, Weak},
 };
 
-use crate::driver::Driver;
+use bytes::Bytes;
+use contrail_scheduler::{
+    Admission, Answer, Blob, Class, EpochView, Failure, Job, JobId, Method, Part, Progress,
+    QueryId, Stored, TICK, TaskError, TraceEntry,
+};
+use futures::TryStreamExt;
+use tokio::{sync::Notify, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{driver::Driver, graphs, jobs::Prepared, lock, protocol::hash, trace};
 
 /// Dropping it cancels the work and releases the workers.
 #[derive(Debug)]
 pub struct Run {
     driver: Arc<Driver>,
-    /// `None` if the answer was known to be empty without any work.
-    owner: Option<Owner>,
-    watcher: Arc<Watcher>,
+    query: QueryId,
+    /// `None` once the answer is complete, or if it was known to be empty without any work.
+    job: Option<JobId>,
+    prepared: Option<Prepared>,
+    monitor: Monitor,
+    wake: Arc<Notify>,
+    bytes_taken: u64,
+    /// The next parts that are files, in order.
+    fetches: VecDeque<(Stored, Fetch)>,
 }
 
-/// How the driver reaches a run.
+/// Shows how a run is going, and after its end how it went. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Monitor {
+    driver: Weak<Driver>,
+    watched: Arc<Mutex<Watched>>,
+}
+
 #[derive(Debug, Default)]
-pub(crate) struct Watcher {
-    pub(crate) wake: Notify,
-    pub(crate) progress: watch::Sender<Progress>,
+struct Watched {
+    job: Option<JobId>,
+    reads_graph: bool,
+    /// As they were when the job was released.
+    progress: Progress,
+    trace: Vec<TraceEntry>,
 }
 
-/// A shorter row takes a few megabytes, and a few milliseconds.
-const LEAST_RUNS_WEIGHED: usize = 1 << 20;
+type Fetch = AbortOnDropHandle<Result<Bytes, TaskError>>;
+
+const PARTS_FETCHED_AT_ONCE: usize = 4;
+/// No executor makes a larger part.
+const PART_BYTES_MAX: u64 = 64 << 20;
 
 impl Run {
-    /// The next final rows, in ascending order of sink, or `None` once the answer is complete.
+    /// The next bytes of the canonical text, cut anywhere, or `None` once the answer is complete.
     /// It is safe to cancel. Workers wait while nobody calls it.
-    pub async fn next(&mut self) -> Result<Option<Vec<Row>>, Failure> {
-        let rows = self.wait_for(|peer, owner| {
-            Ok(match peer.take_rows(owner)? {
-                Answer::Pending => None,
-                Answer::Rows(rows) => Some(Some(rows)),
-                Answer::Complete => Some(None),
-            })
-        });
-        let Some(rows) = rows.await? else { return Ok(None) };
-        if rows.runs() < LEAST_RUNS_WEIGHED {
-            return Ok(Some(rows.spell_out()));
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Failure> {
+        while let Some(job) = self.job {
+            match self.driver.with_peer(|peer| peer.answer(job)) {
+                Ok(Answer::Pending) => self.wait().await,
+                Ok(Answer::Parts(parts)) => match self.fetch(&parts).await {
+                    Some(Ok(text)) => {
+                        self.bytes_taken += text.len() as u64;
+                        self.driver.with_peer(|peer| peer.take_answer(job, self.bytes_taken));
+                        return Ok(Some(text));
+                    }
+                    Some(Err(error)) => self.driver.with_peer(|peer| peer.fetch_failed(job, error)),
+                    None => {}
+                },
+                Ok(Answer::Complete) => self.complete(),
+                Err(failure) => self.fall_back(failure)?,
+            }
         }
-        block_in_place(|| {
-            let rows = rows.spell_out();
-            rows.iter().try_for_each(|row| self.make_room_for_text(row))?;
-            Ok(Some(rows))
-        })
+        Ok(None)
     }
 
-    pub fn progress(&self) -> watch::Receiver<Progress> {
-        self.watcher.progress.subscribe()
+    pub fn monitor(&self) -> Monitor {
+        self.monitor.clone()
     }
 
     /// The part of the cluster's room for queries that this one took, from 0 to 1.
     pub fn share(&self) -> f64 {
-        self.owner.map_or(0.0, |owner| self.driver.with_peer(|peer| peer.share(owner)))
+        let progress = self.monitor.progress();
+        let is_cold = progress.instructions_replayed < progress.instructions;
+        progress.class.map_or(0.0, |class: Class| class.share(is_cold))
     }
 
     pub(crate) fn start(
         driver: Arc<Driver>,
-        owner: Owner,
-        work: Option<(Job, Layout, Admission)>,
+        query: QueryId,
+        prepared: Option<Prepared>,
+        admission: Admission,
     ) -> Run {
-        let watcher = Arc::new(Watcher::default());
-        let Some((job, layout, admission)) = work else {
-            return Run { driver, owner: None, watcher };
-        };
-        driver.watch(owner, watcher.clone());
-        driver.with_peer(|peer| peer.coordinate(owner, job, layout, admission));
-        Run { driver, owner: Some(owner), watcher }
-    }
-
-    pub(crate) async fn admitted(&self) -> Result<(), Failure> {
-        self.wait_for(|peer, owner| Ok(peer.is_admitted(owner)?.then_some(()))).await
-    }
-
-    /// A row is held whole, and so is the line that its reader makes of it.
-    fn make_room_for_text(&self, row: &Row) -> Result<(), Failure> {
-        if row.sources.len() < LEAST_RUNS_WEIGHED {
-            return Ok(());
+        let mut run = Run::idle(driver, query);
+        if let Some(prepared) = prepared {
+            run.submit(prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone(), admission);
+            run.prepared = Some(prepared);
         }
-        let field = |number: u64| u64::from(number.checked_ilog10().unwrap_or(0)) + 2;
-        let fields = |run: &Range| field(run.last) * (1 + u64::from(run.first != run.last));
-        let bytes = row.sources.iter().map(fields).sum();
-        if self.driver.workshop.make_room(bytes) {
-            return Ok(());
-        }
-        let (sink, runs) = (row.sink, row.sources.len());
-        Err(Failure::OverBudget(format!(
-            "sink {sink} has {runs} runs of sources, which is too many to hold"
-        )))
+        run
     }
 
-    /// A query with no work gives the default at once.
-    async fn wait_for<T: Default>(
-        &self,
-        look: impl Fn(&mut Peer, Owner) -> Result<Option<T>, Failure>,
-    ) -> Result<T, Failure> {
-        let Some(owner) = self.owner else { return Ok(T::default()) };
-        loop {
-            let found = self.driver.with_peer(|peer| {
-                let found = look(peer, owner)?;
-                if found.is_some() {
-                    self.watcher.refresh(peer, owner);
-                }
-                Ok(found)
-            });
-            match found? {
-                Some(found) => return Ok(found),
-                None => self.watcher.wake.notified().await,
+    pub(crate) fn of_job(
+        driver: Arc<Driver>,
+        query: QueryId,
+        job: Job,
+        admission: Admission,
+    ) -> Run {
+        let mut run = Run::idle(driver, query);
+        run.submit(job, admission);
+        run
+    }
+
+    pub(crate) async fn admitted(mut self) -> Result<Run, Failure> {
+        while let Some(job) = self.job {
+            match self.driver.with_peer(|peer| peer.admission(job)) {
+                Ok(Some(_)) => break,
+                Ok(None) => self.wake.notified().await,
+                Err(failure) => self.fall_back(failure)?,
             }
+        }
+        Ok(self)
+    }
+
+    fn idle(driver: Arc<Driver>, query: QueryId) -> Run {
+        let monitor = Monitor { driver: Arc::downgrade(&driver), watched: Arc::default() };
+        let (job, prepared, wake, bytes_taken, fetches) = Default::default();
+        Run { driver, query, job, prepared, monitor, wake, bytes_taken, fetches }
+    }
+
+    fn submit(&mut self, job: Job, admission: Admission) {
+        self.release();
+        let reads_graph = matches!(job.method, Method::Read { .. });
+        self.job = Some(self.driver.with_peer(|peer| {
+            let id = peer.submit(self.query, Arc::new(job), admission, self.bytes_taken);
+            lock(&self.driver.wakers).insert(id, self.wake.clone());
+            id
+        }));
+        let mut watched = lock(&self.monitor.watched);
+        (watched.job, watched.reads_graph) = (self.job, reads_graph);
+    }
+
+    /// For news of the job. A graph in a store that is down is not waited for, if that can be helped.
+    async fn wait(&mut self) {
+        let Some(prepared) = self.prepared.as_mut().filter(|one| one.linked.is_some()) else {
+            return self.wake.notified().await;
+        };
+        tokio::select! {
+            () = self.wake.notified() => {}
+            () = self.driver.prefers_summaries(prepared.own_passes.series) => {
+                prepared.linked = None;
+                let job = prepared.own_passes.clone();
+                self.submit(job, Admission::Granted);
+            }
+        }
+    }
+
+    /// A damaged graph costs time and never an answer: the query's own passes go on from the byte
+    /// that was reached.
+    fn fall_back(&mut self, failure: Failure) -> Result<(), Failure> {
+        let prepared = self.prepared.as_mut().filter(|_| matches!(failure, Failure::Graph(_)));
+        let Some(prepared) = prepared else { return Err(failure) };
+        let Some(Job { method: Method::Read { manifest, .. }, series, .. }) =
+            prepared.linked.take()
+        else {
+            return Err(failure);
+        };
+        tracing::warn!(query = %self.query, %failure, "answering by the query's own passes");
+        prepared.is_unlinked = true;
+        let (driver, id, job) =
+            (self.driver.clone(), prepared.recording.id(), prepared.own_passes.clone());
+        self.driver
+            .runtime
+            .spawn(async move { driver.graphs.discard(id, series.policy, &manifest).await });
+        self.submit(job, Admission::Granted);
+        Ok(())
+    }
+
+    fn complete(&mut self) {
+        self.monitor.freeze();
+        let mut finished = Run::idle(self.driver.clone(), self.query);
+        finished.job = self.job.take();
+        let unlinked = self.prepared.take().filter(|prepared| prepared.is_unlinked);
+        if let Some(prepared) = unlinked.filter(|_| self.driver.config.links_after_queries) {
+            let policy = prepared.own_passes.series.policy;
+            graphs::link_after(&self.driver, &prepared.recording, policy, finished);
+        }
+    }
+
+    /// The text from `bytes_taken` on. `None` if the list of parts may have changed meanwhile.
+    async fn fetch(&mut self, parts: &[Part]) -> Option<Result<Bytes, TaskError>> {
+        let files = parts.iter().filter_map(|part| part.text.stored()).take(PARTS_FETCHED_AT_ONCE);
+        for (index, file) in files.enumerate() {
+            if self.fetches.get(index).is_none_or(|(fetched, _)| *fetched != file) {
+                self.fetches.truncate(index);
+                let fetch = self.driver.runtime.spawn(read_part(self.driver.clone(), file));
+                self.fetches.push_back((file, AbortOnDropHandle::new(fetch)));
+            }
+        }
+        let skipped = (self.bytes_taken - parts[0].offset) as usize;
+        let Blob::Stored(file) = parts[0].text else {
+            let inline = parts.iter().map_while(|part| match &part.text {
+                Blob::Inline(text) => Some(&text[..]),
+                Blob::Stored(_) => None,
+            });
+            return Some(Ok(Bytes::from(inline.collect::<Vec<_>>().concat()).slice(skipped..)));
+        };
+        let fetched = tokio::select! {
+            fetched = &mut self.fetches[0].1 => fetched.unwrap_or(Err(TaskError::Missing(file))),
+            () = self.wake.notified() => return None,
+        };
+        self.fetches.pop_front();
+        Some(fetched.map(|text| text.slice(skipped..)))
+    }
+
+    fn release(&mut self) {
+        self.fetches.clear();
+        if let Some(job) = self.job.take() {
+            self.monitor.freeze();
+            self.driver.with_peer(|peer| {
+                lock(&self.driver.wakers).remove(&job);
+                peer.release(job);
+            });
         }
     }
 }
 
 impl Drop for Run {
     fn drop(&mut self) {
-        if let Some(owner) = self.owner {
-            self.driver.unwatch(owner);
-            self.driver.with_peer(|peer| peer.release(owner));
+        self.release();
+    }
+}
+
+impl Monitor {
+    pub fn progress(&self) -> Progress {
+        let watched = lock(&self.watched);
+        let live = watched.job.zip(self.driver.upgrade());
+        live.map_or(watched.progress, |(job, driver)| driver.with_peer(|peer| peer.progress(job)))
+    }
+
+    /// Whether the answer comes from the linked graph.
+    pub fn reads_graph(&self) -> bool {
+        lock(&self.watched).reads_graph
+    }
+
+    /// Empty once the run has ended, or if its planner does not answer.
+    pub async fn epochs(&self) -> Vec<EpochView> {
+        let ask = || {
+            let watched = lock(&self.watched);
+            let Some((job, driver)) = watched.job.zip(self.driver.upgrade()) else {
+                return Some(Vec::new());
+            };
+            driver.with_peer(|peer| peer.epochs(job))
+        };
+        let wait = async {
+            loop {
+                match ask() {
+                    Some(epochs) => return epochs,
+                    None => tokio::time::sleep(TICK / 10).await,
+                }
+            }
+        };
+        timeout(3 * TICK, wait).await.unwrap_or_default()
+    }
+
+    /// The scheduler's decisions so far, as JSON that Perfetto opens. `name_of` names a node.
+    pub fn trace(&self, name_of: &dyn Fn(crate::NodeId) -> String) -> Vec<u8> {
+        let watched = lock(&self.watched);
+        let mut entries = watched.trace.clone();
+        if let Some((job, driver)) = watched.job.zip(self.driver.upgrade()) {
+            driver.with_peer(|peer| entries.extend_from_slice(peer.trace(job)));
+        }
+        drop(watched);
+        trace::to_json(&entries, name_of)
+    }
+
+    /// Keeps what the peer knows of the job, which is about to be released.
+    fn freeze(&self) {
+        let watched = &mut *lock(&self.watched);
+        if let Some((job, driver)) = watched.job.take().zip(self.driver.upgrade()) {
+            driver.with_peer(|peer| {
+                watched.progress = peer.progress(job);
+                watched.trace.extend_from_slice(peer.trace(job));
+            });
         }
     }
 }
 
-impl Watcher {
-    pub(crate) fn refresh(&self, peer: &Peer, owner: Owner) {
-        if let Some(now) = peer.progress(owner) {
-            self.progress.send_if_modified(|before| std::mem::replace(before, now) != now);
-        }
+async fn read_part(driver: Arc<Driver>, file: Stored) -> Result<Bytes, TaskError> {
+    if file.bytes > PART_BYTES_MAX {
+        return Err(TaskError::Missing(file));
     }
+    let mut pieces: Vec<Bytes> = driver.read_file(file).try_collect().await?;
+    let text = if pieces.len() == 1 { pieces.swap_remove(0) } else { pieces.concat().into() };
+    if hash(&text) == file.hash { Ok(text) } else { Err(TaskError::Missing(file)) }
 }

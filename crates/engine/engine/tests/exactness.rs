@@ -1,11 +1,13 @@
 //! The engine equals the oracle on random programs, queries and cuts.
 
-use std::path::Path;
+use std::{sync::Arc, time::Duration};
 
-use contrail_engine::{Config, Engine, Progress, QueryId};
-use contrail_query::{Query, Row};
+use contrail_engine::{Config, Engine, GraphState, Launcher, LinkState, QueryId, Source};
+use contrail_query::{Policy, Query, canonical_text};
 use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
 use contrail_testkit::{FUNNEL_HALF, Guest, funnel_elf, random_query};
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use proptest::prelude::*;
 use tokio::runtime::Runtime;
 
@@ -21,6 +23,8 @@ fn config(cores: u32, epoch_instructions: Option<u64>) -> Config {
         cache_bytes: 0,
         cores_per_query: 800,
         epoch_instructions,
+        links_after_queries: false,
+        launcher: Launcher::Thread(contrail_engine::serve),
     }
 }
 
@@ -30,35 +34,50 @@ fn record(guest: &Guest, checkpoint_every: u64) -> Recording {
     record_in_memory(&guest.elf, messages, &Options::checkpoint_every(checkpoint_every)).unwrap()
 }
 
-fn oracle(guest: &Guest, query: &Query) -> Vec<Row> {
-    contrail_oracle::rows(query, |pass| _ = guest.run(pass))
+fn oracle(guest: &Guest, query: &Query) -> String {
+    canonical_text(&contrail_oracle::rows(query, |pass| _ = guest.run(pass)))
 }
 
-async fn answer(
-    engine: &Engine,
-    id: u64,
-    recording: &Recording,
-    query: &Query,
-) -> (Vec<Row>, Progress) {
-    let mut run = engine.admit(QueryId(id.into()), recording.id(), query.clone()).await.unwrap();
-    let mut rows = Vec::new();
+/// The text, and whether all of it came from a graph.
+async fn answer(engine: &Engine, id: u64, recording: &Recording, query: &Query) -> (String, bool) {
+    let (id, source) = (QueryId(id.into()), Source::GraphIfLinked);
+    let mut run = engine.admit(id, recording.id(), query.clone(), source).await.unwrap();
+    let mut text = Vec::new();
     while let Some(more) = run.next().await.unwrap() {
-        rows.extend(more);
+        text.extend(more);
     }
-    let progress = *run.progress().borrow();
-    (rows, progress)
+    (String::from_utf8(text).unwrap(), run.monitor().reads_graph())
+}
+
+async fn link(engine: &Engine, recording: &Recording, policy: Policy) -> GraphState {
+    loop {
+        match engine.link(recording.id(), policy).await.unwrap() {
+            LinkState::Finished(state) => return state,
+            LinkState::Linking(_) => tokio::time::sleep(Duration::from_millis(2)).await,
+        }
+    }
 }
 
 /// The queries share an engine, so later ones also reuse and work around earlier ones' epochs.
+/// Each is asked before its policy is linked, and after.
 fn check(seed: u64, instructions: u64, checkpoint_every: u64, config: Config) {
     let guest = Guest::random(seed, instructions);
     let (history, recording) = (guest.history(), record(&guest, checkpoint_every));
+    let queries =
+        (0..QUERIES_PER_GUEST).map(|number| random_query(seed.wrapping_add(number), &history));
+    let cases: Vec<_> = queries.map(|query| (oracle(&guest, &query), query)).collect();
     Runtime::new().unwrap().block_on(async {
-        let engine = Engine::alone(config, recording.clone()).unwrap();
-        for number in 0..QUERIES_PER_GUEST {
-            let query = random_query(seed.wrapping_add(number), &history);
-            let (rows, _) = answer(&engine, number, &recording, &query).await;
-            assert!(rows == oracle(&guest, &query), "seed {seed}: {}", query.to_json());
+        let engine =
+            Engine::local(config, recording.clone(), Some(Arc::new(InMemory::new()))).unwrap();
+        for is_linked in [false, true] {
+            for (number, (expected, query)) in (0..).zip(&cases) {
+                if is_linked {
+                    link(&engine, &recording, query.policy).await;
+                }
+                let (text, reads_graph) = answer(&engine, number, &recording, query).await;
+                assert!(text == *expected, "seed {seed}, linked {is_linked}: {}", query.to_json());
+                assert!(expected.is_empty() || reads_graph == is_linked, "{}", query.to_json());
+            }
         }
     });
 }
@@ -93,15 +112,38 @@ fn with_a_wide_frontier_whose_parts_repeat_each_others_work() {
     let recording = record(&guest, FUNNEL_HALF);
     let query = Query::from_json(br#"{"grain": "byte"}"#).unwrap();
     Runtime::new().unwrap().block_on(async {
-        let engine = Engine::alone(config(8, Some(FUNNEL_HALF)), recording.clone()).unwrap();
+        let engine = Engine::local(config(8, Some(FUNNEL_HALF)), recording.clone(), None).unwrap();
         assert!(answer(&engine, 0, &recording, &query).await.0 == oracle(&guest, &query));
-        assert!(engine.statistics().phases.iter().any(|phase| phase.name == "help"));
     });
 }
 
-fn files_under(folder: &Path) -> Vec<std::path::PathBuf> {
-    let epochs = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    epochs.flat_map(|epoch| epoch.read_dir().unwrap()).map(|file| file.unwrap().path()).collect()
+#[test]
+fn a_graph_with_any_object_missing_or_damaged_gives_the_right_answer_or_none_of_it() {
+    let guest = Guest::random(1, 20_000);
+    let (recording, query) =
+        (record(&guest, 3000), Query::from_json(br#"{"grain": "byte"}"#).unwrap());
+    let expected = oracle(&guest, &query);
+    Runtime::new().unwrap().block_on(async {
+        let linked = Arc::new(InMemory::new());
+        let start =
+            |store| Engine::local(config(2, Some(5000)), recording.clone(), Some(store)).unwrap();
+        link(&start(linked.clone()), &recording, query.policy).await;
+        let mut fallbacks = 0;
+        for object in linked.list(None).try_collect::<Vec<_>>().await.unwrap() {
+            for is_missing in [false, true] {
+                let (store, path) = (Arc::new(linked.fork()), &object.location);
+                let bytes = store.get(path).await.unwrap().bytes().await.unwrap();
+                store.delete(path).await.unwrap();
+                if !is_missing {
+                    store.put(path, bytes.iter().map(|byte| byte ^ 1).collect()).await.unwrap();
+                }
+                let (text, reads_graph) = answer(&start(store), 0, &recording, &query).await;
+                assert!(text == expected, "{path}");
+                fallbacks += usize::from(!reads_graph);
+            }
+        }
+        assert!(fallbacks >= 6, "only {fallbacks} of the faults were met");
+    });
 }
 
 #[test]
@@ -114,16 +156,21 @@ fn saved_summaries_spare_a_replay_and_damaged_ones_are_made_again() {
         Runtime::new().unwrap().block_on(async {
             let cache = Some(cache.path().to_owned());
             let config = Config { cache, cache_bytes: 1 << 30, ..config(2, Some(2000)) };
-            let engine = Engine::alone(config, recording.clone()).unwrap();
+            let engine = Engine::local(config, recording.clone(), None).unwrap();
             assert!(answer(&engine, 0, &recording, &query).await.0 == expected);
-            engine.save().unwrap();
-            engine.statistics().instructions_logged
+            let logged = engine.statistics().instructions_logged;
+            engine.shut_down().await;
+            logged
         })
+    };
+    let saved = || {
+        let paths = cache.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|one| one == "summary")))
     };
 
     let cold = instructions_logged();
     assert_eq!(instructions_logged(), 0);
-    for file in files_under(cache.path()) {
+    for file in saved() {
         let mut bytes = std::fs::read(&file).unwrap();
         let middle = bytes.len() / 2;
         bytes[middle] ^= 1;
@@ -133,11 +180,10 @@ fn saved_summaries_spare_a_replay_and_damaged_ones_are_made_again() {
     assert_eq!(instructions_logged(), 0);
 
     // What another edition saved is sound by its hash, and must be removed unread.
-    let saved = || std::fs::read_dir(cache.path()).unwrap().map(|entry| entry.unwrap().path());
-    for folder in Vec::from_iter(saved()) {
-        let foreign = folder.to_str().unwrap().replace(contrail_engine::EDITION, "other");
-        std::fs::rename(&folder, foreign).unwrap();
+    for file in saved() {
+        let foreign = file.to_str().unwrap().replace(contrail_engine::EDITION, "other");
+        std::fs::rename(&file, foreign).unwrap();
     }
     assert_eq!(instructions_logged(), cold);
-    assert!(saved().all(|folder| !folder.to_str().unwrap().contains("-other-")));
+    assert!(saved().iter().all(|file| !file.to_str().unwrap().contains("/other-")));
 }

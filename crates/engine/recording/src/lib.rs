@@ -31,6 +31,7 @@ mod traffic;
 mod unpacking;
 mod uploader;
 mod verify;
+mod whole;
 
 pub use chunk::{Chunk, ChunkHash, MAX_CHUNK_BYTES, RecordingId};
 pub use error::Error;
@@ -47,3 +48,4 @@ pub use replay::Replay;
 pub use search::Search;
 pub use storage::{InBulk, create_folder, existing_folder};
 pub use traffic::{Message, Messages, Traffic, TrafficError, TrafficReader, TrafficWriter};
+pub use whole::WholeObjects;

@@ -47,6 +47,27 @@ impl Recording {
         Recording::open_in(Storage::new(store), limit).await
     }
 
+    /// For a process that reaches the recording through another one's [`store`](Self::store), and is
+    /// to hold as much as that one would.
+    pub fn open_blocking(
+        store: Arc<dyn ObjectStore>,
+        requests_at_once: usize,
+    ) -> Result<Recording, Error> {
+        let mut storage = Storage::new(store);
+        storage.requests_at_once = requests_at_once.max(1);
+        block_on(Recording::open_in(storage, u64::MAX))
+    }
+
+    /// Its objects, unchecked.
+    pub fn store(&self) -> Arc<dyn ObjectStore> {
+        self.0.storage.store.clone()
+    }
+
+    /// How many chunks a restore asks for before it has the first.
+    pub fn requests_at_once(&self) -> usize {
+        self.0.storage.requests_at_once
+    }
+
     pub fn open_folder(path: &Path) -> Result<Recording, Error> {
         block_on(Recording::open_in(Storage::folder(path)?, u64::MAX))
     }

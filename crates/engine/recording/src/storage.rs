@@ -36,7 +36,7 @@ pub struct InBulk;
 /// A store rooted at one recording, and the runtime that drives its requests.
 #[derive(Clone, Debug)]
 pub(crate) struct Storage {
-    store: Arc<dyn ObjectStore>,
+    pub(crate) store: Arc<dyn ObjectStore>,
     runtime: Handle,
     /// How many chunks a restore asks for before it has the first.
     pub(crate) requests_at_once: usize,

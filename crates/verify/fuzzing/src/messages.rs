@@ -1,26 +1,25 @@
-//! No series of messages makes a peer panic or hang, whether it coordinates or works.
+//! No series of messages makes a peer panic or hang, in any of its roles.
 //!
 //! Nodes prove who they are, and are believed, so a false message can make a false answer. But a
 //! faulty node must not be able to take the others down. The input is what one peer hears from a
-//! second while each coordinates a query. An empty part is a tick.
+//! second while each has a query. An empty part is a tick.
 
-use std::{collections::VecDeque, rc::Rc};
+use std::{collections::VecDeque, rc::Rc, sync::Arc};
 
 use contrail_query::Policy;
 use contrail_scheduler::{
-    Admission, Effect, Failure, Fence, Finished, Limits, Member, Message, Mishap, NodeId, Owner,
-    Peer, QueryId,
+    Admission, Answer, Effect, JobId, Limits, Member, Message, NodeId, Peer, QueryId,
 };
-use contrail_simulation::{Question, Strategy, Subject};
+use contrail_simulation::{Disk, Question, Sizes, Strategy, Subject};
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::{SEPARATOR, small_run::HELPERS, split};
+use crate::{SEPARATOR, split};
 
 /// A peer whose tasks finish at once.
 struct Node {
     peer: Peer,
-    owner: Owner,
-    random: StdRng,
+    job: JobId,
+    disk: Disk,
 }
 
 const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
@@ -49,7 +48,7 @@ pub(crate) fn run(input: &[u8]) -> bool {
         node.settle();
         node.peer.tick();
     }
-    node.peer.release(node.owner);
+    node.peer.release(node.job);
     all_decode
 }
 
@@ -78,12 +77,16 @@ pub(crate) fn samples() -> Vec<Vec<u8>> {
 
 impl Node {
     fn new(id: NodeId, strategy: u8) -> Node {
-        let mut peer = Peer::new(id, Limits { page_runs: 16, ..Limits::new(2, 800, u64::MAX) });
+        let mut peer = Peer::new(id, Limits::new(2, 800, u64::MAX));
         peer.set_members(NODES.map(|id| Member { id, cores: 2 }).into());
-        let owner = Owner { query: QueryId(id.0.into()), fence: Fence(0) };
         let job = QUESTIONS.with(|all| all[usize::from(strategy) % all.len()].job.clone());
-        peer.coordinate(owner, job, SUBJECT.with(|subject| subject.layout()), Admission::Ask);
-        Node { peer, owner, random: StdRng::seed_from_u64(0) }
+        let job = peer.submit(QueryId(id.0.into()), Arc::new(job), Admission::Ask, 0);
+        // Outputs travel in the messages, where they too can be changed.
+        Node {
+            peer,
+            job,
+            disk: Disk::new(id, Sizes { part_bytes: 64, inline_bytes_max: usize::MAX }),
+        }
     }
 
     /// Does all that the peer asks, and returns what it sends.
@@ -94,21 +97,22 @@ impl Node {
             match effects.pop_front() {
                 None => return sent,
                 Some(Effect::Send(_, message)) => sent.push(message),
-                Some(Effect::Step(step)) => self.peer.finish(step.run(&|| false, HELPERS)),
-                Some(Effect::Build(build)) => {
-                    let sealed = SUBJECT.with(|subject| {
-                        subject.seal(build.series, build.control.span(), &mut self.random)
-                    });
-                    let failed = Mishap::Failed(Failure::Recording("no such part".into()));
-                    self.peer.finish(match sealed {
-                        Some(sealed) => Finished::sealed(build.id, sealed),
-                        None => Finished::with_mishap(build.id, failed),
-                    });
+                Some(Effect::Start(grant)) => {
+                    let outcome =
+                        SUBJECT.with(|subject| self.disk.run(subject, &grant)).map(|outputs| {
+                            outputs
+                                .into_iter()
+                                .for_each(|output| self.peer.task_emitted(grant.id, output));
+                        });
+                    self.peer.task_ended(grant.id, outcome, Some(0));
                 }
-                Some(Effect::Wake(owner)) => {
-                    _ = (self.peer.take_rows(owner), self.peer.progress(owner))
+                Some(Effect::Wake(job)) => {
+                    if let Ok(Answer::Parts(parts)) = self.peer.answer(job) {
+                        self.peer
+                            .take_answer(job, parts[0].offset.saturating_add(parts[0].text.len()));
+                    }
                 }
-                Some(Effect::Discard(_)) => {}
+                Some(_) => {}
             }
         }
         panic!("the peer never settles");

@@ -6,7 +6,7 @@
 use std::{rc::Rc, time::Duration};
 
 use contrail_query::Policy;
-use contrail_scheduler::{Failure, Limits, TICK};
+use contrail_scheduler::{Failure, Limits};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{Cluster, Ending, Fault, Pace, Question, Shape, Strategy, Subject, Tally};
@@ -64,14 +64,9 @@ impl Burst {
         };
         let Shape { nodes, cores_per_node, .. } = self.shape;
         let instructions = self.shape.instructions();
-        let limits = Limits {
-            instructions_per_tick: instructions as f64 * TICK.div_duration_f64(self.shape.replay),
-            ..Limits::new(
-                cores_per_node,
-                nodes as u32 * cores_per_node,
-                CACHED_SERIES * instructions / nodes.min(self.nodes) as u64,
-            )
-        };
+        let cache_bytes = CACHED_SERIES * instructions / nodes.min(self.nodes) as u64;
+        let limits = Limits::new(cores_per_node, nodes as u32 * cores_per_node, cache_bytes);
+        cluster.links_after_queries = true;
         cluster.start(vec![limits; self.nodes]);
         cluster
     }

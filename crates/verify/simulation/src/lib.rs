@@ -1,7 +1,7 @@
 //! A whole cluster in one thread, on simulated time, with every choice drawn from one seed.
 //!
-//! The peers, the summaries, the passes and the bytes of the messages are the real ones. Only what
-//! `engine` and `node` would supply is simulated: threads, ticks, the network, the list of members
+//! The peers, the summaries, the passes, the graphs and the bytes of the messages are the real ones. Only what
+//! `engine` and `node` would supply is simulated: executors, disks, ticks, the network, the list of members
 //! and the handing over of a query. This crate knows nothing of a peer but its public interface,
 //! so the scheduler can be rewritten under it.
 //!
@@ -13,6 +13,7 @@ mod burst;
 mod cluster;
 mod cramped;
 mod crowd;
+mod disk;
 mod network;
 mod recovery;
 mod seeds;
@@ -21,16 +22,16 @@ mod storm;
 mod subject;
 mod tally;
 mod timing;
-mod workshop;
 
 pub use burst::{Burst, burst};
 pub use cluster::{Cluster, Ending, Fault, Pace};
 pub use cramped::cramped;
 pub use crowd::{Crowd, crowd};
+pub use disk::{Disk, Sizes};
 pub use network::{Cut, Weather};
 pub use recovery::{Victim, recovery};
 pub use seeds::{Broken, run_seeds};
-pub use storm::{cramped_storm, storm};
+pub use storm::{cramped_storm, linked_storm, storm};
 pub use subject::{Question, Strategy, Subject};
 pub use tally::Tally;
 pub use timing::{

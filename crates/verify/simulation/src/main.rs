@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use clap::{Parser, ValueEnum};
 use contrail_simulation::{
     Broken, Burst, Crowd, Hindrance, Rival, Shape, Strategy, Upset, Victim, all_at_once, beside,
-    burst, cramped, cramped_storm, follow_up, hindered, recovery, run_seeds, saturated, storm,
-    under_load,
+    burst, cramped, cramped_storm, follow_up, hindered, linked_storm, recovery, run_seeds,
+    saturated, storm, under_load,
 };
 
 /// Runs the scheduler and the passes through simulated faults. Set CONTRAIL_TRACE=1 to print every
@@ -47,6 +47,8 @@ enum Scenario {
     Storm,
     /// The same, with too little room for their summaries.
     CrampedStorm,
+    /// The same as the storm, with linking, linked queries and lost blocks.
+    LinkedStorm,
     /// What it costs a backward query that its summaries do not fit.
     CrampedBackward,
     /// The same for a forward one.
@@ -57,10 +59,12 @@ enum Scenario {
     WorkerCrash,
     /// The cost of losing a coordinator.
     CoordinatorCrash,
+    /// The cost of losing a planner.
+    PlannerCrash,
     /// 50 queries on 5,000 nodes, and three more rounds of them, with a failure every 3.6 s.
     Crowd,
-    /// The cost of one epoch that is ten times as dear.
-    DearEpoch,
+    /// The cost of one epoch that is ten times as expensive.
+    ExpensiveEpoch,
     /// The same, when most of that is in its sealing.
     DenseEpoch,
     /// The cost of one machine that is ten times as slow.
@@ -112,6 +116,8 @@ fn main() -> ExitCode {
     let (tally, broken) = run_seeds(seed..seed.saturating_add(seeds), |seed| match scenario {
         Scenario::Storm => storm(seed),
         Scenario::CrampedStorm => cramped_storm(seed),
+        Scenario::LinkedStorm => linked_storm(seed),
+        Scenario::PlannerCrash => recovery(seed, Victim::Planner),
         Scenario::CrampedBackward => cramped(seed, shape, Strategy::Backward, percent),
         Scenario::CrampedForward => cramped(seed, shape, Strategy::Forward, percent),
         Scenario::CrampedWide => cramped(seed, shape, Strategy::PruneThenForward, percent),
@@ -120,7 +126,7 @@ fn main() -> ExitCode {
         Scenario::Crowd => {
             Crowd { nodes: nodes.unwrap_or(5000), cores_per_query: 800, later_rounds: 3 }.run(seed)
         }
-        Scenario::DearEpoch => hindered(seed, shape, Hindrance::DearEpoch),
+        Scenario::ExpensiveEpoch => hindered(seed, shape, Hindrance::ExpensiveEpoch),
         Scenario::DenseEpoch => hindered(seed, shape, Hindrance::DenseEpoch),
         Scenario::SlowMachine => hindered(seed, shape, Hindrance::SlowMachine),
         Scenario::StuckRestore => hindered(seed, shape, Hindrance::StuckRestore),

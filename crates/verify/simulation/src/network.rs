@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use contrail_scheduler::{Lane, NodeId};
+use contrail_scheduler::NodeId;
 use rand::{Rng, rngs::StdRng};
 
 #[derive(Debug, Default)]
@@ -31,6 +31,13 @@ pub struct Weather {
 pub enum Cut {
     BothLanes,
     BulkLane,
+}
+
+/// Messages and files travel on different connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Control,
+    Bulk,
 }
 
 /// Even in good weather, messages sent close together may overtake each other.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use contrail_query::Policy;
-use contrail_scheduler::{Limits, NodeId};
+use contrail_scheduler::{Event, Limits, NodeId};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{Cluster, Ending, Fault, Subject, Tally};
@@ -12,6 +12,7 @@ use crate::{Cluster, Ending, Fault, Subject, Tally};
 pub enum Victim {
     Worker,
     Coordinator,
+    Planner,
 }
 
 const DEADLINE: Duration = Duration::from_secs(120);
@@ -35,18 +36,23 @@ pub fn recovery(seed: u64, victim: Victim) -> Tally {
     let wait = cluster.draw(Duration::from_secs(3));
     cluster.run_for(wait);
 
-    let is_working = |node: &NodeId| cluster.load(*node).queries > 0;
+    let is_working = |node: &NodeId| cluster.load(*node).jobs > 0;
     let targets: Vec<NodeId> = match victim {
         Victim::Coordinator => vec![nodes[0]],
+        Victim::Planner => Vec::from_iter(cluster.planner(query)),
         Victim::Worker => nodes[1..].iter().copied().filter(is_working).collect(),
     };
     if let (Some(&target), None) = (targets.choose(&mut cluster.random), cluster.ending(query)) {
         let crashed_at = cluster.now();
         cluster.strike(Fault::Crash(target));
         cluster.run_until(DEADLINE, |cluster| {
-            let has_reacted = cluster.progress(query).is_some_and(|progress| match victim {
-                Victim::Worker => progress.epochs_moved > 0,
-                Victim::Coordinator => progress.epochs > 0,
+            // A planner gives out the lost work in the very step in which it decides either of these.
+            let later =
+                cluster.decisions.iter().rev().take_while(|decision| decision.0 > crashed_at);
+            let has_reacted = later.into_iter().any(|(.., event)| match *event {
+                Event::WorkerLost { worker, .. } => worker == target && target != nodes[0],
+                Event::Admitted { .. } => true,
+                _ => false,
             });
             has_reacted || cluster.ending(query).is_some()
         });

@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use contrail_query::Policy;
-use contrail_scheduler::{Failure, Limits, NodeId, QueryId};
+use contrail_scheduler::{Failure, Limits, NodeId, QueryId, tuning::RESERVATION_MIN};
 use rand::{
     Rng,
     rngs::StdRng,
     seq::{IndexedRandom, SliceRandom},
 };
 
-use crate::{Cluster, Cut, Ending, Fault, Pace, Question, Subject, Tally, Weather};
+use crate::{Cluster, Cut, Ending, Fault, Pace, Question, Sizes, Subject, Tally, Weather};
 
 #[derive(Clone, Copy, Debug)]
 enum Upset {
@@ -23,7 +23,7 @@ enum Upset {
     Slow,
     Partition,
     FalseMembers,
-    LoseSummary,
+    LoseFile,
     Weather,
     TakeOver,
     Cancel,
@@ -36,7 +36,7 @@ const UPSETS: [Upset; 10] = [
     Upset::Slow,
     Upset::Partition,
     Upset::FalseMembers,
-    Upset::LoseSummary,
+    Upset::LoseFile,
     Upset::Weather,
     Upset::TakeOver,
     Upset::Cancel,
@@ -44,8 +44,8 @@ const UPSETS: [Upset; 10] = [
 
 /// The longest of these outlasts every time limit in a peer.
 const LENGTHS_MILLIS: [u64; 4] = [200, 1500, 5000, 15_000];
-/// Pages may be tiny, but not so that an answer takes many more than this.
-const MOST_PAGES: usize = 200;
+/// Parts may be tiny, but not so that an answer takes many more than this.
+const MOST_PARTS: usize = 200;
 /// From the calm to the last answer. A replay that began on a slow node may take a third of it.
 const DEADLINE: Duration = Duration::from_secs(900);
 
@@ -61,16 +61,28 @@ pub fn cramped_storm(seed: u64) -> Tally {
     rage(cluster)
 }
 
+/// The same as [`storm`], but series are linked and then read, and the store loses blocks.
+pub fn linked_storm(seed: u64) -> Tally {
+    let mut cluster = Cluster::new(seed);
+    cluster.links_after_queries = true;
+    cluster.room_bytes = pick(&mut cluster.random, &[None, None, Some(600)]);
+    rage(cluster)
+}
+
 fn rage(mut cluster: Cluster) -> Tally {
     let mut questions = questions(&mut cluster.random);
     cluster.pace = pace(&mut cluster.random);
-    let nodes = nodes(&mut cluster.random, &questions);
+    cluster.sizes = sizes(&mut cluster.random, &questions);
+    let nodes = nodes(&mut cluster.random);
     cluster.start(nodes);
 
     let upsets: Vec<Upset> = UPSETS.into_iter().filter(|_| cluster.random.random()).collect();
     let gap = millis(&mut cluster.random, &[100, 500, 2000]);
     let last_question = questions.pop().expect("there are at least two");
     for question in &questions {
+        if cluster.links_after_queries {
+            link_or_lose_block(&mut cluster, question);
+        }
         ask(&mut cluster, question);
         for _ in 0..cluster.random.random_range(0..12) {
             let wait = cluster.draw(gap);
@@ -133,29 +145,42 @@ fn pace(random: &mut StdRng) -> Pace {
     }
 }
 
-fn nodes(random: &mut StdRng, questions: &[Question]) -> Vec<Limits> {
-    let runs = questions.iter().map(Question::runs).max().unwrap_or(0);
-    let least_page_runs = (runs / MOST_PAGES + 1) as u32;
+fn sizes(random: &mut StdRng, questions: &[Question]) -> Sizes {
+    let least =
+        questions.iter().map(|question| question.answer.len()).max().unwrap_or(0) / MOST_PARTS + 8;
+    let usual = Sizes::default();
+    let part_bytes = pick(random, &[least, 8 * least, usual.part_bytes]);
+    Sizes { part_bytes, inline_bytes_max: pick(random, &[7, 100, usize::MAX]) }
+}
+
+fn nodes(random: &mut StdRng) -> Vec<Limits> {
     let cores_per_query = pick(random, &[1, 4, 8, 800, 800]);
     (0..random.random_range(1..=8))
         .map(|_| {
-            let summary_bytes = pick(random, &[0, 500, u64::MAX, u64::MAX]);
-            let usual = Limits::new(random.random_range(1..=4), cores_per_query, summary_bytes);
-            let page_runs = pick(random, &[least_page_runs, 8 * least_page_runs, usual.page_runs]);
-            let piece_bytes = pick(random, &[7, 100, usual.piece_bytes]);
-            let [findings_bytes, kept_frontier_bytes] =
-                [(); 2].map(|()| pick(random, &[0, u64::MAX]));
-            let part_runs = pick(random, &[1, 1, 4, usual.part_runs]);
-            Limits {
-                page_runs,
-                piece_bytes,
-                part_runs,
-                findings_bytes,
-                kept_frontier_bytes,
-                ..usual
-            }
+            let cache_bytes = pick(random, &[0, 500, u64::MAX, u64::MAX]);
+            let usual = Limits::new(random.random_range(1..=4), cores_per_query, cache_bytes);
+            let unread_text_bytes = pick(random, &[0, usual.unread_text_bytes]);
+            // The smallest pool has room for no more tasks than the node has cores.
+            let least = RESERVATION_MIN * u64::from(usual.cores + 1);
+            let memory_bytes = pick(random, &[least, 4 * least, usual.memory_bytes]);
+            Limits { unread_text_bytes, memory_bytes, ..usual }
         })
         .collect()
+}
+
+/// Linking begins under the faults that follow, or is given time to end so that queries read a graph.
+fn link_or_lose_block(cluster: &mut Cluster, question: &Question) {
+    if let Some(&node) = cluster.living().choose(&mut cluster.random)
+        && cluster.graph(question.job.series).is_none()
+    {
+        let bytes_max = pick(&mut cluster.random, &[0, u64::MAX, u64::MAX, u64::MAX]);
+        cluster.link(node, question, bytes_max);
+    }
+    let wait = millis(&mut cluster.random, &[0, 3000, 60_000]);
+    cluster.run_until(wait, |cluster| !cluster.is_linking());
+    if cluster.random.random_ratio(1, 3) {
+        cluster.strike(Fault::LoseBlock);
+    }
 }
 
 fn ask(cluster: &mut Cluster, question: &Question) -> QueryId {
@@ -175,7 +200,7 @@ fn cause(cluster: &mut Cluster, upset: Upset) {
         (Upset::Pause, _) => Fault::Pause(node, length),
         (Upset::Slow, _) => Fault::Slow(node, random.random_range(2..=15)),
         (Upset::FalseMembers, _) => Fault::FalseMembers(node),
-        (Upset::LoseSummary, _) => Fault::LoseSummary(node),
+        (Upset::LoseFile, _) => Fault::LoseFile(node),
         (Upset::Weather, _) => Fault::Weather(Weather {
             loss: pick(random, &[0.0, 0.02, 0.3]),
             repetition: pick(random, &[0.0, 0.1, 0.5]),

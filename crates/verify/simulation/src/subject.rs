@@ -1,14 +1,12 @@
 //! What the cluster is asked about, and the oracle's answers.
 
-use std::{rc::Rc, sync::Arc};
+use std::rc::Rc;
 
 use contrail_machine::{Event, InstructionCount, Span};
-use contrail_query::{Policy, Query, Range, Row, Selector, Term};
-use contrail_scheduler::{Extent, Job, Layout, Sealed, Series};
+use contrail_query::{Policy, Query, Range, Row, Selector, Term, canonical_text};
+use contrail_scheduler::{Extent, Job, Layout, Series};
 use contrail_testkit::{Guest, History, random_query};
 use rand::{Rng, rngs::StdRng};
-
-use crate::workshop::Stored;
 
 /// A random guest, standing in for a recording.
 #[derive(Debug)]
@@ -23,7 +21,9 @@ pub struct Subject {
 pub struct Question {
     pub(crate) subject: Rc<Subject>,
     pub job: Job,
-    pub(crate) answer: Rc<[Row]>,
+    pub(crate) ends: [Extent; 2],
+    /// The canonical text.
+    pub(crate) answer: Rc<[u8]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +66,12 @@ impl Subject {
         checkpoints.sort();
         checkpoints.dedup();
         let fixed_stride = fixed_epochs.map(|epochs| end.div_ceil(epochs));
-        let layout = Layout { instructions: history.instructions, checkpoints, fixed_stride };
+        let layout = Layout {
+            instructions: history.instructions,
+            checkpoints,
+            fixed_stride,
+            ..Layout::default()
+        };
         Rc::new(Subject { recording: random.random(), guest, history, layout })
     }
 
@@ -147,13 +152,6 @@ impl Subject {
             .1
     }
 
-    /// As a node would, for those who drive a peer without a [`Cluster`](crate::Cluster). `None` if
-    /// `span` is not a part of the run.
-    pub fn seal(&self, series: Series, span: Span, random: &mut StdRng) -> Option<Arc<dyn Sealed>> {
-        let is_within = !span.is_empty() && span.end <= self.history.instructions;
-        is_within.then(|| Arc::new(Stored::seal(&self.guest, series, span, random)) as _)
-    }
-
     pub fn layout(&self) -> Layout {
         self.layout.clone()
     }
@@ -168,9 +166,11 @@ impl Subject {
         let [source_count, sink_count] = strategy.estimates();
         let sources = self.extent(&self.history.inputs, &query.sources, source_count, slack[0])?;
         let sinks = self.extent(&self.history.outputs, &query.sinks, sink_count, slack[1])?;
-        let job = Job::new(self.recording, query, sources, sinks)?;
-        let answer = oracle(&self.guest, &job.query).into();
-        Some(Question { subject: self.clone(), job, answer })
+        let series = Series { recording: self.recording, policy: query.policy, sinks: 0 };
+        let ends = [sources, sinks];
+        let job = Job::query(series, self.layout(), query, ends)?;
+        let answer = canonical_text(&oracle(&self.guest, &job.query)).into_bytes().into();
+        Some(Question { subject: self.clone(), job, ends, answer })
     }
 
     fn extent(
@@ -196,13 +196,10 @@ impl Subject {
 impl Question {
     /// The call that sent the sink of the answer's middle row, which must be at byte grain.
     pub(crate) fn middle_sink_call(&self) -> InstructionCount {
-        let (sink, outputs) =
-            (self.answer[self.answer.len() / 2].sink, &self.subject.history.outputs);
+        let rows: Vec<&str> = str::from_utf8(&self.answer).expect("it is text").lines().collect();
+        let sink = rows[rows.len() / 2].parse::<Row>().expect("it is canonical").sink;
+        let outputs = &self.subject.history.outputs;
         outputs[outputs.partition_point(|output| output.position.0 <= sink) - 1].instruction
-    }
-
-    pub(crate) fn runs(&self) -> usize {
-        self.answer.iter().map(|row| row.sources.len()).sum()
     }
 }
 

@@ -1,4 +1,4 @@
-//! How long queries wait, on the simulated clock, with replays as dear as the routing server's.
+//! How long queries wait, on the simulated clock, with replays as expensive as the routing server's.
 //! The passes take next to no time here, so these scenarios judge the scheduler alone.
 
 use std::{rc::Rc, time::Duration};
@@ -23,7 +23,7 @@ pub struct Shape {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hindrance {
     /// One epoch's worth of the run takes ten times as long to log.
-    DearEpoch,
+    ExpensiveEpoch,
     /// The same in all, but three quarters of that time go on sealing, as with the skew guest.
     DenseEpoch,
     /// One machine does everything ten times as slowly.
@@ -98,9 +98,8 @@ impl Shape {
             downtime: DEADLINE,
             ..Pace::default()
         };
-        let instructions_per_tick = self.instructions() as f64 * TICK.div_duration_f64(self.replay);
-        let usual = Limits::new(self.cores_per_node, 800, u64::MAX);
-        let nodes = cluster.start(vec![Limits { instructions_per_tick, ..usual }; self.nodes]);
+        let nodes =
+            cluster.start(vec![Limits::new(self.cores_per_node, 800, u64::MAX); self.nodes]);
         (cluster, nodes)
     }
 
@@ -112,14 +111,14 @@ impl Shape {
 }
 
 /// Runs one query without a hindrance and then with it. The ideal wait is the first one, plus the
-/// extra work of a dear epoch or a slow machine shared evenly.
+/// extra work of an expensive epoch or a slow machine shared evenly.
 pub fn hindered(seed: u64, shape: Shape, hindrance: Hindrance) -> Tally {
     let (mut cluster, nodes) = shape.start(seed);
     let question = shape.question(&mut cluster, Policy::Copy);
     let query = cluster.submit(nodes[0], &question);
     let submitted_at = cluster.now();
     cluster.run_for(TICK);
-    let epochs = cluster.progress(query).expect("it takes seconds").epochs as u64;
+    let epochs = cluster.progress(query).expect("it takes seconds").epochs;
     cluster.await_endings(DEADLINE);
     let usual = cluster.now() - submitted_at;
 
@@ -127,13 +126,13 @@ pub fn hindered(seed: u64, shape: Shape, hindrance: Hindrance) -> Tally {
     let question = shape.question(&mut cluster, Policy::Copy);
     let (victim, spared) = (nodes[nodes.len() - 1], f64::from(HANDICAP - 1));
     let extra = match hindrance {
-        Hindrance::DearEpoch | Hindrance::DenseEpoch => {
-            cluster.pace.dear_seal_share =
+        Hindrance::ExpensiveEpoch | Hindrance::DenseEpoch => {
+            cluster.pace.expensive_seal_share =
                 if hindrance == Hindrance::DenseEpoch { 3.0 } else { 0.0 };
-            let effort = f64::from(HANDICAP) / (1.0 + cluster.pace.dear_seal_share);
+            let effort = f64::from(HANDICAP) / (1.0 + cluster.pace.expensive_seal_share);
             let (span, len) = (question.job.span(), question.job.span().len() / epochs);
             let start = span.start.0 + len * cluster.random.random_range(0..epochs);
-            cluster.dear.push((question.job.series, Span::new(start, start + len), effort));
+            cluster.expensive.push((question.job.series, Span::new(start, start + len), effort));
             spared / epochs as f64
         }
         Hindrance::SlowMachine => {
@@ -183,7 +182,7 @@ pub fn beside(seed: u64, shape: Shape, rival: Rival) -> Tally {
         Rival::Index => (subject.whole_question(Policy::Index, Strategy::Backward), HANDICAP),
         Rival::AllToAll => (subject.whole_question(Policy::Data, Strategy::PruneThenForward), 1),
     };
-    cluster.dear.push((question.job.series, Span::new(0, u64::MAX), effort.into()));
+    cluster.expensive.push((question.job.series, Span::new(0, u64::MAX), effort.into()));
     let query = cluster.submit(nodes[0], &question);
     let head_start = cluster.draw(alone * effort / 2);
     cluster.run_for(head_start);
@@ -198,10 +197,12 @@ pub fn beside(seed: u64, shape: Shape, rival: Rival) -> Tally {
 /// worker that was killed in between had held. The ideal wait is the first one's.
 pub fn follow_up(seed: u64, shape: Shape, after_kill: bool) -> Tally {
     let (mut cluster, nodes) = shape.start(seed);
+    // With a graph, the follow-up would need nothing that the worker held.
+    cluster.links_after_queries = !after_kill;
     let subject = shape.question(&mut cluster, Policy::Copy).subject;
     let wait_for = |cluster: &mut Cluster, sink: f64| {
         let question =
-            subject.question_between([[0.0, 1.0], [sink; 2]], Policy::Data, Strategy::Backward);
+            subject.question_between([[0.0, 1.0], [0.0, sink]], Policy::Data, Strategy::Backward);
         let query = cluster.submit(nodes[0], &question.expect("sources begin the run"));
         cluster.await_endings(DEADLINE);
         cluster.wait(query).expect("failure: a query on an idle cluster")
@@ -211,6 +212,10 @@ pub fn follow_up(seed: u64, shape: Shape, after_kill: bool) -> Tally {
         cluster.strike(Fault::Crash(nodes[1]));
     }
     cluster.run_for(PAUSE);
+    assert!(
+        cluster.run_until(cold / 4, |cluster| !cluster.is_linking()),
+        "progress: linking is slow"
+    );
     let wait = wait_for(&mut cluster, 1.0);
     cluster.tally.time("wait for each second of the ideal", wait.div_f64(cold.as_secs_f64()));
     cluster.finish(DEADLINE)

@@ -49,3 +49,11 @@ fn a_lone_node_cuts_epochs_that_are_larger_than_its_room() {
 fn want_of_room_breaks_no_promise_in_a_storm() {
     assert_eq!(run_seeds(0..300, cramped_storm).1, []);
 }
+
+/// Each of these once failed to end.
+#[test]
+fn nor_does_it_on_these_seeds() {
+    for seed in [842, 886, 8_100_321, 8_300_876, 8_300_931, 9_500_123] {
+        assert_eq!(run_seeds(seed..seed + 1, cramped_storm).1, []);
+    }
+}

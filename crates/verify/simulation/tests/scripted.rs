@@ -51,7 +51,7 @@ fn check(seeds: u64, run: fn(u64) -> Tally) -> Tally {
 
 #[test]
 fn a_crash_at_any_effect_costs_only_time() {
-    const EFFECTS: u64 = 300;
+    const EFFECTS: u64 = 450;
     let tally = check(3 * EFFECTS, |number| {
         let (strategy, effects) = (number / EFFECTS, number % EFFECTS);
         let (mut cluster, nodes) = cluster(1, 3, 1);
@@ -66,26 +66,26 @@ fn a_crash_at_any_effect_costs_only_time() {
 }
 
 #[test]
-fn a_shortage_of_room_evicts_what_is_unused_and_then_fails_only_the_query_to_blame() {
+fn a_task_that_outgrows_its_memory_gets_more_and_one_that_cannot_fit_fails_only_its_query() {
     check(6, |seed| {
         let (mut cluster, nodes) = cluster(seed, 1, 2);
-        cluster.pace.replay = Duration::from_secs(20);
-        let [old, large, small] = [(); 3].map(|()| question(&subject(&mut cluster, 10), seed));
-        let earlier = admit(&mut cluster, nodes[0], &old);
+        let pool_bytes = Limits::new(2, 800, u64::MAX).memory_bytes;
+        let questions = [(); 3].map(|()| question(&subject(&mut cluster, 10), seed));
+        let [large, too_large, small] = [Some(pool_bytes / 2), Some(2 * pool_bytes), None]
+            .into_iter()
+            .zip(&questions)
+            .map(|(appetite, question)| {
+                let query = cluster.submit(nodes[0], question);
+                cluster.appetites.extend(appetite.map(|bytes| (query, bytes)));
+                query
+            })
+            .collect::<Vec<_>>()[..]
+        else {
+            unreachable!("there are three")
+        };
         cluster.await_endings(DEADLINE);
-        cluster.run_for(DEADLINE);
-        let shortage = Fault::Shortage(nodes[0], u64::MAX, large.job.series);
-        let [large, small] = [large, small].map(|one| admit(&mut cluster, nodes[0], &one));
-
-        assert_ne!(cluster.load(nodes[0]).summary_bytes, 0);
-        cluster.strike(shortage.clone());
-        assert_eq!((cluster.load(nodes[0]).summary_bytes, cluster.running().len()), (0, 2));
-        for _ in 0..20 {
-            cluster.run_for(TICK);
-            cluster.strike(shortage.clone());
-        }
-        assert!(matches!(cluster.ending(large), Some(Ending::Failed(Failure::OverBudget(_)))));
-        finish_with_answers(cluster, &[earlier, small])
+        assert!(matches!(cluster.ending(too_large), Some(Ending::Failed(Failure::OverBudget(_)))));
+        finish_with_answers(cluster, &[large, small])
     });
 }
 
@@ -158,7 +158,7 @@ fn simultaneous_and_later_queries_share_one_replay() {
 }
 
 #[test]
-fn a_poison_epoch_fails_only_its_own_query_and_kills_only_a_few_nodes() {
+fn a_poison_epoch_fails_only_its_own_query_and_kills_no_node() {
     check(100, |seed| {
         let (mut cluster, nodes) = cluster(seed, 12, 2);
         let [poisoned, innocent] = [(); 2].map(|()| question(&subject(&mut cluster, 24), seed));
@@ -169,13 +169,14 @@ fn a_poison_epoch_fails_only_its_own_query_and_kills_only_a_few_nodes() {
         let ending = cluster.ending(doomed);
         assert!(matches!(ending, Some(Ending::Failed(Failure::Crashed(_)))), "{ending:?}");
         let tally = finish_with_answers(cluster, &[bystander]);
-        assert!(tally.count("fault: crash") <= 8, "{} crashes", tally.count("fault: crash"));
+        assert!(tally.count("fault: a task fails") <= 8, "{tally}");
+        assert_eq!(tally.count("fault: crash"), 0);
         tally
     });
 }
 
 #[test]
-fn a_deposed_coordinator_is_told_and_does_not_disturb_its_successor() {
+fn a_deposed_coordinator_does_not_disturb_its_successor() {
     let tally = check(30, |seed| {
         let (mut cluster, nodes) = cluster(seed, 4, 1);
         let question = question(&subject(&mut cluster, 12), seed);
@@ -184,7 +185,7 @@ fn a_deposed_coordinator_is_told_and_does_not_disturb_its_successor() {
         cluster.take_over(query, nodes[1]);
         finish_with_answers(cluster, &[query])
     });
-    assert_eq!(tally.count("coordinators superseded"), 30);
+    assert_eq!(tally.count("takeovers"), 30);
 }
 
 #[test]
@@ -246,7 +247,9 @@ fn a_coordinator_that_is_cut_off_for_a_few_seconds_keeps_its_workers() {
 fn a_reader_that_is_slower_than_every_time_limit_moves_no_work() {
     check(9, |seed| {
         let mut cluster = Cluster::new(seed);
-        let nodes = cluster.start([Limits { page_runs: 64, ..Limits::new(1, 800, u64::MAX) }; 3]);
+        cluster.sizes.part_bytes = 64;
+        let nodes =
+            cluster.start([Limits { unread_text_bytes: 64, ..Limits::new(1, 800, u64::MAX) }; 3]);
         let question = question(&subject(&mut cluster, 12), seed);
         let query = admit(&mut cluster, nodes[0], &question);
         cluster.pace.read = Duration::from_secs(30);
@@ -268,12 +271,14 @@ fn an_onlooker_can_tell_stolen_work_from_retried() {
         let is_crash = seed % 2 == 0;
         let query = admit(&mut cluster, nodes[0], &question);
         cluster.strike(if is_crash { Fault::Crash(nodes[2]) } else { Fault::Slow(nodes[2], 10) });
-        let moves = |cluster: &Cluster| {
-            let epochs = cluster.epochs(nodes[0], query).into_iter();
-            epochs.fold((0, 0), |sum, epoch| (sum.0 + epoch.retries, sum.1 + epoch.thefts))
-        };
-        assert!(cluster.run_until(DEADLINE, |cluster| moves(cluster) != (0, 0)));
-        let (retries, thefts) = moves(&cluster);
+        let (mut retries, mut thefts) = (0, 0);
+        while (retries, thefts) == (0, 0) {
+            assert!(cluster.now() < DEADLINE, "no work moves");
+            cluster.run_for(TICK);
+            for epoch in cluster.epochs(query) {
+                (retries, thefts) = (retries + epoch.retries, thefts + epoch.thefts);
+            }
+        }
         assert_eq!((retries > 0, thefts > 0), (is_crash, !is_crash));
         finish_with_answers(cluster, &[query])
     });
@@ -289,7 +294,7 @@ fn a_cancelled_query_frees_every_core_within_a_second() {
         cluster.run_for(Duration::from_secs(1));
         for node in nodes {
             let load = cluster.load(node);
-            assert_eq!((load.queries, load.epochs_replaying), (0, 0));
+            assert_eq!((load.jobs, load.tasks_running), (0, 0));
         }
         cluster.finish(DEADLINE)
     });
@@ -310,25 +315,6 @@ fn a_tiny_query_takes_one_core_from_a_long_one_and_does_not_wait() {
         let tally = finish_with_answers(cluster, &[long, tiny]);
         assert!(tally.count("replays cut short") <= 1, "{tally}");
         tally
-    });
-}
-
-#[test]
-fn an_index_query_does_not_evict_what_narrow_ones_use() {
-    check(6, |seed| {
-        let mut cluster = Cluster::new(seed);
-        cluster.pace.index_factor = 5;
-        let subject = subject(&mut cluster, 4);
-        let budget = 2 * subject.layout().instructions.0;
-        let node = cluster.start([Limits::new(2, 800, budget)])[0];
-        let mut sealed = Vec::new();
-        for policy in [Policy::Data, Policy::Index, Policy::Data] {
-            cluster.submit(node, &subject.whole_question(policy, Strategy::PruneThenForward));
-            cluster.await_endings(DEADLINE);
-            sealed.push(cluster.tally.count("epochs sealed"));
-        }
-        assert_eq!(sealed[1], sealed[2]);
-        cluster.finish(DEADLINE)
     });
 }
 
@@ -357,7 +343,7 @@ fn an_epoch_is_not_blamed_for_deaths_at_different_places_in_it() {
         let query = admit(&mut cluster, nodes[0], &question);
         for seconds in [10, 20, 30, 40, 50] {
             cluster.run_for(Duration::from_secs(seconds));
-            let is_replaying = |node: &NodeId| cluster.load(*node).epochs_replaying > 0;
+            let is_replaying = |node: &NodeId| cluster.load(*node).replays > 0;
             let worker = cluster.living().into_iter().find(is_replaying);
             if let Some(worker) = worker.filter(|&worker| worker != nodes[0]) {
                 cluster.strike(Fault::Crash(worker));
@@ -377,12 +363,14 @@ fn wide_queries_take_turns_and_none_is_refused_or_left_waiting() {
             subject(&mut cluster, 8).whole_question(Policy::Data, Strategy::PruneThenForward);
         let queries: Vec<_> =
             nodes.iter().cycle().take(12).map(|&node| cluster.submit(node, &question)).collect();
-        let has_begun = |cluster: &Cluster, query| {
-            cluster.progress(query).is_some_and(|progress| progress.backward > Some(0))
-        };
-        let begun =
-            |cluster: &Cluster| queries.iter().filter(|&&one| has_begun(cluster, one)).count();
-        assert!(!cluster.run_until(Duration::from_secs(60), |cluster| begun(cluster) > 8));
+        cluster.await_endings(DEADLINE);
+        let waits = queries.iter().filter_map(|&query| cluster.wait(query));
+        let (first, last) = (waits.clone().min().unwrap(), waits.max().unwrap());
+        // The replay is shared, so all wait for that. If they also shared the cores, all would end together.
+        assert!(
+            last > first + Duration::from_secs(3),
+            "the first took {first:?}, and the last {last:?}"
+        );
         finish_with_answers(cluster, &queries)
     });
 }
@@ -409,9 +397,10 @@ fn an_epoch_is_not_blamed_for_workers_that_are_only_cut_off() {
         let query = admit(&mut cluster, nodes[0], &question);
         for _ in 0..6 {
             cluster.run_for(Duration::from_secs(1));
-            let epochs = cluster.epochs(nodes[0], query);
-            let remote = epochs.iter().find(|epoch| epoch.worker != nodes[0] && !epoch.sealed);
-            let from = Vec::from_iter(remote.map(|epoch| epoch.worker));
+            let epochs = cluster.epochs(query);
+            let mut workers =
+                epochs.iter().filter(|epoch| !epoch.sealed).filter_map(|epoch| epoch.worker);
+            let from = Vec::from_iter(workers.find(|&worker| worker != nodes[0]));
             let (to, cut) = (nodes.clone(), Cut::BothLanes);
             cluster.strike(Fault::Cut { from, to, cut, lasting: FOR_GOOD });
         }

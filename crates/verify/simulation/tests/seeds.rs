@@ -2,28 +2,42 @@
 
 use std::time::Duration;
 
-use contrail_simulation::{Crowd, Tally, Victim, crowd, recovery, run_seeds, storm};
+use contrail_simulation::{Crowd, Tally, Victim, crowd, linked_storm, recovery, run_seeds, storm};
 
 #[test]
 fn every_promise_holds_in_a_storm() {
     let (tally, broken) = run_seeds(0..400, storm);
     assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- --seed SEED");
     for reached in [
-        "coordinators superseded",
         "epochs sealed in several parts",
         "fault: a task fails",
         "fault: bulk lane cut",
         "fault: crash",
-        "fault: summary lost",
+        "fault: file lost",
         "messages repeated",
-        "parts that crossed an epoch ahead",
         "queries cancelled",
         "replays cut short",
-        "sweeps ahead of the chain",
+        "takeovers",
+        "tasks preempted",
+        "tasks suspended",
     ] {
         assert!(tally.count(reached) > 10, "too few of: {reached}\n{tally}");
     }
     assert!(tally.count("queries answered") > 1000, "{tally}");
+}
+
+#[test]
+fn every_promise_holds_in_a_storm_with_linked_graphs() {
+    let (tally, broken) = run_seeds(0..400, linked_storm);
+    assert_eq!(broken, [], "to repeat one: cargo run --bin simulate -- linked-storm --seed SEED");
+    for reached in [
+        "fault: block lost",
+        "graphs published",
+        "queries that fell back on their own passes",
+        "queries that read a graph",
+    ] {
+        assert!(tally.count(reached) > 10, "too few of: {reached}\n{tally}");
+    }
 }
 
 #[test]
@@ -35,7 +49,7 @@ fn a_seed_determines_a_run() {
 
 #[test]
 fn a_crash_is_made_good_within_three_seconds_and_nothing_sealed_is_replayed() {
-    for victim in [Victim::Worker, Victim::Coordinator] {
+    for victim in [Victim::Worker, Victim::Planner, Victim::Coordinator] {
         let (tally, broken) = run_seeds(0..150, |seed| recovery(seed, victim));
         assert_eq!(broken, [], "{victim:?}");
         let longest = tally.longest("from the crash to new orders").unwrap();

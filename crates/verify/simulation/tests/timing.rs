@@ -24,12 +24,12 @@ fn assert_takes_at_most(percent: u64, run: impl Fn(u64) -> Tally + Sync + RefUnw
 }
 
 #[test]
-fn idle_cores_share_a_dear_epoch() {
-    assert_adds_at_most(30, |seed| hindered(seed, Shape::SMALL, Hindrance::DearEpoch));
+fn idle_cores_share_an_expensive_epoch() {
+    assert_adds_at_most(30, |seed| hindered(seed, Shape::SMALL, Hindrance::ExpensiveEpoch));
 }
 
 #[test]
-fn they_allow_for_one_that_is_dear_to_seal() {
+fn they_allow_for_one_that_is_expensive_to_seal() {
     assert_adds_at_most(25, |seed| hindered(seed, Shape::SMALL, Hindrance::DenseEpoch));
 }
 
@@ -63,7 +63,7 @@ fn a_store_that_is_slow_for_all_is_not_read_more_for_that() {
 }
 
 #[test]
-fn a_successor_waits_a_little_for_workers_whose_replays_are_dear() {
+fn a_successor_waits_a_little_for_workers_whose_replays_are_expensive() {
     let [calm, upset] = [Upset::None, Upset::Failures].map(|upset| {
         tally(1, |seed| saturated(seed, Shape::LARGE, 2000, upset)).count("megabytes read")
     });
@@ -128,8 +128,7 @@ fn nor_does_a_burst_on_an_idle_cluster_slow_those_that_it_lets_in() {
     let shape = Shape { cores_per_node: 2, replay: Duration::from_secs(20), ..Shape::SMALL };
     let full = tally(8, |seed| under_load(seed, shape, 1.0, 40));
     let burst = tally(8, |seed| all_at_once(seed, shape, 40));
-    // Once refusals have shown the overload, a node keeps only two places.
-    assert!(burst.count("queries answered") >= 8 * 2, "{burst}");
+    assert!(burst.count("queries answered") >= 8 * 3, "{burst}");
     for percent in [50, 90] {
         let [before, after] = [&full, &burst]
             .map(|tally| tally.percentile("from submission to the answer", percent).unwrap());

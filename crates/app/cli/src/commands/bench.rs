@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
+use contrail_engine::{Source, Statistics};
 use contrail_machine::{Memory, Span};
 use contrail_oracle::Plan;
 use contrail_query::{Query, Range, Row, Selector, Term, canonical_text};
@@ -21,7 +22,12 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::query::read_query;
-use crate::{local::Resources, output, target::Target, words::counted};
+use crate::{
+    local::{Question, Resources},
+    output,
+    target::Target,
+    words::counted,
+};
 
 /// The default query asks about this many of the last outputs, so that it spans the whole run.
 const DEFAULT_OUTPUTS: u64 = 8;
@@ -67,14 +73,15 @@ struct Measurement {
     cost: Cost,
     instructions_per_second: f64,
     answer: Option<Answer>,
-    /// They overlap, and each peak is the whole process's while that phase ran.
+    /// The kinds of task. Each peak is that of one executor.
     phases: Vec<Cost>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Cost {
     name: String,
-    seconds: f64,
+    /// Absent for a kind of task, since tasks overlap.
+    seconds: Option<f64>,
     cpu_seconds: f64,
     peak_memory_bytes: u64,
 }
@@ -135,10 +142,10 @@ async fn measure(
     span: Span,
     resources: &Resources,
 ) -> anyhow::Result<Measurement> {
-    let (mut count, mut hasher, mut phases) = (0, Sha256::new(), Vec::new());
-    let mut digest = |rows: &[Row]| {
-        count += rows.len() as u64;
-        hasher.update(canonical_text(rows));
+    let (mut count, mut hasher, mut engine) = (0, Sha256::new(), Statistics::default());
+    let mut digest = |text: &[u8]| {
+        count += memchr::memchr_iter(b'\n', text).count() as u64;
+        hasher.update(text);
         Ok(())
     };
     let started = Instant::now();
@@ -146,21 +153,34 @@ async fn measure(
         Way::Replay => {
             recording.replay_from(span.start, Memory::new()?)?.run_plainly(span.end, &mut ())?
         }
-        Way::Oracle => resources.run_sequential(recording, query, &mut digest).await?,
-        Way::Engine => phases = resources.run_engine(recording, query, &mut digest).await?.phases,
+        Way::Oracle => {
+            let mut deliver = |rows: &[Row]| digest(canonical_text(rows).as_bytes());
+            resources.run_sequential(recording, query, &mut deliver).await?;
+        }
+        Way::Engine => {
+            let question = Question { recording, query, source: Source::Replay, row_bytes_max: 0 };
+            engine = resources.run_engine(question, None, &mut digest).await?;
+        }
     }
     let seconds = started.elapsed().as_secs_f64();
-    let cpu = std::time::Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?;
-    let peak_memory_bytes = peak_memory_bytes().context("cannot read the peak of memory")?;
+    let own_cpu = std::time::Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?;
+    let cpu = engine.tasks.values().fold(own_cpu, |cpu, kind| cpu + kind.cpu);
+    let own_peak_bytes = peak_memory_bytes().context("cannot read the peak of memory")?;
+    let peak_memory_bytes = own_peak_bytes + engine.peak_memory_bytes;
     let answer = Answer { rows: count, sha256: hex::encode(hasher.finalize()) };
-    let phases = phases.into_iter().map(|phase| Cost {
-        name: phase.name.into(),
-        seconds: phase.wall.as_secs_f64(),
+    let phases = engine.tasks.into_iter().map(|(name, phase)| Cost {
+        name: name.into(),
+        seconds: None,
         cpu_seconds: phase.cpu.as_secs_f64(),
         peak_memory_bytes: phase.peak_memory_bytes,
     });
     Ok(Measurement {
-        cost: Cost { name: way.name(), seconds, cpu_seconds: cpu.as_secs_f64(), peak_memory_bytes },
+        cost: Cost {
+            name: way.name(),
+            seconds: Some(seconds),
+            cpu_seconds: cpu.as_secs_f64(),
+            peak_memory_bytes,
+        },
         instructions_per_second: span.len() as f64 / seconds,
         answer: (!matches!(way, Way::Replay)).then_some(answer),
         phases: phases.collect(),
@@ -209,6 +229,7 @@ impl Cost {
     fn cells(&self, indent: &str) -> String {
         let Cost { name, seconds, cpu_seconds, peak_memory_bytes } = self;
         let (name, memory) = (format!("{indent}{name}"), ByteSize(*peak_memory_bytes).to_string());
-        format!("{name:12}{seconds:7.2} s{cpu_seconds:7.2} s{memory:>13}")
+        let time = seconds.map(|seconds| format!("{seconds:.2} s")).unwrap_or_default();
+        format!("{name:12}{time:>9}{cpu_seconds:7.2} s{memory:>13}")
     }
 }

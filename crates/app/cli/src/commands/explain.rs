@@ -76,14 +76,14 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut output = named(&recording, Side::Outputs, arguments.output, arguments.output_position)?;
     let venue = match target.on_cluster().await? {
         Some((client, _)) => Venue::Cluster(client),
-        None => Venue::here(&recording, resources)?,
+        None => Venue::here(&recording, target.graph_store(), resources)?,
     };
     let explanation = match venue.choose(&recording, [&mut input, &mut output], policy).await? {
         Some(request) => venue.explain(&recording, request).await?,
         None => Explanation { flows: false, steps: Vec::new(), instructions_traced: Big(0) },
     };
     if let Venue::Here(engine, _) = &venue {
-        resources.save(engine);
+        engine.clone().shut_down().await;
     }
     if arguments.json {
         let mut json = serde_json::to_value(&explanation)?;
@@ -131,11 +131,15 @@ fn named(
 }
 
 impl Venue {
-    fn here(recording: &Recording, resources: &Resources) -> anyhow::Result<Venue> {
+    fn here(
+        recording: &Recording,
+        graph_store: local::GraphStore,
+        resources: &Resources,
+    ) -> anyhow::Result<Venue> {
         let mut config = resources.config();
         let limits = Limits::new(config.cores, config.memory_bytes / 100 * TRACING_PERCENT);
         config.memory_bytes -= limits.memory_bytes;
-        let engine = resources.start(config, recording)?;
+        let engine = resources.start(config, recording, graph_store)?;
         Ok(Venue::Here(engine.clone(), Explainer::new(engine, limits)))
     }
 
@@ -165,15 +169,22 @@ impl Venue {
 
     async fn first_row(&self, recording: &Recording, query: &Query) -> anyhow::Result<Option<Row>> {
         let mut first = None;
-        let mut keep = |rows: &[Row]| {
-            first = first.take().or_else(|| rows.first().cloned());
+        let keep = &mut |text: &[u8]| {
+            first = first.take().or(remote::rows(text)?.into_iter().next());
             Ok(())
         };
         match self {
-            Venue::Here(engine, _) => local::answer_on(engine, recording, query, &mut keep).await?,
+            Venue::Here(engine, _) => {
+                let question = local::Question {
+                    recording,
+                    query,
+                    source: Default::default(),
+                    row_bytes_max: usize::MAX,
+                };
+                local::answer_on(engine, question, keep).await?;
+            }
             Venue::Cluster(client) => {
-                let keep = &mut |text: &[u8]| keep(&remote::rows(text)?);
-                remote::answer(client, recording.id(), query, keep).await?;
+                remote::answer(client, recording.id(), query, false, keep).await?
             }
         }
         Ok(first)

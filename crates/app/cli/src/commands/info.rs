@@ -1,13 +1,16 @@
 //! `contrail info`
 
 use bytesize::ByteSize;
-use contrail_api::{Big, Crash};
+use contrail_api::{Big, Crash, Graph, GraphState};
+use contrail_engine::LinkState;
 use contrail_machine::{End, Fault, RANDOM_CHANNEL, Time};
-use contrail_query::{Range, Selector, Term};
+use contrail_node::describe_link;
+use contrail_query::{Policy, Range, Selector, Term};
 use contrail_recording::{Facts, Recording, Side};
 use indicatif::HumanCount;
 use serde::Serialize;
 
+use super::link;
 use crate::{crash, output, target::Target, words};
 
 #[derive(Debug, clap::Args)]
@@ -34,6 +37,13 @@ pub(super) struct Description<'a> {
     stored_bytes: u64,
 }
 
+#[derive(Debug, Serialize)]
+struct WithGraphs<'a> {
+    #[serde(flatten)]
+    description: Description<'a>,
+    graphs: Vec<Graph>,
+}
+
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let recording = arguments.target.open().await?;
     // The facts are worth having even if the last epoch cannot be replayed.
@@ -41,10 +51,18 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         eprintln!("warning: cannot replay the run up to its fault: {error}");
         None
     });
+    let graphs = match arguments.target.on_cluster().await? {
+        Some((client, id)) => client.graphs(id).await?.graphs,
+        None => local_graphs(&arguments.target).await?,
+    };
     if arguments.json {
-        return output::json(&Description { crash, ..Description::of(&recording) });
+        let description = Description { crash, ..Description::of(&recording) };
+        return output::json(&WithGraphs { description, graphs });
     }
     output::line(text(&recording)?)?;
+    for graph in graphs.iter().filter(|graph| graph.state != GraphState::Absent) {
+        output::line(format!("{:14}{}: {}", "graph", graph.policy, link::describe(graph)))?;
+    }
     let Some(crash) = crash else { return Ok(()) };
     let rec = arguments.target.as_typed();
     let next = match crash.operands[..] {
@@ -52,6 +70,17 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         _ => format!("`contrail sources {rec} --fault` finds the inputs behind that value."),
     };
     output::line(format!("\n{}\n\n{next}", crash::tell(&crash)))
+}
+
+async fn local_graphs(target: &Target) -> anyhow::Result<Vec<Graph>> {
+    let mut graphs = Vec::new();
+    if let Some(store) = target.graph_store() {
+        for policy in Policy::ALL {
+            let state = contrail_engine::GraphState::read(&*store, policy).await?;
+            graphs.push(describe_link(policy, state.map(LinkState::Finished)));
+        }
+    }
+    Ok(graphs)
 }
 
 impl Description<'_> {

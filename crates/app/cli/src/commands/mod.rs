@@ -9,6 +9,7 @@ mod explain;
 mod generate;
 mod guest;
 mod info;
+mod link;
 mod login;
 mod node;
 mod nodes;
@@ -46,6 +47,8 @@ pub(crate) enum Command {
     Explain(explain::Arguments),
     /// Answer a query that is written as JSON
     Query(query::Arguments),
+    /// Replay a recording once into a linked graph, from which queries are answered with no replay
+    Link(link::Arguments),
     /// Explore a recording in a web browser, on this machine
     Ui(ui::Arguments),
     /// Run a whole recording again, and check that nothing in it is damaged
@@ -64,6 +67,8 @@ pub(crate) enum Command {
     Status(queries::OneQuery),
     /// Print a query's answer as it becomes final, to its end
     Results(queries::Results),
+    /// Print a trace of a query's tasks, which Perfetto opens
+    Trace(queries::OneQuery),
     /// Stop a running query
     Cancel(queries::OneQuery),
     /// List a cluster's queries, the newest first
@@ -99,6 +104,8 @@ impl Command {
             Command::Why(arguments) => why::run(arguments).await,
             Command::Explain(arguments) => explain::run(arguments).await,
             Command::Query(arguments) => query::run(arguments).await,
+            Command::Link(arguments) => link::run(arguments).await,
+            Command::Trace(arguments) => queries::trace(arguments).await,
             Command::Ui(arguments) => ui::run(arguments).await,
             Command::Bench(arguments) => bench::run(arguments).await,
             Command::Replay(arguments) => replay::run(arguments).await,

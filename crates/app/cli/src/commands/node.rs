@@ -27,7 +27,7 @@ pub(crate) struct Arguments {
     /// In place of the settings' `memory`
     #[arg(long)]
     memory: Option<ByteSize>,
-    /// Which messages to log, such as "debug" or "info,contrail_engine=debug"
+    /// Which messages to log, such as "debug" or "info,contrail_scheduler=debug"
     #[arg(long, env = "CONTRAIL_LOG", default_value = "info,object_store=warn")]
     log: String,
 }
@@ -48,7 +48,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         logs.json().flatten_event(true).with_span_list(false).init();
     }
-    contrail_node::run(settings, stop_signal()?).await
+    contrail_node::run(settings, crate::executor::launcher(), stop_signal()?).await
 }
 
 /// Cancelled when the process is asked to stop.

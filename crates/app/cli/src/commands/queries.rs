@@ -1,7 +1,7 @@
-//! `contrail submit`, `status`, `results`, `cancel` and `queries`
+//! `contrail submit`, `status`, `results`, `trace`, `cancel` and `queries`
 
 use bytesize::ByteSize;
-use contrail_api::{Big, QueryFilter, QueryPage, QueryState, QueryStatus};
+use contrail_api::{Big, Held, QueryFilter, QueryPage, QueryState, QueryStatus};
 use contrail_machine::Time;
 use contrail_recording::Recording;
 
@@ -17,6 +17,9 @@ pub(crate) struct Submit {
     /// Any text; submitting again with the same one prints the same query's ID
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
+    /// Replay the recording even if it is linked
+    #[arg(long, conflicts_with = "idempotency_key")]
+    cold: bool,
     /// Print the query's status as one JSON object, in place of its ID
     #[arg(long)]
     json: bool,
@@ -71,6 +74,7 @@ pub(crate) async fn submit(arguments: Submit) -> anyhow::Result<()> {
     let recording = cluster::find_recording(&client, &arguments.recording).await?.to_string();
     let status = match &arguments.idempotency_key {
         Some(key) => client.submit_once(&recording, &query, key).await?,
+        None if arguments.cold => client.submit_cold(&recording, &query).await?,
         None => client.submit(&recording, &query).await?,
     };
     if arguments.json { output::json(&status) } else { output::line(status.id) }
@@ -78,6 +82,10 @@ pub(crate) async fn submit(arguments: Submit) -> anyhow::Result<()> {
 
 pub(crate) async fn status(OneQuery { query, json, cluster }: OneQuery) -> anyhow::Result<()> {
     print(&cluster.client()?.status(&query).await?, json)
+}
+
+pub(crate) async fn trace(OneQuery { query, cluster, .. }: OneQuery) -> anyhow::Result<()> {
+    output::line(String::from_utf8_lossy(&cluster.client()?.trace(&query).await?))
 }
 
 pub(crate) async fn cancel(OneQuery { query, json, cluster }: OneQuery) -> anyhow::Result<()> {
@@ -139,6 +147,11 @@ fn print(status: &QueryStatus, json: bool) -> anyhow::Result<()> {
         let (rows, size) = (words::counted(answer.rows.0, "row"), ByteSize(answer.bytes.0));
         format!("{rows}, {size}, SHA-256 {}", answer.sha256)
     });
+    let held = progress.filter(|_| status.state == QueryState::Running).map(|progress| {
+        let Held { tasks, memory_bytes, disk_bytes } = progress.held;
+        let (memory, disk) = (ByteSize(memory_bytes.0), ByteSize(disk_bytes.0));
+        format!("{}, {memory} of memory, {disk} of disk", words::counted(tasks.into(), "task"))
+    });
     let lines = [
         ("state", Some(status.state.name().to_owned())),
         ("reason", status.error.as_ref().map(ToString::to_string)),
@@ -146,6 +159,8 @@ fn print(status: &QueryStatus, json: bool) -> anyhow::Result<()> {
         ("submitted", Some(format!("{} UTC by {}", moment(submitted), status.user))),
         ("coordinator", Some(format!("{} (attempt {})", status.coordinator, status.attempts))),
         ("progress", progress.map(remote::describe)),
+        ("class", progress.and_then(|progress| progress.class.clone())),
+        ("holds", held),
         ("time left", seconds_left.map(|seconds| format!("about {seconds:.0} s"))),
         ("took", status.ended_unix_milliseconds.map(|ended| format!("{:.3} s", took(ended)))),
         ("cost", progress.map(|progress| format!("{:.2} core-seconds", progress.core_seconds))),

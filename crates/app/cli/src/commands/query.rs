@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, ensure};
 use contrail_query::Query;
 
-use crate::{exit::bad_input, local::Local, printer::Form, remote, table::Events, target::Target};
+use crate::{exit::bad_input, local::Local, printer::Form, table::Events, target::Target};
 
 /// No query is this long, so a longer file was named by mistake.
 const QUERY_BYTES_MAX: u64 = 64 << 20;
@@ -41,11 +41,14 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let events =
         if form.with_events { Some(Events::new(target.open().await?, &query)) } else { None };
     let mut printer = form.printer(events)?;
-    let outcome = match target.answering_cluster(&local).await? {
-        Some((client, id)) => {
-            remote::answer(&client, id, &query, &mut |text| printer.print_text(text)).await
+    let outcome = match local.sequential {
+        true => target.answer(&query, &local, &mut |rows| printer.print(rows)).await,
+        false => {
+            let row_bytes_max = printer.row_bytes_max();
+            target
+                .answer_as_text(&query, &local, row_bytes_max, &mut |text| printer.print_text(text))
+                .await
         }
-        None => target.answer(&query, &local, &mut |rows| printer.print(rows)).await,
     };
     printer.finish(outcome)
 }

@@ -22,7 +22,13 @@ const MANIFEST_HEADER_BYTES: usize = 12;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_api_keeps_its_rules() {
-    let limits = Limits { queries_per_user: 2, answer_size: ByteSize::mb(2), ..Limits::default() };
+    // Without graphs, a repeated query is warm.
+    let limits = Limits {
+        queries_per_user: 2,
+        answer_size: ByteSize::mb(2),
+        link_after_queries: false,
+        ..Limits::default()
+    };
     let site = Site::with_limits(2, limits).await;
     let recording = site.record_echo(300).await;
     one_key_makes_one_query(&site, &recording).await;

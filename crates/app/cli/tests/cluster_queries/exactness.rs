@@ -1,7 +1,7 @@
 //! Known answers, through the commands of `docs/spec/cli.md`.
 
 use contrail_launcher::testing::TestCluster;
-use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term, canonical_text};
+use contrail_query::{Grain, Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::TrafficReader;
 use contrail_testkit::conformance;
 use contrail_workload::{Generated, Guest};
@@ -58,8 +58,7 @@ async fn every_guest_while_nodes_are_killed() {
             site.on(&[&victim], TestCluster::start);
         }
         assert!(lines > 0, "every answer about {guest} was empty");
-        // Only the oracle answers about the state, and `contrail-workload` tests those incidents.
-        for incident in incidents.iter().filter(|it| it.query.observed == Observed::Outputs) {
+        for incident in &incidents {
             let command = format!("query {} --spec -", recording.id());
             let answer = site.ok(&command, &incident.query.to_json()).await;
             assert_eq!(answer, canonical_text(&incident.answer), "{}", incident.name);

@@ -43,7 +43,7 @@ impl Site {
             let mut settings = cluster.node_settings(index).unwrap();
             adjust(&mut settings);
             tokio::spawn(async {
-                contrail_node::run(settings, CancellationToken::new()).await.unwrap()
+                contrail_node::run(settings, executors(), CancellationToken::new()).await.unwrap()
             });
         }
         Site::around(cluster, nodes).await
@@ -192,4 +192,11 @@ pub(crate) async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
 
 pub(crate) async fn within_limit<T>(what: &str, work: impl Future<Output = T>) -> T {
     tokio::time::timeout(LIMIT, work).await.unwrap_or_else(|_| panic!("timed out: {what}"))
+}
+
+/// For a node that runs in the test's own process.
+pub(crate) fn executors() -> contrail_engine::Launcher {
+    let program = env!("CARGO_BIN_EXE_contrail").into();
+    let arguments = vec!["--as-executor".into(), contrail_engine::EDITION.into()];
+    contrail_engine::Launcher::Process { program, arguments }
 }

@@ -87,7 +87,14 @@ impl Node {
         let mut settings = cluster.node_settings(index).unwrap();
         settings.limits.generation = generation;
         let leave = CancellationToken::new();
-        Node { task: tokio::spawn(contrail_node::run(settings, leave.clone())), leave }
+        Node {
+            task: tokio::spawn(contrail_node::run(
+                settings,
+                crate::harness::executors(),
+                leave.clone(),
+            )),
+            leave,
+        }
     }
 
     async fn upgrade(&mut self, site: &Site, index: u8) {

@@ -19,7 +19,9 @@ fn traffic_may_come_through_a_pipe() {
     let piped = folder.json(
         "cat traffic.bin | contrail record guest.elf --traffic - --out piped --checkpoint-every 3e6 --json",
     );
-    assert_eq!(piped, folder.json("contrail info rec --json"));
+    let mut described = folder.json("contrail info rec --json");
+    described.as_object_mut().unwrap().remove("graphs");
+    assert_eq!(piped, described);
     assert_eq!(piped["checkpoints"], 9);
     assert_eq!(folder.json("contrail replay piped --jobs 3 --json")["instructions"], 24_565_966);
 }

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use contrail_machine::InstructionCount;
-use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term, canonical_text};
+use contrail_query::{Grain, Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::{Facts, create_folder};
 use contrail_workload::{Generated, Guest, Workload};
 
@@ -21,8 +21,7 @@ fn check(guest: Guest) {
         .record(store, &workload.options(), None, &mut |_| ControlFlow::Continue(()))
         .unwrap();
 
-    // Only the oracle answers about the state, and `contrail-workload` tests those incidents.
-    for incident in incidents.iter().filter(|it| it.query.observed == Observed::Outputs) {
+    for incident in &incidents {
         folder.write("q.json", incident.query.to_json());
         let found = folder.ok("contrail query rec --spec q.json --jobs 4");
         assert_eq!(found, canonical_text(&incident.answer), "{}", incident.name);

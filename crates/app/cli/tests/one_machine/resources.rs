@@ -87,9 +87,10 @@ fn passes_over_huge_events_give_up_before_they_pass_the_memory() {
     let folder = echoed(4, 4 << 20);
     for query in ["{}", r#"{"sinks": [{"events": [1, 3]}]}"#] {
         folder.write("q.json", query);
-        for limit in [400, 500, 600] {
+        for limit in [300, 400] {
             let script = weighed(&format!("query rec --spec q.json --jobs 1 --memory {limit}MiB"));
-            let peak_mebibytes: u64 = folder.fails(&script, 1, &["passes"]).parse().unwrap();
+            let peak_mebibytes: u64 =
+                folder.fails(&script, 1, &["budget", "--memory"]).parse().unwrap();
             assert!(peak_mebibytes <= limit, "{query}: {peak_mebibytes} MiB of {limit}");
         }
     }
@@ -113,7 +114,6 @@ fn a_huge_event_borrows_the_memory_of_other_cores_or_is_refused() {
     folder.write("q.json", r#"{"sinks": [{"bytes": [5000000, 5000000]}]}"#);
     let query = "contrail query rec --spec q.json --jobs 32 --memory";
     assert_eq!(folder.ok(&format!("{query} 1GiB")), "5000000\t5000000\n");
-    // In one epoch, since a later one could be the first to refuse, and would name the output.
     let cramped = format!("{query} 256MiB --epoch-instructions 1000000");
-    folder.fails(&cramped, 1, &["input 0 has 6291456 bytes", "--memory"]);
+    folder.fails(&cramped, 1, &["its replay needs over", "--memory"]);
 }

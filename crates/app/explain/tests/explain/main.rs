@@ -41,9 +41,12 @@ impl Bench {
             cache_bytes: 0,
             cores_per_query: 3,
             epoch_instructions: Some(stride),
+            links_after_queries: false,
+            launcher: contrail_engine::Launcher::Thread(contrail_engine::serve),
         };
         let runtime = Runtime::new().unwrap();
-        let engine = runtime.block_on(async { Engine::alone(config, recording.clone()).unwrap() });
+        let engine =
+            runtime.block_on(async { Engine::local(config, recording.clone(), None).unwrap() });
         Bench { runtime, recording, explainer: Explainer::new(engine, limits), helpers: Vec::new() }
     }
 

@@ -5,6 +5,7 @@ mod audit;
 mod delivery;
 mod explanations;
 mod extract;
+mod graphs;
 mod investigation;
 mod operations;
 mod queries;
@@ -72,6 +73,7 @@ fn shared_routes() -> SharedRoutes {
         .merge(recordings::shared_routes())
         .merge(queries::routes())
         .merge(explanations::routes())
+        .merge(graphs::routes())
         .merge(views::routes())
         .merge(investigation::routes())
         .merge(operations::shared_routes())

@@ -76,7 +76,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
 #[utoipa::path(delete, path = "/v1/caches", tag = "operations",
     responses((status = OK), (status = "default", body = ApiError)))]
 async fn empty_caches(State(node): State<Arc<Node>>, _: Administrator) -> &'static str {
-    node.engine.forget_summaries();
+    node.engine.forget_cached();
     node.storage.shelf.clear().await;
     tracing::info!("emptied the caches");
     "emptied\n"

@@ -47,6 +47,7 @@ pub(super) fn routes() -> SharedRoutes {
         .routes(routes!(submit_query, list_queries))
         .routes(routes!(query_status))
         .routes(routes!(query_epochs))
+        .routes(routes!(query_trace))
         .routes(routes!(cancel_query))
         .routes(routes!(query_results))
 }
@@ -78,7 +79,7 @@ async fn submit_query(
     audit.amend(|action| {
         (action.recording, action.detail) = (Some(recording.to_string()), Some(query.to_json()));
     });
-    let status = service.submit(&token, key, recording, query).await?;
+    let status = service.submit(&token, key, recording, query, request.cold).await?;
     audit.amend(|action| action.query = Some(status.id.clone()));
     Ok(Json(status))
 }
@@ -115,6 +116,22 @@ async fn query_epochs(
     Path(id): Path<String>,
 ) -> Result<Json<EpochList>, ApiError> {
     Ok(Json(service.epochs(parse_id(&id)?).await?))
+}
+
+/// The scheduler's decisions and every task of a query, in the Trace Event format, which Perfetto
+/// opens. It is of the last attempt, and while that runs it is as of a few seconds ago.
+#[utoipa::path(get, path = "/v1/queries/{id}/trace", tag = "queries",
+    params(("id" = String, Path)),
+    responses((status = OK, content((Object = "application/json"))),
+        (status = "default", body = ApiError)))]
+async fn query_trace(
+    State(service): Shared,
+    allowance: Allowance,
+    Path(id): Path<String>,
+) -> Result<Response, ApiError> {
+    allowance.reserve(PAGE_MEMORY_BYTES).await?;
+    let trace = service.trace(parse_id(&id)?).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], trace).into_response())
 }
 
 /// Cancels a running query. One that has ended stays as it is. For its user and administrators.

@@ -91,6 +91,7 @@ async fn put_manifest(
     let (upload, user) = (parse("upload ID", &id)?, user(caller));
     let entry = node.storage.catalog.finish(upload, &user, manifest).await.map_err(refusal)?;
     tracing::info!(recording = %entry.length.id, %upload, user = user.name, "saved a recording");
+    tokio::spawn(crate::graphs::link_uploaded(node.clone(), entry.length.id));
     audit.amend(|action| action.recording = Some(entry.length.id.to_string()));
     Ok(Json(node.access.show(entry)))
 }

@@ -4,7 +4,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use contrail_answers::{Answer, INLINE_BYTES_MAX, PartMemory, Reader};
-use contrail_api::{AnswerSummary, ApiError, Note, Progress, Warmth};
+use contrail_api::{AnswerSummary, ApiError, Held, Note, Progress, Warmth};
+use contrail_engine::Monitor;
 use contrail_etcd::Lease;
 use contrail_peers::Piece;
 use tokio::sync::{Notify, watch};
@@ -24,7 +25,7 @@ pub(super) struct Attempt {
     answer: Answer,
     phase: watch::Sender<Phase>,
     /// Set once the engine has taken the query.
-    gauge: OnceLock<watch::Receiver<contrail_engine::Progress>>,
+    monitor: OnceLock<Monitor>,
     started_at: Instant,
     digest_wanted: Notify,
 }
@@ -58,12 +59,16 @@ pub(super) struct Feed {
 impl Attempt {
     pub(super) fn new(answer: Answer) -> Attempt {
         let phase = watch::Sender::new(Phase::Running);
-        let (gauge, digest_wanted) = (OnceLock::new(), Notify::new());
-        Attempt { answer, phase, gauge, started_at: Instant::now(), digest_wanted }
+        let (monitor, digest_wanted) = (OnceLock::new(), Notify::new());
+        Attempt { answer, phase, monitor, started_at: Instant::now(), digest_wanted }
     }
 
-    pub(super) fn attach(&self, gauge: watch::Receiver<contrail_engine::Progress>) {
-        self.gauge.set(gauge).expect("an attempt has one run");
+    pub(super) fn attach(&self, monitor: Monitor) {
+        self.monitor.set(monitor).expect("an attempt has one run");
+    }
+
+    pub(super) fn monitor(&self) -> Option<&Monitor> {
+        self.monitor.get()
     }
 
     /// An abandoned attempt stays so.
@@ -113,31 +118,11 @@ impl Attempt {
     }
 
     pub(super) fn progress(&self) -> Progress {
-        let engine = self.gauge.get().map(|gauge| *gauge.borrow()).unwrap_or_default();
-        let warmth = match engine.epochs_reused {
-            0 => Warmth::Cold,
-            reused if reused < engine.epochs => Warmth::Mixed,
-            _ => Warmth::Warm,
-        };
-        let (total, done) = (engine.instructions as f64, engine.instructions_replayed as f64);
-        let reused = total * engine.epochs_reused as f64 / engine.epochs.max(1) as f64;
-        let rate = (done - reused) / self.started_at.elapsed().as_secs_f64();
-        Progress {
-            epochs: engine.epochs as u32,
-            epochs_done: engine.epochs_sealed as u32,
-            epochs_reused: engine.epochs_reused as u32,
-            epochs_moved: engine.epochs_moved as u32,
-            instructions: engine.instructions.into(),
-            instructions_done: engine.instructions_replayed.into(),
-            forward_epochs: engine.forward.map(|crossed| crossed as u32),
-            backward_epochs: engine.backward.map(|crossed| crossed as u32),
-            workers: engine.workers as u32,
-            answer_bytes: self.answer.bytes().into(),
-            warmth,
-            core_seconds: engine.cpu.as_secs_f64(),
-            seconds_left: (rate > 0.0 && done < total)
-                .then(|| engine.replay_left.as_secs_f64().max((total - done) / rate)),
-        }
+        let engine = self.monitor().map(Monitor::progress).unwrap_or_default();
+        let progress = describe_progress(&engine, self.started_at.elapsed());
+        let is_linked = self.monitor().is_some_and(Monitor::reads_graph);
+        let warmth = if is_linked { Warmth::Linked } else { progress.warmth };
+        Progress { answer_bytes: self.answer.bytes().into(), warmth, ..progress }
     }
 
     /// Waits while a complete answer is being saved.
@@ -232,6 +217,39 @@ impl Feed {
             // Without word from etcd in this time, the reader had better look for a successor.
             Err(_) => Some(Piece::Note(Note::Error(unavailable("the answer is not saved yet")))),
         }
+    }
+}
+
+pub(crate) fn describe_progress(engine: &contrail_engine::Progress, elapsed: Duration) -> Progress {
+    let warmth = match engine.epochs_reused {
+        0 => Warmth::Cold,
+        reused if reused < engine.epochs => Warmth::Mixed,
+        _ => Warmth::Warm,
+    };
+    let (total, done) = (engine.instructions as f64, engine.instructions_replayed as f64);
+    let reused = total * engine.epochs_reused as f64 / engine.epochs.max(1) as f64;
+    let rate = (done - reused) / elapsed.as_secs_f64();
+    Progress {
+        epochs: engine.epochs as u32,
+        epochs_done: engine.epochs_sealed as u32,
+        epochs_reused: engine.epochs_reused as u32,
+        epochs_moved: engine.epochs_moved as u32,
+        instructions: engine.instructions.into(),
+        instructions_done: engine.instructions_replayed.into(),
+        forward_epochs: engine.forward.map(|crossed| crossed as u32),
+        backward_epochs: engine.backward.map(|crossed| crossed as u32),
+        workers: engine.workers as u32,
+        answer_bytes: 0.into(),
+        warmth,
+        class: engine.class.map(|class| class.name().into()),
+        held: Held {
+            tasks: engine.tasks as u32,
+            memory_bytes: engine.memory_bytes.into(),
+            disk_bytes: engine.disk_bytes.into(),
+        },
+        core_seconds: engine.cpu.as_secs_f64(),
+        seconds_left: (rate.is_normal() && rate > 0.0 && done < total)
+            .then(|| engine.replay_left.as_secs_f64().max((total - done) / rate)),
     }
 }
 

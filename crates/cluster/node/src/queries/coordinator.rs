@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use contrail_answers::Writer;
 use contrail_api::{AnswerSummary, ApiError, ErrorCode};
-use contrail_engine::{Failure, Fence, Run};
+use contrail_engine::{Failure, Run};
 use futures::FutureExt;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
@@ -35,6 +35,7 @@ const WRITE_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A quick query is done before its client asks for results, which then need not be read back.
 const LINGER_FOR: Duration = Duration::from_secs(10);
 
+#[expect(clippy::large_enum_variant, reason = "there is one for each query")]
 pub(super) enum Start {
     Admitted(Run),
     /// With the node's one place for a suspect, if the query is one.
@@ -141,7 +142,7 @@ impl Coordinator {
                 Err(_) => Stop::Failed(ApiError::new(ErrorCode::Crashed, "its coordinator panicked")),
             },
             () = self.watch_claim() => Stop::LetGo,
-            () = self.queries.follow_workers(self.claim.record.recording, self.claim.record.query.policy) => Stop::LetGo,
+            () = self.queries.keep_saving_trace(self.claim.id, &self.attempt) => Stop::LetGo,
             () = self.is_cut_off() => Stop::LetGo,
             () = self.attempt.abandoned() => Stop::LetGo,
             () = leave.cancelled() => Stop::LetGo,
@@ -156,6 +157,7 @@ impl Coordinator {
         }
         let Coordinator { queries, attempt, claim, suspect_slot, .. } = self;
         drop((claim.lease, suspect_slot));
+        queries.parts.leave.run_until_cancelled(queries.save_trace(claim.id, &attempt)).await;
         if let Ok(_room) = queries.lingering_room.try_acquire_many(attempt.bytes_in_memory() as u32)
         {
             let linger = timeout(LINGER_FOR, attempt.abandoned());
@@ -169,17 +171,17 @@ impl Coordinator {
     }
 
     async fn produce(&self, run: Option<Run>, writer: &mut Writer) -> Result<Stop, Stop> {
-        let Claim { id, record, revision, .. } = &self.claim;
+        let Claim { id, record, .. } = &self.claim;
         let mut run = match run {
             Some(run) => run,
             None => {
-                let (engine, fence) = (&self.queries.parts.engine, Fence(*revision as u64));
-                engine.resume(*id, fence, record.recording, record.query.clone()).await?
+                let (query, source) = (record.query.clone(), record.source());
+                self.queries.parts.engine.resume(*id, record.recording, query, source).await?
             }
         };
-        self.attempt.attach(run.progress());
-        while let Some(rows) = run.next().await? {
-            writer.append(&rows).await?;
+        self.attempt.attach(run.monitor());
+        while let Some(text) = run.next().await? {
+            writer.append(&text).await?;
         }
         // The workers are free from here on, however long the store takes.
         drop(run);
@@ -319,7 +321,6 @@ impl Coordinator {
 impl From<Failure> for Stop {
     fn from(failure: Failure) -> Stop {
         match failure {
-            Failure::Superseded => Stop::LetGo,
             Failure::Busy | Failure::Unavailable(_) => Stop::TransientFailure(explain(failure)),
             _ => Stop::Failed(explain(failure)),
         }
@@ -341,9 +342,9 @@ impl From<contrail_answers::Error> for Stop {
     }
 }
 
-pub(super) fn explain(failure: Failure) -> ApiError {
+pub(crate) fn explain(failure: Failure) -> ApiError {
     let code = match failure {
-        Failure::Busy | Failure::Superseded | Failure::Unavailable(_) => ErrorCode::Unavailable,
+        Failure::Busy | Failure::Graph(_) | Failure::Unavailable(_) => ErrorCode::Unavailable,
         Failure::Recording(_) => ErrorCode::BadRecording,
         Failure::OverBudget(_) => ErrorCode::OverBudget,
         Failure::Crashed(_) => ErrorCode::Crashed,

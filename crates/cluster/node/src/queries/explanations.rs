@@ -25,10 +25,7 @@ impl Queries {
             return Err(unavailable("too few nodes run this node's edition; ask another"));
         }
         let helpers = self.helpers();
-        tokio::select! {
-            outcome = self.parts.explainer.explain(recording, request, &helpers, &|_| ()) => Ok(outcome?),
-            () = self.follow_workers(recording.id(), request.policy) => unreachable!("it never returns"),
-        }
+        Ok(self.parts.explainer.explain(recording, request, &helpers, &|_| ()).await?)
     }
 
     /// As many cores as a query may have, chosen at random so that explanations spread out.

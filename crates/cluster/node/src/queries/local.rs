@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use contrail_answers::{Cursor, PartStore, SpareParts, Writer};
 use contrail_api::{
     AnswerSummary, ApiError, EpochList, ErrorCode, Note, QueryFilter, QueryPage, QueryState,
@@ -60,7 +61,9 @@ struct LocalResults {
 
 impl LocalQueries {
     pub(crate) fn new(engine: Engine, name: &'static str) -> anyhow::Result<LocalQueries> {
-        let _folder = tempfile::Builder::new().prefix("contrail-answers-").tempdir()?;
+        let _folder = tempfile::Builder::new()
+            .prefix("contrail-answers-")
+            .tempdir_in(contrail_engine::temporary_folder())?;
         let store = Arc::new(LocalFileSystem::new_with_prefix(&_folder)?);
         let (entries, admission) = Default::default();
         Ok(LocalQueries { engine, name, entries, admission, store, _folder })
@@ -71,10 +74,11 @@ impl LocalQueries {
         key: &[u8],
         recording: RecordingId,
         query: Query,
+        cold: bool,
     ) -> Result<QueryStatus, ApiError> {
         let key = idempotency_key(self.name, key);
         let mut record = Record::new(self.name.into(), key, recording, query);
-        (record.coordinator, record.attempts) = (self.name.into(), 1);
+        (record.coordinator, record.attempts, record.cold) = (self.name.into(), 1, cold);
         let _admission = self.admission.lock().await;
         let records = self.records();
         let same_key = |(_, saved): &&(_, Record)| saved.idempotency_key == record.idempotency_key;
@@ -84,14 +88,15 @@ impl LocalQueries {
         self.forget_old(&records).await?;
 
         let id = new_id();
-        let run = match self.engine.admit(id, recording, record.query.clone()).await {
-            Err(Failure::Busy) => return Err(busy("this machine is busy")),
-            other => other.map_err(explain)?,
-        };
+        let run =
+            match self.engine.admit(id, recording, record.query.clone(), record.source()).await {
+                Err(Failure::Busy) => return Err(busy("this machine is busy")),
+                other => other.map_err(explain)?,
+            };
         let limit = Limits::default().answer_size.as_u64();
         let writer = Writer::new(PartStore::new(self.store.clone(), id), limit, SpareParts::new(0));
         let attempt = Arc::new(Attempt::new(writer.answer()));
-        attempt.attach(run.progress());
+        attempt.attach(run.monitor());
         let cancellation = CancellationToken::new();
         let entry = Arc::new(Entry { record: record.clone().into(), attempt, cancellation });
         self.entries.lock().unwrap().insert(id, entry.clone());
@@ -117,8 +122,14 @@ impl LocalQueries {
         Ok(QueryStatus { progress: Some(entry.attempt.progress()), ..status })
     }
 
-    pub(crate) fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError> {
-        self.entry(id).map(|_| epochs_of(&self.engine, id, |_| self.name))
+    pub(crate) async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError> {
+        Ok(epochs_of(&self.entry(id)?.attempt, |_| self.name.into()).await)
+    }
+
+    pub(crate) fn trace(&self, id: QueryId) -> Result<Bytes, ApiError> {
+        let entry = self.entry(id)?;
+        let monitor = entry.attempt.monitor().expect("a query is listed with its run");
+        Ok(monitor.trace(&|_| self.name.into()).into())
     }
 
     pub(crate) fn cancel(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
@@ -168,8 +179,8 @@ impl Entry {
             _ => ApiError::new(ErrorCode::StoreFailed, error),
         };
         let produce = async {
-            while let Some(rows) = run.next().await.map_err(explain)? {
-                writer.append(&rows).await.map_err(unwritable)?;
+            while let Some(text) = run.next().await.map_err(explain)? {
+                writer.append(&text).await.map_err(unwritable)?;
             }
             let summary = writer.close();
             writer.store().await.map(|_| summary).map_err(unwritable)

@@ -12,13 +12,13 @@ use tokio::time::sleep;
 use super::Queries;
 use crate::stored::unavailable;
 
-/// A coordinator sees for itself when a worker dies, so the list need only keep its spares true.
-const CANVASS_INTERVAL: Duration = Duration::from_secs(2);
+/// A planner sees for itself when a worker dies. This is how soon it can use one that has joined.
+const CANVASS_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Queries {
     /// Call this before the engine is given the query. Returns false if another edition's nodes
     /// would serve it better, as in the first half of an upgrade.
-    pub(super) async fn find_workers(
+    pub(crate) async fn find_workers(
         &self,
         recording: RecordingId,
         policy: Policy,
@@ -27,13 +27,15 @@ impl Queries {
         Ok(usable >= largest.min(self.parts.limits.cores_per_query.into()))
     }
 
-    /// Never returns.
-    pub(super) async fn follow_workers(&self, recording: RecordingId, policy: Policy) {
+    /// Keeps the list up to date for this node's running queries and links. Never returns.
+    pub(crate) async fn follow_workers(&self) {
         loop {
             let since = Instant::now();
             sleep(CANVASS_INTERVAL).await;
-            // Without etcd, the last list serves.
-            _ = self.canvass(recording, policy, since).await;
+            for (recording, policy) in self.parts.engine.active_recordings() {
+                // Without etcd, the last list serves.
+                _ = self.canvass(recording, policy, since).await;
+            }
         }
     }
 
@@ -44,8 +46,8 @@ impl Queries {
         since: Instant,
     ) -> Result<Turnout, ApiError> {
         let (engine, roster) = (&self.parts.engine, &self.parts.roster);
-        let Preference { districts, cores, .. } = engine.preference(recording, policy);
-        let turnout = roster.canvass(&districts, cores, since).await.map_err(unavailable)?;
+        let Preference { buckets, cores, .. } = engine.preference(recording, policy);
+        let turnout = roster.canvass(&buckets, cores, since).await.map_err(unavailable)?;
         crate::engine::set_members(engine, roster);
         Ok(turnout)
     }

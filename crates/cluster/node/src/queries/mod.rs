@@ -20,6 +20,7 @@ mod relay;
 mod results;
 mod status_view;
 mod submit;
+mod traces;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -31,7 +32,7 @@ use contrail_api::{
     ApiError, EpochList, ErrorCode, NodeLoad, Progress, QueryFilter, QueryPage, QueryState,
     QueryStatus, Token,
 };
-use contrail_engine::{Engine, NodeId, QueryId};
+use contrail_engine::{BlobId, Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
 use contrail_explain::Explainer;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
@@ -45,7 +46,9 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub(crate) use self::attempt::describe_progress;
 use self::attempt::{Attempt, Feed};
+pub(crate) use self::coordinator::explain as api_error;
 use self::leases::Leases;
 pub(crate) use self::local::LocalQueries;
 use self::quarantine::Quarantine;
@@ -236,8 +239,15 @@ impl Host for Queries {
         Some(self.attempt(query.parse().ok()?)?.settled_progress().await)
     }
 
-    fn epochs(&self, query: &str) -> EpochList {
-        query.parse().map(|id| self.epochs_here(id)).unwrap_or_default()
+    async fn read_blob(&self, blob: u64, offset: u64) -> Option<Bytes> {
+        self.parts.engine.read_blob(BlobId(blob), offset).await
+    }
+
+    async fn epochs(&self, query: &str) -> EpochList {
+        match query.parse().ok().and_then(|id| self.attempt(id)) {
+            Some(attempt) => self.epochs_here(&attempt).await,
+            None => EpochList::default(),
+        }
     }
 
     fn is_degraded(&self) -> bool {

@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use contrail_api::{
     AnswerSummary, ApiError, ErrorCode, Progress, QueryFilter, QueryState, QueryStatus, Spec,
 };
-use contrail_engine::QueryId;
+use contrail_engine::{QueryId, Source};
 use contrail_peers::{Member, PeerId};
 use contrail_query::Query;
 use contrail_recording::RecordingId;
@@ -27,6 +27,9 @@ pub(super) struct Record {
     pub(super) recording: RecordingId,
     #[serde(with = "contrail_query::json")]
     pub(super) query: Query,
+    /// It is not to use the linked graph.
+    #[serde(default)]
+    pub(super) cold: bool,
     pub(super) share: Share,
     /// Times are only ever shown. No decision depends on a wall clock.
     pub(super) submitted_unix_milliseconds: u64,
@@ -88,6 +91,7 @@ impl Record {
             idempotency_key,
             recording,
             query,
+            cold: false,
             share: Share::default(),
             submitted_unix_milliseconds: unix_milliseconds(),
             coordinator: String::new(),
@@ -97,6 +101,10 @@ impl Record {
             ending: None,
             repairing: false,
         }
+    }
+
+    pub(super) fn source(&self) -> Source {
+        if self.cold { Source::Replay } else { Source::GraphIfLinked }
     }
 
     pub(super) fn needs_coordinator(&self) -> bool {

@@ -244,7 +244,7 @@ impl Results {
         if parts.health.may_be_at_fault().await {
             return Err(unavailable("this node may be cut off from the query's coordinator"));
         }
-        parts.engine.doubt(NodeId(relay.owner.peer.id.0));
+        parts.engine.suspect(NodeId(relay.owner.peer.id.0));
         self.adopt(snapshot).await
     }
 }

@@ -9,6 +9,7 @@ use contrail_peers::Member;
 use futures::future::join_all;
 use tokio::time::timeout;
 
+use super::attempt::Attempt;
 use super::{INSPECTION_TIMEOUT, Queries};
 
 /// More than a screen has pixels across.
@@ -21,19 +22,23 @@ impl Queries {
         let Some(owner) = self.query_store.read(id).await?.owner else {
             return Ok(EpochList::default());
         };
-        if self.attempt(id).is_some() {
-            return Ok(self.epochs_here(id));
+        if let Some(attempt) = self.attempt(id) {
+            return Ok(self.epochs_here(&attempt).await);
         }
         let call =
             timeout(INSPECTION_TIMEOUT, self.parts.dialer.epochs(&owner.peer, id.to_string()));
         Ok(call.await.ok().and_then(Result::ok).unwrap_or_default())
     }
 
-    pub(super) fn epochs_here(&self, id: QueryId) -> EpochList {
+    pub(super) async fn epochs_here(&self, attempt: &Attempt) -> EpochList {
+        epochs_of(attempt, self.node_names()).await
+    }
+
+    pub(super) fn node_names(&self) -> impl Fn(NodeId) -> String + use<> {
         let named = |member: &Member| (NodeId(member.peer.id.0), member.view.name.clone());
         let names: HashMap<_, _> =
             self.parts.roster.with_known(|members| members.into_iter().map(named).collect());
-        epochs_of(&self.parts.engine, id, |node| names.get(&node).map_or("gone", String::as_str))
+        move |node| names.get(&node).cloned().unwrap_or_else(|| node.to_string())
     }
 
     pub(crate) async fn loads(&self, after: Option<String>) -> Result<LoadPage, ApiError> {
@@ -51,16 +56,14 @@ impl Queries {
     }
 }
 
-pub(super) fn epochs_of<'a>(
-    engine: &Engine,
-    id: QueryId,
-    name_of: impl Fn(NodeId) -> &'a str,
-) -> EpochList {
+pub(super) async fn epochs_of(attempt: &Attempt, name_of: impl Fn(NodeId) -> String) -> EpochList {
+    let Some(monitor) = attempt.monitor() else { return EpochList::default() };
+    let epochs = monitor.epochs().await;
     let describe = |epoch: &EpochView| EpochProgress {
         first_instruction: epoch.span.start.0.into(),
         instructions: epoch.span.len().into(),
         instructions_done: epoch.instructions_replayed.into(),
-        worker: name_of(epoch.worker).into(),
+        worker: epoch.worker.map(&name_of).unwrap_or_default(),
         sealed: epoch.sealed,
         reused: epoch.reused,
         backward: epoch.backward,
@@ -68,7 +71,6 @@ pub(super) fn epochs_of<'a>(
         thefts: epoch.thefts,
         retries: epoch.retries,
     };
-    let epochs = engine.epochs(id);
     let step = epochs.len().div_ceil(EPOCHS_LISTED_MAX).max(1);
     EpochList { epochs: epochs.iter().step_by(step).map(describe).collect() }
 }
@@ -76,10 +78,10 @@ pub(super) fn epochs_of<'a>(
 pub(crate) fn load_of(engine: &Engine) -> NodeLoad {
     let statistics = engine.statistics();
     NodeLoad {
-        queries: statistics.load.queries as u32,
-        replays: statistics.load.epochs_replaying as u32,
-        summaries: statistics.load.epochs_sealed as u32,
+        queries: statistics.load.jobs as u32,
+        replays: statistics.load.replays as u32,
+        summaries: statistics.load.summaries as u32,
         summary_bytes: statistics.load.summary_bytes.into(),
-        summary_bytes_in_memory: statistics.summary_bytes_in_memory.into(),
+        reserved_memory_bytes: statistics.load.reserved_bytes.into(),
     }
 }

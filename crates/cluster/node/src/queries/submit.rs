@@ -35,9 +35,10 @@ impl Queries {
         key: &[u8],
         recording: RecordingId,
         query: Query,
+        cold: bool,
     ) -> Result<QueryStatus, ApiError> {
         let key = idempotency_key(&token.user, key);
-        let record = Record::new(token.user.clone(), key, recording, query);
+        let record = Record { cold, ..Record::new(token.user.clone(), key, recording, query) };
         let (id, record) = (new_id(), record.taken_by(self.parts.roster.me()));
         let span = tracing::info_span!("query", query = %id);
         let mut outcome = self.admit_and_save(id, token, record.clone()).instrument(span).await;
@@ -86,7 +87,8 @@ impl Queries {
         if !has_workers {
             return Err(unavailable("too few nodes run this node's edition; ask another"));
         }
-        let admission = self.parts.engine.admit(id, record.recording, record.query.clone());
+        let admission =
+            self.parts.engine.admit(id, record.recording, record.query.clone(), record.source());
         self.parts.health.rely_on_peers();
         let admission = tokio::select! {
             admission = admission => admission,

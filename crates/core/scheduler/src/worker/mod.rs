@@ -1,313 +1,478 @@
-//! A node's work for all the queries that use it.
+//! Runs what planners order, and tells them how it goes.
 
 mod admission;
-mod assignment;
-mod epoch;
-mod exchange;
-mod ration;
-mod replays;
-mod stock;
-mod stream;
+mod dispatch;
+mod entry;
+mod pool;
+mod summaries;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
-use contrail_machine::Span;
+use contrail_machine::InstructionCount;
 
-pub(crate) use self::admission::places_for;
 use self::{
-    admission::Pressure,
-    assignment::Assignment,
-    exchange::Requests,
-    replays::{Replays, Want},
-    stock::{Key, Stock},
+    admission::{Gate, Queue},
+    dispatch::{Arrival, Priority},
+    entry::{Entry, State},
+    pool::Pool,
+    summaries::Summaries,
 };
 use crate::{
-    Finished, Mishap, NodeId, Owner, QueryId, Sealed, Series,
-    message::{Body, Duties, FrontierName, Orders, Piece, Report, Resume, Standing},
+    Admission, BlobId, Class, Effect, Failure, Job, JobId, Limits, NodeId, Output, Position,
+    Series, Stored, Task, TaskError, TaskId, Work,
+    message::{Body, Capacity, JobOrder, Orders, Report, Scope, TaskOrder},
     peer::Context,
+    tuning::{GUARANTEED_ROOM_DIVISOR, LOOKUPS_PER_CORE, ORPHAN_LASTS, WINDOW_RESETS_AFTER},
     units::Tick,
 };
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Worker {
-    assignments: BTreeMap<QueryId, Assignment>,
-    stock: Stock,
-    replays: Replays,
-    pressure: Pressure,
-    /// Kept apart from the assignments, because a neighbour may hear of a query first.
-    requests: Requests,
-    /// Room that was made before this tick has had time to show.
-    room_shows_at: Tick,
+    limits: Limits,
+    pub(crate) reaches_store: bool,
+    pub(crate) summaries: Summaries,
+    sessions: BTreeMap<SessionId, Session>,
+    /// The sequence number and the time of each recent close, which earlier orders must not undo.
+    closed: BTreeMap<SessionId, (u64, Tick)>,
+    last_ticket: u64,
+    tasks: BTreeMap<TaskId, Entry>,
+    /// The unfinished tasks, as last dispatched.
+    queue: Vec<(Priority, TaskId)>,
+    /// The files that tasks have made for their jobs, with their sizes.
+    scratch: BTreeMap<BlobId, (JobId, u64)>,
+    pool: Pool,
+    gates: [Gate; Class::ALL.len()],
+    has_changed: bool,
 }
 
+/// What a node is doing and holding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
-    pub queries: usize,
-    pub epochs_replaying: usize,
-    pub epochs_sealed: usize,
+    pub jobs: usize,
+    pub tasks_running: usize,
+    pub tasks_waiting: usize,
+    pub replays: usize,
+    pub reserved_bytes: u64,
+    pub summaries: usize,
     pub summary_bytes: u64,
+    pub scratch_bytes: u64,
 }
 
-/// Orders lapse after this many ticks unless they are repeated. That is long enough for a
-/// successor to find the work of a dead coordinator still under way.
-const ORDERS_LIFETIME: u64 = 100;
+type SessionId = (NodeId, Scope);
 
-/// Summaries are freed on other threads, so room that is made takes this many ticks to show.
-const FREEING_TIME: u64 = 3;
+/// The standing orders of one planner.
+#[derive(Debug, Default)]
+struct Session {
+    heard_at: Tick,
+    last_orders: u64,
+    jobs: BTreeMap<JobId, Claim>,
+    tasks: BTreeMap<TaskId, TaskOrder>,
+    inventory_seen: u64,
+    /// The summaries that it has given up. Another planner of the series may still need them.
+    evicted: BTreeSet<BlobId>,
+    must_report: bool,
+}
+
+/// A job, as one session has ordered it.
+#[derive(Debug)]
+struct Claim {
+    job: Arc<Job>,
+    class: Class,
+    is_cold: bool,
+    is_admitted: bool,
+    arrival: Arrival,
+}
 
 impl Worker {
-    pub(crate) fn adopt(&mut self, series: Series, span: Span, sealed: Arc<dyn Sealed>) {
-        self.stock.add((series, span), sealed);
-    }
-
-    pub(crate) fn load(&self) -> Load {
-        Load {
-            queries: self.assignments.len(),
-            epochs_replaying: self.replays.count(),
-            ..self.stock.load()
+    pub(crate) fn new(limits: Limits) -> Worker {
+        Worker {
+            limits,
+            reaches_store: true,
+            summaries: Summaries::new(),
+            sessions: BTreeMap::new(),
+            closed: BTreeMap::new(),
+            last_ticket: 0,
+            tasks: BTreeMap::new(),
+            queue: Vec::new(),
+            scratch: BTreeMap::new(),
+            pool: Pool::new(limits),
+            gates: Class::ALL.map(Gate::new),
+            has_changed: false,
         }
     }
 
-    pub(crate) fn take_orders(&mut self, from: NodeId, mut orders: Orders, context: &mut Context) {
-        let (owner, sequence) = (orders.owner, orders.sequence);
-        if let Err(standing) = self.accept(from, &orders, context) {
-            return context.send(from, Body::Report(Report { owner, sequence, standing }));
-        }
-        let assignment = self.assignments.get_mut(&owner.query).expect("just accepted");
-        let (series, volunteers) = (assignment.job.series, std::mem::take(&mut orders.volunteers));
-        if let Some(prospect) = orders.prospect {
-            self.replays.keep_pace_with(series, prospect);
-        }
-        let is_new = assignment.instructions() == 0;
-        if assignment.update(from, orders, context) {
-            self.advance(owner.query, context);
-            if is_new {
-                self.assignments[&owner.query].expect_summaries(0);
+    pub(crate) fn tick(&mut self, context: &mut Context) {
+        let now = context.now;
+        self.sessions.retain(|_, session| now.since(session.heard_at) < ORPHAN_LASTS);
+        self.closed.retain(|_, (_, at)| now.since(*at) < ORPHAN_LASTS);
+        for entry in self.tasks.values_mut().filter(|entry| entry.has_memory()) {
+            if let Some(meter) = &mut entry.replay {
+                meter.tick(entry.state == State::Running);
             }
-            if !volunteers.is_empty() {
-                self.replays.hand_over(series, &volunteers, &self.wanted(), &self.stock, context);
-            }
-            self.assignments[&owner.query].report(&self.stock, &self.replays, context);
         }
+        for class in Class::ALL {
+            let queue = self.queue_of(class);
+            self.gates[class as usize].observe(&queue, now);
+        }
+        self.pool.retire_unused(context);
+        self.has_changed = true;
     }
 
-    pub(crate) fn take_duties(&mut self, from: NodeId, duties: Duties, context: &mut Context) {
-        let query = duties.owner.query;
-        if let Some(assignment) = self.assignments.get_mut(&query) {
-            assignment.amend(from, duties);
-            self.advance(query, context);
-        }
-    }
-
-    pub(crate) fn release(
+    pub(crate) fn receive(
         &mut self,
         from: NodeId,
-        owner: Owner,
-        warm: bool,
+        sequence: u64,
+        orders: Orders,
         context: &mut Context,
     ) {
-        let is_from_owner = |one: &Assignment| (one.owner, one.coordinator) == (owner, from);
-        if self.assignments.get(&owner.query).is_some_and(is_from_owner) {
-            let assignment = self.assignments.remove(&owner.query).expect("just found");
-            if warm {
-                let due: Vec<Span> = assignment.due().collect();
-                self.replays.seal_when_idle(assignment.job.series, &due);
+        let id = (from, orders.scope);
+        if self.closed.get(&id).is_some_and(|&(closed, _)| sequence < closed) {
+            return;
+        }
+        let session = self.sessions.entry(id).or_default();
+        if sequence <= session.last_orders {
+            return;
+        }
+        (session.heard_at, session.last_orders) = (context.now, sequence);
+        (session.inventory_seen, session.must_report) = (orders.inventory_seen, true);
+        session.jobs.retain(|id, _| orders.jobs.iter().any(|order| order.id == *id));
+        for order in orders.jobs {
+            self.take_job(id, order, context);
+        }
+        for blob in orders.deletions {
+            if self.scratch.remove(&blob).is_some() {
+                context.effects.push(Effect::Delete(blob));
+            } else {
+                self.session(id).evicted.insert(blob);
             }
-            assignment.end(context);
-            self.schedule_builds(context);
+        }
+        if let Some(tasks) = orders.tasks {
+            self.session(id).tasks.clear();
+            tasks.into_iter().for_each(|order| self.take_task(id, order, context));
+        }
+        self.has_changed = true;
+    }
+
+    pub(crate) fn close(&mut self, from: NodeId, sequence: u64, scope: Scope, now: Tick) {
+        let closed = self.closed.entry((from, scope)).or_default();
+        *closed = (sequence.max(closed.0), now);
+        if self.sessions.get(&(from, scope)).is_some_and(|session| session.last_orders < sequence) {
+            self.sessions.remove(&(from, scope));
+            self.has_changed = true;
         }
     }
 
-    pub(crate) fn want(
-        &mut self,
-        from: NodeId,
-        name: FrontierName,
-        resume: Option<Resume>,
-        context: &mut Context,
-    ) {
-        self.requests.note(name, from, resume, context.now);
-        self.advance(name.query, context);
-        if self.requests.is_waiting(name, from) {
-            context.send(from, Body::NotYet { name });
+    pub(crate) fn task_emitted(&mut self, id: TaskId, output: Output, context: &mut Context) {
+        let entry = self.tasks.get_mut(&id).expect("only a running task emits");
+        assert!(entry.has_memory(), "only a running task emits");
+        let (job_id, series) = (entry.job_id, entry.job.series);
+        if let (Output::Summary(span, file), Some(meter)) = (&output, &mut entry.replay) {
+            meter.report.unsealed_from = span.end;
+            self.summaries.insert(series, *span, *file, context);
+            let planners = self.sessions.iter_mut().filter(|(id, _)| id.1 == Scope::Series(series));
+            planners.for_each(|(_, session)| session.must_report = true);
+        } else {
+            self.scratch.extend(output.stored().map(|file| (file.id, (job_id, file.bytes))));
+            let is_text = matches!(output, Output::Text(_));
+            entry.outputs.push(output);
+            if !is_text {
+                // The planner has no use for it until the task has ended.
+                return;
+            }
+        }
+        self.report_task(id);
+    }
+
+    pub(crate) fn task_advanced(&mut self, id: TaskId, cpu: Duration, position: Option<Position>) {
+        let entry = self.tasks.get_mut(&id).expect("only a running task advances");
+        entry.cpu = cpu;
+        if let (Some(meter), Some(position)) = (&mut entry.replay, position)
+            && std::mem::replace(&mut meter.report.position, position).end != position.end
+        {
+            self.report_task(id);
         }
     }
 
-    /// A neighbour's reply to a request for a frontier.
-    pub(crate) fn hear(
+    pub(crate) fn task_ended(
         &mut self,
-        from: NodeId,
-        name: FrontierName,
-        piece: Option<Piece>,
+        id: TaskId,
+        mut outcome: Result<(), TaskError>,
+        retained_bytes: Option<u64>,
         context: &mut Context,
     ) {
-        let Some(assignment) = self.assignments.get_mut(&name.query) else { return };
-        if assignment.exchange.hear(from, name, piece, context) {
-            assignment.touch(Span { start: name.cut, end: name.cut });
-            self.advance(name.query, context);
+        let entry = self.tasks.get_mut(&id).expect("only a running task ends");
+        let was_killed = entry.state == State::Dying;
+        self.pool.free(id, retained_bytes.filter(|_| !was_killed), context);
+        entry.ran = context.trace_time.saturating_sub(entry.started_at);
+        let own = self.scratch.values().filter(|(job, _)| *job == entry.job_id);
+        if outcome.is_ok() && own.map(|file| file.1).sum::<u64>() > self.limits.scratch_bytes {
+            let reason = format!("its files pass {} MiB", self.limits.scratch_bytes >> 20);
+            outcome = Err(Failure::OverBudget(reason).into());
+        }
+        match (was_killed, entry.outputs.is_empty()) {
+            (true, true) => entry.restart(),
+            // Its outputs may be on their way, so its planner must order it afresh.
+            (true, false) => entry.state = State::Ended(Err(TaskError::Preempted)),
+            (false, _) => entry.state = State::Ended(outcome),
+        }
+        if let State::Ended(Err(TaskError::Missing(file))) = entry.state
+            && file.node == context.id
+        {
+            self.summaries.delete(entry.job.series, file.id, context);
+        }
+        self.report_task(id);
+    }
+
+    /// Brings the tasks and the files in line with the orders, and reports.
+    pub(crate) fn act(&mut self, context: &mut Context) {
+        if !std::mem::take(&mut self.has_changed) {
+            return;
+        }
+        let priorities = self.priorities();
+        let unwanted = self.tasks.keys().filter(|id| !priorities.contains_key(id));
+        for id in unwanted.copied().collect::<Vec<_>>() {
+            match self.tasks[&id].has_memory() {
+                true => self.kill(id, context),
+                false => drop(self.tasks.remove(&id)),
+            }
+        }
+        let sessions = &self.sessions;
+        let is_ordered = |job: &JobId| sessions.values().any(|one| one.jobs.contains_key(job));
+        for (blob, _) in self.scratch.extract_if(.., |_, (job, _)| !is_ordered(job)) {
+            context.effects.push(Effect::Delete(blob));
+        }
+        self.delete_evicted(context);
+        let bytes_max = self.limits.cache_bytes.min(self.summaries.room_bytes);
+        self.summaries.trim(&self.series_in_use(), bytes_max, context);
+        self.dispatch(&priorities, context);
+
+        let due = self.sessions.iter().filter(|(_, session)| session.must_report);
+        for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.session(id).must_report = false;
+            let report = self.report(id);
+            context.send(id.0, Body::Report(report));
         }
     }
 
     pub(crate) fn forget_summaries(&mut self, context: &mut Context) {
-        let is_in_use = |series| self.assignments.values().any(|one| one.job.series == series);
-        self.stock.clear(is_in_use, context);
+        self.summaries.trim(&self.series_in_use(), 0, context);
     }
 
-    pub(crate) fn tick(&mut self, context: &mut Context) {
-        self.requests.expire(context.now);
-        let now = context.now;
-        let has_lapsed = |_: &_, one: &mut Assignment| now.since(one.ordered_at) >= ORDERS_LIFETIME;
-        for (_, assignment) in self.assignments.extract_if(.., has_lapsed) {
-            assignment.end(context);
+    pub(crate) fn load(&self) -> Load {
+        let count = |state: State| self.tasks.values().filter(|entry| entry.state == state).count();
+        let is_replaying = |entry: &&Entry| entry.replay.is_some() && entry.has_memory();
+        Load {
+            jobs: self.sessions.values().map(|session| session.jobs.len()).sum(),
+            tasks_running: count(State::Running),
+            tasks_waiting: count(State::Waiting) + count(State::Suspended),
+            replays: self.tasks.values().filter(is_replaying).count(),
+            reserved_bytes: self.pool.reserved_bytes(),
+            summaries: self.summaries.count(),
+            summary_bytes: self.summaries.bytes(),
+            scratch_bytes: self.scratch.values().map(|file| file.1).sum(),
         }
-        self.replays.tick(&self.assignments.values().map(|one| one.job.series).collect());
-        self.ration(context);
-        self.evict(context);
-        self.ease_pressure();
-        self.give_wide_queries_turns();
-        for assignment in self.assignments.values_mut() {
-            assignment.touch_all();
-            assignment.advance(&mut self.stock, &mut self.requests, context);
-            assignment.remind_coordinator(&self.stock, &self.replays, context);
-        }
-        self.expect_summaries();
-        self.replays.review(&self.wanted(), &self.stock, context);
-        self.schedule_builds(context);
     }
 
-    pub(crate) fn make_room(&mut self, bytes: u64, largest: Series, context: &mut Context) {
-        let is_awaited = self.awaited();
-        let has_evicted = self.stock.evict_bytes(bytes, is_awaited, context);
-        if !has_evicted && context.now < self.room_shows_at {
-            return;
+    /// One query's worth, if this worker has lately refused any.
+    pub(crate) fn cores_refused(&self, context: &Context) -> u64 {
+        let refusals = self.gates.iter().filter_map(|gate| gate.refused_at);
+        let is_recent =
+            refusals.max().is_some_and(|at| context.now.since(at) < WINDOW_RESETS_AFTER);
+        if is_recent { self.limits.cores_per_query.into() } else { 0 }
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        let with_memory = self.tasks.iter().filter(|(_, entry)| entry.has_memory());
+        assert!(with_memory.clone().all(|(id, _)| self.pool.has_reservation(*id)));
+        self.pool.check_invariants(with_memory.count());
+        let (mut on_cores, mut lookups) = (0, 0);
+        for (priority, id) in &self.queue {
+            if self.tasks.get(id).is_some_and(|entry| entry.state == State::Running) {
+                let is_lookup = priority.class == Class::Lookup && !priority.is_replay;
+                *(if is_lookup { &mut lookups } else { &mut on_cores }) += 1;
+            }
         }
-        self.room_shows_at = Tick(context.now.0 + FREEING_TIME);
-        self.replays.forget_idle_work(largest);
-        let suspects = self.assignments.values_mut().filter(|one| one.job.series == largest);
-        if let Some(culprit) =
-            suspects.max_by_key(|one| one.instructions()).filter(|_| !has_evicted)
+        let cores = self.limits.cores as usize;
+        assert!(on_cores <= cores, "limit: {on_cores} tasks run on {cores} cores");
+        assert!(lookups <= cores * LOOKUPS_PER_CORE, "limit: {lookups} lookups run at once");
+        assert_eq!(on_cores + lookups, self.load().tasks_running, "leak: an unwanted task runs");
+    }
+
+    fn take_job(&mut self, session: SessionId, order: JobOrder, context: &Context) {
+        let JobOrder { id, job, class, ticket, is_cold, admission } = order;
+        self.last_ticket = self.last_ticket.max(ticket);
+        if let Some(claim) = self.session(session).jobs.get_mut(&id) {
+            (claim.class, claim.is_cold) = (class, is_cold);
+            claim.is_admitted |= admission == Admission::Granted;
+        } else if let Some(job) = job {
+            let is_admitted = admission == Admission::Granted || {
+                let (queue, recording) = (self.queue_of(class), job.series.recording);
+                self.gates[class as usize].admits(&queue, is_cold.then_some(recording), context.now)
+            };
+            // A job that has changed planner keeps its place.
+            let earlier = self.sessions.values().find_map(|other| other.jobs.get(&id));
+            let arrival = earlier.map_or((ticket, id), |claim| claim.arrival);
+            let claim = Claim { job, class, is_cold, is_admitted, arrival };
+            self.session(session).jobs.insert(id, claim);
+        }
+    }
+
+    fn take_task(&mut self, session: SessionId, mut order: TaskOrder, context: &mut Context) {
+        let Some(claim) = self.sessions[&session].jobs.get(&order.job) else { return };
+        if let Some(task) = order.task.take()
+            && !self.tasks.contains_key(&order.id)
+            && !self.is_replaying_already(claim.job.series, &task)
         {
-            culprit.fail_for_want_of_room();
-            culprit.advance(&mut self.stock, &mut self.requests, context);
-            culprit.report(&self.stock, &self.replays, context);
+            self.tasks.insert(order.id, Entry::new(order.job, claim.job.clone(), task));
         }
+        if let Some(cut) = order.stop_at {
+            self.stop_at(order.id, cut, context);
+        }
+        self.session(session).tasks.insert(order.id, order);
     }
 
-    pub(crate) fn finish(&mut self, finished: Finished, context: &mut Context) {
-        let Some((series, span)) =
-            self.replays.finish(finished.id, finished.outcome.is_ok(), context)
-        else {
-            let mut assignments = self.assignments.iter_mut();
-            if let Some((&query, assignment)) = assignments.find(|(_, one)| one.runs(finished.id)) {
-                assignment.finish_step(finished, &mut self.stock, &self.replays, context);
-                self.advance(query, context);
-            }
-            return;
+    /// Two planners of one series plan alike. The second adopts the first one's replay.
+    fn is_replaying_already(&self, series: Series, task: &Task) -> bool {
+        let Work::Replay { span, cuts, .. } = &task.work else { return false };
+        let is_same = |entry: &Entry| {
+            let unsealed = entry.replay.as_ref().map(|meter| meter.report.unsealed());
+            let is_live = !entry.has_ended() && entry.state != State::Dying;
+            is_live && entry.job.series == series && unsealed == Some(*span)
         };
-
-        let failure = match finished.outcome {
-            Ok(product) => {
-                self.stock.add((series, span), product.into_sealed());
-                self.pressure.note_sealing();
-                None
-            }
-            Err(Mishap::Failed(failure)) => Some(failure),
-            Err(Mishap::Abandoned | Mishap::SummaryLost) => None,
-        };
-        // A shared replay is charged to the first of the queries that waited for it.
-        let mut cpu = finished.cpu;
-        for assignment in self.assignments.values_mut().filter(|one| one.job.series == series) {
-            if let Some(&epoch) = assignment.unsealed().iter().find(|epoch| epoch.overlaps(span)) {
-                assignment.cpu += std::mem::take(&mut cpu);
-                if let Some(failure) = &failure {
-                    assignment.fail(epoch, failure.clone());
-                }
-                assignment.touch(span);
-                assignment.advance(&mut self.stock, &mut self.requests, context);
-            }
-        }
-        if failure.is_some() {
-            self.replays.forget_idle_work(series);
-        }
-        self.evict(context);
-        self.schedule_builds(context);
+        cuts.is_empty() && self.tasks.values().any(is_same)
     }
 
-    /// Makes sure that there is an assignment which the orders may update.
-    fn accept(
-        &mut self,
-        from: NodeId,
-        orders: &Orders,
-        context: &mut Context,
-    ) -> Result<(), Standing> {
-        let known = self.assignments.get(&orders.owner.query);
-        if known.is_some_and(|known| (known.owner, known.coordinator) > (orders.owner, from)) {
-            return Err(Standing::Superseded);
-        }
-        let job = match (&orders.job, known) {
-            (Some(job), Some(known)) if *job == known.job => return Ok(()),
-            (None, Some(known)) if known.owner == orders.owner => return Ok(()),
-            (None, _) => return Err(Standing::NeedsJob),
-            (Some(job), _) => job,
-        };
-        if orders.refusable && !self.admit(job, orders) {
-            return Err(Standing::Refused);
-        }
-        self.replays.learn(job.series, orders.checkpoints.clone());
-        let assignment = Assignment::new(job.clone(), orders.owner, from, context);
-        if let Some(replaced) = self.assignments.insert(orders.owner.query, assignment) {
-            replaced.end(context);
-        }
-        self.give_wide_queries_turns();
-        Ok(())
-    }
-
-    fn advance(&mut self, query: QueryId, context: &mut Context) {
-        if let Some(assignment) = self.assignments.get_mut(&query)
-            && assignment.advance(&mut self.stock, &mut self.requests, context)
+    fn stop_at(&mut self, id: TaskId, cut: InstructionCount, context: &mut Context) {
+        let Some(entry) = self.tasks.get_mut(&id) else { return };
+        let is_started = matches!(entry.state, State::Running | State::Suspended);
+        if let Some(meter) = entry.replay.as_mut().filter(|meter| is_started && cut < meter.stop_at)
         {
-            self.schedule_builds(context);
+            meter.stop_at = cut;
+            context.effects.push(Effect::StopAt(id, cut));
         }
     }
 
-    fn evict(&mut self, context: &mut Context) {
-        let is_awaited = self.awaited();
-        self.stock.evict(is_awaited, context);
-    }
-
-    /// Picks the pieces of epochs that are wanted and not yet whole.
-    fn awaited(&self) -> impl Fn(Key) -> bool + use<> {
-        let mut wanted: Vec<Key> = self.wanted().into_iter().map(|want| want.key).collect();
-        wanted.sort_unstable();
-        // With none inside an earlier one, only the last to start before a piece can include it.
-        wanted.dedup_by(|later, kept| later.0 == kept.0 && kept.1.includes(later.1));
-        move |(series, span)| {
-            let before = wanted.partition_point(|key| (key.0, key.1.start) <= (series, span.start));
-            wanted[..before].last().is_some_and(|key| key.0 == series && key.1.includes(span))
+    fn kill(&mut self, id: TaskId, context: &mut Context) {
+        let entry = self.tasks.get_mut(&id).expect("it holds memory");
+        if std::mem::replace(&mut entry.state, State::Dying) != State::Dying {
+            context.effects.push(Effect::Kill(id));
         }
     }
 
-    fn schedule_builds(&mut self, context: &mut Context) {
-        self.replays.schedule(&self.wanted(), &self.stock, context);
+    fn report_task(&mut self, id: TaskId) {
+        for session in self.sessions.values_mut() {
+            session.must_report |= session.tasks.contains_key(&id);
+        }
+        self.has_changed = true;
     }
 
-    /// The epochs that queries lack and have room for, each once.
-    /// Urgent queries come first, and then senior ones.
-    fn wanted(&self) -> Vec<Want> {
-        let mut waiting: Vec<&Assignment> =
-            self.assignments.values().filter(|one| !one.unsealed().is_empty()).collect();
-        waiting.sort_by_key(|assignment| (!assignment.job.is_urgent(), assignment.seniority));
-        let wants = waiting.iter().flat_map(|one| {
-            let (series, is_urgent) = (one.job.series, one.job.is_urgent());
-            one.due().map(move |span| Want {
-                key: (series, span),
-                is_urgent,
-                pace: one.expected_pace(span),
-            })
+    fn report(&self, id: SessionId) -> Report {
+        let (session, scope) = (&self.sessions[&id], id.1);
+        let tasks = self.tasks.iter().filter_map(|(&id, entry)| match session.tasks.get(&id) {
+            Some(order) => Some(entry.report(id, order.outputs_seen)),
+            None => {
+                let is_live = !entry.has_ended() && entry.state != State::Dying;
+                let is_shared = entry.replay.is_some() && scope == Scope::Series(entry.job.series);
+                (is_live && is_shared).then(|| entry.report(id, 0))
+            }
         });
-        let mut seen = BTreeSet::new();
-        wants.filter(|want| seen.insert(want.key)).collect()
+        let (inventory, summary_bytes) = match scope {
+            Scope::Series(series) => {
+                let version = self.summaries.version(series);
+                let kept = self
+                    .summaries
+                    .of(series)
+                    .filter(|(_, file)| !session.evicted.contains(&file.id));
+                (
+                    (version != session.inventory_seen).then(|| (version, kept.collect())),
+                    self.room_for(id, series),
+                )
+            }
+            Scope::Job(_) => (None, 0),
+        };
+        let cores = self.limits.cores;
+        let cold = session.jobs.values().filter(|claim| claim.is_cold).map(|claim| claim.class);
+        let capacity = Capacity {
+            cores,
+            idle_cores: self.idle_cores(cold.min().unwrap_or(Class::Bulk), cores),
+            summary_bytes,
+            task_memory_bytes: self.pool.task_bytes_max(),
+            reaches_store: self.reaches_store,
+            last_ticket: self.last_ticket,
+        };
+        Report {
+            scope,
+            heeded: session.last_orders,
+            jobs: session.jobs.iter().map(|(&id, claim)| (id, claim.is_admitted)).collect(),
+            tasks: tasks.collect(),
+            inventory,
+            capacity,
+        }
+    }
+
+    /// The disk goes by the same order as the cores, but every planner is sure of a part.
+    fn room_for(&self, id: SessionId, series: Series) -> u64 {
+        let rank = |(id, session): (&SessionId, &Session)| {
+            let claims = session.jobs.values().map(|claim| (claim.class, claim.arrival));
+            (claims.len() == 0, claims.min(), *id)
+        };
+        let (own, mut room) = (&self.sessions[&id], self.summaries.room_bytes);
+        let guaranteed = room / (GUARANTEED_ROOM_DIVISOR * self.series_in_use().len() as u64);
+        for (other_id, other) in self.sessions.iter().filter(|(other, _)| **other != id) {
+            let Scope::Series(other_series) = other_id.1 else { continue };
+            let is_theirs = |file: &Stored| {
+                !other.evicted.contains(&file.id)
+                    && (other_series != series || own.evicted.contains(&file.id))
+            };
+            let files = self.summaries.of(other_series).map(|(_, file)| file);
+            let held: u64 = files.filter(is_theirs).map(|file| file.bytes).sum();
+            let is_ahead = rank((other_id, other)) < rank((&id, own));
+            room = room.saturating_sub(if is_ahead { held } else { held.min(guaranteed) });
+        }
+        room.max(guaranteed)
+    }
+
+    /// Deletes the summaries that every planner of their series has given up.
+    fn delete_evicted(&mut self, context: &mut Context) {
+        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
+            let mut evicted = std::mem::take(&mut self.session(id).evicted);
+            let Scope::Series(series) = id.1 else { continue };
+            let others = self.sessions.iter().filter(|(other, _)| other.1 == id.1 && **other != id);
+            for &blob in &evicted {
+                if others.clone().all(|(_, other)| other.evicted.contains(&blob)) {
+                    self.summaries.delete(series, blob, context);
+                }
+            }
+            evicted.retain(|&blob| self.summaries.contains(series, blob));
+            self.session(id).evicted = evicted;
+        }
+    }
+
+    /// One for each planner.
+    fn series_in_use(&self) -> Vec<Series> {
+        let series_of = |(_, scope): &SessionId| match *scope {
+            Scope::Series(series) => Some(series),
+            Scope::Job(_) => None,
+        };
+        self.sessions.keys().filter_map(series_of).collect()
+    }
+
+    fn queue_of(&self, class: Class) -> Queue {
+        let mut queue = Queue::default();
+        for claim in self.sessions.values().flat_map(|session| session.jobs.values()) {
+            if claim.is_admitted && claim.class == class {
+                queue.jobs += 1;
+                queue.cold_recordings.extend(claim.is_cold.then_some(claim.job.series.recording));
+            }
+        }
+        queue
+    }
+
+    fn session(&mut self, id: SessionId) -> &mut Session {
+        self.sessions.get_mut(&id).expect("its orders have come")
     }
 }

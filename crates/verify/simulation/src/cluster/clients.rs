@@ -1,10 +1,11 @@
-//! The queries, their successive coordinators, and the check of every row against the oracle.
+//! The queries, their successive coordinators, and the check of every byte against the oracle.
 
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
-use contrail_query::Row;
+use bytes::Bytes;
 use contrail_scheduler::{
-    Admission, Answer, EpochView, Failure, Fence, NodeId, Owner, Progress, QueryId,
+    Admission, Answer, Blob, EpochView, Failure, Job, JobId, Layout, Limits, Method, NodeId, Part,
+    Peer, Progress, QueryId, TICK, TaskError,
 };
 use rand::seq::IndexedRandom;
 
@@ -16,10 +17,11 @@ pub(super) struct Client {
     question: Question,
     submitted_at: Duration,
     is_acknowledged: bool,
-    /// Of the rightful coordinator.
-    fence: Fence,
-    /// Deposed coordinators run on, until they find out or the query ends.
-    readers: BTreeMap<Fence, Reader>,
+    /// The job of the rightful coordinator.
+    job: Option<JobId>,
+    layout: Layout,
+    /// Deposed coordinators run on, until the query ends.
+    readers: BTreeMap<JobId, Reader>,
     ending: Option<Ending>,
     /// From submission to the answer.
     wait: Option<Duration>,
@@ -37,7 +39,8 @@ pub enum Ending {
 #[derive(Debug)]
 struct Reader {
     node: NodeId,
-    rows_read: usize,
+    bytes_read: usize,
+    reads_graph: bool,
     /// Like the engine, it then does not look again until it is woken.
     is_waiting: bool,
 }
@@ -47,20 +50,18 @@ const EXCUSES: u64 = 3;
 
 impl Cluster {
     pub fn submit(&mut self, node: NodeId, question: &Question) -> QueryId {
-        if !self.subjects.iter().any(|subject| Rc::ptr_eq(subject, &question.subject)) {
-            self.subjects.push(question.subject.clone());
-        }
         let query = QueryId(self.clients.len() as u128);
         self.clients.push(Client {
             question: question.clone(),
             submitted_at: self.now,
             is_acknowledged: false,
-            fence: Fence(0),
+            job: None,
+            layout: self.layout_of(question),
             readers: BTreeMap::new(),
             ending: None,
             wait: None,
         });
-        self.coordinate(node, Owner { query, fence: Fence(0) }, Admission::Ask);
+        self.coordinate(node, query, Admission::Ask);
         query
     }
 
@@ -68,10 +69,8 @@ impl Cluster {
     pub fn take_over(&mut self, query: QueryId, node: NodeId) {
         let client = self.client(query);
         assert!(client.is_acknowledged && client.ending.is_none(), "it is not running");
-        client.fence.0 += 1;
-        let owner = Owner { query, fence: client.fence };
         self.tally.add("takeovers", 1);
-        self.coordinate(node, owner, Admission::Granted);
+        self.coordinate(node, query, Admission::Granted);
     }
 
     pub fn cancel(&mut self, query: QueryId) {
@@ -94,15 +93,30 @@ impl Cluster {
         self.clients[query.0 as usize].wait
     }
 
-    /// What the web page would show, on asking this node.
-    pub fn epochs(&self, node: NodeId, query: QueryId) -> Vec<EpochView> {
-        self.nodes[&node].peer.epochs(query)
+    /// What the web page would show. It takes a moment.
+    pub fn epochs(&mut self, query: QueryId) -> Vec<EpochView> {
+        let ask = |cluster: &mut Cluster| {
+            let (node, job) = cluster.coordinator(query)?;
+            cluster.with_peer(node, |peer| peer.epochs(job))?
+        };
+        ask(self).unwrap_or_else(|| {
+            self.run_for(TICK / 10);
+            ask(self).unwrap_or_default()
+        })
     }
 
     /// As its rightful coordinator sees it, while that lives.
     pub fn progress(&self, query: QueryId) -> Option<Progress> {
-        let Client { readers, fence, .. } = &self.clients[query.0 as usize];
-        self.nodes.get(&readers.get(fence)?.node)?.peer.progress(Owner { query, fence: *fence })
+        let (node, job) = self.coordinator(query)?;
+        Some(self.nodes.get(&node)?.peer.progress(job))
+    }
+
+    /// The node that was last chosen to plan it.
+    pub fn planner(&self, query: QueryId) -> Option<NodeId> {
+        self.decisions.iter().rev().find_map(|(_, own, event)| match event {
+            contrail_scheduler::Event::PlannerChosen { node } if *own == query => Some(*node),
+            _ => None,
+        })
     }
 
     pub fn await_endings(&mut self, limit: Duration) {
@@ -117,11 +131,10 @@ impl Cluster {
 
     pub(super) fn take_over_from(&mut self, dead: NodeId) {
         for query in (0..self.clients.len() as u128).map(QueryId) {
-            let client = self.client(query);
-            if client.readers.get(&client.fence).is_none_or(|reader| reader.node != dead) {
+            if self.coordinator(query).is_none_or(|(node, _)| node != dead) {
                 continue;
             }
-            if !client.is_acknowledged {
+            if !self.client(query).is_acknowledged {
                 self.end(query, Ending::Unacknowledged);
             } else if let Some(&successor) = self.living().choose(&mut self.random) {
                 self.take_over(query, successor);
@@ -131,43 +144,122 @@ impl Cluster {
         }
     }
 
-    pub(super) fn wake(&mut self, node: NodeId, owner: Owner) {
-        let reader = self.client(owner.query).readers.get_mut(&owner.fence);
-        if reader.is_some_and(|reader| std::mem::take(&mut reader.is_waiting)) {
-            self.schedule_within(self.pace.read, node, Event::Read(owner));
+    pub(super) fn wake(&mut self, node: NodeId, job: JobId) {
+        if self.links.contains(&(node, job)) {
+            self.schedule(Duration::ZERO, node, Event::Read(job));
+        } else if self.reader(job).is_some_and(|reader| std::mem::take(&mut reader.is_waiting)) {
+            self.schedule_within(self.pace.read, node, Event::Read(job));
         }
     }
 
-    pub(super) fn read(&mut self, node: NodeId, owner: Owner) {
-        let client = self.client(owner.query);
-        let Some(reader) = client.readers.get_mut(&owner.fence) else { return };
+    pub(super) fn read(&mut self, node: NodeId, job: JobId) {
+        let Some(reader) = self.reader(job) else { return self.follow_link(node, job) };
         reader.is_waiting = true;
-        if !client.is_acknowledged {
-            match self.nodes[&node].peer.is_admitted(owner) {
-                Ok(true) => self.acknowledge(owner.query),
-                Ok(false) => return,
-                Err(failure) => return self.take_failure(node, owner, failure),
+        if !self.client(job.query).is_acknowledged {
+            match self.nodes[&node].peer.admission(job) {
+                Ok(Some(_)) => self.acknowledge(job.query),
+                Ok(None) => return,
+                Err(failure) => return self.take_failure(node, job, failure),
             }
         }
-        match self.with_peer(node, |peer| peer.take_rows(owner)).expect("it was alive") {
+        match self.nodes[&node].peer.answer(job) {
             Ok(Answer::Pending) => {}
-            Ok(Answer::Rows(rows)) => {
-                self.check_rows(owner, &rows.spell_out());
-                self.wake(node, owner);
+            Ok(Answer::Parts(parts)) => {
+                self.reader(job).expect("it has just read").is_waiting = false;
+                let (wait, text) = match &parts[0].text {
+                    Blob::Inline(text) => (Duration::ZERO, Ok(text.clone())),
+                    Blob::Stored(file) => self.fetch(node, *file, Duration::ZERO),
+                };
+                self.schedule(wait, node, Event::Fetched(job, parts[0].clone(), text));
             }
-            Ok(Answer::Complete) => self.take_end(node, owner),
-            Err(failure) => self.take_failure(node, owner, failure),
+            Ok(Answer::Complete) => self.take_end(node, job),
+            Err(failure) => self.take_failure(node, job, failure),
         }
     }
 
-    fn coordinate(&mut self, node: NodeId, owner: Owner, admission: Admission) {
-        self.trace(format_args!("{node} coordinates {owner:?}"));
-        let client = self.client(owner.query);
-        client.readers.insert(owner.fence, Reader { node, rows_read: 0, is_waiting: true });
-        let (job, layout) = (client.question.job.clone(), client.question.subject.layout());
-        self.canvass(node, job.series);
-        self.wake(node, owner);
-        self.with_peer(node, |peer| peer.coordinate(owner, job, layout, admission));
+    /// Each byte must be the oracle's next. So no row is early, revised, repeated or skipped, and
+    /// that holds for deposed coordinators too.
+    pub(super) fn take_part(
+        &mut self,
+        node: NodeId,
+        job: JobId,
+        part: &Part,
+        text: Result<Bytes, TaskError>,
+    ) {
+        let expected = self.client(job.query).question.answer.clone();
+        let Some(reader) = self.reader(job) else { return };
+        reader.is_waiting = true;
+        match text {
+            Ok(text) => {
+                let (start, end) = (part.offset as usize, part.offset as usize + text.len());
+                assert!(
+                    (start..end).contains(&reader.bytes_read),
+                    "exactness: {job:?} skips or repeats"
+                );
+                assert!(
+                    expected.get(start..end) == Some(&text),
+                    "exactness: {job:?} gave {text:?} at {start}"
+                );
+                reader.bytes_read = end;
+                self.tally.add("rows checked", text.iter().filter(|&&byte| byte == b'\n').count());
+                self.with_peer(node, |peer| peer.take_answer(job, end as u64));
+            }
+            Err(error) => _ = self.with_peer(node, |peer| peer.fetch_failed(job, error)),
+        }
+        self.wake(node, job);
+    }
+
+    /// Makes a node ready to submit a job about the question's series.
+    pub(super) fn introduce(&mut self, node: NodeId, question: &Question) {
+        if !self.subjects.iter().any(|subject| Rc::ptr_eq(subject, &question.subject)) {
+            self.subjects.push(question.subject.clone());
+        }
+        self.canvass(node, question.job.series);
+    }
+
+    /// Its replays take as long as the pace now says.
+    pub(super) fn layout_of(&self, question: &Question) -> Layout {
+        Layout { usual_replay_time: self.pace.replay, ..question.subject.layout() }
+    }
+
+    fn coordinate(&mut self, node: NodeId, query: QueryId, admission: Admission) {
+        self.trace(format_args!("{node} coordinates query {}", query.0));
+        let question = self.client(query).question.clone();
+        self.introduce(node, &question);
+        let job = self.linked_job(&question).unwrap_or(question.job);
+        self.client(query).job = Some(self.start_reader(node, query, job, admission, 0));
+    }
+
+    fn start_reader(
+        &mut self,
+        node: NodeId,
+        query: QueryId,
+        mut job: Job,
+        admission: Admission,
+        bytes_read: usize,
+    ) -> JobId {
+        let reads_graph = matches!(job.method, Method::Read { .. });
+        self.tally.add("queries that read a graph", usize::from(reads_graph));
+        job.layout = self.client(query).layout.clone();
+        // A node that has just crashed is found out when its lease ends, like any other.
+        let mut gone = Peer::new(node, Limits::new(1, 1, 0));
+        let peer = self.nodes.get_mut(&node).map_or(&mut gone, |node| &mut node.peer);
+        let id = peer.submit(query, Arc::new(job), admission, bytes_read as u64);
+        self.client(query)
+            .readers
+            .insert(id, Reader { node, bytes_read, reads_graph, is_waiting: true });
+        self.wake(node, id);
+        self.with_peer(node, |_| ());
+        id
+    }
+
+    fn coordinator(&self, query: QueryId) -> Option<(NodeId, JobId)> {
+        let Client { readers, job, .. } = &self.clients[query.0 as usize];
+        job.and_then(|job| Some((readers.get(&job)?.node, job)))
+    }
+
+    fn reader(&mut self, job: JobId) -> Option<&mut Reader> {
+        self.clients.get_mut(usize::try_from(job.query.0).ok()?)?.readers.get_mut(&job)
     }
 
     fn acknowledge(&mut self, query: QueryId) {
@@ -176,50 +268,57 @@ impl Cluster {
         self.tally.time("from submission to acknowledgement", wait);
     }
 
-    /// Each row must be the oracle's next, and whole. So none is early, revised, repeated or
-    /// skipped, and that holds for deposed coordinators too.
-    fn check_rows(&mut self, owner: Owner, rows: &[Row]) {
-        self.tally.add("rows checked", rows.len());
-        let client = self.client(owner.query);
-        let reader = client.readers.get_mut(&owner.fence).expect("it has just read");
-        assert!(!rows.is_empty(), "limit: an empty batch of rows");
-        for row in rows {
-            let expected = client.question.answer.get(reader.rows_read);
-            assert!(expected == Some(row), "exactness: {owner:?} gave {row:?}, not {expected:?}");
-            reader.rows_read += 1;
+    fn take_end(&mut self, node: NodeId, job: JobId) {
+        let client = self.client(job.query);
+        let (read, question) = (client.readers[&job].bytes_read, client.question.clone());
+        let (all, is_rightful) = (question.answer.len(), client.job == Some(job));
+        assert!(read == all, "exactness: {job:?} ended after {read} of {all} bytes");
+        if self.links_after_queries && self.graph(question.job.series).is_none() {
+            self.link(node, &question, u64::MAX);
+        }
+        match is_rightful {
+            true => self.end(job.query, Ending::Answered),
+            false => self.release(node, job),
         }
     }
 
-    fn take_end(&mut self, node: NodeId, owner: Owner) {
-        let client = self.client(owner.query);
-        let (read, all) = (client.readers[&owner.fence].rows_read, client.question.answer.len());
-        assert!(read == all, "exactness: {owner:?} ended after {read} of {all} rows");
-        match owner.fence == client.fence {
-            true => self.end(owner.query, Ending::Answered),
-            false => self.release(node, owner),
-        }
-    }
-
-    fn take_failure(&mut self, node: NodeId, owner: Owner, failure: Failure) {
-        let Client { is_acknowledged, fence, .. } = *self.client(owner.query);
+    fn take_failure(&mut self, node: NodeId, job: JobId, failure: Failure) {
+        let client = self.client(job.query);
+        let Reader { bytes_read, reads_graph, .. } = client.readers[&job];
+        let (is_acknowledged, is_rightful) = (client.is_acknowledged, client.job == Some(job));
         let count = |names: &[&str]| names.iter().map(|name| self.tally.count(name)).sum::<u64>();
         let failed_tasks = count(&["fault: a task fails"]);
         let is_excused = match failure {
             Failure::Busy => !is_acknowledged,
-            Failure::Superseded => owner.fence < fence,
             Failure::Recording(_) => false,
-            Failure::Unavailable(_) => failed_tasks >= EXCUSES,
-            Failure::OverBudget(_) => {
-                failed_tasks + count(&["fault: summary lost", "fault: no room"]) >= EXCUSES
+            // Two planners that link one series at once can also delete each other's objects.
+            Failure::Graph(_) => {
+                reads_graph && count(&["fault: block lost", "graphs published"]) > 1
             }
-            Failure::Crashed(_) => failed_tasks >= EXCUSES || count(&["fault: crash"]) >= EXCUSES,
+            Failure::Unavailable(_) | Failure::Crashed(_) => failed_tasks >= EXCUSES,
+            Failure::OverBudget(_) => {
+                failed_tasks + count(&["fault: no room"]) >= EXCUSES
+                    || self.appetites.contains_key(&job.query)
+                    || self
+                        .nodes
+                        .values()
+                        .any(|node| node.limits.scratch_bytes < Limits::new(1, 1, 0).scratch_bytes)
+            }
         };
-        assert!(is_excused, "failure: nothing excuses this end of {owner:?}: {failure}");
-        if owner.fence == fence {
-            return self.end(owner.query, Ending::Failed(failure));
+        assert!(is_excused, "failure: nothing excuses this end of {job:?}: {failure}");
+        if is_rightful && !matches!(failure, Failure::Graph(_)) {
+            return self.end(job.query, Ending::Failed(failure));
         }
-        self.tally.add("coordinators superseded", usize::from(failure == Failure::Superseded));
-        self.release(node, owner);
+        if is_rightful {
+            // As in the engine, the query's own passes go on from the byte that was reached.
+            self.tally.add("queries that fell back on their own passes", 1);
+            let own_passes = self.client(job.query).question.job.clone();
+            self.discard_graph(own_passes.series);
+            let next =
+                self.start_reader(node, job.query, own_passes, Admission::Granted, bytes_read);
+            self.client(job.query).job = Some(next);
+        }
+        self.release(node, job);
     }
 
     fn end(&mut self, query: QueryId, ending: Ending) {
@@ -229,9 +328,6 @@ impl Cluster {
             Ending::Cancelled => "queries cancelled",
             Ending::Unacknowledged => "queries lost before acknowledgement",
             Ending::Failed(Failure::Busy) => "queries refused",
-            Ending::Failed(Failure::Crashed(reason)) if reason != "injected" => {
-                "queries failed by lost workers"
-            }
             Ending::Failed(_) => "queries failed by failing tasks",
         };
         self.tally.add(name, 1);
@@ -242,14 +338,14 @@ impl Cluster {
         }
         let client = self.client(query);
         client.ending = Some(ending);
-        for (fence, reader) in std::mem::take(&mut client.readers) {
-            self.release(reader.node, Owner { query, fence });
+        for (job, reader) in std::mem::take(&mut client.readers) {
+            self.release(reader.node, job);
         }
     }
 
-    fn release(&mut self, node: NodeId, owner: Owner) {
-        self.client(owner.query).readers.remove(&owner.fence);
-        self.with_peer(node, |peer| peer.release(owner));
+    fn release(&mut self, node: NodeId, job: JobId) {
+        self.client(job.query).readers.remove(&job);
+        self.with_peer(node, |peer| peer.release(job));
     }
 
     fn client(&mut self, query: QueryId) -> &mut Client {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use contrail_scheduler::{NodeId, Series};
-use rand::{Rng, seq::IndexedRandom};
+use contrail_scheduler::NodeId;
+use rand::{Rng, seq::IteratorRandom};
 
 use super::{Cluster, Event};
 use crate::{Cut, Question, Weather};
@@ -26,9 +26,10 @@ pub enum Fault {
     },
     /// It is told of a random part of all the members that there have ever been.
     FalseMembers(NodeId),
-    LoseSummary(NodeId),
-    /// This many bytes of its summaries fit nowhere, and that series has the most.
-    Shortage(NodeId, u64, Series),
+    /// One of its files goes bad: a summary, or what a job has made.
+    LoseFile(NodeId),
+    /// An object of a linked graph is deleted or damaged.
+    LoseBlock,
     Weather(Weather),
 }
 
@@ -52,21 +53,21 @@ impl Cluster {
                 let members = everyone.filter(|_| self.random.random()).collect();
                 self.tell_of_members(id, members);
             }
-            Fault::LoseSummary(id) => {
-                let held: Vec<_> =
-                    self.node(id).stored.iter().filter_map(|stored| stored.upgrade()).collect();
-                if let Some(stored) = held.choose(&mut self.random) {
-                    stored.spoil(&mut self.random);
-                }
+            Fault::LoseFile(id) => {
+                let files =
+                    &mut self.nodes.get_mut(&id).expect("faults strike the living").disk.files;
+                files
+                    .values_mut()
+                    .choose(&mut self.random)
+                    .into_iter()
+                    .for_each(|file| file.content = None);
             }
-            Fault::Shortage(id, bytes, largest) => {
-                self.with_peer(id, |peer| peer.make_room(bytes, largest));
-            }
+            Fault::LoseBlock => self.lose_block(),
             Fault::Weather(weather) => self.network.weather = weather,
         }
     }
 
-    /// From now on, a node dies if it replays an instruction that this answer cannot do without.
+    /// From now on, an executor crashes if it replays an instruction that this answer cannot do without.
     pub fn poison(&mut self, question: &Question) {
         self.poison = Some((question.subject.recording, question.middle_sink_call().0));
     }
@@ -74,7 +75,7 @@ impl Cluster {
     /// The node cannot read the store, and knows it, until the calm.
     pub fn deny_store(&mut self, id: NodeId) {
         self.storeless.push(id);
-        self.with_peer(id, |peer| peer.set_fit_to_replay(false));
+        self.with_peer(id, |peer| peer.set_reaches_store(false));
     }
 
     /// Until the calm, each link carries its bulk messages one by one, and takes this long over each.
@@ -88,7 +89,7 @@ impl Cluster {
         self.network.heal();
         self.fuse = None;
         for id in std::mem::take(&mut self.storeless) {
-            self.with_peer(id, |peer| peer.set_fit_to_replay(true));
+            self.with_peer(id, |peer| peer.set_reaches_store(true));
         }
         self.nodes.values_mut().for_each(|node| node.slowness = 1);
         self.announce_members();
@@ -108,15 +109,11 @@ impl Cluster {
 
     fn crash(&mut self, id: NodeId) {
         let node = self.nodes.remove(&id).expect("only the living crash");
-        let stored = node.stored.iter().filter_map(|stored| stored.upgrade());
-        let saved = stored.filter(|_| self.random.random()).collect();
+        let summaries = node.disk.summaries().map(|(.., file)| file.clone());
+        let saved = summaries.filter(|_| self.random.random()).collect();
         self.schedule(self.pace.lease, id, Event::LeaseEnd);
         let downtime = self.pace.lease + self.draw(self.pace.downtime);
         self.schedule(downtime, id, Event::Restart(node.limits, saved));
-    }
-
-    fn node(&mut self, id: NodeId) -> &mut super::Node {
-        self.nodes.get_mut(&id).expect("faults strike the living")
     }
 }
 
@@ -130,8 +127,8 @@ impl Fault {
             Fault::Cut { cut: Cut::BothLanes, .. } => "fault: link cut",
             Fault::Cut { cut: Cut::BulkLane, .. } => "fault: bulk lane cut",
             Fault::FalseMembers(_) => "fault: false list of members",
-            Fault::LoseSummary(_) => "fault: summary lost",
-            Fault::Shortage(..) => "fault: no room",
+            Fault::LoseFile(_) => "fault: file lost",
+            Fault::LoseBlock => "fault: block lost",
             Fault::Weather(_) => "fault: change of weather",
         }
     }

@@ -38,26 +38,29 @@ impl Cluster {
     }
 
     pub(super) fn refresh_members(&mut self, id: NodeId) {
-        let node = &self.nodes[&id];
+        // Whoever talks to a node finds its port closed.
+        if let Some(dead) = self.departed.last().filter(|_| self.pace.lease < TICK).copied()
+            && self.knows(id, dead.id)
+        {
+            self.with_peer(id, |peer| peer.suspect(dead.id));
+        }
+        let Some(node) = self.nodes.get(&id) else { return };
         if node.acquaintance.series.is_empty() {
             return;
         }
-        let mut districts = BTreeSet::new();
+        let mut buckets = BTreeSet::new();
         for &series in &node.acquaintance.series {
             let preference = Preference::new(series, node.limits.cores_per_query);
             let mut cores = 0;
             for member in preference.rank(&self.roster) {
                 if cores < preference.cores {
-                    districts.insert(member.id.district());
+                    buckets.insert(member.id.bucket());
                 }
                 cores += u64::from(member.cores);
             }
         }
-        let members = self.roster.iter().filter(|one| districts.contains(&one.id.district()));
+        let members = self.roster.iter().filter(|one| buckets.contains(&one.id.bucket()));
         self.tell_of_members(id, members.copied().collect());
-        if let Some(dead) = self.departed.last().filter(|_| self.pace.lease < TICK).copied() {
-            self.with_peer(id, |peer| peer.bury(dead.id));
-        }
     }
 
     pub(super) fn tell_of_members(&mut self, id: NodeId, members: Vec<Member>) {
@@ -69,6 +72,10 @@ impl Cluster {
         if let Some(node) = self.nodes.get_mut(&id) {
             node.acquaintance.addresses.extend(others);
         }
+    }
+
+    pub(super) fn knows(&self, id: NodeId, other: NodeId) -> bool {
+        self.nodes[&id].acquaintance.addresses.contains(&other)
     }
 
     pub(super) fn check_addresses(&self, from: NodeId, to: NodeId, message: &Message) {

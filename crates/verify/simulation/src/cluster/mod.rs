@@ -2,35 +2,54 @@
 
 mod clients;
 mod faults;
+mod graphs;
 mod members;
+mod replays;
 mod tasks;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     hash::{DefaultHasher, Hash, Hasher},
     rc::Rc,
-    sync::{Arc, Weak},
     time::Duration,
 };
 
 use bytes::Bytes;
 use contrail_machine::Span;
 use contrail_scheduler::{
-    BuildControl, Effect, Limits, Load, Member, Message, NodeId, Owner, Peer, Series, Step, TICK,
-    TaskId,
+    Effect, JobId, Limits, Load, Member, Message, NodeId, Part, Peer, QueryId, Series, TICK,
+    TaskError, TaskId,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use self::{clients::Client, members::Acquaintance, tasks::Replay};
+use self::{clients::Client, graphs::Graph, members::Acquaintance, tasks::Running};
 pub use self::{clients::Ending, faults::Fault};
-use crate::{Subject, Tally, network::Network, store::Store, workshop::Stored};
+use crate::{
+    Disk, Sizes, Subject, Tally,
+    disk::File,
+    network::{Lane, Network},
+    store::Store,
+};
 
 #[derive(Debug)]
 pub struct Cluster {
     pub random: StdRng,
     pub pace: Pace,
     pub tally: Tally,
+    /// For the nodes that start from now on.
+    pub sizes: Sizes,
+    /// Whether a series is linked once one of its queries has been answered, as on a real node.
+    pub links_after_queries: bool,
+    /// The memory that each task of a query needs, apart from its replays, if that is more than none.
+    pub appetites: BTreeMap<QueryId, u64>,
+    /// The queries whose tasks, apart from replays, take this many times as long as others.
+    pub costly_passes: BTreeMap<QueryId, u32>,
+    /// What the peers have decided, apart from routine.
+    pub decisions: Vec<(Duration, QueryId, contrail_scheduler::Event)>,
+    graphs: BTreeMap<Series, Graph>,
+    /// The nodes that wait for a graph, each with its job.
+    links: BTreeSet<(NodeId, JobId)>,
     now: Duration,
     /// By moment, and then in the order of scheduling.
     queue: BTreeMap<(Duration, u64), (NodeId, Event)>,
@@ -43,7 +62,7 @@ pub struct Cluster {
     clients: Vec<Client>,
     subjects: Vec<Rc<Subject>>,
     /// The replays that have begun, if a scenario wants them noted.
-    pub(crate) replays: Option<Vec<tasks::Begun>>,
+    pub(crate) replays: Option<Vec<replays::Begun>>,
     poison: Option<([u8; 32], u64)>,
     /// Nodes whose replays hang, waiting for the store.
     storeless: Vec<NodeId>,
@@ -51,10 +70,10 @@ pub struct Cluster {
     /// Without one, every read is answered at once.
     pub(crate) store: Option<Store>,
     /// Stretches that take this many times as long to log as others.
-    pub(crate) dear: Vec<(Series, Span, f64)>,
+    pub(crate) expensive: Vec<(Series, Span, f64)>,
     /// For each node's summaries.
     pub(crate) room_bytes: Option<u64>,
-    /// Whether a node is also told of a shortage when it passes that room.
+    /// Whether a summary that would pass that room cannot be written.
     pub(crate) is_room_enforced: bool,
     /// How many more effects are carried out before the node that asks for the next one dies.
     fuse: Option<u64>,
@@ -75,8 +94,8 @@ pub struct Pace {
     pub seal: Duration,
     /// Sealing also takes this part of the time that the logging took.
     pub seal_share: f64,
-    /// The same, in a dear stretch.
-    pub dear_seal_share: f64,
+    /// The same, in an expensive stretch.
+    pub expensive_seal_share: f64,
     /// A graph that takes this long to seal has filled its memory, and is sealed at once.
     pub longest_seal: Duration,
     /// How many times faster plain replay is than logging.
@@ -103,8 +122,8 @@ struct Node {
     paused_until: Duration,
     /// Its tasks take this many times as long.
     slowness: u32,
-    replays: BTreeMap<TaskId, Arc<BuildControl>>,
-    stored: Vec<Weak<Stored>>,
+    tasks: BTreeMap<TaskId, Running>,
+    disk: Disk,
     acquaintance: Acquaintance,
 }
 
@@ -113,12 +132,14 @@ enum Event {
     Tick,
     Message(NodeId, Bytes),
     Members,
-    Replay(Replay),
-    Step(Step),
-    Read(Owner),
+    /// With the generation of the task at the time.
+    Task(TaskId, u64),
+    Position(TaskId),
+    Read(JobId),
+    Fetched(JobId, Part, Result<Bytes, TaskError>),
     /// These two outlive the node.
     LeaseEnd,
-    Restart(Limits, Vec<Arc<Stored>>),
+    Restart(Limits, Vec<File>),
 }
 
 /// The transport's limit.
@@ -127,6 +148,8 @@ const MOST_MESSAGE_BYTES: usize = 2 << 20;
 const MOST_EVENTS: u64 = 2_000_000;
 /// Longer than anything in a peer may linger, or a message be held up.
 const LINGERING: Duration = Duration::from_secs(30);
+/// In a cluster of up to this many nodes, invariants are checked at every event, and else at a sample.
+const NODES_CHECKED: usize = 16;
 const SILENCE: Duration = Duration::from_secs(3);
 
 impl Default for Pace {
@@ -138,7 +161,7 @@ impl Default for Pace {
             restore: Duration::ZERO,
             seal: Duration::ZERO,
             seal_share: 0.0,
-            dear_seal_share: 0.0,
+            expensive_seal_share: 0.0,
             longest_seal: Duration::MAX,
             plain_speedup: 2.5,
             index_factor: 1,
@@ -157,6 +180,13 @@ impl Cluster {
             random: StdRng::seed_from_u64(seed),
             pace: Pace::default(),
             tally: Tally::default(),
+            sizes: Sizes::default(),
+            links_after_queries: false,
+            appetites: BTreeMap::new(),
+            costly_passes: BTreeMap::new(),
+            decisions: Vec::new(),
+            graphs: BTreeMap::new(),
+            links: BTreeSet::new(),
             now: Duration::ZERO,
             queue: BTreeMap::new(),
             scheduled: 0,
@@ -171,7 +201,7 @@ impl Cluster {
             storeless: Vec::new(),
             next_restore_waits: None,
             store: None,
-            dear: Vec::new(),
+            expensive: Vec::new(),
             room_bytes: None,
             is_room_enforced: false,
             fuse: None,
@@ -228,39 +258,46 @@ impl Cluster {
     /// nothing left but summaries within their budgets.
     pub fn finish(mut self, limit: Duration) -> Tally {
         self.await_endings(limit);
+        assert!(
+            self.run_until(limit, |cluster| !cluster.is_linking()),
+            "progress: linking does not end"
+        );
         self.run_for(LINGERING);
-        let is_idle = |node: &Node| node.replays.is_empty();
+        let is_idle = |node: &Node| node.tasks.is_empty();
         let rests = self.run_until(limit, |cluster| cluster.nodes.values().all(is_idle));
-        assert!(rests, "leak: replays go on after the last query");
+        assert!(rests, "leak: tasks go on after the last query");
         self.run_for(TICK);
         let scheduled = self.tally.count("messages") + self.tally.count("tasks");
         self.run_for(SILENCE);
         let more = self.tally.count("messages") + self.tally.count("tasks") - scheduled;
         assert!(more == 0, "leak: {more} messages or tasks after the last query");
-        for (id, Node { peer, limits, stored, .. }) in &self.nodes {
-            let load = peer.load();
-            let held = stored.iter().filter(|stored| stored.strong_count() > 0).count();
-            let is_clean = (load.queries, load.epochs_replaying, load.epochs_sealed)
-                == (0, 0, held)
-                && load.summary_bytes <= limits.summary_bytes;
-            assert!(is_clean, "leak: node {id} is left with {load:?}, and holds {held} epochs");
+        for (id, Node { peer, limits, disk, .. }) in &self.nodes {
+            let (load, held) = (peer.load(), disk.files.len());
+            let summaries =
+                Load { summaries: held, summary_bytes: load.summary_bytes, ..Load::default() };
+            let is_clean = load == summaries && load.summary_bytes <= limits.cache_bytes;
+            assert!(is_clean, "leak: node {id} is left with {load:?}, and holds {held} files");
         }
         self.tally.add("checksum of the messages", self.course.finish() as u16 as usize);
         self.tally
     }
 
-    fn start_node(&mut self, limits: Limits, saved: Vec<Arc<Stored>>) -> NodeId {
+    fn start_node(&mut self, limits: Limits, saved: Vec<File>) -> NodeId {
         let id = NodeId(self.random.random());
         let mut peer = Peer::new(id, limits);
-        let stored = saved.iter().map(Arc::downgrade).collect();
-        saved.into_iter().for_each(|epoch| peer.adopt(epoch.series, epoch.span, epoch));
+        let mut disk = Disk::new(id, self.sizes);
+        for file in saved {
+            let (series, span) = file.summary.expect("only summaries outlive a process");
+            peer.adopt(series, span, disk.adopt(file));
+        }
+        peer.set_summary_room(self.room_bytes.unwrap_or(u64::MAX));
         let node = Node {
             peer,
             limits,
             paused_until: self.now,
             slowness: 1,
-            replays: BTreeMap::new(),
-            stored,
+            tasks: BTreeMap::new(),
+            disk,
             acquaintance: Acquaintance::default(),
         };
         self.nodes.insert(id, node);
@@ -284,47 +321,81 @@ impl Cluster {
             }
             Event::Tick => {
                 self.schedule(TICK, id, Event::Tick);
-                self.with_peer(id, Peer::tick);
-                self.tell_of_room(id);
+                let room_bytes = self.room_bytes.unwrap_or(u64::MAX);
+                self.with_peer(id, |peer| {
+                    peer.set_summary_room(room_bytes);
+                    peer.tick();
+                });
             }
             Event::Message(from, bytes) => {
                 let message = Message::decode(&bytes).expect("limit: a message does not decode");
-                self.trace(format_args!("{id} hears from {from}: {message:?}"));
                 self.acquaint(id, message.mentions().into_iter().chain([from]));
                 self.with_peer(id, |peer| peer.receive(from, message));
             }
             Event::Members => self.refresh_members(id),
-            Event::Replay(replay) => self.continue_replay(id, replay),
-            Event::Step(step) => self.finish_step(id, step),
-            Event::Read(owner) => self.read(id, owner),
+            Event::Task(task, generation) => self.continue_task(id, task, generation),
+            Event::Position(task) => self.report_position(id, task),
+            Event::Read(job) => self.read(id, job),
+            Event::Fetched(job, part, text) => self.take_part(id, job, &part, text),
         }
     }
 
     /// Calls a peer and carries out what it asks for. `None` if its node is dead.
     fn with_peer<T>(&mut self, id: NodeId, call: impl FnOnce(&mut Peer) -> T) -> Option<T> {
+        let is_checked =
+            self.scheduled.is_multiple_of(self.nodes.len().div_ceil(NODES_CHECKED).max(1) as u64);
         let peer = &mut self.nodes.get_mut(&id)?.peer;
         let result = call(peer);
-        for effect in peer.take_effects() {
-            if matches!(effect, Effect::Discard(_)) {
-                continue;
-            }
-            if self.fuse_burns_out() {
+        let effects = peer.take_effects();
+        if is_checked {
+            peer.check_invariants();
+        }
+        for effect in effects {
+            if !matches!(effect, Effect::Event(..)) && self.fuse_burns_out() {
                 self.strike(Fault::Crash(id));
-                break;
+                return Some(result);
             }
-            match effect {
-                Effect::Send(to, message) => self.send(id, to, &message),
-                Effect::Build(build) => self.start_replay(id, build),
-                Effect::Step(step) => self.start_step(id, step),
-                Effect::Wake(owner) => self.wake(id, owner),
-                Effect::Discard(_) => {}
-            }
+            self.perform(id, effect);
         }
-        if let Some(Node { replays, limits, .. }) = self.nodes.get(&id) {
-            let active = replays.values().filter(|control| !control.is_suspended()).count();
-            assert!(active <= limits.cores as usize, "limit: {id} has more replays than cores");
-        }
+        let Node { tasks, limits, .. } = &self.nodes[&id];
+        let replays =
+            tasks.values().filter(|task| task.has_core() && task.grant.task.work.is_replay());
+        assert!(
+            replays.count() <= limits.cores as usize,
+            "limit: {id} has more replays than cores"
+        );
+        let memory_bytes: u64 = tasks.values().map(|task| task.grant.memory_bytes).sum();
+        assert!(memory_bytes <= limits.memory_bytes, "limit: {id} passes its memory");
         Some(result)
+    }
+
+    fn perform(&mut self, id: NodeId, effect: Effect) {
+        match effect {
+            Effect::Send(to, message) => self.send(id, to, &message),
+            Effect::Start(grant) => self.start_task(id, grant),
+            Effect::Suspend(task) => self.suspend_task(id, task),
+            Effect::Resume(task) => self.resume_task(id, task),
+            Effect::StopAt(task, cut) => self.stop_task_at(id, task, cut),
+            Effect::Kill(task) => self.kill_task(id, task),
+            Effect::Retire(_) => {}
+            Effect::Delete(blob) => {
+                self.node(id).disk.files.remove(&blob).expect("limit: a file is deleted twice");
+            }
+            Effect::Wake(job) => self.wake(id, job),
+            Effect::Event(query, event) => {
+                self.trace(format_args!("{id} decides for query {}: {event:?}", query.0 as u16));
+                self.tally.add(decision_name(&event), 1);
+                if !event.is_routine()
+                    || matches!(event, contrail_scheduler::Event::PlannerChosen { .. })
+                {
+                    self.decisions.push((self.now, query, event));
+                }
+            }
+        }
+    }
+
+    fn node(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.get_mut(&id).expect("it is alive")
     }
 
     fn send(&mut self, from: NodeId, to: NodeId, message: &Message) {
@@ -333,7 +404,7 @@ impl Cluster {
         assert!(bytes.len() <= MOST_MESSAGE_BYTES, "limit: a message of {} bytes", bytes.len());
         self.check_addresses(from, to, message);
         (self.now, from, to, &bytes).hash(&mut self.course);
-        let delays = self.network.delays((from, to), message.lane(), self.now, &mut self.random);
+        let delays = self.network.delays((from, to), Lane::Control, self.now, &mut self.random);
         self.tally.add("messages", 1);
         self.tally.add("bytes of messages", bytes.len());
         self.tally.add("messages lost", usize::from(delays.is_empty()));
@@ -363,5 +434,19 @@ impl Cluster {
         if self.is_traced {
             println!("{:.4} {what}", self.now.as_secs_f64());
         }
+    }
+}
+
+fn decision_name(event: &contrail_scheduler::Event) -> &'static str {
+    use contrail_scheduler::Event::*;
+    match event {
+        Split { .. } => "replays split",
+        Moved { .. } => "replays moved",
+        Evicted { .. } => "summaries evicted",
+        Preempted { .. } => "tasks preempted",
+        WorkerLost { .. } => "workers lost",
+        PassEnded { .. } => "passes that ended early",
+        Demoted { .. } => "jobs demoted",
+        _ => "other decisions",
     }
 }

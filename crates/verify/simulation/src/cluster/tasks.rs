@@ -1,260 +1,295 @@
-//! Replays and steps. The work is real and is done at the moment when its simulated time is up.
+//! Executors. The work is real, and is done at the moment when its simulated time is up.
 
-use std::{sync::Arc, time::Duration};
-
-use contrail_machine::{InstructionCount, Span};
-use contrail_query::Policy;
-use contrail_scheduler::{Build, Failure, Finished, Mishap, NodeId, Sealed, Series, Step};
-use rand::{Rng, seq::IndexedRandom};
-
-use super::{Cluster, Event, Fault};
-use crate::{
-    Subject,
-    store::{Reader, Store},
-    workshop::Stored,
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
 };
 
+use bytes::Bytes;
+use contrail_machine::InstructionCount;
+use contrail_scheduler::{
+    BlobId, Failure, Grant, NodeId, OutputKind, Position, Stored, TaskError, TaskId,
+};
+use rand::{Rng, seq::IndexedRandom};
+
+use super::{Cluster, Event, replays::Replay};
+use crate::network::Lane;
+
+/// A task that has been granted and has not ended.
 #[derive(Debug)]
-pub(super) struct Replay {
-    build: Build,
-    /// How long it takes for each instruction, on a healthy node.
-    pace: Duration,
-    stage: Stage,
-    /// What it has logged adds this much to its sealing.
-    debt: Duration,
+pub(super) struct Running {
+    pub(super) grant: Grant,
+    pub(super) state: State,
+    /// When its present state ends, or how long that will take once it is resumed.
+    due: Duration,
+    is_suspended: bool,
+    /// Events that carry an older one have been overtaken by a suspension.
+    generation: u64,
+    pub(super) cpu: Duration,
 }
 
-/// What a replay is doing until its next event.
-#[derive(Clone, Copy, Debug)]
-enum Stage {
-    /// Waiting for the chunks of this checkpoint.
-    Fetching(InstructionCount),
-    Reaching(InstructionCount),
-    Sealing,
+#[derive(Debug)]
+pub(super) enum State {
+    Replaying(Replay),
+    /// With its copies of other nodes' files.
+    Computing(BTreeMap<(NodeId, BlobId), Bytes>),
+    /// It emits these one at a time, and can be suspended or killed in between.
+    Emitting(VecDeque<(OutputKind, Bytes)>),
+    Ending(Result<(), TaskError>),
+    Dying,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Begun {
-    pub(crate) at: Duration,
-    pub(crate) node: NodeId,
-    pub(crate) series: Series,
-    pub(crate) span: Span,
-    /// Some of it was already sealed on a living node.
-    pub(crate) is_needless: bool,
-}
-
-/// How often a replay shows its progress, and sees whether it is still wanted.
-const SLICE: Duration = Duration::from_millis(50);
-const LEAST_SLICES: u64 = 8;
+/// As in the engine, a node that has not sent a file in this time is out of reach.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this, TCP sends a lost packet again.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+const DYING: Duration = Duration::from_millis(5);
 
 impl Cluster {
-    pub(super) fn start_replay(&mut self, id: NodeId, build: Build) {
-        let Build { series, span, .. } = build;
-        self.trace(format_args!("{id} replays {span} of {:02x}", series.recording[0]));
-        if let Some(replays) = &mut self.replays {
-            let stored = self.nodes.values().flat_map(|node| &node.stored);
-            let is_needless = (stored.filter_map(|stored| stored.upgrade()))
-                .any(|stored| stored.series == series && stored.span.overlaps(span));
-            replays.push(Begun { at: self.now, node: id, series, span, is_needless });
-        }
+    pub(super) fn start_task(&mut self, id: NodeId, grant: Grant) {
+        self.trace(format_args!(
+            "{id} starts {:?}: {} {:?}",
+            grant.id,
+            grant.task.work.name(),
+            grant.task.work.span()
+        ));
         self.tally.add("tasks", 1);
-
-        let subject = self.subject(series);
-        let (instructions, checkpoint) = (subject.instructions(), subject.checkpoint_for(span));
-        let node = self.nodes.get_mut(&id).expect("it has just asked");
-        node.replays.insert(build.id, build.control.clone());
-        let luck = self.random.random_range(self.pace.best_luck..=1.0);
-        let pace = self.pace.replay.mul_f64(luck / instructions as f64);
-        let restore = self.pace.restore * node.slowness;
-        self.tally.add("core-milliseconds of replay", restore.as_millis() as usize);
-        let replay =
-            Replay { build, pace, stage: Stage::Reaching(checkpoint), debt: Duration::ZERO };
-        if self.store.is_some() {
-            return self.fetch_checkpoint(id, replay, checkpoint);
-        }
-        let wait = self.next_restore_waits.take_if(|(node, _)| *node == id).map(|(_, wait)| wait);
-        self.schedule(restore + wait.unwrap_or_default(), id, Event::Replay(replay));
-    }
-
-    pub(super) fn continue_replay(&mut self, id: NodeId, replay: Replay) {
-        let Replay { ref build, stage, .. } = replay;
-        let finished = match stage {
-            Stage::Fetching(checkpoint) => return self.fetch_checkpoint(id, replay, checkpoint),
-            _ if build.control.is_suspended() && !build.control.is_abandoned() => {
-                return self.wait_for_core(id, replay);
-            }
-            // A replay may be abandoned too late to notice.
-            Stage::Sealing => self.conclude_replay(id, build),
-            Stage::Reaching(now) if self.meets_poison(build, now) => {
-                return self.strike(Fault::Crash(id));
-            }
-            Stage::Reaching(_) if build.control.is_abandoned() => {
-                Finished::with_mishap(build.id, Mishap::Abandoned)
-            }
-            Stage::Reaching(now)
-                if replay.debt >= self.pace.longest_seal && !build.control.ends_at(now) =>
-            {
-                self.tally.add("core-milliseconds of replay", replay.debt.as_millis() as usize);
-                build.control.owe(replay.debt, true);
-                let (time, debt) = (replay.debt, Duration::ZERO);
-                return self.schedule(time, id, Event::Replay(Replay { debt, ..replay }));
-            }
-            Stage::Reaching(now) => {
-                let has_events = self.read_store(id, build, now, Store::read_events);
-                build.control.ends_at(now);
-                build.control.await_store(!has_events);
-                if !has_events {
-                    return self.schedule(SLICE, id, Event::Replay(replay));
-                }
-                let (time, stage) = self.next_stage(&replay, now, self.nodes[&id].slowness);
-                self.tally.add("core-milliseconds of replay", time.as_millis() as usize);
-                build.control.owe(replay.debt, matches!(stage, Stage::Sealing));
-                if let Stage::Reaching(end) = stage
-                    && self.room_bytes.is_some()
-                    && now >= build.span.start
-                {
-                    let logged = Span { start: now, end };
-                    let bytes = logged.len() * self.factor(build.series) as u64;
-                    build.control.count_sealed(logged, bytes);
-                }
-                let debt = replay.debt + time.mul_f64(self.seal_share(build, now));
-                return self.schedule(time, id, Event::Replay(Replay { stage, debt, ..replay }));
-            }
+        let task = grant.id;
+        let appetite =
+            self.appetites.get(&grant.job_id.query).filter(|_| !grant.task.work.is_replay());
+        let (state, time) = if appetite.is_some_and(|&bytes| bytes > grant.memory_bytes) {
+            self.tally.add("tasks out of memory", 1);
+            (State::Ending(Err(TaskError::OutOfMemory)), self.pace.step)
+        } else if grant.task.work.is_replay() {
+            self.begin_replay(id, &grant)
+        } else {
+            self.fetch_inputs(id, &grant)
         };
-        self.nodes.get_mut(&id).expect("it is running").replays.remove(&build.id);
-        self.with_peer(id, |peer| peer.finish(finished));
+        let running = Running {
+            grant,
+            state,
+            due: Duration::ZERO,
+            is_suspended: false,
+            generation: 0,
+            cpu: Duration::ZERO,
+        };
+        self.node(id).tasks.insert(task, running);
+        self.continue_after(id, task, time);
     }
 
-    /// As in the engine, a restore can be neither suspended nor abandoned.
-    fn fetch_checkpoint(&mut self, id: NodeId, replay: Replay, checkpoint: InstructionCount) {
-        self.read_store(id, &replay.build, checkpoint, Store::read_events);
-        let (wait, stage) =
-            match self.read_store(id, &replay.build, checkpoint, Store::read_checkpoint) {
-                true => (self.pace.restore * self.nodes[&id].slowness, Stage::Reaching(checkpoint)),
-                false => (SLICE, Stage::Fetching(checkpoint)),
-            };
-        self.schedule(wait, id, Event::Replay(Replay { stage, ..replay }));
+    pub(super) fn suspend_task(&mut self, id: NodeId, task: TaskId) {
+        let (now, running) = (self.now, self.task(id, task));
+        assert!(!running.is_suspended, "limit: a task is suspended twice");
+        (running.is_suspended, running.due) = (true, running.due.saturating_sub(now));
+        (running.cpu, running.generation) =
+            (running.cpu.saturating_sub(running.due), running.generation + 1);
+        self.tally.add("tasks suspended", 1);
     }
 
-    fn read_store(
+    pub(super) fn resume_task(&mut self, id: NodeId, task: TaskId) {
+        let running = self.task(id, task);
+        assert!(std::mem::take(&mut running.is_suspended), "limit: a running task is resumed");
+        let left = running.due;
+        self.continue_after(id, task, left);
+    }
+
+    pub(super) fn kill_task(&mut self, id: NodeId, task: TaskId) {
+        let running = self.task(id, task);
+        (running.state, running.is_suspended) = (State::Dying, false);
+        let time = self.draw(DYING);
+        self.continue_after(id, task, time);
+    }
+
+    /// As in the engine, a suspended replay cannot answer.
+    pub(super) fn stop_task_at(&mut self, id: NodeId, task: TaskId, cut: InstructionCount) {
+        let running = self.task(id, task);
+        if let State::Replaying(replay) = &mut running.state {
+            replay.stop_at(cut);
+            if !running.is_suspended {
+                self.schedule(Duration::ZERO, id, Event::Position(task));
+            }
+        }
+    }
+
+    pub(super) fn report_position(&mut self, id: NodeId, task: TaskId) {
+        let Some(running) = self.nodes.get(&id).and_then(|node| node.tasks.get(&task)) else {
+            return;
+        };
+        let position: Option<Position> = match &running.state {
+            State::Replaying(replay) => Some(replay.position),
+            _ => None,
+        };
+        let cpu = running.cpu;
+        self.with_peer(id, |peer| peer.task_advanced(task, cpu, position));
+    }
+
+    pub(super) fn continue_task(&mut self, id: NodeId, task: TaskId, generation: u64) {
+        let tasks = &mut self.node(id).tasks;
+        let Some(running) = tasks.get_mut(&task).filter(|one| one.generation == generation) else {
+            return;
+        };
+        let grant = running.grant.clone();
+        let (mut outputs, mut next) = (Vec::new(), Duration::ZERO);
+        let state = match std::mem::replace(&mut running.state, State::Dying) {
+            State::Dying => return self.end_task(id, task, Err(TaskError::Preempted), None),
+            State::Ending(Err(TaskError::OutOfMemory)) => {
+                return self.end_task(id, task, Err(TaskError::OutOfMemory), None);
+            }
+            State::Ending(outcome) => {
+                let retained =
+                    if grant.task.work.is_replay() { grant.memory_bytes / 2 } else { 1 << 20 };
+                return self.end_task(id, task, outcome, Some(retained));
+            }
+            State::Replaying(replay) => {
+                let state;
+                (state, next) = self.continue_replay(id, &grant, replay, &mut outputs);
+                state
+            }
+            State::Computing(copies) => self.compute(id, &grant, &copies),
+            State::Emitting(mut rest) => match rest.pop_front() {
+                Some((kind, bytes)) => {
+                    outputs.push(self.node(id).disk.write(kind, bytes));
+                    State::Emitting(rest)
+                }
+                None => State::Ending(Ok(())),
+            },
+        };
+        self.task(id, task).state = state;
+        self.continue_after(id, task, next);
+        self.report_position(id, task);
+        for output in outputs {
+            self.with_peer(id, |peer| peer.task_emitted(task, output));
+        }
+    }
+
+    /// How long it takes `reader` to get a file, and what it gets.
+    pub(super) fn fetch(
         &mut self,
-        node: NodeId,
-        build: &Build,
-        at: InstructionCount,
-        read: fn(&mut Store, Reader, f64) -> bool,
-    ) -> bool {
-        let place = self.subject(build.series).place_of(at);
-        let reader = Reader { node, recording: build.series.recording, now: self.now };
-        self.store.as_mut().is_none_or(|store| read(store, reader, place))
-    }
-
-    fn wait_for_core(&mut self, id: NodeId, replay: Replay) {
-        self.tally.add("slices spent suspended", 1);
-        if self.random.random_bool(self.network.weather.task_failure / 4.0) {
-            // As the engine does when memory is short.
-            replay.build.control.cut(InstructionCount(0));
+        reader: NodeId,
+        file: Stored,
+        after: Duration,
+    ) -> (Duration, Result<Bytes, TaskError>) {
+        let (start, mut waited) = (self.now + after, Duration::ZERO);
+        if file.node != reader {
+            assert!(
+                self.knows(reader, file.node),
+                "limit: {reader} lacks the address of {}",
+                file.node
+            );
+            self.tally.add("files fetched", 1);
+            let holder = self.nodes.get(&file.node);
+            waited =
+                holder.map_or(FETCH_TIMEOUT, |holder| holder.paused_until.saturating_sub(start));
+            for (link, lane) in
+                [((reader, file.node), Lane::Control), ((file.node, reader), Lane::Bulk)]
+            {
+                while waited < FETCH_TIMEOUT {
+                    let delays = self.network.delays(link, lane, start + waited, &mut self.random);
+                    waited += delays.first().copied().unwrap_or(RETRANSMISSION);
+                    if !delays.is_empty() {
+                        break;
+                    }
+                }
+            }
         }
-        self.schedule(SLICE, id, Event::Replay(replay));
-    }
-
-    fn meets_poison(&self, build: &Build, now: InstructionCount) -> bool {
-        self.poison.is_some_and(|(recording, at)| {
-            recording == build.series.recording && (build.span.start.0..now.0).contains(&at)
-        })
-    }
-
-    fn next_stage(
-        &self,
-        replay: &Replay,
-        now: InstructionCount,
-        slowness: u32,
-    ) -> (Duration, Stage) {
-        let Build { series, span, ref control, .. } = replay.build;
-        if control.ends_at(now) {
-            return (self.pace.seal * slowness + replay.debt, Stage::Sealing);
-        }
-        let (limit, effort) = match now < span.start {
-            true => (span.start, 1.0 / self.pace.plain_speedup),
-            false => (span.end, self.effort(series, now)),
-        };
-        let pace = replay.pace.mul_f64(effort) * slowness;
-        let stride =
-            (SLICE.div_duration_f64(pace) as u64).clamp(1, span.len().div_ceil(LEAST_SLICES));
-        let stop = control.claim(now, InstructionCount(now.0 + stride).min(limit));
-        (pace * (stop.0 - now.0) as u32, Stage::Reaching(stop))
-    }
-
-    fn effort(&self, series: Series, at: InstructionCount) -> f64 {
-        let covers = |(dear, span, _): &&(Series, Span, f64)| {
-            *dear == series && (span.start..span.end).contains(&at)
-        };
-        self.dear.iter().find(covers).map_or(1.0, |&(_, _, effort)| effort) * self.factor(series)
-    }
-
-    /// The time that sealing will take for each second of replay from `at`.
-    fn seal_share(&self, build: &Build, at: InstructionCount) -> f64 {
-        let is_dear = self.effort(build.series, at) > self.factor(build.series);
-        match at < build.span.start {
-            true => 0.0,
-            false if is_dear => self.pace.dear_seal_share,
-            false => self.pace.seal_share * self.factor(build.series),
+        match waited < FETCH_TIMEOUT {
+            true => {
+                (waited, self.nodes[&file.node].disk.read(file).ok_or(TaskError::Missing(file)))
+            }
+            false => (FETCH_TIMEOUT, Err(TaskError::Unreachable(file))),
         }
     }
 
-    fn factor(&self, series: Series) -> f64 {
-        if series.policy == Policy::Index { self.pace.index_factor.into() } else { 1.0 }
+    /// With the chance that the weather gives, a failure for this task.
+    pub(super) fn injected_failure(
+        &mut self,
+        id: NodeId,
+        grant: &Grant,
+        chance: f64,
+    ) -> Option<TaskError> {
+        if !self.random.random_bool(chance) {
+            return None;
+        }
+        self.tally.add("fault: a task fails", 1);
+        // A task that does not fit in all of the memory never will, so that is no passing fault.
+        let may_grow = grant.memory_bytes <= self.nodes[&id].limits.memory_bytes / 2;
+        if may_grow && self.random.random_ratio(1, 4) {
+            return Some(TaskError::OutOfMemory);
+        }
+        let kinds = [Failure::Unavailable, Failure::OverBudget, Failure::Crashed];
+        Some(kinds.choose(&mut self.random).expect("not empty")("injected".into()).into())
     }
 
-    pub(super) fn tell_of_room(&mut self, id: NodeId) {
-        let (Some(room_bytes), Some(node)) = (self.room_bytes, self.nodes.get(&id)) else { return };
-        let stored = || node.stored.iter().filter_map(|stored| stored.upgrade());
-        let shortage = stored().map(|stored| stored.bytes).sum::<u64>().saturating_sub(room_bytes);
-        let series = stored().next().map(|stored| stored.series);
-        self.with_peer(id, |peer| peer.set_room(room_bytes));
-        if let Some(series) = series.filter(|_| shortage > 0 && self.is_room_enforced) {
-            self.strike(Fault::Shortage(id, shortage, series));
+    pub(super) fn task(&mut self, id: NodeId, task: TaskId) -> &mut Running {
+        self.node(id)
+            .tasks
+            .get_mut(&task)
+            .expect("limit: an effect names a task that is not running")
+    }
+
+    fn fetch_inputs(&mut self, id: NodeId, grant: &Grant) -> (State, Duration) {
+        let (mut copies, mut time) = (BTreeMap::new(), Duration::ZERO);
+        for file in grant.task.work.files().into_iter().filter(|file| file.node != id) {
+            let (wait, outcome) = self.fetch(id, file, time);
+            time += wait;
+            match outcome {
+                Ok(bytes) => _ = copies.insert((file.node, file.id), bytes),
+                Err(error) => return (State::Ending(Err(error)), time),
+            }
+        }
+        let factor = self.costly_passes.get(&grant.job_id.query).copied().unwrap_or(1);
+        let work = self.draw(self.pace.step * factor * self.nodes[&id].slowness);
+        (State::Computing(copies), time + work)
+    }
+
+    fn compute(
+        &mut self,
+        id: NodeId,
+        grant: &Grant,
+        copies: &BTreeMap<(NodeId, BlobId), Bytes>,
+    ) -> State {
+        if let Some(error) =
+            self.injected_failure(id, grant, self.network.weather.task_failure / 4.0)
+        {
+            return State::Ending(Err(error));
+        }
+        let (series, folder) = (grant.job.series, self.scheduled);
+        let (disk, graph) = (&self.nodes[&id].disk, self.graphs.entry(series).or_default());
+        let read =
+            |file: Stored| copies.get(&(file.node, file.id)).cloned().or_else(|| disk.read(file));
+        match disk.execute(grant, &read, &graph.objects, folder) {
+            Ok(products) => {
+                self.tally.add("graphs published", usize::from(products.link.is_some()));
+                products.link.into_iter().for_each(|outcome| graph.publish(outcome));
+                State::Emitting(products.outputs.into())
+            }
+            Err(error) => State::Ending(Err(error)),
         }
     }
 
-    pub(super) fn start_step(&mut self, id: NodeId, step: Step) {
-        self.trace(format_args!("{id} starts to {}", step.name()));
-        self.tally.add("parts that crossed an epoch ahead", usize::from(step.name() == "relay"));
-        self.tally.add("sweeps ahead of the chain", usize::from(step.name() == "sweep"));
-        self.tally.add("tasks", 1);
-        self.schedule_within(self.pace.step * self.nodes[&id].slowness, id, Event::Step(step));
+    fn continue_after(&mut self, id: NodeId, task: TaskId, time: Duration) {
+        let (now, running) = (self.now, self.task(id, task));
+        running.cpu += time;
+        (running.due, running.generation) = (now + time, running.generation + 1);
+        let event = Event::Task(task, running.generation);
+        self.schedule(time, id, event);
     }
 
-    pub(super) fn finish_step(&mut self, id: NodeId, step: Step) {
-        let is_out_of_memory = self.random.random_bool(self.network.weather.task_failure / 4.0);
-        self.tally.add("fault: a task fails", usize::from(is_out_of_memory));
-        let finished = step.run(&|| is_out_of_memory, &contrail_scheduler::InTurn { parts: 3 });
-        self.with_peer(id, |peer| peer.finish(finished));
+    fn end_task(
+        &mut self,
+        id: NodeId,
+        task: TaskId,
+        outcome: Result<(), TaskError>,
+        retained: Option<u64>,
+    ) {
+        self.trace(format_args!("{id} ends {task:?}: {outcome:?}"));
+        self.node(id).tasks.remove(&task);
+        self.with_peer(id, |peer| peer.task_ended(task, outcome, retained));
     }
+}
 
-    fn conclude_replay(&mut self, id: NodeId, build: &Build) -> Finished {
-        if self.random.random_bool(self.network.weather.task_failure) {
-            self.tally.add("fault: a task fails", 1);
-            let kinds = [Failure::Unavailable, Failure::OverBudget, Failure::Crashed];
-            let failure = kinds.choose(&mut self.random).expect("not empty")("injected".into());
-            return Finished::with_mishap(build.id, Mishap::Failed(failure));
-        }
-        let guest = &self.subject(build.series).guest.clone();
-        let span = build.control.span();
-        let mut stored = Stored::seal(guest, build.series, span, &mut self.random);
-        stored.bytes *= self.factor(build.series) as u64;
-        let stored = Arc::new(stored);
-        self.trace(format_args!("{id} seals {span}"));
-        self.tally.add("epochs sealed", 1);
-        self.tally.add("replays cut short", usize::from(span != build.span));
-        self.tally.add("epochs sealed in several parts", usize::from(stored.summary_count() > 1));
-        let node = self.nodes.get_mut(&id).expect("it is running");
-        node.stored.retain(|stored| stored.strong_count() > 0);
-        node.stored.push(Arc::downgrade(&stored));
-        Finished::sealed(build.id, stored)
-    }
-
-    fn subject(&self, series: Series) -> &Subject {
-        let subject = self.subjects.iter().find(|subject| subject.recording == series.recording);
-        subject.expect("limit: a replay of a recording that nobody asked about")
+impl Running {
+    pub(super) fn has_core(&self) -> bool {
+        !self.is_suspended && !matches!(self.state, State::Dying)
     }
 }

@@ -1,0 +1,37 @@
+//! This program is also its own executor, when it is started with a hidden argument and its edition.
+
+use std::{path::Path, sync::Once};
+
+use contrail_engine::{EDITION, Launcher};
+
+const ARGUMENT: &str = "--as-executor";
+
+/// Returns false at once, unless the process was started as an executor.
+pub(crate) fn serve_if_asked() -> bool {
+    let mut arguments = std::env::args_os().skip(1);
+    let is_asked = arguments.next().is_some_and(|argument| argument == ARGUMENT);
+    if is_asked {
+        let is_same = arguments.next().is_some_and(|edition| edition == EDITION);
+        assert!(is_same, "the program has been replaced by another edition, so restart the node");
+        contrail_engine::serve(contrail_executor::enter());
+    }
+    is_asked
+}
+
+pub(crate) fn launcher() -> Launcher {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| {
+        if let Err(reason) = contrail_executor::sandbox_status() {
+            eprintln!("warning: guests will run without a sandbox: {reason}");
+        }
+    });
+    let arguments = [ARGUMENT, EDITION];
+    // The program that runs a bundle is the dynamic loader, which only the start script can call.
+    match std::env::var_os("CONTRAIL_BUNDLE") {
+        Some(bundle) => Launcher::Process {
+            program: Path::new(&bundle).join("bin/contrail"),
+            arguments: arguments.map(Into::into).into(),
+        },
+        None => Launcher::this_program(arguments),
+    }
+}

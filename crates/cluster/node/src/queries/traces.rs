@@ -1,0 +1,51 @@
+//! A query's trace is stored beside its answer, so that any node can serve it, and goes with that.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use contrail_api::ApiError;
+use contrail_engine::QueryId;
+use tokio::time::{sleep, timeout};
+
+use super::Queries;
+use super::attempt::Attempt;
+use crate::stored::unavailable;
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A trace is not worth holding a node for.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A query is done a moment before its trace is stored.
+const READ_PAUSES: [u64; 4] = [50, 100, 200, 400];
+const NO_EVENTS: &str = r#"{"traceEvents":[]}"#;
+
+impl Queries {
+    pub(crate) async fn trace(&self, id: QueryId) -> Result<Bytes, ApiError> {
+        self.query_store.read(id).await?;
+        if let Some(monitor) = self.attempt(id).and_then(|attempt| attempt.monitor().cloned()) {
+            return Ok(monitor.trace(&self.node_names()).into());
+        }
+        for pause in READ_PAUSES {
+            if let Some(trace) = self.part_store(id).read_trace().await.map_err(unavailable)? {
+                return Ok(trace);
+            }
+            sleep(Duration::from_millis(pause)).await;
+        }
+        Ok(NO_EVENTS.into())
+    }
+
+    /// Never returns.
+    pub(super) async fn keep_saving_trace(&self, id: QueryId, attempt: &Attempt) {
+        loop {
+            sleep(SAVE_INTERVAL).await;
+            self.save_trace(id, attempt).await;
+        }
+    }
+
+    pub(super) async fn save_trace(&self, id: QueryId, attempt: &Attempt) {
+        let Some(monitor) = attempt.monitor().cloned() else { return };
+        let names = self.node_names();
+        if let Ok(trace) = tokio::task::spawn_blocking(move || monitor.trace(&names)).await {
+            _ = timeout(SAVE_TIMEOUT, self.part_store(id).write_trace(trace)).await;
+        }
+    }
+}

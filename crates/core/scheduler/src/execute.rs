@@ -1,0 +1,283 @@
+//! What each task does, apart from a replay. Executors and the simulation both run this code.
+
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use contrail_graph::{Manifest, Objects, link, read};
+use contrail_passes::{Helpers, Pass, stages};
+use contrail_summary::Summary;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Blob, EpochInput, Failure, Job, Method, Output, Stage, Stored, TaskError, Work, job::Direction,
+};
+
+/// All that a task can reach.
+pub trait Host {
+    /// The file's bytes, checked against their hash.
+    fn open(&self, file: Stored) -> Result<Bytes, TaskError>;
+    /// The same for a summary, of which a task may read only a little.
+    fn open_summary(&self, file: Stored) -> Result<Summary, TaskError>;
+    fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()>;
+    /// The recording's linked graphs.
+    fn objects(&self) -> &dyn Objects;
+    /// A folder among those objects that no other task has been given.
+    fn fresh_folder(&self) -> String;
+    fn publish(&self, outcome: LinkOutcome) -> Result<(), TaskError>;
+    fn helpers(&self) -> &dyn Helpers;
+    fn memory_bytes(&self) -> u64;
+    /// Text is emitted in parts of this size.
+    fn part_bytes(&self) -> usize;
+}
+
+/// Which [`Output`] some bytes become.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutputKind {
+    Result,
+    /// A result that the planner reads itself, and that must therefore be inline.
+    Note,
+    Carried {
+        is_empty: bool,
+    },
+    Text,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkOutcome {
+    /// `objects` names all that the graph needs, its manifest included.
+    Linked {
+        manifest: String,
+        manifest_bytes: u32,
+        stored_bytes: u64,
+        objects: Vec<String>,
+    },
+    TooLarge {
+        reason: String,
+    },
+}
+
+impl OutputKind {
+    pub fn of(self, blob: Blob) -> Output {
+        match self {
+            OutputKind::Result | OutputKind::Note => Output::Result(blob),
+            OutputKind::Carried { is_empty } => Output::Carried { blob, is_empty },
+            OutputKind::Text => Output::Text(blob),
+        }
+    }
+}
+
+/// Cuts an answer's text into parts.
+struct TextWriter<'a> {
+    host: &'a dyn Host,
+    part: Vec<u8>,
+}
+
+/// Panics if the work is a replay, which needs a recording and so is the caller's to do.
+pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError> {
+    let mut text = TextWriter { host, part: Vec::new() };
+    let open_all =
+        |blobs: &[Blob]| blobs.iter().map(|one| open(one, host)).collect::<Result<Vec<_>, _>>();
+    match work {
+        Work::Replay { .. } => unreachable!("the caller replays"),
+        Work::Epochs { stage, epochs, carried: Some(carried) } => {
+            scan(job, *stage, epochs, &open(carried, host)?, host)?;
+        }
+        Work::Epochs { stage, epochs, carried: None } => {
+            epochs.iter().try_for_each(|epoch| map(job, *stage, epoch, &mut text, host))?;
+        }
+        Work::Merge { sources } => stages::merge(&slices(&open_all(sources)?), &mut text)?,
+        Work::Read { part } => {
+            let Method::Read { manifest, manifest_bytes, parts } = &job.method else {
+                return Err(malformed());
+            };
+            let manifest = read_manifest(manifest, *manifest_bytes, host.objects())?;
+            let part = parts.get(*part).ok_or_else(malformed)?;
+            // The rest is for the program, the manifest, and the buffers of reads and of text.
+            let memory_bytes = host.memory_bytes() as usize / 2;
+            read::answer(&manifest, &job.query, part, host.objects(), memory_bytes, &mut text)?;
+        }
+        Work::WriteBucket { index, segments } => {
+            let (segments, folder) = (open_all(segments)?, host.fresh_folder());
+            let note = link::write_bucket(*index, &slices(&segments), &folder, host.objects())?;
+            host.emit(OutputKind::Note, &note)?;
+        }
+        Work::Publish { segments, buckets } => {
+            let graph = link::finish(&slices(&open_all(segments)?), &slices(&open_all(buckets)?))?;
+            let (manifest, encoded) = (format!("{}/manifest", host.fresh_folder()), graph.encode());
+            let manifest_bytes = encoded.len() as u32;
+            host.objects().put(&manifest, encoded)?;
+            let objects = graph.objects().into_iter().chain([manifest.clone()]).collect();
+            let stored_bytes = graph.stored_bytes() + u64::from(manifest_bytes);
+            host.publish(LinkOutcome::Linked { manifest, manifest_bytes, stored_bytes, objects })?;
+        }
+        Work::GiveUp { reason } => {
+            host.publish(LinkOutcome::TooLarge { reason: reason.clone() })?
+        }
+    }
+    Ok(text.emit()?)
+}
+
+fn read_manifest(name: &str, len: u32, objects: &dyn Objects) -> Result<Manifest, TaskError> {
+    let read = contrail_graph::Read { name: name.to_owned(), offset: 0, len };
+    Ok(Manifest::decode(&objects.get(&[read])?.concat())?)
+}
+
+/// A stage that needs no neighbour.
+fn map(
+    job: &Job,
+    stage: Stage,
+    epoch: &EpochInput,
+    text: &mut TextWriter<'_>,
+    host: &dyn Host,
+) -> Result<(), TaskError> {
+    let inputs = open_inputs(epoch, host)?;
+    let summary = || host.open_summary(epoch.summary.ok_or_else(malformed)?);
+    let context = |pass| pass_context(job, pass, host);
+    let result = match (stage, &slices(&inputs)[..]) {
+        (Stage::Launch(pass), pruning) => {
+            stages::launch(&context(pass), &summary()?, pruning.first().copied())?
+        }
+        (Stage::Prune, [launched, arrivals]) => {
+            stages::prune(&context(Pass::Prune), &summary()?, launched, arrivals)?
+        }
+        (Stage::Rows, [arrivals, pruning @ ..]) => {
+            let (context, pruning) = (context(Pass::Forward), pruning.first().copied());
+            return Ok(stages::write_rows(&context, &summary()?, arrivals, pruning, text)?);
+        }
+        (Stage::Sources, [arrivals]) => {
+            stages::collect_sources(&context(Pass::Backward), &summary()?, arrivals)?
+        }
+        (Stage::Extract, []) => link::extract(&summary()?),
+        (Stage::DropDead, [extracted, marks]) => link::prune(&summary()?, extracted, marks)?,
+        (Stage::WriteSegment, [pruned, named]) => {
+            let note = link::write_segment(pruned, named, &host.fresh_folder(), host.objects())?;
+            return Ok(host.emit(OutputKind::Note, &note)?);
+        }
+        _ => return Err(malformed()),
+    };
+    Ok(host.emit(OutputKind::Result, &result)?)
+}
+
+/// A serial stage, across consecutive epochs.
+fn scan(
+    job: &Job,
+    stage: Stage,
+    epochs: &[EpochInput],
+    carried: &[u8],
+    host: &dyn Host,
+) -> Result<(), TaskError> {
+    type Cross<'a> = &'a mut dyn FnMut(&EpochInput, &[&[u8]]) -> Result<Vec<u8>, TaskError>;
+    let cross_all = |cross: Cross<'_>| {
+        epochs.iter().try_for_each(|epoch| {
+            let result = cross(epoch, &slices(&open_inputs(epoch, host)?))?;
+            Ok::<_, TaskError>(host.emit(OutputKind::Result, &result)?)
+        })
+    };
+    let summary = |epoch: &EpochInput| host.open_summary(epoch.summary.ok_or_else(malformed)?);
+    let (packed, is_empty) = match stage {
+        Stage::Carry(pass) => {
+            let mut chain = stages::Chain::new(pass_context(job, pass, host), carried)?;
+            cross_all(&mut |epoch, inputs| {
+                let (launched, pruning) = inputs.split_first().ok_or_else(malformed)?;
+                Ok(chain.cross(&summary(epoch)?, launched, pruning.first().copied())?)
+            })?;
+            (chain.pack(), chain.is_empty())
+        }
+        Stage::MarkLive => {
+            let mut live = match carried {
+                [] => link::LiveSet::default(),
+                packed => link::LiveSet::unpack(packed)?,
+            };
+            cross_all(&mut |epoch, inputs| {
+                Ok(live.cross(&summary(epoch)?, inputs.first().ok_or_else(malformed)?)?)
+            })?;
+            (live.pack(), false)
+        }
+        Stage::Name => {
+            let mut names = match carried {
+                [] => link::Names::default(),
+                packed => link::Names::unpack(packed)?,
+            };
+            cross_all(&mut |_, inputs| Ok(names.cross(inputs.first().ok_or_else(malformed)?)?))?;
+            (names.pack(), false)
+        }
+        _ => return Err(malformed()),
+    };
+    Ok(host.emit(OutputKind::Carried { is_empty }, &packed)?)
+}
+
+fn pass_context<'a>(job: &'a Job, pass: Pass, host: &'a dyn Host) -> stages::Context<'a> {
+    let direction = if pass.is_forward() { Direction::Forward } else { Direction::Backward };
+    let (seeds, is_trail) = (job.seeds(direction), job.method == Method::Trail);
+    stages::Context { query: &job.query, pass, seeds, is_trail, helpers: host.helpers() }
+}
+
+fn open(blob: &Blob, host: &dyn Host) -> Result<Bytes, TaskError> {
+    match blob {
+        Blob::Inline(bytes) => Ok(bytes.clone()),
+        Blob::Stored(file) => host.open(*file),
+    }
+}
+
+fn open_inputs(epoch: &EpochInput, host: &dyn Host) -> Result<Vec<Bytes>, TaskError> {
+    epoch.blobs.iter().map(|blob| open(blob, host)).collect()
+}
+
+fn slices(blobs: &[Bytes]) -> Vec<&[u8]> {
+    blobs.iter().map(|blob| &blob[..]).collect()
+}
+
+fn malformed() -> TaskError {
+    Failure::Crashed("a task does not match its job".into()).into()
+}
+
+impl TextWriter<'_> {
+    fn emit(&mut self) -> io::Result<()> {
+        if !self.part.is_empty() {
+            self.host.emit(OutputKind::Text, &self.part)?;
+            self.part.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Write for TextWriter<'_> {
+    fn write(&mut self, text: &[u8]) -> io::Result<usize> {
+        if self.part.len() == self.host.part_bytes() {
+            self.emit()?;
+        }
+        let len = text.len().min(self.host.part_bytes() - self.part.len());
+        self.part.extend_from_slice(&text[..len]);
+        Ok(len)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// All that a task writes goes to its node's disk.
+impl From<io::Error> for TaskError {
+    fn from(error: io::Error) -> TaskError {
+        Failure::OverBudget(format!("its files cannot be written: {error}")).into()
+    }
+}
+
+impl From<stages::Error> for TaskError {
+    fn from(error: stages::Error) -> TaskError {
+        match error {
+            stages::Error::Write(error) => error.into(),
+            other => Failure::Crashed(other.to_string()).into(),
+        }
+    }
+}
+
+impl From<contrail_graph::Error> for TaskError {
+    fn from(error: contrail_graph::Error) -> TaskError {
+        match error {
+            contrail_graph::Error::Damaged(reason) => Failure::Graph(reason).into(),
+            contrail_graph::Error::Unavailable(reason) => Failure::Unavailable(reason).into(),
+            contrail_graph::Error::Output(error) => error.into(),
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Tells the client where the next bytes of the answer are, and lets go of those that it has.
+//!
+//! The answer is a row of *sections*: the rows of each cell, or else the text of each final step.
+
+use super::{Dataflow, Slot, Target};
+use crate::{
+    Blob, Part, Stage,
+    planner::workers::Workers,
+    tuning::{PARTS_PER_STATUS_MAX, TEXT_PER_STATUS_MAX},
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Delivery {
+    /// The final steps whose text the client has.
+    finals: usize,
+    /// The offset of the first section that the client does not have whole.
+    section_offset: u64,
+    /// How much of that section it has. Those parts are no longer in the slot.
+    taken_bytes: u64,
+    /// The most that the client has said it has, which may have come from another attempt.
+    client_offset: u64,
+}
+
+impl Dataflow {
+    pub(in crate::planner) fn deliver(&mut self, client_offset: u64, workers: &mut Workers) {
+        self.delivery.client_offset = client_offset.max(self.delivery.client_offset);
+        while let Some(target) = self.next_section() {
+            let mut offset = self.delivery.section_offset + self.delivery.taken_bytes;
+            let client_offset = self.delivery.client_offset;
+            let slot = self.slots_of(target).swap_remove(0);
+            let mut count = 0;
+            while let Some(part) =
+                slot.blobs.get(count).filter(|one| offset + one.len() <= client_offset)
+            {
+                (offset, count) = (offset + part.len(), count + 1);
+            }
+            slot.blobs.drain(..count).for_each(|part| workers.delete(&part));
+            let is_whole = slot.is_done && slot.blobs.is_empty();
+            self.delivery.taken_bytes = offset - self.delivery.section_offset;
+            if !is_whole {
+                return;
+            }
+            (self.delivery.section_offset, self.delivery.taken_bytes) = (offset, 0);
+            match target {
+                Target::Final(_) => self.delivery.finals += 1,
+                Target::Stage(_, span) => {
+                    let index = self.cells_in(span).start;
+                    self.cells[index].is_delivered = true;
+                }
+            }
+        }
+    }
+
+    /// The next parts, and the length of the whole answer if all of it has been made.
+    pub(in crate::planner) fn parts(&self) -> (Vec<Part>, Option<u64>) {
+        if self.job.is_link() {
+            return (Vec::new(), self.finals.last().is_some_and(|slot| slot.is_done).then_some(0));
+        }
+        let mut offset = self.delivery.section_offset + self.delivery.taken_bytes;
+        let (mut parts, mut inline_bytes) = (Vec::new(), 0);
+        for (slot, is_done) in self.sections() {
+            for text in &slot.blobs {
+                if parts.len() < PARTS_PER_STATUS_MAX && inline_bytes < TEXT_PER_STATUS_MAX {
+                    inline_bytes += if text.stored().is_none() { text.len() } else { 0 };
+                    parts.push(Part { offset, text: text.clone() });
+                }
+                offset += text.len();
+            }
+            if !is_done {
+                return (parts, None);
+            }
+        }
+        (parts, Some(offset))
+    }
+
+    /// A cell with no rows may be skipped only until it is delivered. Here that is made final.
+    pub(super) fn skip_empty_sections(&mut self) {
+        let Some(last) = self.rows_stage() else { return };
+        for index in 0..self.cells.len() {
+            let cell = &self.cells[index];
+            if cell.slots[last].task.is_none() && self.is_skipped(cell, last) {
+                self.cells[index].slots[last].is_done = true;
+            }
+        }
+    }
+
+    /// Whether the client waits for this cell's rows, or for this final step.
+    pub(super) fn is_next_section(&self, index: usize) -> bool {
+        match self.rows_stage() {
+            Some(_) => index == self.cells.partition_point(|cell| cell.is_delivered),
+            None => self.job.is_link() || index == self.delivery.finals,
+        }
+    }
+
+    pub(super) fn unread_bytes(&self) -> u64 {
+        self.sections().flat_map(|(slot, _)| &slot.blobs).map(Blob::len).sum()
+    }
+
+    /// The next section's text will be made again from its start.
+    pub(super) fn note_erased(&mut self, target: Target) {
+        let is_next = match (target, self.next_section()) {
+            (Target::Final(erased), Some(Target::Final(next))) => erased == next,
+            (Target::Stage(stage, erased), Some(Target::Stage(rows, next))) => {
+                stage == rows && erased.overlaps(next)
+            }
+            _ => false,
+        };
+        if is_next {
+            self.delivery.taken_bytes = 0;
+        }
+    }
+
+    fn rows_stage(&self) -> Option<usize> {
+        self.stages.iter().position(|stage| *stage == Stage::Rows)
+    }
+
+    fn next_section(&self) -> Option<Target> {
+        if let Some(stage) = self.rows_stage() {
+            let cell = self.cells.get(self.cells.partition_point(|cell| cell.is_delivered))?;
+            return Some(Target::Stage(stage, cell.span));
+        }
+        let index = self.delivery.finals;
+        (!self.job.is_link() && index < self.finals.len()).then_some(Target::Final(index))
+    }
+
+    /// Those that the client does not have whole, each with whether all its text has been made.
+    fn sections(&self) -> impl Iterator<Item = (&Slot, bool)> {
+        let rows = self.rows_stage().into_iter().flat_map(move |stage| {
+            let cells = self.cells.iter().filter(|cell| !cell.is_delivered);
+            cells.map(move |cell| (&cell.slots[stage], self.is_done(cell, stage)))
+        });
+        let finals = self.finals.iter().skip(self.delivery.finals).filter(|_| !self.job.is_link());
+        rows.chain(finals.map(|slot| (slot, slot.is_done)))
+    }
+}

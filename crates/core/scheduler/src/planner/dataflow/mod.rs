@@ -1,0 +1,234 @@
+//! One job's tasks: a table with a row for each epoch and a column for each stage, and after it the
+//! final steps, which gather from all epochs.
+//!
+//! It works as `make` does. From the outputs that the client lacks it derives what is *needed*, and
+//! starts each needed task whose inputs exist. A failure only erases entries of the table, so there
+//! is no separate code for recovery.
+
+mod delivery;
+mod outcomes;
+mod planning;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use contrail_machine::{InstructionCount, Span};
+
+use self::delivery::Delivery;
+use super::workers::Workers;
+use crate::{Blob, Job, JobId, Method, Stage, Stored, TaskId, job::Direction};
+
+#[derive(Debug)]
+pub(super) struct Dataflow {
+    id: JobId,
+    job: Arc<Job>,
+    stages: &'static [Stage],
+    /// The part of the run that can still matter. The first and last cells may stick out of it.
+    span: Span,
+    /// In the order of the run, with no gaps. Their boundaries are the cuts that every later
+    /// replay must keep.
+    cells: Vec<Cell>,
+    /// For each serial stage, what it handed on at some of those cuts.
+    carried: Vec<BTreeMap<InstructionCount, Blob>>,
+    /// The merge; or the parts of a linked query; or the buckets, and then the graph's manifest.
+    finals: Vec<Slot>,
+    /// Why linking has been given up. Its only final step is then to say so.
+    verdict: Option<String>,
+    /// The bytes and the instructions of the pruned epochs, while linking.
+    pruned: [u64; 2],
+    tasks: BTreeMap<TaskId, Target>,
+    /// The spans whose summaries are needed, the soonest first.
+    pub(super) wants: Vec<(Span, Direction)>,
+    delivery: Delivery,
+    /// For each stage and then for the final steps, what a task that ran out of memory asks for next.
+    memory_bytes_min: Vec<u64>,
+    /// How often the work of a stage at a cut, or a final step, has failed.
+    failures: BTreeMap<(usize, u64), usize>,
+}
+
+/// An epoch, or a part of the run that has not been divided yet.
+#[derive(Debug)]
+struct Cell {
+    span: Span,
+    summary: Option<Stored>,
+    /// The hash of the summary to which the outputs belong. Vertex numbers mean nothing in another.
+    made_from: Option<u128>,
+    /// One for each stage.
+    slots: Vec<Slot>,
+    /// The client has its rows.
+    is_delivered: bool,
+}
+
+/// The output of one stage at one epoch, or of a final step.
+#[derive(Clone, Debug, Default)]
+struct Slot {
+    task: Option<TaskId>,
+    /// One blob, or the parts of a text.
+    blobs: Vec<Blob>,
+    is_done: bool,
+}
+
+/// Which slots a task fills.
+#[derive(Clone, Copy, Debug)]
+enum Target {
+    Stage(usize, Span),
+    Final(usize),
+}
+
+impl Dataflow {
+    pub(super) fn new(id: JobId, job: Arc<Job>) -> Dataflow {
+        let (stages, span) = (job.stages(), job.span());
+        let finals = match &job.method {
+            Method::Backward => 1,
+            Method::Read { parts, .. } => parts.len(),
+            _ => 0,
+        };
+        let whole = (!stages.is_empty() && !span.is_empty()).then(|| Cell::new(span, stages));
+        Dataflow {
+            id,
+            job,
+            stages,
+            span,
+            cells: Vec::from_iter(whole),
+            carried: vec![BTreeMap::new(); stages.len()],
+            finals: vec![Slot::default(); finals],
+            verdict: None,
+            pruned: [0; 2],
+            tasks: BTreeMap::new(),
+            wants: Vec::new(),
+            delivery: Delivery::default(),
+            memory_bytes_min: vec![0; stages.len() + 1],
+            failures: BTreeMap::new(),
+        }
+    }
+
+    /// The cuts strictly inside `span` at which a summary must end, to be of use to this job.
+    pub(super) fn cuts_within(&self, span: Span) -> impl Iterator<Item = InstructionCount> {
+        let first = self.cells.partition_point(|cell| cell.span.start <= span.start).max(1);
+        let starts = self.cells.iter().skip(first).map(|cell| cell.span.start);
+        starts.take_while(move |&start| start < span.end)
+    }
+
+    /// Whether the job's pass in this direction has crossed `span`. `None` if it has no such pass.
+    pub(super) fn has_crossed(&self, direction: Direction, span: Span) -> Option<bool> {
+        let is_pass = |stage: &Stage| stage.is_serial() && stage.direction() == direction;
+        let stage = self.stages.iter().position(is_pass)?;
+        let last = self.stages.len() - 1;
+        Some(self.cells[self.cells_in(span)].iter().all(|cell| {
+            let is_past = |slot: &Slot| slot.is_done;
+            cell.is_delivered || cell.slots[stage..=last].iter().any(is_past)
+        }))
+    }
+
+    pub(super) fn file_bytes(&self) -> u64 {
+        let slots = self.cells.iter().flat_map(|cell| &cell.slots).chain(&self.finals);
+        let carried = self.carried.iter().flat_map(BTreeMap::values);
+        let blobs = slots.flat_map(|slot| &slot.blobs).chain(carried);
+        blobs.filter_map(Blob::stored).map(|file| file.bytes).sum()
+    }
+
+    pub(super) fn has_outgrown_memory(&self) -> bool {
+        self.memory_bytes_min.iter().any(|&bytes| bytes > 0)
+    }
+
+    pub(super) fn owns(&self, task: TaskId) -> bool {
+        self.tasks.contains_key(&task)
+    }
+
+    /// Withdraws every task. The workers delete the job's files when they hear that it is gone.
+    pub(super) fn stop(&mut self, workers: &mut Workers) {
+        while let Some(&task) = self.tasks.keys().next() {
+            self.withdraw(task, workers);
+        }
+        self.wants.clear();
+    }
+
+    pub(super) fn check_invariants(&self, workers: &Workers) {
+        assert!(self.cells.array_windows().all(|[one, next]| one.span.end == next.span.start));
+        if let (Some(first), Some(last)) = (self.cells.first(), self.cells.last()) {
+            assert!(Span { start: first.span.start, end: last.span.end }.includes(self.span));
+        }
+        assert!(self.tasks.keys().all(|task| workers.assignments.contains_key(task)));
+        for slot in self.cells.iter().flat_map(|cell| &cell.slots).chain(&self.finals) {
+            assert!(slot.task.is_none_or(|task| !slot.is_done && self.tasks.contains_key(&task)));
+        }
+    }
+
+    /// The indexes of the cells that overlap `span`.
+    fn cells_in(&self, span: Span) -> std::ops::Range<usize> {
+        let first = self.cells.partition_point(|cell| cell.span.end <= span.start);
+        first..self.cells.partition_point(|cell| cell.span.start < span.end).max(first)
+    }
+
+    /// What `stage` has made at the cell, or would make if it were worth running.
+    fn output(&self, cell: &Cell, stage: usize) -> Option<Blob> {
+        let slot = &cell.slots[stage];
+        if slot.is_done {
+            return Some(slot.blobs.first().cloned().unwrap_or(Blob::EMPTY));
+        }
+        self.is_skipped(cell, stage).then_some(Blob::EMPTY)
+    }
+
+    fn is_done(&self, cell: &Cell, stage: usize) -> bool {
+        cell.slots[stage].is_done || self.is_skipped(cell, stage)
+    }
+
+    /// Whether the stage is known to make nothing at the cell.
+    fn is_skipped(&self, cell: &Cell, index: usize) -> bool {
+        let (job, stage) = (&self.job, self.stages[index]);
+        let has_seeds = || cell.span.overlaps(job.seeds(stage.direction()));
+        let nothing_arrives = || {
+            let carried = &cell.slots[index - 1];
+            !has_seeds() && carried.is_done && carried.blobs.iter().all(Blob::is_empty)
+        };
+        match stage {
+            Stage::Launch(_) => !has_seeds(),
+            Stage::Prune => nothing_arrives(),
+            Stage::Sources => !cell.span.overlaps(job.sources) || nothing_arrives(),
+            Stage::Rows if job.method != Method::Trail => {
+                !cell.span.overlaps(job.sinks) || nothing_arrives()
+            }
+            _ => false,
+        }
+    }
+
+    fn slots_of(&mut self, target: Target) -> Vec<&mut Slot> {
+        match target {
+            Target::Final(index) => vec![&mut self.finals[index]],
+            Target::Stage(stage, span) => {
+                let cells = self.cells_in(span);
+                self.cells[cells].iter_mut().map(|cell| &mut cell.slots[stage]).collect()
+            }
+        }
+    }
+
+    fn withdraw(&mut self, task: TaskId, workers: &mut Workers) {
+        workers.withdraw(task);
+        self.forget_task(task, workers);
+    }
+
+    /// Erases whatever an unfinished task has put in its slots.
+    pub(super) fn forget_task(&mut self, task: TaskId, workers: &mut Workers) {
+        let target = self.tasks.remove(&task).expect("it is this job's");
+        for slot in self.slots_of(target) {
+            std::mem::take(slot).blobs.iter().for_each(|blob| workers.delete(blob));
+        }
+        self.note_erased(target);
+    }
+
+    fn erase(&mut self, target: Target, workers: &mut Workers) {
+        while let Some(task) = self.slots_of(target).iter().find_map(|slot| slot.task) {
+            self.withdraw(task, workers);
+        }
+        for slot in self.slots_of(target) {
+            std::mem::take(slot).blobs.iter().for_each(|blob| workers.delete(blob));
+        }
+        self.note_erased(target);
+    }
+}
+
+impl Cell {
+    fn new(span: Span, stages: &[Stage]) -> Cell {
+        let slots = vec![Slot::default(); stages.len()];
+        Cell { span, summary: None, made_from: None, slots, is_delivered: false }
+    }
+}

@@ -1,0 +1,194 @@
+//! Enters what tasks make in the table, and erases what is lost.
+
+use contrail_machine::Span;
+
+use super::{Dataflow, Slot, Target};
+use crate::{
+    Blob, Event, Failure, Method, Output, Stage, Stored, TaskError, TaskId,
+    job::Direction,
+    planner::workers::Workers,
+    tuning::{ATTEMPTS_MAX, LINK_FORECAST_MARGIN, LINK_SAMPLE_DIVISOR, RESERVATION_GROWTH},
+};
+
+/// A file goes missing for innocent reasons, such as an eviction, so that is forgiven more often.
+const MISSING_FILES_PER_ATTEMPT: usize = 4;
+
+impl Dataflow {
+    /// Takes the text that a running task has written since its last report.
+    pub(in crate::planner) fn add_text(&mut self, task: TaskId, text: Blob) {
+        let target = self.tasks[&task];
+        self.slots_of(target).swap_remove(0).blobs.push(text);
+    }
+
+    /// `outputs` are all that the task made, except for text.
+    pub(in crate::planner) fn finish(
+        &mut self,
+        task: TaskId,
+        mut outputs: Vec<Output>,
+        workers: &mut Workers,
+    ) -> Result<(), Failure> {
+        let target = self.tasks.remove(&task).expect("it is this job's");
+        let carried = outputs.pop_if(|output| matches!(output, Output::Carried { .. }));
+        let kind = self.stages.get(self.column(target)).copied();
+        let mut slots = self.slots_of(target);
+        if kind.is_some_and(|kind| kind.direction() == Direction::Backward) {
+            slots.reverse();
+        }
+        let is_well_formed = (outputs.is_empty() || outputs.len() == slots.len())
+            && carried.is_some() == kind.is_some_and(Stage::is_serial);
+        let mut outputs = outputs.into_iter();
+        for slot in slots {
+            (slot.task, slot.is_done) = (None, true);
+            if let Some(Output::Result(blob)) = outputs.next() {
+                slot.blobs.push(blob);
+            }
+        }
+        if !is_well_formed {
+            return Err(Failure::Crashed("a task made the wrong number of outputs".into()));
+        }
+        let (Target::Stage(stage, span), Some(kind)) = (target, kind) else { return Ok(()) };
+        self.delete_spent_inputs(stage, span, workers);
+        if let Some(Output::Carried { blob, is_empty }) = carried {
+            self.carried[stage].insert(kind.direction().exit(span), blob);
+            if is_empty && matches!(kind, Stage::Carry(_)) {
+                self.end_pass(kind.direction(), span, workers);
+            }
+        }
+        if kind == Stage::DropDead {
+            self.weigh_graph(stage, span, workers);
+        }
+        Ok(())
+    }
+
+    /// Returns an error if the job must fail. `memory` is what the task had, and the most that it
+    /// could have had.
+    pub(in crate::planner) fn fail(
+        &mut self,
+        task: TaskId,
+        error: &TaskError,
+        [memory_bytes, memory_bytes_max]: [u64; 2],
+        workers: &mut Workers,
+    ) -> Result<(), Failure> {
+        let target = self.tasks[&task];
+        self.forget_task(task, workers);
+        let column = self.column(target);
+        let (failure, weight) = match error {
+            TaskError::Preempted | TaskError::Unreachable(_) => return Ok(()),
+            TaskError::OutOfMemory if memory_bytes < memory_bytes_max => {
+                let bytes = &mut self.memory_bytes_min[column];
+                *bytes = memory_bytes.saturating_mul(RESERVATION_GROWTH).max(*bytes);
+                return Ok(());
+            }
+            TaskError::OutOfMemory => {
+                let reason = format!("one of its tasks needs over {} MiB", memory_bytes >> 20);
+                return Err(Failure::OverBudget(reason));
+            }
+            TaskError::Failed(failure @ (Failure::Recording(_) | Failure::Graph(_))) => {
+                return Err(failure.clone());
+            }
+            TaskError::Failed(failure) => (failure.clone(), MISSING_FILES_PER_ATTEMPT),
+            TaskError::Missing(_) => (Failure::Unavailable("a disk keeps losing files".into()), 1),
+        };
+        let place = match target {
+            Target::Stage(stage, span) => self.stages[stage].direction().entry(span).0,
+            Target::Final(index) => index as u64,
+        };
+        let count = self.failures.entry((column, place)).or_default();
+        *count += weight;
+        if *count < ATTEMPTS_MAX * MISSING_FILES_PER_ATTEMPT { Ok(()) } else { Err(failure) }
+    }
+
+    /// Erases every output that has a file for which `is_lost` holds.
+    pub(in crate::planner) fn lose_files(
+        &mut self,
+        is_lost: impl Fn(Stored) -> bool,
+        workers: &mut Workers,
+    ) {
+        let is_gone = |blob: &Blob| blob.stored().is_some_and(&is_lost);
+        let has_lost = |slot: &Slot| slot.blobs.iter().any(is_gone);
+        self.carried.iter_mut().for_each(|carried| carried.retain(|_, blob| !is_gone(blob)));
+        for index in 0..self.cells.len() {
+            for stage in 0..self.stages.len() {
+                if has_lost(&self.cells[index].slots[stage]) {
+                    self.erase(Target::Stage(stage, self.cells[index].span), workers);
+                }
+            }
+            // Names refer to the places in one pruned epoch, and another need not be laid out alike.
+            let name = self.stages.iter().position(|stage| *stage == Stage::Name);
+            if let Some(name) = name.filter(|name| !self.cells[index].slots[name - 1].is_done) {
+                self.erase(Target::Stage(name, self.cells[index].span), workers);
+            }
+        }
+        for index in 0..self.finals.len() {
+            if has_lost(&self.finals[index]) {
+                self.erase(Target::Final(index), workers);
+            }
+        }
+    }
+
+    /// Deletes the files that only `stage` had yet to read. A link keeps its pruned epochs, since
+    /// losing an earlier epoch makes it name all later ones again.
+    fn delete_spent_inputs(&mut self, stage: usize, span: Span, workers: &mut Workers) {
+        let (job, kind) = (self.job.clone(), self.stages[stage]);
+        let is_read_later = |input: &usize| {
+            let mut later = self.stages[stage + 1..].iter();
+            later.any(|later| job.inputs_of(*later).any(|other| other == *input))
+        };
+        let spent = job.inputs_of(kind).filter(|input| !is_read_later(input));
+        for input in spent.filter(|_| kind != Stage::WriteSegment).collect::<Vec<_>>() {
+            for slot in self.slots_of(Target::Stage(input, span)) {
+                if slot.is_done && slot.blobs.iter().any(|blob| blob.stored().is_some()) {
+                    std::mem::take(slot).blobs.iter().for_each(|blob| workers.delete(blob));
+                }
+            }
+        }
+    }
+
+    /// No taint leaves `crossed`. If the pass has no seeds further on, the rest of the run is dropped.
+    fn end_pass(&mut self, direction: Direction, crossed: Span, workers: &mut Workers) {
+        let (cut, Span { start, end }) = (direction.exit(crossed), self.span);
+        let (rest, kept) = match direction {
+            Direction::Forward => (Span { start: cut, end }, Span { start, end: cut }),
+            Direction::Backward => (Span { start, end: cut }, Span { start: cut, end }),
+        };
+        if rest.is_empty() || rest.overlaps(self.job.seeds(direction)) {
+            return;
+        }
+        (0..self.stages.len()).for_each(|stage| self.erase(Target::Stage(stage, rest), workers));
+        self.cells.drain(self.cells_in(rest));
+        self.span = kept;
+        workers.events.push((self.id, Event::PassEnded { remaining: kept }));
+    }
+
+    /// Gives up linking as soon as the pruned epochs show that the graph will not fit.
+    fn weigh_graph(&mut self, stage: usize, span: Span, workers: &mut Workers) {
+        let Method::Link { bytes_max } = self.job.method else { return };
+        let cell = &self.cells[self.cells_in(span).start];
+        let bytes = self.output(cell, stage).map_or(0, |pruned| pruned.len());
+        self.pruned = [self.pruned[0] + bytes, self.pruned[1] + span.len()];
+        let ([bytes, instructions], run) = (self.pruned, self.span.len());
+        // An epoch that is made again is counted again, so only the ratio is true.
+        let forecast = (bytes as f64 / instructions as f64 * run as f64) as u64;
+        let is_sure = bytes.min(forecast) > bytes_max;
+        let is_likely = instructions >= run / LINK_SAMPLE_DIVISOR
+            && forecast / LINK_FORECAST_MARGIN > bytes_max;
+        if is_sure || is_likely {
+            let [forecast, budget] = [forecast, bytes_max].map(|bytes| bytes >> 20);
+            let reason =
+                format!("linking would take about {forecast} MiB, and may take {budget} MiB");
+            self.give_up(reason, workers);
+        }
+    }
+
+    /// Replaces all the work of linking by one task that stores the reason.
+    pub(in crate::planner) fn give_up(&mut self, reason: String, workers: &mut Workers) {
+        self.stop(workers);
+        workers.events.push((self.id, Event::LinkGivenUp { reason: reason.clone() }));
+        self.cells.clear();
+        (self.finals, self.verdict) = (vec![Slot::default()], Some(reason));
+    }
+
+    pub(in crate::planner) fn has_given_up(&self) -> bool {
+        self.verdict.is_some()
+    }
+}

@@ -1,0 +1,373 @@
+//! Works out what is needed, and starts what is ready.
+
+use contrail_machine::Span;
+
+use super::{Cell, Dataflow, Slot, Target};
+use crate::{
+    Blob, EpochInput, Method, NodeId, Stage, Task, Work,
+    job::Direction,
+    peer::Context,
+    planner::{tiling::Tiling, workers::Workers},
+    tuning::{EPOCHS_PER_TASK_MAX, TASKS_PER_CORE},
+};
+
+/// For one cell, a bit for each stage that must run there or is running.
+type Needs = u8;
+
+impl Dataflow {
+    /// Brings the cells and [`Dataflow::wants`] up to date with the summaries that exist.
+    pub(in crate::planner) fn refresh(
+        &mut self,
+        tiling: &Tiling,
+        workers: &mut Workers,
+    ) -> Vec<Needs> {
+        for cell in &mut self.cells {
+            cell.summary.take_if(|file| tiling.summary(cell.span) != Some(*file));
+        }
+        self.join_blank_cells();
+        let mut needs = self.needs();
+        while self.bind_summaries(&needs, tiling, workers) {
+            needs = self.needs();
+        }
+        let wanted =
+            self.cells.iter().zip(&needs).filter_map(|(cell, &needs)| {
+                Some((cell.span, self.first_reader(needs)?.direction()))
+            });
+        let clip = |(span, direction): (Span, Direction)| {
+            (
+                Span { start: span.start.max(self.span.start), end: span.end.min(self.span.end) },
+                direction,
+            )
+        };
+        let mut wants: Vec<_> = wanted.map(clip).collect();
+        wants.sort_by_key(|&(span, direction)| (direction, direction.rank(span)));
+        wants.dedup_by(|(next, direction), (kept, kept_direction)| {
+            let is_joined =
+                direction == kept_direction && direction.exit(*kept) == direction.entry(*next);
+            if is_joined {
+                *kept = Span { start: kept.start.min(next.start), end: kept.end.max(next.end) };
+            }
+            is_joined
+        });
+        self.wants = wants;
+        needs
+    }
+
+    pub(in crate::planner) fn plan(
+        &mut self,
+        tiling: &Tiling,
+        workers: &mut Workers,
+        context: &mut Context,
+    ) {
+        let needs = self.refresh(tiling, workers);
+        self.skip_empty_sections();
+        let unread_max = context.limits.unread_text_bytes.saturating_mul(workers.cores(context));
+        let may_write_ahead = self.unread_bytes() < unread_max;
+        for (stage, kind) in self.stages.iter().enumerate() {
+            let mut step = 0;
+            while step < self.cells.len() {
+                let index = kind.direction().index(step, self.cells.len());
+                let is_held_back =
+                    *kind == Stage::Rows && !may_write_ahead && !self.is_next_section(index);
+                if !is_held_back && self.is_ready(index, stage, &needs) {
+                    self.start_stage(stage, step, &needs, workers, context);
+                }
+                step += 1;
+            }
+        }
+        self.start_finals(may_write_ahead, workers, context);
+    }
+
+    /// Forgets the cuts on which nothing rests any more, so that later replays need not keep them.
+    fn join_blank_cells(&mut self) {
+        let is_blank = |cell: &Cell| {
+            cell.summary.is_none()
+                && cell.slots.iter().all(|slot| !slot.is_done && slot.task.is_none())
+        };
+        let carried = &self.carried;
+        self.cells.dedup_by(|next, kept| {
+            let is_joined = is_blank(kept)
+                && is_blank(next)
+                && kept.is_delivered == next.is_delivered
+                && !carried.iter().any(|blobs| blobs.contains_key(&next.span.start));
+            if is_joined {
+                (kept.span.end, kept.made_from) = (next.span.end, None);
+            }
+            is_joined
+        });
+    }
+
+    fn needs(&self) -> Vec<Needs> {
+        let mut needs = vec![0; self.cells.len()];
+        let has_begun = |slot: &Slot| slot.is_done || slot.task.is_some();
+        let is_gathered = self.finals.last().is_some_and(has_begun) || self.verdict.is_some();
+        let Some(last) = self.stages.len().checked_sub(1).filter(|_| !is_gathered) else {
+            return needs;
+        };
+        for (cell, needs) in self.cells.iter().zip(&mut needs) {
+            *needs = Needs::from(!cell.is_delivered && !self.is_done(cell, last)) << last;
+        }
+        for (stage, &kind) in self.stages.iter().enumerate().rev() {
+            let (direction, count) = (kind.direction(), self.cells.len());
+            let inputs: Vec<usize> = self.job.inputs_of(kind).collect();
+            for step in (0..count).rev() {
+                let index = direction.index(step, count);
+                let cell = &self.cells[index];
+                if cell.slots[stage].task.is_some() {
+                    needs[index] |= 1 << stage;
+                } else if needs[index] >> stage & 1 == 1 {
+                    for &input in inputs.iter().filter(|&&input| !self.is_done(cell, input)) {
+                        needs[index] |= 1 << input;
+                    }
+                    if kind.is_serial() && self.carried_into(stage, step).is_none() {
+                        needs[direction.index(step - 1, count)] |= 1 << stage;
+                    }
+                }
+            }
+        }
+        needs
+    }
+
+    /// The first of the needed stages that reads the summary.
+    fn first_reader(&self, needs: Needs) -> Option<Stage> {
+        let needed = (0..).zip(self.stages).filter(|(index, _)| needs >> index & 1 == 1);
+        needed.map(|(_, stage)| *stage).find(|stage| stage.reads_summary())
+    }
+
+    /// What a serial stage brings to the `step`th cell on its way.
+    fn carried_into(&self, stage: usize, step: usize) -> Option<Blob> {
+        let direction = self.stages[stage].direction();
+        let cut = direction.entry(self.cells[direction.index(step, self.cells.len())].span);
+        if step == 0 { Some(Blob::EMPTY) } else { self.carried[stage].get(&cut).cloned() }
+    }
+
+    /// Gives the cells that need summaries those that are sealed. Returns whether any cell lost its
+    /// outputs or was split by that.
+    fn bind_summaries(&mut self, needs: &[Needs], tiling: &Tiling, workers: &mut Workers) -> bool {
+        let mut has_changed = false;
+        for index in (0..self.cells.len()).rev() {
+            let cell = &self.cells[index];
+            if cell.summary.is_some() || self.first_reader(needs[index]).is_none() {
+                continue;
+            }
+            let (span, is_delivered) = (cell.span, cell.is_delivered);
+            if let Some(same) = tiling.summary(span).filter(|one| Some(one.hash) == cell.made_from)
+            {
+                self.cells[index].summary = Some(same);
+                continue;
+            }
+            let within =
+                Span { start: span.start.max(self.span.start), end: span.end.min(self.span.end) };
+            let (mut pieces, mut start) = (Vec::new(), within.start);
+            let piece = |span| Cell { is_delivered, ..Cell::new(span, self.stages) };
+            for tile in tiling.overlapping(within) {
+                let Some(file) = tile.summary() else { continue };
+                pieces.push(piece(Span { start, end: tile.span.start }));
+                pieces.push(Cell {
+                    summary: Some(file),
+                    made_from: Some(file.hash),
+                    ..piece(tile.span)
+                });
+                start = tile.span.end;
+            }
+            if pieces.is_empty() {
+                continue;
+            }
+            pieces.push(piece(Span { start, end: within.end }));
+            pieces.retain(|piece| !piece.span.is_empty());
+            (0..self.stages.len())
+                .for_each(|stage| self.erase(Target::Stage(stage, span), workers));
+            self.cells.splice(index..=index, pieces);
+            has_changed = true;
+        }
+        has_changed
+    }
+
+    /// Leaves out the blob that a serial stage takes from the neighbour.
+    fn is_ready(&self, index: usize, stage: usize, needs: &[Needs]) -> bool {
+        let (cell, kind) = (&self.cells[index], self.stages[stage]);
+        needs[index] >> stage & 1 == 1
+            && cell.slots[stage].task.is_none()
+            && (cell.summary.is_some() || !kind.reads_summary())
+            && self.job.inputs_of(kind).all(|input| self.is_done(cell, input))
+    }
+
+    fn input(&self, index: usize, stage: usize) -> EpochInput {
+        let (cell, kind) = (&self.cells[index], self.stages[stage]);
+        let blob = |input| self.output(cell, input).expect("the stage is ready");
+        let summary = cell.summary.filter(|_| kind.reads_summary());
+        EpochInput { span: cell.span, summary, blobs: self.job.inputs_of(kind).map(blob).collect() }
+    }
+
+    /// Starts a task at the `step`th cell, if it can. It takes later cells too while they are on its node.
+    fn start_stage(
+        &mut self,
+        stage: usize,
+        step: usize,
+        needs: &[Needs],
+        workers: &mut Workers,
+        context: &mut Context,
+    ) {
+        let (kind, count) = (self.stages[stage], self.cells.len());
+        let (direction, first) = (kind.direction(), kind.direction().index(step, count));
+        let carried = match kind.is_serial().then(|| self.carried_into(stage, step)) {
+            Some(None) => return,
+            carried => carried.flatten(),
+        };
+        let mut epochs = vec![self.input(first, stage)];
+        let is_urgent = kind.is_serial() || kind == Stage::Rows && self.is_next_section(first);
+        let Some(worker) = self.choose_worker(home(&epochs[0]), is_urgent, workers, context) else {
+            return;
+        };
+        // Short epochs share a task, while that leaves each core several. Text belongs to one cell.
+        let instructions_max = match kind {
+            _ if kind.is_serial() => u64::MAX,
+            Stage::Launch(_) | Stage::Prune | Stage::Sources | Stage::Extract => {
+                self.span.len() / workers.cores(context) / TASKS_PER_CORE as u64
+            }
+            _ => 0,
+        };
+        let mut instructions = epochs[0].span.len();
+        for step in step + 1..count.min(step + EPOCHS_PER_TASK_MAX) {
+            let index = direction.index(step, count);
+            instructions += self.cells[index].span.len();
+            let may_join = instructions <= instructions_max && self.is_ready(index, stage, needs);
+            let input = may_join.then(|| self.input(index, stage));
+            match input.filter(|input| home(input).is_none_or(|node| node == worker)) {
+                Some(input) => epochs.push(input),
+                None => break,
+            }
+        }
+        let work = Work::Epochs { stage: kind, epochs, carried };
+        let span = work.span().expect("it has an epoch");
+        if kind == Stage::Name {
+            self.erase_names_from(stage, span, workers);
+        }
+        let rank = if kind.is_serial() { 0 } else { direction.rank(span) };
+        self.start(Target::Stage(stage, span), work, (worker, rank), workers, context);
+    }
+
+    /// Names are numbered by one attempt, so all that was built on the earlier ones must go.
+    fn erase_names_from(&mut self, stage: usize, span: Span, workers: &mut Workers) {
+        let rest = Span { start: span.start, end: self.span.end };
+        (stage..self.stages.len())
+            .for_each(|later| self.erase(Target::Stage(later, rest), workers));
+        (0..self.finals.len()).for_each(|index| self.erase(Target::Final(index), workers));
+        self.finals.clear();
+        self.carried[stage].retain(|&cut, _| cut <= span.start);
+    }
+
+    fn start_finals(
+        &mut self,
+        may_write_ahead: bool,
+        workers: &mut Workers,
+        context: &mut Context,
+    ) {
+        let last = self.stages.len().saturating_sub(1);
+        let is_open = |slot: &Slot| !slot.is_done && slot.task.is_none();
+        let is_gathering = self.job.is_link() && self.finals.is_empty();
+        if !is_gathering && !self.finals.iter().any(is_open) {
+            return;
+        }
+        let outputs = self.cells.iter().map(|cell| self.output(cell, last));
+        let Some(mut outputs) = outputs.collect::<Option<Vec<Blob>>>() else { return };
+        if is_gathering {
+            let buckets = contrail_graph::link::buckets(&notes(&outputs));
+            self.finals = vec![Slot::default(); buckets + 1];
+        } else if !self.job.is_link() {
+            outputs.retain(|sources| !sources.is_empty());
+        }
+        for index in 0..self.finals.len() {
+            let is_next = self.is_next_section(index);
+            let Some(work) =
+                self.final_work(index, &outputs).filter(|_| may_write_ahead || is_next)
+            else {
+                continue;
+            };
+            let largest = work.files().into_iter().max_by_key(|file| file.bytes);
+            let Some(worker) =
+                self.choose_worker(largest.map(|one| one.node), is_next, workers, context)
+            else {
+                return;
+            };
+            self.start(Target::Final(index), work, (worker, index as u64), workers, context);
+        }
+    }
+
+    /// `None` unless the step is ready.
+    fn final_work(&self, index: usize, outputs: &[Blob]) -> Option<Work> {
+        if self.finals[index].is_done || self.finals[index].task.is_some() {
+            return None;
+        }
+        Some(match (&self.job.method, &self.verdict) {
+            (_, Some(reason)) => Work::GiveUp { reason: reason.clone() },
+            (Method::Read { .. }, _) => Work::Read { part: index },
+            (Method::Link { .. }, _) if index + 1 < self.finals.len() => {
+                Work::WriteBucket { index, segments: outputs.to_vec() }
+            }
+            (Method::Link { .. }, _) => {
+                let note = |slot: &Slot| slot.blobs.first().filter(|_| slot.is_done).cloned();
+                let buckets = self.finals[..index].iter().map(note).collect::<Option<_>>()?;
+                Work::Publish { segments: outputs.to_vec(), buckets }
+            }
+            _ => Work::Merge { sources: outputs.to_vec() },
+        })
+    }
+
+    /// A task runs at its `home`, where its inputs are, or else where this job has least to do.
+    /// `None` if that worker has enough of this job's tasks, unless all others wait for this one.
+    fn choose_worker(
+        &self,
+        home: Option<NodeId>,
+        is_urgent: bool,
+        workers: &Workers,
+        context: &Context,
+    ) -> Option<NodeId> {
+        let load = |worker: NodeId| {
+            let view = &workers.views[&worker];
+            let own = view.tasks.iter().filter(|task| self.owns(**task)).count();
+            own as f64 / f64::from(view.capacity.cores.max(1))
+        };
+        let worker = home.or_else(|| {
+            let key = |worker: &NodeId| (load(*worker), *worker != context.id);
+            let usable = workers.usable(context.now).into_iter();
+            usable.min_by(|one, other| key(one).partial_cmp(&key(other)).expect("loads are finite"))
+        })?;
+        (is_urgent || load(worker) < TASKS_PER_CORE as f64).then_some(worker)
+    }
+
+    fn start(
+        &mut self,
+        target: Target,
+        work: Work,
+        (worker, rank): (NodeId, u64),
+        workers: &mut Workers,
+        context: &mut Context,
+    ) {
+        let task = Task { work, memory_bytes_min: self.memory_bytes_min[self.column(target)] };
+        let id = workers.assign(worker, (self.id, rank), task, context);
+        self.tasks.insert(id, target);
+        // A slot that is filled again keeps its old file until the job ends: a task may be reading it.
+        for slot in self.slots_of(target) {
+            *slot = Slot { task: Some(id), ..Slot::default() };
+        }
+    }
+
+    /// The target's stage, or one past the last for a final step.
+    pub(super) fn column(&self, target: Target) -> usize {
+        match target {
+            Target::Stage(stage, _) => stage,
+            Target::Final(_) => self.stages.len(),
+        }
+    }
+}
+
+/// The node that has the epoch's files.
+fn home(input: &EpochInput) -> Option<NodeId> {
+    input.summary.or_else(|| input.blobs.iter().find_map(Blob::stored)).map(|file| file.node)
+}
+
+/// A segment's note is small, and so always travels inline.
+fn notes(blobs: &[Blob]) -> Vec<&[u8]> {
+    blobs.iter().map(|blob| if let Blob::Inline(bytes) = blob { &bytes[..] } else { &[] }).collect()
+}

@@ -1,0 +1,535 @@
+//! Turns the jobs of one scope into tasks, and places those.
+//!
+//! A planner holds nothing that cannot be found again: a successor learns of the summaries and
+//! the replays from the workers, and of the jobs from their clients. So two planners of one
+//! series may overlap, which only repeats some work.
+
+mod balance;
+mod cutter;
+mod dataflow;
+mod placement;
+mod reports;
+mod status;
+mod tiling;
+mod workers;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use contrail_machine::{InstructionCount, Span};
+use contrail_query::Policy;
+
+use self::{
+    dataflow::Dataflow,
+    tiling::{TileState, Tiling},
+    workers::{State, Workers},
+};
+use crate::{
+    Admission, Class, Event, Failure, Job, JobId, Layout, NodeId, Series, TICK, TraceEntry,
+    message::{Body, JobOrder, Request, Scope},
+    peer::Context,
+    tuning::{
+        BULK_COST_FACTOR, INDEX_COST_FACTOR, LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX,
+        MOVES_REMEMBERED, ORPHAN_LASTS, SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX,
+    },
+    units::Tick,
+};
+
+#[derive(Debug)]
+pub(crate) struct Planner {
+    scope: Scope,
+    series: Series,
+    layout: Layout,
+    started_at: Tick,
+    /// Reports that answer an earlier sequence number were meant for a predecessor on this node.
+    first_serial: u64,
+    jobs: BTreeMap<JobId, JobEntry>,
+    workers: Workers,
+    tiling: Tiling,
+    must_place: bool,
+    must_balance: bool,
+
+    // What has been learnt of the series.
+    /// The ticks and the instructions of all logging.
+    logged: [u64; 2],
+    /// The bytes and the instructions of all summaries.
+    sealed: [u64; 2],
+    /// The ticks that the latest restores took.
+    restores: Vec<u64>,
+    replay_memory_bytes_min: u64,
+    failed_replays: Vec<Span>,
+    moves: Vec<(Span, Move)>,
+}
+
+#[derive(Debug)]
+struct JobEntry {
+    job: Arc<Job>,
+    phase: Phase,
+    /// It can only get worse.
+    class: Class,
+    is_cold: bool,
+    /// The planner's serial number when it came.
+    arrival: u64,
+    /// Zero until the workers have been surveyed.
+    ticket: u64,
+    dataflow: Dataflow,
+    clients: BTreeMap<NodeId, Subscription>,
+    is_complete: bool,
+    replay_cpu: Duration,
+    pass_cpu: Duration,
+    moves_before: usize,
+    trace: Vec<TraceEntry>,
+    trace_start: Duration,
+    must_plan: bool,
+    must_report: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Phase {
+    /// Its cost is not known until the workers have said what they hold.
+    Surveying(Admission),
+    /// This worker decides whether it is admitted.
+    Asking(NodeId),
+    Running,
+    Failed(Failure),
+}
+
+#[derive(Debug, Default)]
+struct Subscription {
+    heard_at: Tick,
+    last_request: u64,
+    trace_taken: usize,
+    wants_epochs: bool,
+}
+
+/// Why some instructions changed worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Move {
+    Theft,
+    Retry,
+}
+
+impl Planner {
+    pub(crate) fn new(scope: Scope, job: &Job, context: &mut Context) -> Planner {
+        let mut planner = Planner {
+            scope,
+            series: job.series,
+            layout: job.layout.clone(),
+            started_at: context.now,
+            first_serial: context.next_serial(),
+            jobs: BTreeMap::new(),
+            workers: Workers::default(),
+            tiling: Tiling::default(),
+            must_place: false,
+            must_balance: false,
+            logged: [0; 2],
+            sealed: [0; 2],
+            restores: Vec::new(),
+            replay_memory_bytes_min: 0,
+            failed_replays: Vec::new(),
+            moves: Vec::new(),
+        };
+        planner.workers.set_members(&[], context);
+        planner
+    }
+
+    pub(crate) fn avoid(&mut self, node: NodeId) {
+        self.lose_worker(node, "it is dead or silent");
+    }
+
+    /// Does nothing if the job is known.
+    pub(crate) fn add_job(&mut self, id: JobId, job: &Arc<Job>, context: &mut Context) {
+        let is_tiny = self.has_summaries() && self.layout.usual_replay_time < LOOKUP_COST_MAX;
+        let entry = || JobEntry {
+            job: job.clone(),
+            phase: Phase::Surveying(Admission::Ask),
+            class: if is_tiny { Class::Lookup } else { job.best_class },
+            ticket: 0,
+            is_cold: false,
+            arrival: context.next_serial(),
+            dataflow: Dataflow::new(id, job.clone()),
+            clients: BTreeMap::new(),
+            is_complete: false,
+            replay_cpu: Duration::ZERO,
+            pass_cpu: Duration::ZERO,
+            moves_before: self.moves.len(),
+            trace: Vec::new(),
+            trace_start: context.trace_time,
+            must_plan: true,
+            must_report: true,
+        };
+        self.jobs.entry(id).or_insert_with(entry);
+    }
+
+    /// Returns false if the job is not known.
+    pub(crate) fn heed(
+        &mut self,
+        from: NodeId,
+        sequence: u64,
+        request: Request,
+        context: &Context,
+    ) -> bool {
+        let Some(job) = self.jobs.get_mut(&request.id) else { return false };
+        if job.clients.get(&from).is_some_and(|known| sequence <= known.last_request) {
+            return true;
+        }
+        if let Some(members) = &request.members {
+            self.workers.set_members(members, context);
+        }
+        for node in request.abandoned.iter().filter(|node| **node != context.id) {
+            // The survey need not wait for it. If it lives, it joins with its first report.
+            let view = self.workers.views.get_mut(node).filter(|view| view.state == State::New);
+            view.into_iter().for_each(|view| view.state = State::Lost);
+        }
+        let Request { trace_taken, wants_epochs, .. } = request;
+        let heard_at = context.now;
+        job.clients.insert(
+            from,
+            Subscription { heard_at, last_request: sequence, trace_taken, wants_epochs },
+        );
+        if request.admission == Admission::Granted
+            && matches!(job.phase, Phase::Surveying(_) | Phase::Asking(_))
+        {
+            job.phase = Phase::Surveying(Admission::Granted);
+        }
+        job.dataflow.deliver(request.bytes_taken, &mut self.workers);
+        (job.must_plan, job.must_report) = (true, true);
+        if let Some(error) = &request.fetch_error {
+            self.blame(error, (from == context.id).then_some(from), context);
+        }
+        true
+    }
+
+    pub(crate) fn release(&mut self, from: NodeId, sequence: u64, id: JobId) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.clients.retain(|client, known| *client != from || sequence < known.last_request);
+        }
+    }
+
+    pub(crate) fn tick(&mut self, context: &mut Context) {
+        let now = context.now;
+        let is_silent = |(id, view): &(&NodeId, &workers::View)| {
+            **id != context.id
+                && view.state != State::Lost
+                && now.since(view.heard_at) >= SUSPECT_AFTER
+        };
+        let silent: Vec<NodeId> =
+            self.workers.views.iter().filter(is_silent).map(|one| *one.0).collect();
+        for worker in silent {
+            context.suspect(worker);
+            self.lose_worker(worker, "it is silent");
+        }
+        for job in self.jobs.values_mut() {
+            job.clients.retain(|_, client| now.since(client.heard_at) < ORPHAN_LASTS);
+            job.must_plan = true;
+        }
+        self.workers.notify_all();
+        (self.must_place, self.must_balance) = (true, true);
+    }
+
+    /// Starts what can be started, and says so. Returns false once there is nothing left to do.
+    pub(crate) fn act(&mut self, context: &mut Context) -> bool {
+        self.drop_finished_jobs();
+        if self.jobs.is_empty() {
+            self.record_events(context);
+            self.workers
+                .order
+                .iter()
+                .for_each(|&worker| _ = context.send(worker, Body::Close(self.scope)));
+            return false;
+        }
+        let ids: Vec<JobId> = self.jobs.keys().copied().collect();
+        loop {
+            let has_new_summaries = std::mem::take(&mut self.tiling.has_new_summaries);
+            self.must_place |= has_new_summaries;
+            for &id in &ids {
+                let job = self.jobs.get_mut(&id).expect("it is listed");
+                if std::mem::take(&mut job.must_plan)
+                    || has_new_summaries
+                    || job.phase != Phase::Running
+                {
+                    self.advance(id, context);
+                }
+            }
+            if std::mem::take(&mut self.must_place)
+                && self.has_summaries()
+                && self.is_surveyed(context)
+            {
+                let is_all_placed = self.place(context);
+                if is_all_placed && std::mem::take(&mut self.must_balance) && self.balance(context)
+                {
+                    self.must_place = true;
+                }
+            }
+            if !self.must_place && !self.tiling.has_new_summaries {
+                break;
+            }
+        }
+        self.record_events(context);
+        let jobs = &self.jobs;
+        let jobs_for =
+            |worker| jobs.iter().filter_map(|(&id, job)| job.order_for(id, worker)).collect();
+        self.workers.send_orders(self.scope, jobs_for, context);
+        for id in ids {
+            if std::mem::take(&mut self.jobs.get_mut(&id).expect("it is listed").must_report) {
+                self.send_status(id, context);
+            }
+        }
+        true
+    }
+
+    /// One core for each epoch or part that is left, up to what a query may have.
+    pub(crate) fn cores_wanted(&self, context: &Context) -> u64 {
+        let is_cold = self.jobs.values().any(|job| job.phase == Phase::Running && job.is_cold);
+        let useful = match is_cold {
+            true => self.layout.checkpoints.len().max(self.workers.assignments.len()),
+            false => self.workers.assignments.len(),
+        };
+        (useful as u64).min(context.limits.cores_per_query.into())
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        self.tiling.check_invariants();
+        self.workers.check_invariants();
+        for tile in self.tiling.tiles() {
+            match tile.state {
+                TileState::Planned => {}
+                TileState::Replaying(task) => {
+                    let replay = self.workers.assignments[&task].replay.as_ref();
+                    assert_eq!(replay.map(|replay| replay.span), Some(tile.span));
+                }
+                TileState::Sealed(file, _) => {
+                    assert_eq!(self.workers.views[&file.node].state, State::Live);
+                    assert_eq!(self.cuts_within(tile.span).next(), None, "{tile:?} hides a cut");
+                }
+            }
+        }
+        for (id, assignment) in &self.workers.assignments {
+            let job = &self.jobs[&assignment.job];
+            assert!(job.phase == Phase::Running, "a task of a job that is {:?}", job.phase);
+            assert_eq!(assignment.replay.is_none(), job.dataflow.owns(*id));
+        }
+        self.jobs.values().for_each(|job| job.dataflow.check_invariants(&self.workers));
+    }
+
+    /// Moves one job on: through admission, and then through its stages.
+    fn advance(&mut self, id: JobId, context: &mut Context) {
+        let job = self.jobs.get_mut(&id).expect("it is listed");
+        if matches!(job.phase, Phase::Failed(_)) {
+            return;
+        }
+        if job.phase != Phase::Running {
+            job.dataflow.refresh(&self.tiling, &mut self.workers);
+            self.admit(id, context);
+        }
+        let job = self.jobs.get_mut(&id).expect("it is listed");
+        if job.phase == Phase::Running {
+            let wants = job.dataflow.wants.clone();
+            job.dataflow.plan(&self.tiling, &mut self.workers, context);
+            job.dataflow.deliver(0, &mut self.workers);
+            self.must_place |= wants != job.dataflow.wants;
+            self.classify(id);
+        }
+    }
+
+    /// All planners that share workers ask the same one, so simultaneous jobs cannot all slip in.
+    fn admit(&mut self, id: JobId, context: &mut Context) {
+        let has_own_worker = self.workers.is_live(context.id);
+        let is_warm = self.has_summaries() && self.unsealed_instructions(id) == 0;
+        if !has_own_worker || !(is_warm || self.is_surveyed(context)) {
+            return;
+        }
+        self.classify(id);
+        let seen = self.workers.live().map(|(_, view)| view.capacity.last_ticket);
+        let last_ticket = seen.chain(self.jobs.values().map(|job| job.ticket)).max().unwrap_or(0);
+        let job = self.jobs.get_mut(&id).expect("it is listed");
+        if job.ticket == 0 {
+            job.ticket = last_ticket.saturating_add(1);
+        }
+        let first = self.workers.live().map(|(worker, _)| worker).min().unwrap_or(context.id);
+        let judge = if job.class == Class::Lookup { context.id } else { first };
+        let verdict = match job.phase {
+            Phase::Surveying(Admission::Granted) => Some(true),
+            Phase::Asking(asked) if self.workers.is_live(asked) => {
+                self.workers.views[&asked].jobs.get(&id).copied()
+            }
+            _ => {
+                job.phase = Phase::Asking(judge);
+                self.workers.view(judge).must_send = true;
+                None
+            }
+        };
+        let (class, workers) = (job.class, self.workers.live().count());
+        let (phase, event) = match verdict {
+            None => return,
+            Some(true) => (Phase::Running, Event::Admitted { class, workers }),
+            Some(false) => (Phase::Failed(Failure::Busy), Event::Refused { class }),
+        };
+        (job.phase, job.must_report) = (phase, true);
+        self.workers.events.push((id, event));
+        self.must_place = true;
+        self.workers.notify_all();
+        self.workers
+            .order
+            .clone()
+            .into_iter()
+            .for_each(|worker| self.adopt_replays(worker, context));
+    }
+
+    /// A job's class follows from what it has cost so far and what its replays are expected to cost.
+    fn classify(&mut self, id: JobId) {
+        let unsealed = self.unsealed_instructions(id);
+        let (factor, job) = (self.cost_factor(), self.jobs.get_mut(&id).expect("it is listed"));
+        let seconds_for =
+            |instructions: u64| instructions as f64 * self.layout.usual_pace() * TICK.as_secs_f64();
+        let (expected, passes) = (seconds_for(unsealed) * factor, job.pass_cpu.as_secs_f64());
+        let is_small =
+            expected + passes + job.replay_cpu.as_secs_f64() < LOOKUP_COST_MAX.as_secs_f64();
+        let is_expensive = (unsealed > 0 && factor > BULK_COST_FACTOR)
+            || passes > BULK_COST_FACTOR * seconds_for(job.job.span().len());
+        let class = match (is_small && !job.dataflow.has_outgrown_memory(), is_expensive) {
+            (true, _) => Class::Lookup,
+            (false, false) => Class::Interactive.max(job.job.best_class),
+            (false, true) => Class::Bulk,
+        };
+        let now = (class.max(job.class), unsealed > 0);
+        if now.0 != job.class && job.phase == Phase::Running {
+            self.workers.events.push((id, Event::Demoted { class }));
+        }
+        if now != (job.class, job.is_cold) {
+            (job.class, job.is_cold) = now;
+            self.workers.notify_all();
+        }
+    }
+
+    /// How many ordinary replays one of this series costs.
+    fn cost_factor(&self) -> f64 {
+        let [ticks, instructions] = self.logged;
+        let prior = if self.series.policy == Policy::Index { INDEX_COST_FACTOR } else { 1.0 };
+        match ticks >= LOGGING_MEASURED_AFTER && instructions > 0 {
+            true => {
+                ticks as f64 / instructions as f64 / self.layout.usual_pace().max(f64::MIN_POSITIVE)
+            }
+            false => prior,
+        }
+    }
+
+    fn unsealed_instructions(&self, id: JobId) -> u64 {
+        let unsealed_in = |&(span, _): &(Span, _)| {
+            let sealed = self.tiling.overlapping(span).filter(|tile| tile.summary().is_some());
+            span.len().saturating_sub(sealed.map(|tile| tile.span.len()).sum())
+        };
+        self.jobs[&id].dataflow.wants.iter().map(unsealed_in).sum()
+    }
+
+    fn is_surveyed(&self, context: &Context) -> bool {
+        context.now.since(self.started_at) >= SURVEY_LASTS
+            || self.workers.views.values().all(|view| view.state != State::New)
+    }
+
+    fn has_summaries(&self) -> bool {
+        matches!(self.scope, Scope::Series(_))
+    }
+
+    /// The running jobs, in the order in which they are served.
+    fn jobs_in_order(&self) -> Vec<JobId> {
+        let running = self.jobs.iter().filter(|(_, job)| job.phase == Phase::Running);
+        let mut jobs: Vec<_> = running.map(|(&id, job)| (job.class, job.ticket, id)).collect();
+        jobs.sort();
+        jobs.into_iter().map(|(.., id)| id).collect()
+    }
+
+    fn first_job_overlapping(&self, span: Span) -> Option<JobId> {
+        self.jobs_in_order().into_iter().find(|id| {
+            let job = &self.jobs[id];
+            job.job.span().overlaps(span) && !job.dataflow.has_given_up()
+        })
+    }
+
+    fn cuts_within(&self, span: Span) -> impl Iterator<Item = InstructionCount> {
+        self.jobs.values().flat_map(move |job| job.dataflow.cuts_within(span))
+    }
+
+    /// A link that does not fit is not an error: that is its result.
+    fn fail_job(&mut self, id: JobId, failure: Failure) {
+        let job = self.jobs.get_mut(&id).expect("it is listed");
+        (job.must_plan, job.must_report) = (true, true);
+        match failure {
+            Failure::OverBudget(reason) if job.job.is_link() && !job.dataflow.has_given_up() => {
+                job.dataflow.give_up(reason, &mut self.workers);
+            }
+            failure => {
+                job.dataflow.stop(&mut self.workers);
+                job.phase = Phase::Failed(failure.clone());
+                self.workers.events.push((id, Event::Failed { failure }));
+                self.workers.notify_all();
+            }
+        }
+        self.pass_on_replays(id);
+    }
+
+    /// A job lasts while it has a client. A link also lasts until it has ended.
+    fn drop_finished_jobs(&mut self) {
+        let is_over = |job: &JobEntry| {
+            let goes_on = job.job.is_link() && job.phase == Phase::Running && !job.is_complete;
+            job.clients.is_empty() && !goes_on
+        };
+        let over: Vec<JobId> =
+            self.jobs.iter().filter(|(_, job)| is_over(job)).map(|one| *one.0).collect();
+        for id in over {
+            self.jobs.remove(&id).expect("it is listed").dataflow.stop(&mut self.workers);
+            self.pass_on_replays(id);
+            self.workers.notify_all();
+        }
+    }
+
+    /// The replays on the account of a job that has ended go to another that can use them, or stop.
+    fn pass_on_replays(&mut self, id: JobId) {
+        let own = self.workers.assignments.iter().filter(|(_, one)| one.job == id);
+        let own = own.filter_map(|(task, one)| Some((*task, one.rank, one.replay.as_ref()?.span)));
+        for (task, rank, span) in own.collect::<Vec<_>>() {
+            match self.first_job_overlapping(span) {
+                Some(heir) => self.workers.charge(task, (heir, rank)),
+                None => _ = self.withdraw_replay(task),
+            }
+        }
+    }
+
+    /// Tells the running jobs that `span` concerns.
+    fn note(&mut self, span: Span, event: Event) {
+        for (&id, job) in &self.jobs {
+            if job.phase == Phase::Running && job.job.span().overlaps(span) {
+                self.workers.events.push((id, event.clone()));
+            }
+        }
+    }
+
+    fn note_move(&mut self, span: Span, kind: Move) {
+        if self.moves.len() < MOVES_REMEMBERED && !span.is_empty() {
+            self.moves.push((span, kind));
+        }
+    }
+
+    fn record_events(&mut self, context: &mut Context) {
+        for (id, event) in self.workers.events.drain(..) {
+            if let Some(job) =
+                self.jobs.get_mut(&id).filter(|job| job.trace.len() < TRACE_ENTRIES_MAX)
+            {
+                let at = context.trace_time.saturating_sub(job.trace_start);
+                job.trace.push(TraceEntry { at, event: event.clone() });
+            }
+            context.log(id, event);
+        }
+    }
+}
+
+impl JobEntry {
+    fn order_for(&self, id: JobId, worker: NodeId) -> Option<JobOrder> {
+        let admission = match self.phase {
+            Phase::Running => Admission::Granted,
+            Phase::Asking(judge) if judge == worker => Admission::Ask,
+            _ => return None,
+        };
+        let (class, ticket, is_cold) = (self.class, self.ticket, self.is_cold);
+        Some(JobOrder { id, job: Some(self.job.clone()), class, ticket, is_cold, admission })
+    }
+}

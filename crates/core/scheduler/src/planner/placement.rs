@@ -1,0 +1,300 @@
+//! Where and when epochs are replayed.
+//!
+//! All jobs' wants are put in one list, the soonest needed first. Workers with free cores take
+//! neighbouring epochs from the head of that list, as far as their disks have room. To make room, the
+//! summary that is needed last is evicted, but never for an epoch that is needed later still. So a
+//! run whose summaries do not fit is replayed just ahead of the pass, with no mode of its own.
+
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+
+use contrail_machine::{InstructionCount, Span};
+
+use super::{
+    Planner,
+    cutter::Cutter,
+    tiling::{Tile, TileState},
+};
+use crate::{
+    Blob, Class, Event, JobId, NodeId, Task, Work,
+    job::Direction,
+    peer::Context,
+    tuning::{
+        EPOCH_INSTRUCTIONS_MAX, EPOCHS_PER_LOST_EPOCH_MAX, PLANNED_EPOCHS_MAX, RESERVATION_MIN,
+        SUMMARY_SIZE_MARGIN,
+    },
+};
+
+/// A tile, as the first job that needs it sees it.
+#[derive(Clone, Copy, Debug)]
+struct Want {
+    span: Span,
+    job: JobId,
+    class: Class,
+    direction: Direction,
+    /// Its place in the list.
+    rank: usize,
+    /// All work of the first job in the order waits for this tile.
+    is_blocking: bool,
+}
+
+/// For each wanted summary, by its start: its place in the list. One that a job can use without
+/// waiting for any replay has the first place, and so is never evicted.
+type Ranks = BTreeMap<InstructionCount, usize>;
+
+impl Planner {
+    /// Returns whether every wanted epoch has a worker.
+    pub(super) fn place(&mut self, context: &mut Context) -> bool {
+        let jobs = self.jobs_in_order();
+        jobs.iter().for_each(|&job| self.plan_gaps(job, context));
+        let (mut planned, ranks) = self.rank_wants(&jobs);
+        for worker in self.workers.usable(context.now) {
+            self.make_room(worker, 0, usize::MAX - 1, &ranks);
+        }
+        while let Some(class) = planned.front().map(|want| want.class) {
+            let count = planned.iter().take_while(|want| want.class == class).count();
+            let mut queue: VecDeque<Want> = planned.drain(..count).collect();
+            // Idle cores come first. Then epochs queue behind other series' work.
+            self.deal(&mut queue, true, &ranks, context);
+            self.deal(&mut queue, false, &ranks, context);
+            if !queue.is_empty() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Cuts the parts of the run that the job wants and that have no tile.
+    fn plan_gaps(&mut self, id: JobId, context: &Context) {
+        let job = &self.jobs[&id];
+        let wanted = job.dataflow.wants.iter().flat_map(|&(span, _)| self.tiling.gaps(span));
+        let mut gaps: Vec<Span> = wanted.collect();
+        gaps.sort();
+        gaps.dedup_by(|next, kept| {
+            let touches = kept.end == next.start;
+            kept.end = if touches { next.end } else { kept.end };
+            touches
+        });
+        let total: u64 = gaps.iter().map(|gap| gap.len()).sum();
+        if total == 0 {
+            return;
+        }
+        // Each core gets one epoch if it can, since every cut adds a restore and a summary.
+        let (cores, span) = (self.workers.cores(context), job.job.span());
+        let waves = span.len().div_ceil(cores * EPOCH_INSTRUCTIONS_MAX);
+        let mut count =
+            ((cores * waves) as f64 * total as f64 / span.len() as f64).round().max(1.0);
+        if !self.tiling.tiles().any(|tile| tile.state == TileState::Planned) {
+            let idle = self.cores_idle_within(total / cores, context);
+            count =
+                (idle.min(cores as usize) as f64).clamp(count, count * EPOCHS_PER_LOST_EPOCH_MAX);
+        }
+        for (share, gap) in apportion(count as u64, gaps) {
+            let epochs = match self.layout.fixed_stride {
+                Some(stride) => self.fixed_epochs(gap, stride),
+                None => Cutter::new(gap, &self.layout).divide(share),
+            };
+            self.workers.events.push((id, Event::Planned { span: gap, epochs: epochs.len() }));
+            epochs.into_iter().for_each(|epoch| self.tiling.insert(epoch, TileState::Planned));
+        }
+    }
+
+    /// Covers `gap`, and goes on to the nearest multiples of `stride` where no tile is in the way.
+    fn fixed_epochs(&self, gap: Span, stride: u64) -> Vec<Span> {
+        let stride = stride.max(self.layout.instructions.0 / PLANNED_EPOCHS_MAX).max(1);
+        let cell = |number: u64| {
+            let end = (number + 1).saturating_mul(stride).min(self.layout.instructions.0);
+            Span::new(number * stride, end)
+        };
+        let cells = (gap.start.0 / stride..gap.end.0.div_ceil(stride)).map(cell);
+        cells.flat_map(|cell| self.tiling.gaps(cell)).filter(|one| one.overlaps(gap)).collect()
+    }
+
+    /// Returns the planned tiles that are wanted, the soonest first. Replays under way are put on the
+    /// account of the first job that wants them.
+    fn rank_wants(&mut self, jobs: &[JobId]) -> (VecDeque<Want>, Ranks) {
+        let (mut planned, mut ranks, mut has_blocker) = (VecDeque::new(), Ranks::new(), false);
+        for &job in jobs {
+            let (class, mut is_usable_now, mut is_first) = (self.jobs[&job].class, true, true);
+            for &(wanted, direction) in &self.jobs[&job].dataflow.wants {
+                let mut tiles: Vec<Tile> = self.tiling.overlapping(wanted).collect();
+                if direction == Direction::Backward {
+                    tiles.reverse();
+                }
+                for Tile { span, state } in tiles {
+                    is_usable_now &= matches!(state, TileState::Sealed(..));
+                    let is_blocking =
+                        std::mem::take(&mut is_first) && !is_usable_now && !has_blocker;
+                    has_blocker |= !is_usable_now;
+                    let (rank, is_new) = (ranks.len() + 1, !ranks.contains_key(&span.start));
+                    let known = ranks.entry(span.start).or_insert(rank);
+                    *known = if is_usable_now { 0 } else { *known };
+                    match state {
+                        TileState::Planned if is_new => {
+                            planned.push_back(Want {
+                                span,
+                                job,
+                                class,
+                                direction,
+                                rank,
+                                is_blocking,
+                            });
+                        }
+                        TileState::Replaying(task) if is_new => {
+                            self.workers.charge(task, (job, direction.rank(span)));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+        let is_unwanted =
+            |tile: &Tile| tile.state == TileState::Planned && !ranks.contains_key(&tile.span.start);
+        for tile in self.tiling.tiles().filter(is_unwanted).collect::<Vec<_>>() {
+            self.tiling.remove(tile.span);
+        }
+        (planned, ranks)
+    }
+
+    /// Gives each worker with free cores a block from the head of `queue`, which has one class.
+    fn deal(
+        &mut self,
+        queue: &mut VecDeque<Want>,
+        idle_only: bool,
+        ranks: &Ranks,
+        context: &mut Context,
+    ) {
+        let Some(class) = queue.front().map(|want| want.class) else { return };
+        let replays_at = |worker: NodeId| {
+            let replays = self.workers.assignments_at(worker).filter(|one| one.replay.is_some());
+            replays.filter(|one| self.jobs[&one.job].class <= class).count()
+        };
+        let cores = self.workers.cores(context) as usize;
+        let able = self.workers.live().filter(|(_, view)| view.capacity.reaches_store);
+        let in_use: usize = able.map(|(worker, _)| replays_at(worker)).sum();
+        let candidates = match idle_only {
+            true => self.helpers(context),
+            false => {
+                self.workers.usable(context.now).into_iter().map(|one| (one, usize::MAX)).collect()
+            }
+        };
+        let (mut offers, mut offered) = (Vec::new(), 0);
+        for (worker, idle) in candidates {
+            let worker_cores = self.workers.views[&worker].capacity.cores as usize;
+            let free = worker_cores.saturating_sub(replays_at(worker)).min(idle);
+            if free > 0 && in_use + offered < cores {
+                offers.push((worker, free, worker_cores));
+                offered += free;
+            }
+        }
+        for (worker, free, worker_cores) in offers {
+            // While there is plenty, whole blocks keep a pass from changing node at every epoch.
+            let share = (queue.len() * free).div_ceil(offered).min(free);
+            let count = if queue.len() >= 2 * cores { worker_cores } else { share };
+            offered -= free;
+            for _ in 0..count {
+                if !self.assign_replay(worker, queue, ranks, context) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Gives the worker the head of `queue`, or as much of it as one core's share of the disk holds.
+    fn assign_replay(
+        &mut self,
+        worker: NodeId,
+        queue: &mut VecDeque<Want>,
+        ranks: &Ranks,
+        context: &mut Context,
+    ) -> bool {
+        let Some(want) = queue.front_mut() else { return false };
+        let share = self.disk_share(worker);
+        let pieces = self.expected_bytes(want.span, share).div_ceil(share);
+        // An epoch must be worth the plain replay that leads up to it.
+        let shortest =
+            Cutter::new(want.span, &self.layout).shortest() as f64 / self.cost_factor().max(1.0);
+        let len = want.span.len().div_ceil(pieces.max(1)).max(shortest as u64).min(want.span.len());
+        let Span { start, end } = want.span;
+        let (span, rest) = match want.direction {
+            Direction::Forward => {
+                (Span::new(start.0, start.0 + len), Span::new(start.0 + len, end.0))
+            }
+            Direction::Backward => (Span::new(end.0 - len, end.0), Span::new(start.0, end.0 - len)),
+        };
+        let bytes = self.expected_bytes(span, share);
+        if !self.make_room(worker, bytes, want.rank, ranks) && !want.is_blocking {
+            return false;
+        }
+        let mut cuts: Vec<_> = self.cuts_within(span).collect();
+        cuts.sort();
+        cuts.dedup();
+        let work = Work::Replay { span, cuts, bytes_max: bytes.max(share) };
+        // With less for its graph than the guest's own size, a replay would seal too often.
+        let usual = self.layout.guest_bytes.saturating_mul(2).saturating_add(RESERVATION_MIN);
+        let task = Task { work, memory_bytes_min: usual.max(self.replay_memory_bytes_min) };
+        let id = self.workers.assign(worker, (want.job, want.direction.rank(span)), task, context);
+        self.tiling.insert(span, TileState::Replaying(id));
+        (want.span, want.is_blocking) = (rest, false);
+        queue.pop_front_if(|want| want.span.is_empty());
+        true
+    }
+
+    fn disk_share(&self, worker: NodeId) -> u64 {
+        let capacity = self.workers.views[&worker].capacity;
+        (capacity.summary_bytes / u64::from(capacity.cores.max(1))).max(1)
+    }
+
+    /// Before anything is sealed, a replay is only known to stop at its `share` of the disk.
+    fn expected_bytes(&self, span: Span, share: u64) -> u64 {
+        let [bytes, instructions] = self.sealed.map(|sum| sum as f64);
+        match self.sealed[1] {
+            0 => share,
+            _ => (bytes / instructions * span.len() as f64 * SUMMARY_SIZE_MARGIN) as u64,
+        }
+    }
+
+    /// Evicts summaries that rank after `rank` until `bytes` more fit, if that can be done at all.
+    fn make_room(&mut self, worker: NodeId, bytes: u64, rank: usize, ranks: &Ranks) -> bool {
+        let (view, share) = (&self.workers.views[&worker], self.disk_share(worker));
+        let replays = self.workers.assignments_at(worker).filter_map(|one| one.replay.as_ref());
+        let coming = replays.map(|replay| self.expected_bytes(replay.span, share).min(share));
+        let held = view.inventory.values().map(|(_, file)| file.bytes).chain(coming);
+        let mut excess =
+            held.fold(bytes, u64::saturating_add).saturating_sub(view.capacity.summary_bytes);
+        if excess == 0 {
+            return true;
+        }
+        let rank_of = |span: Span, file| {
+            let rank = ranks.get(&span.start).filter(|_| self.tiling.summary(span) == Some(file));
+            rank.copied().unwrap_or(usize::MAX)
+        };
+        let files = view.inventory.values().map(|&(span, file)| (rank_of(span, file), span, file));
+        let mut victims: Vec<_> = files.filter(|victim| victim.0 > rank).collect();
+        victims.sort_by_key(|victim| std::cmp::Reverse(victim.0));
+        let is_enough = victims.iter().map(|victim| victim.2.bytes).sum::<u64>() >= excess;
+        for (rank, span, file) in victims {
+            if excess == 0 || (!is_enough && rank != usize::MAX && bytes <= share) {
+                break;
+            }
+            excess = excess.saturating_sub(file.bytes);
+            if self.tiling.summary(span) == Some(file) {
+                self.tiling.remove(span);
+            }
+            self.workers.delete(&Blob::Stored(file));
+            self.note(span, Event::Evicted { worker, span });
+        }
+        excess == 0
+    }
+}
+
+/// Shares `count` epochs among the gaps, at least one each, so that the longest is as short as can be.
+fn apportion(count: u64, gaps: Vec<Span>) -> Vec<(u64, Span)> {
+    let spare = count.min(PLANNED_EPOCHS_MAX).saturating_sub(gaps.len() as u64);
+    let mut longest: BinaryHeap<_> = gaps.into_iter().map(|gap| (gap.len(), 1, gap)).collect();
+    for _ in 0..spare {
+        let mut first = longest.peek_mut().expect("there is a gap");
+        let (_, share, gap) = *first;
+        *first = (gap.len() / (share + 1), share + 1, gap);
+    }
+    longest.into_iter().map(|(_, share, gap)| (share, gap)).collect()
+}

@@ -1,0 +1,356 @@
+//! What a planner makes of a worker's report, and of a worker's loss.
+
+use contrail_machine::Span;
+
+use super::{
+    Move, Planner,
+    tiling::{Tile, TileState},
+    workers::{Assignment, Replay, State},
+};
+use crate::{
+    Blob, Event, Failure, NodeId, Output, Phase, Stored, TaskError, TaskId,
+    message::{ReplayReport, Report, TaskReport},
+    peer::Context,
+    tuning::{ATTEMPTS_MAX, FAILURE_BACKOFF, RESERVATION_GROWTH, RESTORES_REMEMBERED},
+};
+
+impl Planner {
+    pub(crate) fn receive(
+        &mut self,
+        from: NodeId,
+        sequence: u64,
+        report: Report,
+        context: &mut Context,
+    ) {
+        let has_summaries = self.has_summaries();
+        let Some(view) = self.workers.views.get_mut(&from) else { return };
+        if sequence <= view.last_report || report.heeded < self.first_serial {
+            return;
+        }
+        (view.heard_at, view.last_report) = (context.now, sequence);
+        if context.now < view.excluded_until {
+            return;
+        }
+        let Report { heeded, jobs, tasks, inventory, capacity, .. } = report;
+        if view.state != State::Live && inventory.is_none() && has_summaries {
+            // It answers orders from before it was lost, and leaves out what was forgotten then.
+            return;
+        }
+        self.must_place |= std::mem::replace(&mut view.capacity, capacity) != capacity;
+        view.jobs = jobs.into_iter().collect();
+        view.rejected.retain(|id| tasks.iter().any(|task| task.id == *id));
+        let is_deleting = |id: &_| view.deletions.contains_key(id);
+        let inventory = inventory.map(|(version, files)| {
+            let files =
+                files.into_iter().filter(|(_, file)| file.node == from && !is_deleting(&file.id));
+            (version, files.map(|(span, file)| (file.id, (span, file))).collect())
+        });
+        view.deletions.retain(|_, sent| sent.is_none_or(|sent| heeded < sent));
+        let was = std::mem::replace(&mut view.state, State::Live);
+        if was != State::Live {
+            view.must_send = true;
+            self.jobs.values_mut().for_each(|job| job.must_plan = true);
+            self.note(Span::new(0, u64::MAX), Event::WorkerJoined { worker: from });
+        }
+
+        for id in self.workers.views[&from].tasks.clone() {
+            let Some(assignment) = self.workers.assignments.get(&id) else { continue };
+            match tasks.iter().find(|task| task.id == id) {
+                Some(task) => self.update_task(task.clone(), context),
+                None if assignment.first_sent.is_some_and(|sent| sent <= heeded) => {
+                    self.lose_task(id)
+                }
+                None => {}
+            }
+        }
+        if self.workers.views[&from].state != State::Live {
+            return;
+        }
+        if let Some(inventory) = inventory {
+            let view = self.workers.view(from);
+            (view.inventory_version, view.inventory) = inventory;
+            let is_listed =
+                |file: Stored| self.workers.views[&from].inventory.contains_key(&file.id);
+            let has_lost_any = !self.tiling.retain_summaries(from, is_listed).is_empty();
+            let serial = if was == State::New { 0 } else { context.next_serial() };
+            self.adopt_summaries((!has_lost_any).then_some(from), serial);
+        }
+        let mut paces: Vec<f64> = tasks.iter().filter_map(|task| task.replay?.pace).collect();
+        let is_foreign = |task: &TaskReport| {
+            task.outcome.is_none() && !self.workers.assignments.contains_key(&task.id)
+        };
+        let foreign = tasks.into_iter().filter(is_foreign).collect();
+        self.workers.view(from).foreign = foreign;
+        self.adopt_replays(from, context);
+        paces.sort_by(f64::total_cmp);
+        let view = self.workers.view(from);
+        if paces.len() >= view.replays_max.max(1) {
+            (view.pace, view.replays_max) = (Some(paces[(paces.len() - 1) / 2]), paces.len());
+        }
+    }
+
+    /// Counts on nothing that the worker has or does.
+    pub(super) fn lose_worker(&mut self, worker: NodeId, reason: &str) {
+        let Some(view) = self.workers.views.get_mut(&worker) else { return };
+        if view.state == State::Live {
+            let reason = reason.to_owned();
+            self.note(Span::new(0, u64::MAX), Event::WorkerLost { worker, reason });
+        }
+        self.workers.views[&worker].tasks.clone().into_iter().for_each(|id| self.lose_task(id));
+        for span in self.tiling.retain_summaries(worker, |_| false) {
+            self.note_move(span, Move::Retry);
+        }
+        self.lose_files(|file| file.node == worker);
+        let view = self.workers.view(worker);
+        (view.state, view.inventory_version, view.must_send) = (State::Lost, 0, true);
+        view.inventory.clear();
+        view.foreign.clear();
+        view.jobs.clear();
+        self.adopt_summaries(None, 0);
+    }
+
+    /// Acts on what a task at `reader`, or a client there, says of a file or of the store.
+    pub(super) fn blame(&mut self, error: &TaskError, reader: Option<NodeId>, context: &Context) {
+        let culprits = match *error {
+            TaskError::Missing(file) => {
+                self.tiling.retain_summaries(file.node, |other| other != file);
+                self.workers.delete(&Blob::Stored(file));
+                return self.lose_files(|other| other == file);
+            }
+            // If the holder answers us, either end may be the one that is cut off.
+            TaskError::Unreachable(file) if self.workers.is_live(file.node) => {
+                [Some(file.node), reader]
+            }
+            TaskError::Failed(Failure::Unavailable(_)) if self.workers.live().count() > 1 => {
+                [reader, None]
+            }
+            _ => [None; 2],
+        };
+        let suspects =
+            culprits.into_iter().flatten().filter(|&worker| self.workers.is_live(worker));
+        let suspects: Vec<NodeId> = suspects.collect();
+        self.workers.exclude(&suspects, context);
+        for worker in suspects.into_iter().filter(|&worker| worker != context.id) {
+            self.lose_worker(worker, "it cannot reach another node or the store");
+        }
+    }
+
+    /// Returns the span that the replay had yet to seal.
+    pub(super) fn withdraw_replay(&mut self, id: TaskId) -> Span {
+        let span = self.workers.withdraw(id).replay.expect("it is a replay").span;
+        self.tiling.remove(span);
+        self.must_place = true;
+        span
+    }
+
+    fn lose_task(&mut self, id: TaskId) {
+        let Some(assignment) = self.workers.assignments.get(&id) else { return };
+        if assignment.replay.is_some() {
+            let had_begun = assignment.unconfirmed.is_none();
+            let span = self.withdraw_replay(id);
+            if had_begun || self.workers.live().count() > 1 {
+                self.note_move(span, Move::Retry);
+            }
+        } else {
+            let job = self.jobs.get_mut(&self.workers.withdraw(id).job).expect("its job exists");
+            job.dataflow.forget_task(id, &mut self.workers);
+            job.must_plan = true;
+        }
+    }
+
+    fn lose_files(&mut self, is_lost: impl Fn(Stored) -> bool) {
+        for job in self.jobs.values_mut() {
+            job.dataflow.lose_files(&is_lost, &mut self.workers);
+            (job.must_plan, job.must_report) = (true, true);
+        }
+    }
+
+    fn update_task(&mut self, report: TaskReport, context: &mut Context) {
+        let TaskReport { id, outcome, outputs: (first, outputs), memory_bytes, ran, cpu, replay } =
+            report;
+        let assignment = self.workers.assignments.get_mut(&id).expect("it is assigned");
+        let (worker, job_id, is_replay) =
+            (assignment.worker, assignment.job, assignment.replay.is_some());
+        let job = self.jobs.get_mut(&job_id).expect("its job exists");
+        let spent = cpu.saturating_sub(std::mem::replace(&mut assignment.cpu, cpu));
+        *(if is_replay { &mut job.replay_cpu } else { &mut job.pass_cpu }) += spent;
+        (assignment.unconfirmed, assignment.memory_bytes) = (None, memory_bytes);
+
+        let new = outputs.into_iter().skip(assignment.outputs_seen.saturating_sub(first));
+        let mut results = Vec::new();
+        for output in
+            new.filter(|output| !is_replay && output.stored().is_none_or(|one| one.node == worker))
+        {
+            match output {
+                Output::Text(text) => {
+                    job.dataflow.add_text(id, text);
+                    assignment.outputs_seen += 1;
+                    job.must_report = true;
+                }
+                other => results.push(other),
+            }
+        }
+        if let Some(replay) = replay.filter(|_| is_replay) {
+            self.update_replay(id, replay);
+        }
+        let Some(outcome) = outcome else { return };
+
+        let problem = outcome.as_ref().err().map(|error| format!("{error:?}"));
+        self.workers.events.push((job_id, Event::Ended { task: id, ran, cpu, problem }));
+        let memory = [memory_bytes, self.workers.views[&worker].capacity.task_memory_bytes];
+        if let Some(Replay { span, .. }) = self.workers.remove(id).replay {
+            self.tiling.remove(span);
+            self.must_place = true;
+            if let Err(error) = &outcome {
+                self.fail_replay(span, error, memory);
+            }
+        } else {
+            let job = self.jobs.get_mut(&job_id).expect("its job exists");
+            (job.must_plan, job.must_report) = (true, true);
+            let verdict = match &outcome {
+                Ok(()) => job.dataflow.finish(id, results, &mut self.workers),
+                Err(error) => job.dataflow.fail(id, error, memory, &mut self.workers),
+            };
+            if let Err(failure) = verdict {
+                self.fail_job(job_id, failure);
+            }
+        }
+        if let Err(error) = outcome {
+            if matches!(error, TaskError::Failed(_)) {
+                self.workers.view(worker).avoided_until = context.now.after(FAILURE_BACKOFF);
+            }
+            self.blame(&error, Some(worker), context);
+        }
+    }
+
+    /// A replay's tile shrinks from its start as it seals, and from its end when it is split.
+    fn update_replay(&mut self, id: TaskId, report: ReplayReport) {
+        let assignment = self.workers.assignments.get_mut(&id).expect("it is assigned");
+        let replay = assignment.replay.as_mut().expect("it is a replay");
+        let before = replay.report.replace(report);
+        let has_restored = |report: ReplayReport| {
+            matches!(report.position.phase, Phase::Replaying | Phase::Sealing)
+        };
+        if has_restored(report) && !before.is_some_and(has_restored) {
+            self.restores.truncate(RESTORES_REMEMBERED);
+            self.restores.insert(0, report.ticks_restoring);
+        }
+        let [ticks, instructions] =
+            before.map_or([0; 2], |one| [one.ticks_logging, one.instructions_logged]);
+        self.logged[0] += report.ticks_logging.saturating_sub(ticks);
+        self.logged[1] += report.instructions_logged.saturating_sub(instructions);
+
+        let (old, new) = (replay.span, report.unsealed());
+        let span = Span { start: new.start.max(old.start), end: new.end.min(old.end) };
+        if span == old {
+            return;
+        }
+        replay.span = span;
+        let split = replay.split.take_if(|_| span.end < old.end);
+        self.tiling.remove(old);
+        self.tiling.insert(span, TileState::Replaying(id));
+        self.must_place = true;
+        for epoch in split.map(|split| split.epochs).unwrap_or_default() {
+            let epoch = Span { start: epoch.start.max(span.end), end: epoch.end.min(old.end) };
+            self.tiling.insert(epoch, TileState::Planned);
+            self.note_move(epoch, Move::Theft);
+        }
+    }
+
+    fn fail_replay(
+        &mut self,
+        span: Span,
+        error: &TaskError,
+        [memory_bytes, memory_bytes_max]: [u64; 2],
+    ) {
+        let failure = match error {
+            TaskError::OutOfMemory if memory_bytes < memory_bytes_max => {
+                let bytes = memory_bytes.saturating_mul(RESERVATION_GROWTH);
+                self.replay_memory_bytes_min = self.replay_memory_bytes_min.max(bytes);
+                return;
+            }
+            TaskError::OutOfMemory => {
+                Failure::OverBudget(format!("its replay needs over {} MiB", memory_bytes >> 20))
+            }
+            TaskError::Failed(failure) => failure.clone(),
+            _ => return,
+        };
+        self.note_move(span, Move::Retry);
+        self.failed_replays.push(span);
+        let attempts = self.failed_replays.iter().filter(|earlier| earlier.overlaps(span)).count();
+        let is_final =
+            matches!(error, TaskError::OutOfMemory | TaskError::Failed(Failure::Recording(_)));
+        if is_final || attempts >= ATTEMPTS_MAX {
+            self.failed_replays.retain(|earlier| !earlier.overlaps(span));
+            for id in self.jobs_in_order() {
+                if self.jobs[&id].dataflow.wants.iter().any(|(wanted, _)| wanted.overlaps(span)) {
+                    self.fail_job(id, failure.clone());
+                }
+            }
+        }
+    }
+
+    /// Adds the summaries of one worker, or of all, to the tiling where they fit.
+    fn adopt_summaries(&mut self, worker: Option<NodeId>, serial: u64) {
+        let views = self.workers.live().filter(|(id, _)| worker.is_none_or(|worker| worker == *id));
+        let files = views.flat_map(|(_, view)| view.inventory.values().copied());
+        let unused = files.filter(|&(span, _)| self.tiling.summary(span).is_none());
+        for (span, file) in unused.collect::<Vec<_>>() {
+            if self.clear_way(span, span.len()) {
+                self.tiling.insert(span, TileState::Sealed(file, serial));
+                self.failed_replays.retain(|failed| !span.includes(*failed));
+                self.sealed = [
+                    self.sealed[0].saturating_add(file.bytes),
+                    self.sealed[1].saturating_add(span.len()),
+                ];
+            }
+        }
+    }
+
+    /// Takes over the replays that others have ordered, or that a worker went on with while lost.
+    pub(super) fn adopt_replays(&mut self, worker: NodeId, context: &Context) {
+        for task in self.workers.views[&worker].foreign.clone() {
+            let Some(report) = task.replay else { continue };
+            let is_known = self.workers.assignments.contains_key(&task.id)
+                || self.workers.views[&worker].rejected.contains(&task.id);
+            let span = report.unsealed();
+            let Some(job) = self.first_job_overlapping(span).filter(|_| !is_known) else {
+                continue;
+            };
+            if self.clear_way(span, report.logged()) {
+                let mut assignment = Assignment::new(worker, (job, 0), context.now);
+                (assignment.first_sent, assignment.cpu) = (Some(0), task.cpu);
+                assignment.replay = Some(Replay { span, report: Some(report), split: None });
+                self.workers.insert(task.id, assignment);
+                self.tiling.insert(span, TileState::Replaying(task.id));
+                let (name, span) = ("replay".to_owned(), Some(span));
+                self.workers
+                    .events
+                    .push((job, Event::Assigned { task: task.id, name, span, worker }));
+                self.must_place = true;
+            }
+        }
+    }
+
+    /// Whether a tile for `span`, of which `logged` instructions are done, is better than what is
+    /// there. If so, the replays in its way are withdrawn.
+    fn clear_way(&mut self, span: Span, logged: u64) -> bool {
+        let tiles: Vec<Tile> = self.tiling.overlapping(span).collect();
+        let is_possible = !span.is_empty()
+            && span.end <= self.layout.instructions
+            && tiles.iter().all(|tile| tile.summary().is_none())
+            && self.cuts_within(span).next().is_none();
+        let rivals = tiles.iter().filter_map(|tile| match tile.state {
+            TileState::Replaying(task) => Some(task),
+            _ => None,
+        });
+        let rivals: Vec<TaskId> = rivals.collect();
+        let progress =
+            |task| self.workers.assignments[task].replay.as_ref().map_or(0, Replay::logged);
+        if !is_possible || (!rivals.is_empty() && logged <= rivals.iter().map(progress).sum()) {
+            return false;
+        }
+        rivals.into_iter().for_each(|task| _ = self.withdraw_replay(task));
+        true
+    }
+}

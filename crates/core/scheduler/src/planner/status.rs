@@ -1,0 +1,125 @@
+//! What a planner tells a job's clients.
+
+use std::time::Duration;
+
+use contrail_machine::Span;
+
+use super::{
+    JobEntry, Move, Phase, Planner,
+    tiling::{Tile, TileState},
+};
+use crate::{
+    EpochView, Event, JobId, Progress, TICK,
+    job::Direction,
+    message::{Body, JobState, Status},
+    peer::Context,
+    tuning::TRACE_ENTRIES_PER_STATUS_MAX,
+};
+
+impl Planner {
+    pub(super) fn send_status(&mut self, id: JobId, context: &mut Context) {
+        let job = self.jobs.get_mut(&id).expect("it is planned here");
+        let (parts, bytes) = job.dataflow.parts();
+        let state = match (&job.phase, bytes) {
+            (Phase::Failed(failure), _) => JobState::Failed(failure.clone()),
+            (Phase::Running, Some(bytes)) => JobState::Complete { bytes },
+            (Phase::Running, None) => JobState::Running,
+            _ => JobState::Asking,
+        };
+        if let JobState::Complete { bytes } = state
+            && !std::mem::replace(&mut job.is_complete, true)
+        {
+            self.workers.events.push((id, Event::Completed { bytes }));
+            self.record_events(context);
+        }
+        let job = &self.jobs[&id];
+        let epochs = self.epochs(job);
+        let progress = self.progress(id, job, &epochs);
+        for (&client, subscription) in &job.clients {
+            let first = subscription.trace_taken.min(job.trace.len());
+            // The last status may be the only one that the client waits for.
+            let most = if job.is_complete { usize::MAX } else { TRACE_ENTRIES_PER_STATUS_MAX };
+            let status = Status {
+                id,
+                heeded: subscription.last_request,
+                state: state.clone(),
+                parts: parts.clone(),
+                progress,
+                epochs: subscription.wants_epochs.then(|| epochs.clone()),
+                trace: (first, job.trace[first..].iter().take(most).cloned().collect()),
+            };
+            context.send(client, Body::Status(status));
+        }
+    }
+
+    fn epochs(&self, job: &JobEntry) -> Vec<EpochView> {
+        let moves = &self.moves[job.moves_before..];
+        let view = |Tile { span, state }| {
+            let count = |kind: Move| {
+                moves.iter().filter(|(moved, how)| *how == kind && moved.overlaps(span)).count()
+                    as u32
+            };
+            let (worker, instructions_replayed, reused) = match state {
+                TileState::Planned => (None, 0, false),
+                TileState::Sealed(file, serial) => {
+                    (Some(file.node), span.len(), serial < job.arrival)
+                }
+                TileState::Replaying(task) => {
+                    let assignment = &self.workers.assignments[&task];
+                    let logged = assignment.replay.as_ref().map_or(0, |replay| replay.logged());
+                    (Some(assignment.worker), logged.min(span.len()), false)
+                }
+            };
+            EpochView {
+                span,
+                worker,
+                instructions_replayed,
+                sealed: matches!(state, TileState::Sealed(..)),
+                reused,
+                backward: job.dataflow.has_crossed(Direction::Backward, span).unwrap_or(true),
+                forward: job.dataflow.has_crossed(Direction::Forward, span).unwrap_or(true),
+                thefts: count(Move::Theft),
+                retries: count(Move::Retry),
+            }
+        };
+        self.tiling.overlapping(job.job.span()).map(view).collect()
+    }
+
+    fn progress(&self, id: JobId, job: &JobEntry, epochs: &[EpochView]) -> Progress {
+        let span = job.job.span();
+        let count =
+            |holds: fn(&EpochView) -> bool| epochs.iter().filter(|one| holds(one)).count() as u64;
+        let has_pass = |direction| job.dataflow.has_crossed(direction, Span::new(0, 0)).is_some();
+        let own = self.workers.assignments.values().filter(|one| one.job == id);
+        let reservations = own.clone().map(|one| one.memory_bytes).filter(|&bytes| bytes > 0);
+        let mut workers: Vec<_> = epochs.iter().filter_map(|epoch| epoch.worker).collect();
+        workers.extend(own.map(|one| one.worker));
+        workers.sort_unstable();
+        workers.dedup();
+        let summaries = self.tiling.overlapping(span).filter_map(|tile| tile.summary());
+        let moves = self.moves[job.moves_before..].iter().filter(|(moved, _)| moved.overlaps(span));
+        let instructions = if self.has_summaries() { span.len() } else { 0 };
+        let replayed = epochs.iter().map(|epoch| epoch.instructions_replayed).sum();
+        let ticks_left = self.ticks_left(span).min(f64::from(u32::MAX));
+        Progress {
+            class: (job.phase == Phase::Running).then_some(job.class),
+            epochs: epochs.len() as u64,
+            epochs_sealed: count(|epoch| epoch.sealed),
+            epochs_reused: count(|epoch| epoch.reused),
+            epochs_moved: moves.count() as u64,
+            instructions,
+            instructions_replayed: instructions.min(replayed),
+            backward: has_pass(Direction::Backward).then(|| count(|epoch| epoch.backward)),
+            forward: has_pass(Direction::Forward).then(|| count(|epoch| epoch.forward)),
+            workers: workers.len() as u64,
+            cpu: job.replay_cpu.saturating_add(job.pass_cpu),
+            replay_left: Duration::try_from_secs_f64(ticks_left * TICK.as_secs_f64())
+                .unwrap_or_default(),
+            tasks: reservations.clone().count() as u64,
+            memory_bytes: reservations.fold(0, u64::saturating_add),
+            disk_bytes: summaries
+                .map(|file| file.bytes)
+                .fold(job.dataflow.file_bytes(), u64::saturating_add),
+        }
+    }
+}

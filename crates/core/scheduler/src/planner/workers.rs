@@ -1,0 +1,324 @@
+//! What a planner knows of its workers, and the tasks that it has assigned to them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use contrail_machine::{InstructionCount, Span};
+
+use crate::{
+    Blob, BlobId, Event, JobId, Member, NodeId, Phase, Stored, Task, TaskId,
+    message::{Body, Capacity, JobOrder, Orders, ReplayReport, Scope, TaskOrder, TaskReport},
+    peer::Context,
+    tuning::{EXCLUSION_MAX, FIRST_EXCLUSION},
+    units::Tick,
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Workers {
+    /// The most preferred first.
+    pub(super) order: Vec<NodeId>,
+    pub(super) views: BTreeMap<NodeId, View>,
+    pub(super) assignments: BTreeMap<TaskId, Assignment>,
+    /// Decisions that have yet to be added to their jobs' traces.
+    pub(super) events: Vec<(JobId, Event)>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct View {
+    pub(super) state: State,
+    pub(super) heard_at: Tick,
+    pub(super) last_report: u64,
+    pub(super) capacity: Capacity,
+    /// It counts as lost until then, whatever it says.
+    pub(super) excluded_until: Tick,
+    exclusions: u32,
+    /// It gets new work before then only if no other worker can.
+    pub(super) avoided_until: Tick,
+    /// The median pace of its replays when it last had most, in ticks for each instruction. The last
+    /// few to end are the expensive ones, and say nothing of the machine.
+    pub(super) pace: Option<f64>,
+    pub(super) replays_max: usize,
+    /// The jobs that it knows, each with whether it holds them to be admitted.
+    pub(super) jobs: BTreeMap<JobId, bool>,
+    pub(super) tasks: BTreeSet<TaskId>,
+    /// The replays in its last report that were not this planner's.
+    pub(super) foreign: Vec<TaskReport>,
+    /// Replays that were taken from it on purpose, and must not be adopted again.
+    pub(super) rejected: BTreeSet<TaskId>,
+    pub(super) inventory_version: u64,
+    pub(super) inventory: BTreeMap<BlobId, (Span, Stored)>,
+    /// Each with the sequence number of the first orders that named it.
+    pub(super) deletions: BTreeMap<BlobId, Option<u64>>,
+    pub(super) must_send: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum State {
+    /// It has not reported yet.
+    #[default]
+    New,
+    Live,
+    /// Nothing that it has is counted on. It is still asked, and is live again when it reports.
+    Lost,
+}
+
+#[derive(Debug)]
+pub(super) struct Assignment {
+    pub(super) worker: NodeId,
+    pub(super) job: JobId,
+    pub(super) rank: u64,
+    /// `None` once the worker has it.
+    pub(super) unconfirmed: Option<Arc<Task>>,
+    /// The sequence number of the first orders that had it.
+    pub(super) first_sent: Option<u64>,
+    pub(super) assigned_at: Tick,
+    pub(super) outputs_seen: usize,
+    pub(super) memory_bytes: u64,
+    pub(super) cpu: Duration,
+    pub(super) replay: Option<Replay>,
+}
+
+#[derive(Debug)]
+pub(super) struct Replay {
+    /// What it has yet to seal. This is its tile, unless it is empty.
+    pub(super) span: Span,
+    pub(super) report: Option<ReplayReport>,
+    pub(super) split: Option<Split>,
+}
+
+/// A replay's tail, which others take once the worker has confirmed where the replay stops.
+#[derive(Debug)]
+pub(super) struct Split {
+    pub(super) stop_at: InstructionCount,
+    pub(super) epochs: Vec<Span>,
+    pub(super) asked_at: Tick,
+}
+
+impl Workers {
+    /// A worker that is no longer `chosen` stays for as long as it answers.
+    pub(super) fn set_members(&mut self, chosen: &[Member], context: &Context) {
+        let mut order: Vec<NodeId> = chosen.iter().map(|member| member.id).collect();
+        let mut seen = BTreeSet::new();
+        order.retain(|id| seen.insert(*id));
+        self.views.retain(|id, view| view.state == State::Live || order.contains(id));
+        for id in self.views.keys().copied().chain([context.id]) {
+            if !order.contains(&id) {
+                order.push(id);
+            }
+        }
+        for &id in &order {
+            let state = if context.is_suspect(id) { State::Lost } else { State::New };
+            let view = || View { state, heard_at: context.now, must_send: true, ..View::default() };
+            self.views.entry(id).or_insert_with(view);
+        }
+        self.order = order;
+    }
+
+    pub(super) fn view(&mut self, id: NodeId) -> &mut View {
+        self.views.get_mut(&id).expect("it is a worker")
+    }
+
+    pub(super) fn is_live(&self, id: NodeId) -> bool {
+        self.views.get(&id).is_some_and(|view| view.state == State::Live)
+    }
+
+    pub(super) fn live(&self) -> impl Iterator<Item = (NodeId, &View)> + Clone {
+        let views = self.order.iter().map(|id| (*id, &self.views[id]));
+        views.filter(|(_, view)| view.state == State::Live)
+    }
+
+    /// The workers that may be given new work: the live ones with no trouble, or failing that, the
+    /// live ones with the least.
+    pub(super) fn usable(&self, now: Tick) -> Vec<NodeId> {
+        let trouble = |view: &View| (!view.capacity.reaches_store, now < view.avoided_until);
+        let least = self.live().map(|(_, view)| trouble(view)).min();
+        self.live().filter(|(_, view)| Some(trouble(view)) == least).map(|(id, _)| id).collect()
+    }
+
+    pub(super) fn cores(&self, context: &Context) -> u64 {
+        let cores = self.live().filter(|(_, view)| view.capacity.reaches_store);
+        let cores: u64 = cores.map(|(_, view)| u64::from(view.capacity.cores)).sum();
+        cores.clamp(1, context.limits.cores_per_query.into())
+    }
+
+    pub(super) fn assignments_at(&self, worker: NodeId) -> impl Iterator<Item = &Assignment> {
+        self.views[&worker].tasks.iter().map(|id| &self.assignments[id])
+    }
+
+    /// Its idle cores, less those that tasks on their way to it will take.
+    pub(super) fn idle_cores(&self, worker: NodeId) -> usize {
+        let on_their_way = self.assignments_at(worker).filter(|one| one.unconfirmed.is_some());
+        (self.views[&worker].capacity.idle_cores as usize).saturating_sub(on_their_way.count())
+    }
+
+    pub(super) fn assign(
+        &mut self,
+        worker: NodeId,
+        (job, rank): (JobId, u64),
+        task: Task,
+        context: &mut Context,
+    ) -> TaskId {
+        let id = TaskId { planner: context.id, serial: context.next_serial() };
+        let (name, span) = (task.work.name().to_owned(), task.work.span());
+        self.events.push((job, Event::Assigned { task: id, name, span, worker }));
+        let mut assignment = Assignment::new(worker, (job, rank), context.now);
+        if task.work.is_replay() {
+            assignment.replay = span.map(|span| Replay { span, report: None, split: None });
+        }
+        assignment.unconfirmed = Some(Arc::new(task));
+        self.insert(id, assignment);
+        id
+    }
+
+    pub(super) fn insert(&mut self, id: TaskId, assignment: Assignment) {
+        let view = self.view(assignment.worker);
+        assert_eq!(view.state, State::Live, "only a live worker is given work");
+        view.tasks.insert(id);
+        view.must_send = true;
+        self.assignments.insert(id, assignment);
+    }
+
+    /// Puts a replay on the account of another job.
+    pub(super) fn charge(&mut self, id: TaskId, (job, rank): (JobId, u64)) {
+        let assignment = self.assignments.get_mut(&id).expect("it is assigned");
+        if assignment.job != job || assignment.rank == 0 {
+            let has_changed = (assignment.job, assignment.rank) != (job, rank);
+            (assignment.job, assignment.rank) = (job, rank);
+            let worker = assignment.worker;
+            self.view(worker).must_send |= has_changed;
+        }
+    }
+
+    /// For a task that has ended, or that its worker no longer has.
+    pub(super) fn remove(&mut self, id: TaskId) -> Assignment {
+        let assignment = self.assignments.remove(&id).expect("it is assigned");
+        let view = self.view(assignment.worker);
+        view.tasks.remove(&id);
+        view.must_send = true;
+        assignment
+    }
+
+    /// Its worker stops it, unless another planner wants it.
+    pub(super) fn withdraw(&mut self, id: TaskId) -> Assignment {
+        let assignment = self.remove(id);
+        self.events.push((assignment.job, Event::Withdrawn { task: id }));
+        assignment
+    }
+
+    pub(super) fn delete(&mut self, blob: &Blob) {
+        let Some(file) = blob.stored() else { return };
+        if let Some(view) = self.views.get_mut(&file.node) {
+            view.deletions.entry(file.id).or_default();
+            view.inventory.remove(&file.id);
+            view.must_send = true;
+        }
+    }
+
+    /// `suspects` are the ends of a transfer that failed. The planner's own worker is never excluded, so
+    /// its record lengthens the other's exclusion: if it is the one that is cut off, it is soon alone.
+    pub(super) fn exclude(&mut self, suspects: &[NodeId], context: &Context) {
+        let own = match suspects.contains(&context.id) {
+            true => self.views[&context.id].exclusions,
+            false => 0,
+        };
+        for worker in suspects {
+            let view = self.view(*worker);
+            let ticks = FIRST_EXCLUSION << view.exclusions.max(own).min(u32::BITS);
+            view.exclusions += 1;
+            if *worker != context.id {
+                view.excluded_until = context.now.after(ticks.min(EXCLUSION_MAX));
+            }
+        }
+    }
+
+    /// `jobs_for` lists the jobs that a worker should know, each with its description.
+    pub(super) fn send_orders(
+        &mut self,
+        scope: Scope,
+        jobs_for: impl Fn(NodeId) -> Vec<JobOrder>,
+        context: &mut Context,
+    ) {
+        for (&worker, view) in self.views.iter_mut().filter(|(_, view)| view.must_send) {
+            view.must_send = false;
+            let is_live = view.state == State::Live;
+            let mut jobs = jobs_for(worker);
+            for order in &mut jobs {
+                if !is_live || view.jobs.contains_key(&order.id) {
+                    order.job = None;
+                }
+            }
+            // A worker that was lost may have replays that are worth adopting when it is back.
+            let is_told_of_tasks = is_live || context.now < view.excluded_until;
+            let tasks = view.tasks.iter().map(|id| self.assignments[id].order(*id));
+            let orders = Orders {
+                scope,
+                jobs,
+                tasks: is_told_of_tasks.then(|| tasks.collect()),
+                deletions: view.deletions.keys().copied().collect(),
+                inventory_seen: view.inventory_version,
+            };
+            let sequence = context.send(worker, Body::Orders(orders));
+            view.deletions.values_mut().for_each(|sent| _ = sent.get_or_insert(sequence));
+            for id in &view.tasks {
+                let assignment = self.assignments.get_mut(id).expect("it is assigned");
+                assignment.first_sent.get_or_insert(sequence);
+            }
+        }
+    }
+
+    pub(super) fn notify_all(&mut self) {
+        self.views.values_mut().for_each(|view| view.must_send = true);
+    }
+
+    pub(super) fn check_invariants(&self) {
+        let listed: usize = self.views.values().map(|view| view.tasks.len()).sum();
+        assert_eq!((listed, self.order.len()), (self.assignments.len(), self.views.len()));
+        for (id, assignment) in &self.assignments {
+            let view = &self.views[&assignment.worker];
+            assert!(view.state == State::Live && view.tasks.contains(id), "{id:?} has no worker");
+        }
+    }
+}
+
+impl Assignment {
+    pub(super) fn new(worker: NodeId, (job, rank): (JobId, u64), now: Tick) -> Assignment {
+        Assignment {
+            worker,
+            job,
+            rank,
+            unconfirmed: None,
+            first_sent: None,
+            assigned_at: now,
+            outputs_seen: 0,
+            memory_bytes: 0,
+            cpu: Duration::ZERO,
+            replay: None,
+        }
+    }
+
+    fn order(&self, id: TaskId) -> TaskOrder {
+        let split = self.replay.as_ref().and_then(|replay| replay.split.as_ref());
+        TaskOrder {
+            id,
+            task: self.unconfirmed.clone(),
+            job: self.job,
+            rank: self.rank,
+            outputs_seen: self.outputs_seen,
+            stop_at: split.map(|split| split.stop_at),
+        }
+    }
+}
+
+impl Replay {
+    pub(super) fn phase(&self) -> Phase {
+        self.report.map_or(Phase::Waiting, |report| report.position.phase)
+    }
+
+    /// How many instructions of its span it has logged.
+    pub(super) fn logged(&self) -> u64 {
+        self.report.map_or(0, |report| report.logged())
+    }
+}

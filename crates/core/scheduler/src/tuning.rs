@@ -1,0 +1,143 @@
+//! Every constant of the scheduling policy. Times are in ticks unless their type says otherwise.
+
+use std::time::Duration;
+
+use crate::Class;
+
+// Failure detection.
+
+/// How often a peer expects to be ticked, and how often it repeats its messages.
+pub const TICK: Duration = Duration::from_millis(100);
+/// A peer that is silent for this long is suspected, and its work is given to others.
+pub(crate) const SUSPECT_AFTER: u64 = 10;
+/// New work passes over a suspect for this long, unless the suspect is heard from.
+pub(crate) const SUSPICION_LASTS: u64 = 100;
+/// Work is kept for a silent owner for this long, so that the owner or a successor can claim it.
+pub(crate) const ORPHAN_LASTS: u64 = 80;
+/// A new planner waits this long for every worker to say what it holds.
+pub(crate) const SURVEY_LASTS: u64 = 6;
+/// A worker whose blobs others cannot reach is left out for this long, doubling each time.
+pub(crate) const FIRST_EXCLUSION: u64 = 20;
+pub(crate) const EXCLUSION_MAX: u64 = 6000;
+/// After a task fails on a worker, others are preferred for this long.
+pub(crate) const FAILURE_BACKOFF: u64 = 10;
+/// A job fails when the same work has failed this often. Lost workers are not counted.
+pub(crate) const ATTEMPTS_MAX: usize = 3;
+/// A client plans its job itself after this many planners have let it down.
+pub(crate) const PLANNERS_TRIED_MAX: usize = 2;
+
+// Classes.
+
+/// A job is a [`Class::Lookup`] for as long as it is expected to cost less CPU time than this.
+pub(crate) const LOOKUP_COST_MAX: Duration = Duration::from_secs(1);
+/// A job that costs this many times an ordinary replay of its span is [`Class::Bulk`].
+pub(crate) const BULK_COST_FACTOR: f64 = 4.0;
+/// Until it has been measured, a replay under `index` is taken to cost this many ordinary ones.
+pub(crate) const INDEX_COST_FACTOR: f64 = 5.0;
+/// A series' cost is believed once its replays have logged for this long together.
+pub(crate) const LOGGING_MEASURED_AFTER: u64 = 10;
+/// An end of a query with at most this many identities is narrow. A backward pass reports nothing
+/// until it is over, so it suits only a few sinks.
+pub(crate) const NARROW_IDENTITIES_MAX: u64 = 16_384;
+/// Somebody sits and waits for a query that has no more events than this at one of its ends.
+pub(crate) const INTERACTIVE_EVENTS_MAX: u64 = 16;
+
+// Cores and memory.
+
+/// In each cycle of this many ticks, `Batch` goes first for one tick and `Bulk` for another.
+pub(crate) const SLICE_CYCLE: u64 = 20;
+/// One part in this many of the pool is for lookups alone.
+pub(crate) const LOOKUP_POOL_DIVISOR: u64 = 8;
+/// Lookups mostly wait for the store, so they have places of their own beside the cores.
+pub(crate) const LOOKUPS_PER_CORE: usize = 4;
+/// A replay usually reserves two shares of the pool, and another task one. So each core has room for
+/// a pass, a replay, and a suspended replay of a worse class.
+pub(crate) const SHARES_PER_CORE: u64 = 5;
+/// What an executor needs to do anything.
+pub const RESERVATION_MIN: u64 = 32 << 20;
+/// A task that outgrows its reservation is run again with this many times as much.
+pub(crate) const RESERVATION_GROWTH: u64 = 4;
+/// An executor that has had no task for this long is ended.
+pub(crate) const IDLE_EXECUTOR_LASTS: u64 = 200;
+/// One part in this many of the room for summaries is shared evenly among the planners.
+pub(crate) const GUARANTEED_ROOM_DIVISOR: u64 = 4;
+
+// Admission.
+
+/// The limits of an admission window: the least, the first and the most places.
+pub(crate) type WindowSize = [usize; 3];
+/// For each class, the recordings whose replays are queued. An incident concerns up to three.
+pub(crate) const RECORDINGS_WINDOW: WindowSize = [2, 3, 6];
+/// An unused window returns to its first size after this long.
+pub(crate) const WINDOW_RESETS_AFTER: u64 = 50;
+
+/// For each class, the jobs that a worker takes on.
+pub(crate) const fn jobs_window(class: Class) -> WindowSize {
+    match class {
+        Class::Lookup | Class::Interactive => [32, 128, 256],
+        Class::Batch | Class::Bulk => [4, 32, 32],
+    }
+}
+
+// Epochs.
+
+/// A pass that dies out early waits for at most this many instructions to be replayed.
+pub(crate) const EPOCH_INSTRUCTIONS_MAX: u64 = 6_000_000_000;
+/// However long a run claims to be, it is planned in no more epochs than this.
+pub(crate) const PLANNED_EPOCHS_MAX: u64 = 1 << 14;
+/// Epochs between two checkpoints each replay plainly from the first, so more would add more work
+/// than they share out.
+pub(crate) const EPOCHS_PER_CHECKPOINT_MAX: u64 = 8;
+/// Epochs that start at checkpoints spare the plain replay, so they may be this much longer.
+pub(crate) const ALIGNMENT_ALLOWANCE: f64 = 1.1;
+/// How many times faster plain replay is than logging (`journal/shorter-native-code.md`).
+pub(crate) const PLAIN_SPEEDUP: f64 = 2.5;
+/// What restoring a checkpoint is taken to cost until it has been measured.
+pub(crate) const FIRST_RESTORE_ESTIMATE: f64 = 4.0;
+/// A replay's pace is an average in which each tick weighs this much less than the next.
+pub(crate) const PACE_DECAY: f64 = 0.9;
+/// A replay is not split unless that should end it this much sooner.
+pub(crate) const SPLIT_GAIN_MIN: f64 = 3.0;
+/// A worker has this long to confirm a split or to start a replay, before it counts as unable to.
+pub(crate) const CONFIRMATION_LASTS: u64 = 3;
+/// A replay that stands still for this many times a usual restore is started again elsewhere.
+pub(crate) const STALL_FACTOR: f64 = 2.5;
+/// A worker whose replays are this many times slower than the median is given nobody's tail.
+pub(crate) const SLOW_WORKER_FACTOR: f64 = 2.5;
+/// Idle cores share a lost epoch in at most this many parts. More would mostly add plain replay.
+pub(crate) const EPOCHS_PER_LOST_EPOCH_MAX: f64 = 6.0;
+/// A summary is expected to be this much larger than the series' average for its length.
+pub(crate) const SUMMARY_SIZE_MARGIN: f64 = 1.1;
+/// How many restores a planner judges by, and how many moves it can show.
+pub(crate) const RESTORES_REMEMBERED: usize = 1024;
+pub(crate) const MOVES_REMEMBERED: usize = 1024;
+/// One task takes at most this many epochs, so that later stages can follow.
+pub(crate) const EPOCHS_PER_TASK_MAX: usize = 32;
+/// A job keeps this many tasks for each core at a worker, so that no core waits for a message.
+pub(crate) const TASKS_PER_CORE: usize = 2;
+
+// Linking.
+
+/// Once one part in this many of the run is pruned, the graph's size is extrapolated from it.
+pub(crate) const LINK_SAMPLE_DIVISOR: u64 = 8;
+/// Linking gives up if that extrapolation passes the budget this many times over.
+pub(crate) const LINK_FORECAST_MARGIN: u64 = 3;
+
+// Answers and messages.
+
+/// The usual [`Limits::unread_text_bytes`](crate::Limits).
+pub(crate) const UNREAD_TEXT_BYTES: u64 = 64 << 20;
+/// A status lists at most this many parts of an answer, and holds about this much of their text.
+pub(crate) const PARTS_PER_STATUS_MAX: usize = 256;
+pub(crate) const TEXT_PER_STATUS_MAX: u64 = 256 << 10;
+/// A job's trace keeps its first events, up to this many.
+pub(crate) const TRACE_ENTRIES_MAX: usize = 50_000;
+pub(crate) const TRACE_ENTRIES_PER_STATUS_MAX: usize = 4096;
+
+const _: () = {
+    assert!(SURVEY_LASTS < SUSPECT_AFTER, "a survey must not wait for a verdict on the silent");
+    assert!(2 * SUSPECT_AFTER + SURVEY_LASTS < ORPHAN_LASTS, "a successor must find the work");
+    assert!(CONFIRMATION_LASTS < SUSPECT_AFTER);
+    assert!(INDEX_COST_FACTOR > BULK_COST_FACTOR, "a cold `index` query starts as bulk work");
+    assert!(SLICE_CYCLE > 2);
+};

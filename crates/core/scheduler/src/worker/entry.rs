@@ -1,0 +1,161 @@
+//! One task at its worker, and the measurements of it that planners plan with.
+
+use std::{sync::Arc, time::Duration};
+
+use contrail_machine::{InstructionCount, Span};
+
+use crate::{
+    Job, JobId, Output, Phase, Position, Task, TaskError, TaskId, Work,
+    message::{ReplayReport, TaskReport},
+    tuning::{PACE_DECAY, PLAIN_SPEEDUP},
+};
+
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub(super) job_id: JobId,
+    pub(super) job: Arc<Job>,
+    pub(super) task: Arc<Task>,
+    pub(super) state: State,
+    /// All but summaries, which belong to their series.
+    pub(super) outputs: Vec<Output>,
+    pub(super) memory_bytes: u64,
+    pub(super) started_at: Duration,
+    pub(super) ran: Duration,
+    pub(super) cpu: Duration,
+    pub(super) replay: Option<ReplayMeter>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum State {
+    Waiting,
+    Running,
+    /// It keeps its memory.
+    Suspended,
+    /// Its executor has been told to die, and may still hold the memory.
+    Dying,
+    Ended(Result<(), TaskError>),
+}
+
+#[derive(Debug)]
+pub(super) struct ReplayMeter {
+    pub(super) report: ReplayReport,
+    start: InstructionCount,
+    /// The cut that the executor has been asked to stop at.
+    pub(super) stop_at: InstructionCount,
+    /// Where it was at the last tick, unless it was still restoring.
+    last_at: Option<InstructionCount>,
+    /// Decaying sums of ticks and of instructions.
+    recent: [f64; 2],
+    /// The ticks of the sealing that is under way, and the instructions that it covers.
+    sealing: Option<(u64, u64)>,
+}
+
+impl Entry {
+    pub(super) fn new(job_id: JobId, job: Arc<Job>, task: Arc<Task>) -> Entry {
+        let replay = match task.work {
+            Work::Replay { span, .. } => Some(ReplayMeter::new(span)),
+            _ => None,
+        };
+        let (outputs, memory_bytes, started_at, ran, cpu) = Default::default();
+        let state = State::Waiting;
+        Entry { job_id, job, task, state, outputs, memory_bytes, started_at, ran, cpu, replay }
+    }
+
+    pub(super) fn has_memory(&self) -> bool {
+        matches!(self.state, State::Running | State::Suspended | State::Dying)
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        matches!(self.state, State::Ended(_))
+    }
+
+    /// Makes a task that was preempted ready to start again. A replay keeps what it has sealed.
+    pub(super) fn restart(&mut self) {
+        if let (Some(meter), Work::Replay { cuts, bytes_max, .. }) = (&self.replay, &self.task.work)
+        {
+            let end = meter.report.position.end;
+            let span = Span { start: meter.report.unsealed_from, end };
+            let work = Work::Replay { span, cuts: cuts.clone(), bytes_max: *bytes_max };
+            self.task = Arc::new(Task { work, ..*self.task });
+            self.replay = Some(ReplayMeter::new(span));
+            if span.is_empty() {
+                self.state = State::Ended(Ok(()));
+                return;
+            }
+        }
+        (self.state, self.memory_bytes) = (State::Waiting, 0);
+    }
+
+    pub(super) fn report(&self, id: TaskId, outputs_seen: usize) -> TaskReport {
+        let first = outputs_seen.min(self.outputs.len());
+        TaskReport {
+            id,
+            outcome: match &self.state {
+                State::Ended(outcome) => Some(outcome.clone()),
+                _ => None,
+            },
+            outputs: (first, self.outputs[first..].to_vec()),
+            memory_bytes: self.memory_bytes,
+            ran: self.ran,
+            cpu: self.cpu,
+            replay: self.replay.as_ref().map(|meter| meter.report),
+        }
+    }
+}
+
+impl ReplayMeter {
+    fn new(span: Span) -> ReplayMeter {
+        let report = ReplayReport {
+            unsealed_from: span.start,
+            position: Position { phase: Phase::Waiting, at: InstructionCount(0), end: span.end },
+            pace: None,
+            seal_pace: 0.0,
+            ticks_restoring: 0,
+            ticks_logging: 0,
+            ticks_stalled: 0,
+            instructions_logged: 0,
+        };
+        ReplayMeter {
+            report,
+            start: span.start,
+            stop_at: span.end,
+            last_at: None,
+            recent: [0.0; 2],
+            sealing: None,
+        }
+    }
+
+    /// For a replay that has its memory.
+    pub(super) fn tick(&mut self, has_core: bool) {
+        let report = &mut self.report;
+        let Position { phase, at, .. } = report.position;
+        if matches!(phase, Phase::Waiting | Phase::Restoring) {
+            report.ticks_restoring += u64::from(has_core);
+            report.ticks_stalled = report.ticks_restoring;
+            return;
+        }
+        let Some(before) = self.last_at.replace(at) else {
+            report.ticks_stalled = 0;
+            return;
+        };
+        let start = self.start;
+        let skipped = Span { start: before, end: at.min(start) }.len();
+        let logged = Span { start: before, end: at }.len() - skipped;
+        report.instructions_logged += logged;
+        report.ticks_logging += u64::from(has_core && at > start);
+        let is_stalled = at == before && phase != Phase::Sealing;
+        report.ticks_stalled =
+            if is_stalled { report.ticks_stalled + u64::from(has_core) } else { 0 };
+
+        if phase == Phase::Sealing {
+            let unsealed = Span { start: report.unsealed_from, end: at }.len();
+            self.sealing.get_or_insert((0, unsealed)).0 += 1;
+            return;
+        } else if let Some((ticks, instructions)) = self.sealing.take() {
+            report.seal_pace = ticks as f64 / instructions.max(1) as f64;
+        }
+        let [ticks, instructions] = self.recent.map(|sum| sum * PACE_DECAY);
+        self.recent = [ticks + 1.0, instructions + logged as f64 + skipped as f64 / PLAIN_SPEEDUP];
+        report.pace = (self.recent[1] > 0.0).then(|| self.recent[0] / self.recent[1]);
+    }
+}

@@ -1,0 +1,135 @@
+//! The node's one pool of memory. Every byte of every executor is reserved here.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    Class, Effect, ExecutorId, Limits, Task, TaskId,
+    peer::Context,
+    tuning::{
+        IDLE_EXECUTOR_LASTS, LOOKUP_POOL_DIVISOR, LOOKUPS_PER_CORE, RESERVATION_MIN,
+        SHARES_PER_CORE,
+    },
+    units::Tick,
+};
+
+#[derive(Debug)]
+pub(super) struct Pool {
+    limits: Limits,
+    reservations: BTreeMap<TaskId, Reservation>,
+    /// Executors with no task, which keep their buffers because fresh pages are slow to get.
+    idle: Vec<IdleExecutor>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reservation {
+    pub(super) executor: ExecutorId,
+    pub(super) bytes: u64,
+    is_lookup: bool,
+}
+
+#[derive(Debug)]
+struct IdleExecutor {
+    id: ExecutorId,
+    bytes: u64,
+    since: Tick,
+}
+
+impl Pool {
+    pub(super) fn new(limits: Limits) -> Pool {
+        Pool { limits, reservations: BTreeMap::new(), idle: Vec::new() }
+    }
+
+    /// The most that one task can have.
+    pub(super) fn task_bytes_max(&self) -> u64 {
+        self.limits.memory_bytes - self.lookup_bytes()
+    }
+
+    /// What a task is given.
+    pub(super) fn size_for(&self, task: &Task, class: Class) -> u64 {
+        let cores = u64::from(self.limits.cores);
+        let share = self.task_bytes_max() / cores / SHARES_PER_CORE;
+        let usual = match (task.work.is_replay(), class) {
+            (true, _) => 2 * share,
+            (false, Class::Lookup) => self.lookup_bytes() / cores / (LOOKUPS_PER_CORE as u64 / 2),
+            (false, _) => share,
+        };
+        usual.max(RESERVATION_MIN).max(task.memory_bytes_min).min(self.task_bytes_max())
+    }
+
+    /// Whether `bytes` more fit, once the tasks that are `leaving` have gone.
+    pub(super) fn fits(&self, bytes: u64, class: Class, leaving: &[TaskId]) -> bool {
+        let (mut all, mut others) = (bytes, bytes);
+        for (_, held) in self.reservations.iter().filter(|(id, _)| !leaving.contains(id)) {
+            all += held.bytes;
+            others += if held.is_lookup { 0 } else { held.bytes };
+        }
+        all <= self.limits.memory_bytes
+            && (class == Class::Lookup || others <= self.task_bytes_max())
+    }
+
+    /// The bytes must [fit](Pool::fits). Idle executors are ended as far as that takes.
+    pub(super) fn reserve(
+        &mut self,
+        id: TaskId,
+        task: &Task,
+        class: Class,
+        context: &mut Context,
+    ) -> Reservation {
+        let bytes = self.size_for(task, class);
+        assert!(self.fits(bytes, class, &[]), "a task starts only with its memory");
+        // Only a replay can use the buffers that another has left, and they are the large ones.
+        self.idle.sort_by_key(|idle| idle.bytes);
+        let reusable = self.idle.partition_point(|idle| idle.bytes <= bytes);
+        let executor = match (reusable, task.work.is_replay()) {
+            (0, _) => ExecutorId(context.next_serial()),
+            (_, true) => self.idle.remove(reusable - 1).id,
+            (_, false) => self.idle.remove(0).id,
+        };
+        let reservation = Reservation { executor, bytes, is_lookup: class == Class::Lookup };
+        self.reservations.insert(id, reservation);
+        while self.held_bytes() > self.limits.memory_bytes {
+            let largest = self.idle.pop().expect("the reservations fit");
+            context.effects.push(Effect::Retire(largest.id));
+        }
+        reservation
+    }
+
+    /// `retained_bytes` is `None` if the executor is gone.
+    pub(super) fn free(&mut self, id: TaskId, retained_bytes: Option<u64>, context: &mut Context) {
+        let Reservation { executor, bytes, .. } =
+            self.reservations.remove(&id).expect("every running task has a reservation");
+        match retained_bytes.filter(|&retained| retained <= bytes) {
+            Some(bytes) => self.idle.push(IdleExecutor { id: executor, bytes, since: context.now }),
+            None => context.effects.push(Effect::Retire(executor)),
+        }
+    }
+
+    pub(super) fn retire_unused(&mut self, context: &mut Context) {
+        let now = context.now;
+        for idle in self.idle.extract_if(.., |idle| now.since(idle.since) > IDLE_EXECUTOR_LASTS) {
+            context.effects.push(Effect::Retire(idle.id));
+        }
+    }
+
+    pub(super) fn reserved_bytes(&self) -> u64 {
+        self.reservations.values().map(|reservation| reservation.bytes).sum()
+    }
+
+    pub(super) fn has_reservation(&self, id: TaskId) -> bool {
+        self.reservations.contains_key(&id)
+    }
+
+    pub(super) fn check_invariants(&self, tasks_with_memory: usize) {
+        assert!(self.held_bytes() <= self.limits.memory_bytes, "limit: the pool is overdrawn");
+        assert!(self.fits(0, Class::Bulk, &[]), "limit: the lookups' memory has been taken");
+        assert_eq!(self.reservations.len(), tasks_with_memory, "leak: a reservation has no task");
+    }
+
+    fn held_bytes(&self) -> u64 {
+        self.reserved_bytes() + self.idle.iter().map(|idle| idle.bytes).sum::<u64>()
+    }
+
+    fn lookup_bytes(&self) -> u64 {
+        self.limits.memory_bytes / LOOKUP_POOL_DIVISOR
+    }
+}

@@ -1,0 +1,196 @@
+//! A task's files and objects, by way of the front.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    sync::OnceLock,
+};
+
+use bytes::Bytes;
+use contrail_executor::{is_resident, map};
+use contrail_graph::{Objects, Read};
+use contrail_passes::Threads;
+use contrail_scheduler::{
+    Failure, Helpers, Host, InTurn, LinkOutcome, OutputKind, Stored, TaskError,
+};
+use contrail_summary::Summary;
+use futures::{StreamExt, executor::block_on, stream};
+use twox_hash::XxHash3_128;
+
+use super::front::{Front, Response};
+use crate::{
+    files::PIECE_BYTES,
+    protocol::{Call, Content, FromExecutor, Order, Reply, hash},
+};
+
+pub(super) struct TaskHost<'a> {
+    pub(super) front: &'a Front,
+    order: &'a Order,
+    /// Started only when some work is large enough to share.
+    threads: OnceLock<Option<Threads>>,
+}
+
+/// Hashes and counts what it writes.
+struct FileWriter {
+    file: File,
+    hasher: XxHash3_128,
+    bytes: u64,
+}
+
+/// Outputs up to these sizes travel in messages. There is a result for every epoch, and few others.
+const INLINE_RESULT_BYTES_MAX: usize = 1 << 10;
+const INLINE_OTHER_BYTES_MAX: usize = 32 << 10;
+const GRAPH_READS_AT_ONCE: usize = 32;
+/// Work on fewer runs than this is not worth starting threads for.
+const SHARED_RUNS_MIN: usize = 1 << 15;
+
+impl<'a> TaskHost<'a> {
+    pub(super) fn new(front: &'a Front, order: &'a Order) -> TaskHost<'a> {
+        TaskHost { front, order, threads: OnceLock::new() }
+    }
+
+    /// Emits a file, and returns its size.
+    pub(super) fn write_file(
+        &self,
+        content: Content,
+        write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> io::Result<u64> {
+        let file = match block_on(self.front.call(Call::Create, &[])) {
+            Response { file: Some(file), .. } => file,
+            Response { reply: Reply::Failed(reason), .. } => return Err(io::Error::other(reason)),
+            _ => return Err(io::Error::other("there is no descriptor for it")),
+        };
+        let mut writer = FileWriter { file, hasher: XxHash3_128::new(), bytes: 0 };
+        write(&mut writer)?;
+        let (bytes, hash) = (writer.bytes, writer.hasher.finish_128());
+        self.front.tell(&FromExecutor::Written { content, bytes, hash }, &[]);
+        Ok(bytes)
+    }
+
+    /// A file that this node wrote, and that has not left the page cache since, needs no check.
+    fn map(&self, stored: Stored, may_trust: bool) -> Result<Bytes, TaskError> {
+        let Response { reply, file, .. } = block_on(self.front.call(Call::Open(stored), &[]));
+        let bytes = file.and_then(|file| map(&file).ok());
+        let bytes = bytes
+            .filter(|bytes| bytes.len() as u64 == stored.bytes)
+            .ok_or(TaskError::Missing(stored))?;
+        let is_trusted = matches!(reply, Reply::TrustedFile);
+        if !(may_trust && is_trusted && is_resident(&bytes)) {
+            if hash(&bytes) != stored.hash {
+                return Err(TaskError::Missing(stored));
+            }
+            if may_trust && !is_trusted {
+                self.front.tell(&FromExecutor::Verified(stored.id), &[]);
+            }
+        }
+        Ok(bytes)
+    }
+
+    fn threads(&self) -> &dyn Helpers {
+        match self.threads.get_or_init(|| Threads::new(self.order.threads as usize).ok()) {
+            Some(threads) => threads,
+            None => &InTurn { parts: 1 },
+        }
+    }
+}
+
+impl Host for TaskHost<'_> {
+    fn open(&self, file: Stored) -> Result<Bytes, TaskError> {
+        self.map(file, false)
+    }
+
+    fn open_summary(&self, file: Stored) -> Result<Summary, TaskError> {
+        Summary::from_bytes(self.map(file, true)?).map_err(|_| TaskError::Missing(file))
+    }
+
+    fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()> {
+        let inline_bytes_max = match kind {
+            OutputKind::Result => INLINE_RESULT_BYTES_MAX,
+            OutputKind::Note => usize::MAX,
+            OutputKind::Carried { .. } | OutputKind::Text => INLINE_OTHER_BYTES_MAX,
+        };
+        if bytes.len() <= inline_bytes_max {
+            self.front.tell(&FromExecutor::Inline(kind), bytes);
+            return Ok(());
+        }
+        self.write_file(Content::Other(kind), |file| file.write_all(bytes)).map(drop)
+    }
+
+    fn objects(&self) -> &dyn Objects {
+        self
+    }
+
+    fn fresh_folder(&self) -> String {
+        format!("{:032x}", self.order.nonce)
+    }
+
+    fn publish(&self, outcome: LinkOutcome) -> Result<(), TaskError> {
+        match block_on(self.front.call(Call::Publish(outcome), &[])).reply {
+            Reply::Failed(reason) => Err(Failure::Unavailable(reason).into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn helpers(&self) -> &dyn Helpers {
+        self
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        self.order.memory_bytes
+    }
+
+    fn part_bytes(&self) -> usize {
+        PIECE_BYTES as usize
+    }
+}
+
+impl Helpers for TaskHost<'_> {
+    fn parts_for(&self, runs: usize) -> usize {
+        if runs < SHARED_RUNS_MIN { 1 } else { self.threads().parts_for(runs) }
+    }
+
+    fn share(&self, threads: usize, work: &(dyn Fn() + Sync)) {
+        if threads > 1 { self.threads().share(threads, work) } else { work() }
+    }
+}
+
+impl Objects for TaskHost<'_> {
+    fn get(&self, reads: &[Read]) -> Result<Vec<Bytes>, contrail_graph::Error> {
+        let call = |Read { name, offset, len }: &Read| {
+            self.front.call(Call::ReadGraph { name: name.clone(), offset: *offset, len: *len }, &[])
+        };
+        let responses = stream::iter(reads).map(call).buffered(GRAPH_READS_AT_ONCE);
+        let responses: Vec<Response> = block_on(responses.collect());
+        reads.iter().zip(responses).map(|(read, response)| payload(&read.name, response)).collect()
+    }
+
+    fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), contrail_graph::Error> {
+        let call = self.front.call(Call::WriteGraph { name: name.to_owned() }, &bytes);
+        payload(name, block_on(call)).map(drop)
+    }
+}
+
+fn payload(name: &str, response: Response) -> Result<Bytes, contrail_graph::Error> {
+    match response.reply {
+        Reply::Failed(reason) => Err(contrail_graph::Error::Unavailable(reason)),
+        Reply::NotFound => {
+            Err(contrail_graph::Error::Damaged(format!("{name} is missing or short")))
+        }
+        Reply::Done | Reply::TrustedFile => Ok(response.payload),
+    }
+}
+
+impl Write for FileWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        // A piece of this size is still in the processor's cache when the kernel copies it.
+        let piece = &bytes[..bytes.len().min(256 << 10)];
+        self.hasher.write(piece);
+        self.file.write_all(piece)?;
+        self.bytes += piece.len() as u64;
+        Ok(piece.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! Replays a span of a recording into summaries, within the task's memory.
+
+use std::{
+    fmt,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use contrail_executor::release_memory;
+use contrail_jit::Native;
+use contrail_machine::{InstructionCount, Memory, Span};
+use contrail_recording::{InBulk, Recording, Replay, WholeObjects};
+use contrail_scheduler::{Failure, Phase, TaskError};
+use contrail_summary::{EventTooLarge, Logger};
+use object_store::{Extensions, path::Path};
+
+use super::{front::Front, host::TaskHost};
+use crate::{
+    failure,
+    protocol::{Call, Content, Order, Reply},
+};
+
+/// What one replay leaves to the next, since fresh pages and fresh native code are slow to get.
+pub(super) struct Replayer {
+    recording: Recording,
+    memory_bytes: u64,
+    memory: Option<Memory>,
+    logger: Logger,
+}
+
+/// Tells the front where a replay is, and keeps it within the span that it may cover.
+struct Stepper<'a> {
+    front: &'a Front,
+    last_report: (Phase, Instant),
+}
+
+#[derive(Debug)]
+struct RecordingObjects(Arc<Front>);
+
+/// The program's own data, its threads, and the frames on their way.
+const OVERHEAD_BYTES: u64 = 8 << 20;
+/// The logger's estimate of its memory can be this far off.
+const GRAPH_BUDGET_PERCENT: u64 = 80;
+const GRAPH_BYTES_MIN: u64 = 2 << 20;
+const REPORT_INTERVAL: Duration = Duration::from_millis(25);
+
+impl Replayer {
+    /// Buffers that grew under another guest or a larger limit could pass this task's limit.
+    pub(super) fn reuse<'a>(
+        earlier: &'a mut Option<Replayer>,
+        front: &Arc<Front>,
+        order: &Order,
+    ) -> Result<&'a mut Replayer, TaskError> {
+        let wanted = (order.job.series.recording, order.memory_bytes);
+        if earlier.take_if(|one| (one.recording.id().0, one.memory_bytes) != wanted).is_some() {
+            release_memory();
+        }
+        if let Some(replayer) = earlier.take() {
+            return Ok(earlier.insert(replayer));
+        }
+        let store = RecordingObjects(front.clone()).into_store();
+        let recording = Recording::open_blocking(store, order.requests_at_once).map_err(failure)?;
+        let (memory_bytes, logger) = (order.memory_bytes, Logger::new());
+        Ok(earlier.insert(Replayer { recording, memory_bytes, memory: None, logger }))
+    }
+
+    pub(super) fn replay(
+        &mut self,
+        host: &TaskHost<'_>,
+        order: &Order,
+        span: Span,
+        cuts: &[InstructionCount],
+        bytes_max: u64,
+    ) -> Result<(), TaskError> {
+        let taken_bytes = order.job.layout.guest_bytes.saturating_add(OVERHEAD_BYTES);
+        let graph_bytes =
+            order.memory_bytes.saturating_sub(taken_bytes) / 100 * GRAPH_BUDGET_PERCENT;
+        if graph_bytes < GRAPH_BYTES_MIN {
+            return Err(TaskError::OutOfMemory);
+        }
+        let mut stepper =
+            Stepper { front: host.front, last_report: (Phase::Restoring, Instant::now()) };
+        let mut replay = self.restore(span.start, &mut stepper)?;
+        let (native, query, mut bytes) =
+            (Native::of(replay.machine().program()), &order.job.query, 0);
+        loop {
+            let start = replay.machine().cpu.instructions;
+            let cut = cuts.iter().copied().find(|&cut| cut > start).unwrap_or(span.end);
+            let mut stop = stepper.next_stop(start, cut);
+            if stop <= start || (bytes > 0 && bytes >= bytes_max) {
+                break;
+            }
+            self.logger.begin(
+                replay.machine(),
+                query.policy,
+                &query.observed,
+                graph_bytes as usize,
+            );
+            let mut at = start;
+            while at < stop {
+                replay.run(stop, &mut native.logging(&mut self.logger)).map_err(failure)?;
+                at = replay.machine().cpu.instructions;
+                let has_room = self.logger.tidy().map_err(too_large)?;
+                stop = if has_room { stepper.next_stop(at, cut) } else { at };
+            }
+            stepper.report(Phase::Sealing, at, at);
+            let summary = self.logger.seal(at);
+            bytes +=
+                host.write_file(Content::Summary(summary.span), |file| summary.write_to(file))?;
+        }
+        self.memory = Some(replay.into_memory());
+        Ok(())
+    }
+
+    /// Replays plainly from the checkpoint before `start`, which may be far off.
+    fn restore(
+        &mut self,
+        start: InstructionCount,
+        stepper: &mut Stepper<'_>,
+    ) -> Result<Replay, TaskError> {
+        let checkpoint = self.recording.checkpoints().into_iter().rfind(|&at| at <= start);
+        let memory =
+            self.memory.take().map_or_else(Memory::new, Ok).map_err(|_| TaskError::OutOfMemory)?;
+        let mut replay =
+            self.recording.replay_from(checkpoint.unwrap_or(start), memory).map_err(failure)?;
+        loop {
+            let at = replay.machine().cpu.instructions;
+            let stop = stepper.next_stop(at, start);
+            if stop <= at {
+                return Ok(replay);
+            }
+            replay.run_plainly(stop, &mut ()).map_err(failure)?;
+        }
+    }
+}
+
+impl Stepper<'_> {
+    /// How far toward `goal` the replay may go before it asks again.
+    fn next_stop(&mut self, at: InstructionCount, goal: InstructionCount) -> InstructionCount {
+        self.report(Phase::Replaying, at, goal.min(InstructionCount(at.0 + Logger::STRIDE)))
+    }
+
+    fn report(
+        &mut self,
+        phase: Phase,
+        at: InstructionCount,
+        goal: InstructionCount,
+    ) -> InstructionCount {
+        let stop = self.front.claim(phase, at, goal);
+        if phase != self.last_report.0 || self.last_report.1.elapsed() >= REPORT_INTERVAL {
+            self.last_report = (phase, Instant::now());
+            self.front.report_position();
+        }
+        stop
+    }
+}
+
+/// One event cannot be cut in two, so it needs a larger reservation, if any will do.
+fn too_large(error: EventTooLarge) -> TaskError {
+    match error.budget_needed() {
+        Some(_) => TaskError::OutOfMemory,
+        None => Failure::OverBudget(error.to_string()).into(),
+    }
+}
+
+#[async_trait]
+impl WholeObjects for RecordingObjects {
+    async fn read(&self, path: &Path, hints: &Extensions) -> object_store::Result<Bytes> {
+        let call = Call::ReadRecording {
+            name: path.to_string(),
+            in_bulk: hints.get::<InBulk>().is_some(),
+        };
+        let response = self.0.call(call, &[]).await;
+        match response.reply {
+            Reply::NotFound => Err(object_store::Error::NotFound {
+                path: path.to_string(),
+                source: "it is missing".into(),
+            }),
+            Reply::Failed(reason) => {
+                Err(object_store::Error::Generic { store: "front", source: reason.into() })
+            }
+            Reply::Done | Reply::TrustedFile => Ok(response.payload),
+        }
+    }
+}
+
+impl fmt::Display for RecordingObjects {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the front's recording")
+    }
+}

@@ -1,0 +1,235 @@
+//! The files that tasks make. The kernel's page cache is their only cache in memory.
+//!
+//! A file has no name, so a crash leaves nothing behind. Only with a cache folder is a finished
+//! summary given one, which says all that a later process needs to know of it.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io,
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::SystemTime,
+};
+
+use bytes::Bytes;
+use contrail_disk::{Disk, Reserve};
+use contrail_machine::Span;
+use contrail_query::Policy;
+use contrail_scheduler::{BlobId, NodeId, Series, Stored};
+use object_store::{ObjectStore, local::LocalFileSystem, prefix::PrefixStore};
+use rustix::fs::{AtFlags, CWD};
+
+use crate::{EDITION, lock};
+
+#[derive(Debug)]
+pub(crate) struct Files {
+    node: NodeId,
+    disk: Disk,
+    keeps_summaries: bool,
+    entries: Mutex<HashMap<BlobId, Entry>>,
+    next_id: AtomicU64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    place: Place,
+    /// Its time of modification when it was written or last verified.
+    trusted_at: Option<SystemTime>,
+}
+
+#[derive(Clone, Debug)]
+enum Place {
+    Unnamed(Arc<File>),
+    Named(PathBuf),
+}
+
+/// The most that one read of another node's file gives.
+pub(crate) const PIECE_BYTES: u64 = 2 << 20;
+const SUMMARY_EXTENSION: &str = "summary";
+const TMPFS_MAGIC: u32 = 0x0102_1994;
+
+/// The system's folder for temporary files, or its other one if the first is kept in memory.
+pub fn temporary_folder() -> PathBuf {
+    let (usual, other) = (std::env::temp_dir(), Path::new("/var/tmp"));
+    let is_better = || !is_in_memory(other) && tempfile::tempfile_in(other).is_ok();
+    if is_in_memory(&usual) && is_better() { other.to_owned() } else { usual }
+}
+
+/// Where the linked graphs of the recording in `folder` are kept: inside it, in `derived`.
+pub fn graph_folder(folder: &Path) -> Option<Arc<dyn ObjectStore>> {
+    let store = LocalFileSystem::new_with_prefix(folder).ok()?.with_automatic_cleanup(true);
+    Some(Arc::new(PrefixStore::new(store, "derived")))
+}
+
+fn is_in_memory(folder: &Path) -> bool {
+    rustix::fs::statfs(folder).is_ok_and(|system| system.f_type as u32 == TMPFS_MAGIC)
+}
+
+impl Files {
+    pub(crate) fn open(node: NodeId, cache: Option<&Path>) -> io::Result<Files> {
+        let folder = cache.map_or_else(temporary_folder, Path::to_owned);
+        if cache.is_some() {
+            fs::create_dir_all(&folder)?;
+        }
+        // Each file without a name is a descriptor.
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+        let raised = rustix::process::Rlimit { current: limit.maximum, ..limit };
+        _ = rustix::process::setrlimit(rustix::process::Resource::Nofile, raised);
+        let (entries, next_id) = Default::default();
+        let disk = Disk::new(folder, Reserve::USUAL);
+        Ok(Files { node, disk, keeps_summaries: cache.is_some(), entries, next_id })
+    }
+
+    /// Whether the files count against the memory.
+    pub(crate) fn is_in_memory(&self) -> bool {
+        is_in_memory(self.disk.folder())
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
+        self.disk.bytes_above_reserve()
+    }
+
+    /// Lists the summaries that earlier processes left, and deletes those of other editions.
+    pub(crate) fn recover(&self) -> io::Result<Vec<(Series, Span, Stored)>> {
+        let mut summaries = Vec::new();
+        for entry in self
+            .keeps_summaries
+            .then(|| fs::read_dir(self.disk.folder()))
+            .transpose()?
+            .into_iter()
+            .flatten()
+        {
+            let path = entry?.path();
+            if path.extension().is_none_or(|extension| extension != SUMMARY_EXTENSION) {
+                continue;
+            }
+            match (path.file_stem().and_then(|name| parse_name(name.to_str()?)), path.metadata()) {
+                (Some((series, span, hash)), Ok(metadata)) => {
+                    let entry = Entry { place: Place::Named(path), trusted_at: None };
+                    summaries.push((series, span, self.insert(entry, metadata.len(), hash)));
+                }
+                _ => _ = fs::remove_file(path),
+            }
+        }
+        Ok(summaries)
+    }
+
+    pub(crate) fn create(&self) -> io::Result<File> {
+        self.disk.with_room(1, || tempfile::tempfile_in(self.disk.folder()))
+    }
+
+    /// Takes a file that has been written whole.
+    pub(crate) fn keep(
+        &self,
+        file: File,
+        bytes: u64,
+        hash: u128,
+        summary: Option<(Series, Span)>,
+    ) -> Stored {
+        let trusted_at = modified(&file);
+        let name =
+            summary.filter(|_| self.keeps_summaries).map(|(series, span)| name(series, span, hash));
+        let path = name.map(|name| self.disk.folder().join(name));
+        let link = |path: &PathBuf| {
+            rustix::fs::linkat(CWD, descriptor_path(&file), CWD, path, AtFlags::SYMLINK_FOLLOW)
+                .is_ok()
+        };
+        let place = path.filter(link).map_or_else(|| Place::Unnamed(Arc::new(file)), Place::Named);
+        self.insert(Entry { place, trusted_at }, bytes, hash)
+    }
+
+    /// Opens a file for reading only, and says whether it can go unverified while it is in memory.
+    pub(crate) fn get(&self, id: BlobId) -> Option<(File, bool)> {
+        let Entry { place, trusted_at } = lock(&self.entries).get(&id)?.clone();
+        let file = match &place {
+            Place::Unnamed(file) => reopen(file),
+            Place::Named(path) => File::open(path),
+        };
+        let file = file.ok()?;
+        let is_trusted = trusted_at.is_some() && trusted_at == modified(&file);
+        Some((file, is_trusted))
+    }
+
+    pub(crate) fn trust(&self, id: BlobId) {
+        let trusted_at = self.get(id).and_then(|(file, _)| modified(&file));
+        lock(&self.entries).entry(id).and_modify(|entry| entry.trusted_at = trusted_at);
+    }
+
+    /// The caller must [delete](Entry::delete) it, which can take long.
+    pub(crate) fn remove(&self, id: BlobId) -> Option<Entry> {
+        lock(&self.entries).remove(&id)
+    }
+
+    /// Removes the files that no later process could use.
+    pub(crate) fn remove_unnamed(&self) -> Vec<Entry> {
+        let mut entries = lock(&self.entries);
+        let unnamed = entries.extract_if(|_, entry| matches!(entry.place, Place::Unnamed(_)));
+        unnamed.map(|(_, entry)| entry).collect()
+    }
+
+    pub(crate) async fn read_piece(&self, id: BlobId, offset: u64) -> Option<Bytes> {
+        let (file, _) = self.get(id)?;
+        let read = move || {
+            let len = file.metadata().ok()?.len().checked_sub(offset)?.min(PIECE_BYTES);
+            let mut piece = vec![0; len as usize];
+            file.read_exact_at(&mut piece, offset).ok().map(|()| piece.into())
+        };
+        tokio::task::spawn_blocking(read).await.ok()?
+    }
+
+    fn insert(&self, entry: Entry, bytes: u64, hash: u128) -> Stored {
+        let id = BlobId(self.next_id.fetch_add(1, Relaxed));
+        lock(&self.entries).insert(id, entry);
+        Stored { node: self.node, id, bytes, hash }
+    }
+}
+
+impl Entry {
+    pub(crate) fn delete(self) {
+        if let Place::Named(path) = self.place {
+            _ = fs::remove_file(path);
+        }
+    }
+}
+
+/// A descriptor of the same file that cannot write to it.
+pub(crate) fn reopen(file: &File) -> io::Result<File> {
+    File::open(descriptor_path(file))
+}
+
+fn descriptor_path(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
+fn modified(file: &File) -> Option<SystemTime> {
+    file.metadata().ok()?.modified().ok()
+}
+
+fn name(
+    Series { recording, policy, sinks }: Series,
+    Span { start, end }: Span,
+    hash: u128,
+) -> String {
+    let recording = hex::encode(recording);
+    format!(
+        "{EDITION}-{recording}-{policy}-{sinks:x}-{}-{}-{hash:x}.{SUMMARY_EXTENSION}",
+        start.0, end.0
+    )
+}
+
+fn parse_name(name: &str) -> Option<(Series, Span, u128)> {
+    let fields: Vec<&str> = name.split('-').collect();
+    let [EDITION, recording, policy, sinks, start, end, hash] = fields[..] else { return None };
+    let series = Series {
+        recording: hex::decode(recording).ok()?.try_into().ok()?,
+        policy: Policy::ALL.into_iter().find(|known| known.name() == policy)?,
+        sinks: u128::from_str_radix(sinks, 16).ok()?,
+    };
+    let span = Span::new(start.parse().ok()?, end.parse().ok()?);
+    Some((series, span, u128::from_str_radix(hash, 16).ok()?))
+}

@@ -1,0 +1,356 @@
+//! The linked graphs in the store, and the linking that this node waits for.
+//!
+//! Each policy of a recording has a folder. Its object `state` is written last, and names the
+//! manifest or says that the graph would be too large. All else in the folder is immutable.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    fmt,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use contrail_graph::Manifest;
+use contrail_query::Policy;
+use contrail_recording::{Recording, RecordingId};
+use contrail_scheduler::{Admission, Failure, LinkOutcome, Progress, QueryId};
+use futures::{StreamExt, TryStreamExt, future::ready};
+use moka::future::Cache;
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, watch};
+
+use crate::{Library, Monitor, Run, driver::Driver, failure, jobs, lock, with_causes};
+
+/// What became of linking a recording under one policy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GraphState {
+    Linked { manifest: String, manifest_bytes: u32, stored_bytes: u64 },
+    TooLarge { reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum LinkState {
+    Linking(Progress),
+    Finished(GraphState),
+}
+
+pub(crate) struct Graphs {
+    library: Arc<dyn Library>,
+    opened: Cache<Key, Arc<Graph>>,
+    /// Small reads, by object, offset and length.
+    blocks: Cache<(Key, String, u64, u32), Bytes>,
+    /// A sweep's reads queue here, so that the few reads of a lookup never wait behind them.
+    large_reads: Semaphore,
+    linking: Mutex<HashMap<Key, Linking>>,
+}
+
+/// A graph whose manifest has been read.
+#[derive(Debug)]
+pub(crate) struct Graph {
+    pub(crate) manifest: Manifest,
+    pub(crate) name: String,
+    pub(crate) bytes: u32,
+}
+
+#[derive(Debug)]
+pub(crate) enum Lookup {
+    Linked(Arc<Graph>),
+    Absent,
+    /// It is too large, or has no place, or the store does not say.
+    Unknown,
+}
+
+#[derive(Clone, Debug)]
+struct Linking {
+    monitor: Monitor,
+    outcome: watch::Receiver<Option<Result<(), Failure>>>,
+}
+
+type Key = (RecordingId, Policy);
+
+const STATE: &str = "state";
+/// A graph that was deleted is noticed at once by its missing blocks. This bounds only the memory.
+const OPENED_FOR: Duration = Duration::from_secs(600);
+const CACHED_READ_BYTES_MAX: u32 = 512 << 10;
+const LARGE_READS_AT_ONCE: usize = 24;
+/// No object of a graph is near this size.
+const READ_BYTES_MAX: u32 = 128 << 20;
+/// A caller that waits for linking hears of its end at once, and of its progress this often.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// See [`Engine::link`](crate::Engine::link).
+pub(crate) async fn link(
+    driver: &Arc<Driver>,
+    id: RecordingId,
+    policy: Policy,
+) -> Result<LinkState, Failure> {
+    let graphs = &driver.graphs;
+    let known = lock(&graphs.linking).get(&(id, policy)).cloned();
+    let mut linking = match known {
+        Some(linking) => linking,
+        None => {
+            let recording = driver.library.open(id).await.map_err(failure)?;
+            // This also deletes a graph that is outdated.
+            graphs.look_up(id, policy).await;
+            match graphs.read_state(id, policy).await? {
+                Some(state) => return Ok(LinkState::Finished(state)),
+                None if graphs.store(id).is_err() => {
+                    return Err(Failure::Recording(
+                        "this recording has no place for a graph".into(),
+                    ));
+                }
+                None => start_linking(driver, &recording, policy, None),
+            }
+        }
+    };
+    let ended =
+        tokio::time::timeout(PROGRESS_INTERVAL, linking.outcome.wait_for(Option::is_some)).await;
+    let Some(outcome) = ended.ok().and_then(|outcome| outcome.ok()?.clone()) else {
+        return Ok(LinkState::Linking(linking.monitor.progress()));
+    };
+    lock(&graphs.linking).remove(&(id, policy));
+    match graphs.read_state(id, policy).await? {
+        Some(state) => Ok(LinkState::Finished(state)),
+        None => Err(outcome.err().unwrap_or(Failure::Unavailable("the new graph is gone".into()))),
+    }
+}
+
+/// Links a recording whose first query has just been answered. That query is kept until linking is
+/// admitted, so that the replays which it has begun go on.
+pub(crate) fn link_after(driver: &Arc<Driver>, recording: &Recording, policy: Policy, query: Run) {
+    let known = lock(&driver.graphs.linking).get(&(recording.id(), policy)).cloned();
+    if known.is_none_or(|linking| linking.outcome.borrow().is_some()) {
+        start_linking(driver, recording, policy, Some(query));
+    }
+}
+
+fn start_linking(
+    driver: &Arc<Driver>,
+    recording: &Recording,
+    policy: Policy,
+    query: Option<Run>,
+) -> Linking {
+    let (key, job) = ((recording.id(), policy), jobs::link(recording, policy, &driver.config));
+    let mut all = lock(&driver.graphs.linking);
+    if let Some(linking) = all.get(&key).filter(|linking| linking.outcome.borrow().is_none()) {
+        return linking.clone();
+    }
+    // Every node that wants this graph names the job alike, and so they share it.
+    let name = blake3::keyed_hash(&recording.id().0, policy.name().as_bytes());
+    let id = QueryId(u128::from_le_bytes(*name.as_bytes().first_chunk().expect("it is longer")));
+    let run = Run::of_job(driver.clone(), id, job, Admission::Ask);
+    let (report, outcome) = watch::channel(None);
+    let linking = Linking { monitor: run.monitor(), outcome };
+    all.insert(key, linking.clone());
+    let (weak, is_awaited) = (Arc::downgrade(driver), query.is_none());
+    driver.runtime.spawn(async move {
+        let admitted = run.admitted().await;
+        drop(query);
+        let outcome = async { admitted?.next().await.map(drop) }.await;
+        if let Err(failure) = &outcome {
+            tracing::info!(recording = %key.0, %policy, %failure, "linking has stopped");
+        }
+        // Only a failure that somebody waits for is worth keeping.
+        if let Some(driver) = weak.upgrade().filter(|_| outcome.is_ok() || !is_awaited) {
+            lock(&driver.graphs.linking).remove(&key);
+        }
+        report.send_replace(Some(outcome));
+    });
+    linking
+}
+
+impl GraphState {
+    /// A state that cannot be understood counts as none, and is overwritten by the next linking.
+    pub async fn read(
+        store: &dyn ObjectStore,
+        policy: Policy,
+    ) -> Result<Option<GraphState>, Failure> {
+        match async { store.get(&path(policy, STATE)).await?.bytes().await }.await {
+            Ok(text) => Ok(serde_json::from_slice(&text).ok()),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(Failure::Unavailable(with_causes(&error))),
+        }
+    }
+}
+
+impl Graphs {
+    pub(crate) fn new(library: Arc<dyn Library>, memory_bytes: u64) -> Graphs {
+        // A decoded manifest is a few times the size of its bytes.
+        let opened = Cache::builder().max_capacity(memory_bytes / 2).time_to_idle(OPENED_FOR);
+        let blocks = Cache::builder().max_capacity(memory_bytes / 2);
+        Graphs {
+            library,
+            opened: opened.weigher(|_, graph: &Arc<Graph>| graph.bytes.saturating_mul(4)).build(),
+            blocks: blocks.weigher(|_, block: &Bytes| block.len() as u32 + 256).build(),
+            large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
+            linking: Mutex::default(),
+        }
+    }
+
+    pub(crate) async fn look_up(&self, id: RecordingId, policy: Policy) -> Lookup {
+        if let Some(graph) = self.opened.get(&(id, policy)).await {
+            return Lookup::Linked(graph);
+        }
+        let (name, bytes) = match self.read_state(id, policy).await {
+            Ok(Some(GraphState::Linked { manifest, manifest_bytes, .. })) => {
+                (manifest, manifest_bytes)
+            }
+            Ok(None) if self.store(id).is_ok() => return Lookup::Absent,
+            _ => return Lookup::Unknown,
+        };
+        let Ok(encoded) = self.read(id, policy, name.clone(), 0, bytes).await else {
+            return Lookup::Unknown;
+        };
+        let Some(manifest) = encoded.and_then(|encoded| Manifest::decode(&encoded).ok()) else {
+            self.discard(id, policy, &name).await;
+            return Lookup::Absent;
+        };
+        let graph = Arc::new(Graph { manifest, name, bytes });
+        self.opened.insert((id, policy), graph.clone()).await;
+        Lookup::Linked(graph)
+    }
+
+    pub(crate) async fn read_state(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<GraphState>, Failure> {
+        let Ok(store) = self.store(id) else { return Ok(None) };
+        GraphState::read(&*store, policy).await
+    }
+
+    pub(crate) fn monitor(&self, id: RecordingId, policy: Policy) -> Option<Monitor> {
+        let linking = lock(&self.linking).get(&(id, policy))?.clone();
+        linking.outcome.borrow().is_none().then(|| linking.monitor.clone())
+    }
+
+    /// `None` if the object is missing or too short.
+    pub(crate) async fn read(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+        name: String,
+        offset: u64,
+        len: u32,
+    ) -> Result<Option<Bytes>, String> {
+        if len == 0 || len > READ_BYTES_MAX {
+            return Ok((len == 0).then(Bytes::new));
+        }
+        let (store, path, key) =
+            (self.store(id)?, path(policy, &name), ((id, policy), name, offset, len));
+        let is_small = len <= CACHED_READ_BYTES_MAX;
+        if is_small && let Some(block) = self.blocks.get(&key).await {
+            return Ok(Some(block));
+        }
+        let _turn = if is_small { None } else { self.large_reads.acquire().await.ok() };
+        match store.get_range(&path, offset..offset.saturating_add(len.into())).await {
+            Ok(block) if block.len() != len as usize => Ok(None),
+            Ok(block) => {
+                if is_small {
+                    self.blocks.insert(key, block.clone()).await;
+                }
+                Ok(Some(block))
+            }
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            // A range past the end of an object has no error of its own.
+            Err(error) => match store.head(&path).await {
+                Ok(object) if object.size <= offset => Ok(None),
+                _ => Err(with_causes(&error)),
+            },
+        }
+    }
+
+    pub(crate) async fn write(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+        name: &str,
+        bytes: Bytes,
+    ) -> Result<(), String> {
+        let written = self.store(id)?.put(&path(policy, name), bytes.into()).await;
+        written.map(drop).map_err(|error| with_causes(&error))
+    }
+
+    /// Makes the outcome the folder's state, unless another planner's graph is there already.
+    pub(crate) async fn publish(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+        outcome: LinkOutcome,
+    ) -> Result<(), String> {
+        let (state, objects) = match outcome {
+            LinkOutcome::Linked { manifest, manifest_bytes, stored_bytes, objects } => {
+                (GraphState::Linked { manifest, manifest_bytes, stored_bytes }, objects)
+            }
+            LinkOutcome::TooLarge { reason } => (GraphState::TooLarge { reason }, Vec::new()),
+        };
+        let earlier = self.read_state(id, policy).await.map_err(|failure| failure.to_string())?;
+        if matches!(earlier, Some(GraphState::Linked { .. })) {
+            return Ok(());
+        }
+        let text = serde_json::to_vec(&state).expect("it has only plain fields");
+        self.write(id, policy, STATE, text.into()).await?;
+        let kept = objects.iter().map(String::as_str).chain([STATE]).map(|name| path(policy, name));
+        // What is left over only takes room, and goes when the recording does.
+        _ = self.delete_all_but(id, policy, kept.collect()).await;
+        Ok(())
+    }
+
+    /// Deletes the graph with this manifest, which is damaged, unless another has replaced it.
+    pub(crate) async fn discard(&self, id: RecordingId, policy: Policy, damaged: &str) {
+        tracing::warn!(recording = %id, %policy, "discarding a damaged or outdated graph");
+        self.opened.invalidate(&(id, policy)).await;
+        if let Ok(Some(GraphState::Linked { manifest, .. })) = self.read_state(id, policy).await
+            && manifest == damaged
+            && let Ok(store) = self.store(id)
+        {
+            // The other objects go when the next graph is published.
+            _ = store.delete(&path(policy, STATE)).await;
+        }
+    }
+
+    pub(crate) async fn delete(&self, id: RecordingId, policy: Policy) -> Result<(), Failure> {
+        self.opened.invalidate(&(id, policy)).await;
+        self.delete_all_but(id, policy, BTreeSet::new()).await.map_err(Failure::Unavailable)
+    }
+
+    pub(crate) fn forget_cached(&self) {
+        self.opened.invalidate_all();
+        self.blocks.invalidate_all();
+    }
+
+    async fn delete_all_but(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+        kept: BTreeSet<Path>,
+    ) -> Result<(), String> {
+        let store = self.store(id)?;
+        let all = store.list(Some(&folder(policy))).map_ok(|object| object.location);
+        let unwanted = all.try_filter(move |path| ready(!kept.contains(path))).boxed();
+        let deleted = store.delete_stream(unwanted).try_for_each(|_| ready(Ok(())));
+        deleted.await.map_err(|error| with_causes(&error))
+    }
+
+    fn store(&self, id: RecordingId) -> Result<Arc<dyn ObjectStore>, String> {
+        self.library.graph_store(id).ok_or_else(|| "this recording has no place for a graph".into())
+    }
+}
+
+impl fmt::Debug for Graphs {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Graphs").finish_non_exhaustive()
+    }
+}
+
+fn folder(policy: Policy) -> Path {
+    Path::from(format!("graphs/{policy}"))
+}
+
+/// A `..` in the name is escaped, so no name leads out of the folder.
+fn path(policy: Policy, name: &str) -> Path {
+    Path::from(format!("{}/{name}", folder(policy)))
+}

@@ -1,0 +1,103 @@
+//! What the front process and an executor say to each other.
+//!
+//! A frame is a header and then any number of raw bytes, its *payload*.
+
+use std::{fs::File, sync::Arc};
+
+use bytes::Bytes;
+use contrail_executor::Frame;
+use contrail_machine::{InstructionCount, Span};
+use contrail_scheduler::{BlobId, Job, LinkOutcome, OutputKind, Position, Stored, Task, TaskError};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToExecutor {
+    Run(Order),
+    StopAt(InstructionCount),
+    /// Answers the call with this number.
+    Reply(u64, Reply),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Order {
+    /// Never the same for two tasks, on any node.
+    pub(crate) nonce: u128,
+    pub(crate) job: Arc<Job>,
+    pub(crate) task: Arc<Task>,
+    pub(crate) memory_bytes: u64,
+    pub(crate) threads: u32,
+    /// How many chunks a restore asks for at once.
+    pub(crate) requests_at_once: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum FromExecutor {
+    Call(u64, Call),
+    /// The file matches its hash.
+    Verified(BlobId),
+    /// The payload is the output.
+    Inline(OutputKind),
+    /// The output is in the file that was last created.
+    Written {
+        content: Content,
+        bytes: u64,
+        hash: u128,
+    },
+    /// With the nonce of its task.
+    Position(u128, Position),
+    Done(Result<(), TaskError>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Summary(Span),
+    Other(OutputKind),
+}
+
+/// Each concerns only the task's own files, recording and graph.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Call {
+    Open(Stored),
+    Create,
+    ReadRecording {
+        name: String,
+        in_bulk: bool,
+    },
+    ReadGraph {
+        name: String,
+        offset: u64,
+        len: u32,
+    },
+    /// The payload is the object.
+    WriteGraph {
+        name: String,
+    },
+    Publish(LinkOutcome),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// What was asked for is the payload, or the frame's file.
+    Done,
+    /// The frame's file, which this process wrote or verified and has not seen changed since.
+    TrustedFile,
+    NotFound,
+    Failed(String),
+}
+
+pub(crate) fn frame(header: &impl Serialize, payload: &[u8], file: Option<File>) -> Frame {
+    let mut bytes = postcard::to_stdvec(header).expect("a header has only plain fields");
+    bytes.extend_from_slice(payload);
+    Frame { bytes: bytes.into(), file }
+}
+
+/// The header and the payload.
+pub(crate) fn parse<T: DeserializeOwned>(frame: &Bytes) -> Option<(T, Bytes)> {
+    let (header, payload) = postcard::take_from_bytes(frame).ok()?;
+    Some((header, frame.slice(frame.len() - payload.len()..)))
+}
+
+/// It guards against damage, and not against an adversary.
+pub(crate) fn hash(bytes: &[u8]) -> u128 {
+    twox_hash::XxHash3_128::oneshot(bytes)
+}

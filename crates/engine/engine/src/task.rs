@@ -1,0 +1,380 @@
+//! The front's side of one task: it fetches the inputs, starts the executor, and answers its calls.
+//!
+//! An executor runs guests' code and is not trusted. It is given only the files that its task names,
+//! its own recording, and that recording's graph.
+
+use std::{collections::HashMap, fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use contrail_executor::{Executor, Exit, Frame};
+use contrail_machine::InstructionCount;
+use contrail_recording::{InBulk, Recording, RecordingId};
+use contrail_scheduler::{Blob, Failure, Grant, Output, Phase, Position, Stored, TICK, TaskError};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::GetOptions;
+use tokio::{sync::mpsc, task::JoinSet};
+
+use crate::{
+    driver::Driver,
+    failure,
+    files::reopen,
+    lock,
+    protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
+    with_causes,
+};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Control {
+    Suspend,
+    Resume,
+    StopAt(InstructionCount),
+    Kill,
+}
+
+struct Session {
+    driver: Arc<Driver>,
+    grant: Grant,
+    executor: Executor,
+    nonce: u128,
+    recording: Option<Recording>,
+    /// Copies of the inputs that lie on other nodes.
+    fetched: HashMap<(u64, u64), File>,
+    /// The file that the executor is writing.
+    created: Option<File>,
+    /// Frames on their way, and calls that wait for the store.
+    calls: JoinSet<()>,
+    /// The executor's CPU time when the task began, and when it was last counted.
+    cpu: [Duration; 2],
+    /// Under which name the CPU time is counted now.
+    activity: &'static str,
+}
+
+const FILES_FETCHED_AT_ONCE: usize = 8;
+/// The store's limit on a chunk is far lower. This only keeps a hostile store from filling the memory.
+const OBJECT_BYTES_MAX: u64 = 256 << 20;
+
+pub(crate) async fn run(
+    driver: Arc<Driver>,
+    grant: Grant,
+    executor: Option<Executor>,
+    mut controls: mpsc::UnboundedReceiver<Control>,
+) {
+    let (id, executor_id) = (grant.id, grant.executor);
+    let executor = executor.map_or_else(|| driver.config.launcher.spawn(), Ok);
+    let (outcome, survivor) = match executor {
+        Ok(executor) => Session::new(driver.clone(), grant, executor).run(&mut controls).await,
+        Err(error) => {
+            (Err(Failure::OverBudget(format!("no executor starts: {error}")).into()), None)
+        }
+    };
+    let retained_bytes = survivor.as_ref().map(|executor| executor.usage().resident_bytes);
+    lock(&driver.idle).extend(survivor.map(|executor| (executor_id, executor)));
+    lock(&driver.running).remove(&id);
+    driver.with_peer(|peer| peer.task_ended(id, outcome, retained_bytes));
+}
+
+impl Session {
+    fn new(driver: Arc<Driver>, grant: Grant, executor: Executor) -> Session {
+        let activity = if grant.task.work.is_replay() { "restore" } else { grant.task.work.name() };
+        lock(&driver.statistics).tasks.entry(activity).or_default().count += 1;
+        let (recording, fetched, created, calls) = Default::default();
+        let (cpu, nonce) = ([executor.usage().cpu; 2], rand::random());
+        Session {
+            driver,
+            grant,
+            executor,
+            nonce,
+            recording,
+            fetched,
+            created,
+            calls,
+            cpu,
+            activity,
+        }
+    }
+
+    /// Also returns the executor, if it can be given another task.
+    async fn run(
+        mut self,
+        controls: &mut mpsc::UnboundedReceiver<Control>,
+    ) -> (Result<(), TaskError>, Option<Executor>) {
+        let outcome = match self.begin(controls).await {
+            Ok(()) => self.converse(controls).await,
+            Err(error) => Some(Err(error)),
+        };
+        self.report(None);
+        if let Some(outcome) = outcome {
+            // A call that the task left behind must not be answered in the middle of the next task.
+            self.calls.shutdown().await;
+            self.executor.resume();
+            return (outcome, Some(self.executor));
+        }
+        self.executor.kill();
+        let error = match self.executor.exit().await {
+            Exit::OutOfMemory => TaskError::OutOfMemory,
+            Exit::Crashed(reason) => Failure::Crashed(reason).into(),
+            // By the scheduler, which then ignores the outcome, or else through no fault of the task.
+            Exit::Killed => return (Err(TaskError::Preempted), None),
+        };
+        lock(&self.driver.statistics).executors_lost += 1;
+        (Err(error), None)
+    }
+
+    /// Gets the inputs, and sends the order. The controls that come meanwhile are applied after it.
+    async fn begin(
+        &mut self,
+        controls: &mut mpsc::UnboundedReceiver<Control>,
+    ) -> Result<(), TaskError> {
+        let mut early = Vec::new();
+        let killed = async {
+            while let Some(control) =
+                controls.recv().await.filter(|one| !matches!(one, Control::Kill))
+            {
+                early.push(control);
+            }
+        };
+        (self.recording, self.fetched) = tokio::select! {
+            inputs = gather_inputs(&self.driver, &self.grant) => inputs?,
+            () = killed => return Err(TaskError::Preempted),
+        };
+        let Grant { job, task, memory_bytes, threads, .. } = self.grant.clone();
+        let requests_at_once = self.recording.as_ref().map_or(0, Recording::requests_at_once);
+        let order = Order { nonce: self.nonce, job, task, memory_bytes, threads, requests_at_once };
+        self.executor.set_memory_limit(memory_bytes);
+        // If the executor has died, the conversation finds out why.
+        _ = self.executor.send(frame(&ToExecutor::Run(order), &[], None)).await;
+        early.into_iter().for_each(|control| self.obey(control));
+        Ok(())
+    }
+
+    /// `None` if the executor has died or must die.
+    async fn converse(
+        &mut self,
+        controls: &mut mpsc::UnboundedReceiver<Control>,
+    ) -> Option<Result<(), TaskError>> {
+        let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                control = controls.recv() => match control? {
+                    Control::Kill => return None,
+                    control => self.obey(control),
+                },
+                _ = ticks.tick() => self.report(None),
+                received = self.executor.receive() => match parse(&received?.bytes) {
+                    Some((FromExecutor::Done(outcome), _)) => return Some(self.check(outcome)),
+                    Some((message, payload)) => self.handle(message, payload),
+                    None => return None,
+                },
+                Some(_) = self.calls.join_next() => {}
+            }
+        }
+    }
+
+    fn obey(&mut self, control: Control) {
+        match control {
+            Control::Suspend => self.executor.suspend(),
+            Control::Resume => self.executor.resume(),
+            Control::StopAt(cut) => {
+                self.send(async move { frame(&ToExecutor::StopAt(cut), &[], None) })
+            }
+            Control::Kill => self.executor.kill(),
+        }
+    }
+
+    /// An executor may blame only a file that it was given.
+    fn check(&self, outcome: Result<(), TaskError>) -> Result<(), TaskError> {
+        match outcome {
+            Err(TaskError::Missing(file)) if self.grant.task.work.files().contains(&file) => {
+                outcome
+            }
+            Err(TaskError::Missing(_) | TaskError::Unreachable(_) | TaskError::Preempted) => {
+                Err(Failure::Crashed("its executor made up an error".into()).into())
+            }
+            other => other,
+        }
+    }
+
+    fn handle(&mut self, message: FromExecutor, payload: Bytes) {
+        let (kind, blob) = match message {
+            FromExecutor::Call(number, call) => return self.answer(number, call, payload),
+            FromExecutor::Verified(id) => return self.driver.files.trust(id),
+            FromExecutor::Position(nonce, position) if nonce == self.nonce => {
+                return self.report(Some(position));
+            }
+            FromExecutor::Position(..) | FromExecutor::Done(_) => return,
+            FromExecutor::Inline(kind) => (kind, Blob::Inline(payload)),
+            FromExecutor::Written { content, bytes, hash } => {
+                let Some(file) = self.created.take() else { return };
+                match content {
+                    Content::Other(kind) => {
+                        (kind, Blob::Stored(self.driver.files.keep(file, bytes, hash, None)))
+                    }
+                    Content::Summary(span) if self.grant.task.work.is_replay() => {
+                        let file = self.driver.files.keep(
+                            file,
+                            bytes,
+                            hash,
+                            Some((self.grant.job.series, span)),
+                        );
+                        let mut statistics = lock(&self.driver.statistics);
+                        statistics.instructions_logged += span.len();
+                        statistics.summary_bytes_sealed += bytes;
+                        drop(statistics);
+                        return self.emit(Output::Summary(span, file));
+                    }
+                    Content::Summary(_) => return,
+                }
+            }
+        };
+        self.emit(kind.of(blob));
+    }
+
+    fn emit(&self, output: Output) {
+        self.driver.with_peer(|peer| peer.task_emitted(self.grant.id, output));
+    }
+
+    fn report(&mut self, position: Option<Position>) {
+        let usage = self.executor.usage();
+        let mut statistics = lock(&self.driver.statistics);
+        statistics.resident_bytes.insert(self.grant.executor, usage.resident_bytes);
+        let all_bytes = statistics.resident_bytes.values().sum();
+        statistics.peak_memory_bytes = statistics.peak_memory_bytes.max(all_bytes);
+        let own = statistics.tasks.entry(self.activity).or_default();
+        own.cpu += usage.cpu.saturating_sub(std::mem::replace(&mut self.cpu[1], usage.cpu));
+        own.peak_memory_bytes = own.peak_memory_bytes.max(usage.resident_bytes);
+        let start = self.grant.task.work.span().map(|span| span.start);
+        let activity = position.map_or(self.activity, |position| match position.phase {
+            Phase::Sealing => "seal",
+            Phase::Replaying if Some(position.at) >= start => "log",
+            _ => "restore",
+        });
+        if std::mem::replace(&mut self.activity, activity) != activity {
+            statistics.tasks.entry(activity).or_default().count += 1;
+        }
+        drop(statistics);
+        let cpu = usage.cpu.saturating_sub(self.cpu[0]);
+        self.driver.with_peer(|peer| peer.task_advanced(self.grant.id, cpu, position));
+    }
+
+    fn answer(&mut self, number: u64, call: Call, payload: Bytes) {
+        let reply = move |reply, payload: &[u8], file| {
+            frame(&ToExecutor::Reply(number, reply), payload, file)
+        };
+        let with_bytes = move |outcome: Result<Option<Bytes>, String>| match outcome {
+            Ok(Some(bytes)) => reply(Reply::Done, &bytes, None),
+            Ok(None) => reply(Reply::NotFound, &[], None),
+            Err(reason) => reply(Reply::Failed(reason), &[], None),
+        };
+        let (driver, series) = (self.driver.clone(), self.grant.job.series);
+        let (id, policy, may_write) =
+            (RecordingId(series.recording), series.policy, self.grant.job.is_link());
+        match call {
+            Call::Open(_) | Call::Create => {
+                let (verdict, file) = self.open_or_create(&call);
+                self.send(async move { reply(verdict, &[], file) });
+            }
+            Call::ReadRecording { name, in_bulk } => {
+                let recording = self.recording.clone();
+                self.send(
+                    async move { with_bytes(read_recording(recording, &name, in_bulk).await) },
+                );
+            }
+            Call::ReadGraph { name, offset, len } => {
+                self.send(async move {
+                    with_bytes(driver.graphs.read(id, policy, name, offset, len).await)
+                });
+            }
+            Call::WriteGraph { name } if may_write => self.send(async move {
+                with_bytes(
+                    driver
+                        .graphs
+                        .write(id, policy, &name, payload)
+                        .await
+                        .map(|()| Some(Bytes::new())),
+                )
+            }),
+            Call::Publish(outcome) if may_write => self.send(async move {
+                with_bytes(
+                    driver.graphs.publish(id, policy, outcome).await.map(|()| Some(Bytes::new())),
+                )
+            }),
+            Call::WriteGraph { .. } | Call::Publish(_) => {
+                self.send(async move { with_bytes(Err("only linking may write".into())) });
+            }
+        }
+    }
+
+    fn open_or_create(&mut self, call: &Call) -> (Reply, Option<File>) {
+        let Call::Open(file) = call else {
+            let created = self.driver.files.create().and_then(|file| Ok((file.try_clone()?, file)));
+            return match created {
+                Ok((theirs, ours)) => {
+                    self.created = Some(ours);
+                    (Reply::Done, Some(theirs))
+                }
+                Err(error) => (Reply::Failed(error.to_string()), None),
+            };
+        };
+        let opened = match self.fetched.get(&(file.node.0, file.id.0)) {
+            Some(copy) => reopen(copy).ok().map(|copy| (copy, false)),
+            None if self.grant.task.work.files().contains(file) => self.driver.files.get(file.id),
+            None => None,
+        };
+        match opened {
+            Some((file, true)) => (Reply::TrustedFile, Some(file)),
+            Some((file, false)) => (Reply::Done, Some(file)),
+            None => (Reply::NotFound, None),
+        }
+    }
+
+    /// A suspended executor reads nothing, so no frame is waited for.
+    fn send(&mut self, frame: impl Future<Output = Frame> + Send + 'static) {
+        let executor = self.executor.clone();
+        self.calls.spawn(async move { _ = executor.send(frame.await).await });
+    }
+}
+
+async fn gather_inputs(
+    driver: &Arc<Driver>,
+    grant: &Grant,
+) -> Result<(Option<Recording>, HashMap<(u64, u64), File>), TaskError> {
+    if grant.task.work.is_replay() {
+        let recording = driver.library.open(RecordingId(grant.job.series.recording)).await;
+        return Ok((Some(recording.map_err(failure)?), HashMap::new()));
+    }
+    let remote = grant.task.work.files().into_iter().filter(|file| file.node != driver.id);
+    let copies = stream::iter(remote).map(|file| copy(driver.clone(), file));
+    Ok((None, copies.buffer_unordered(FILES_FETCHED_AT_ONCE).try_collect().await?))
+}
+
+async fn copy(driver: Arc<Driver>, file: Stored) -> Result<((u64, u64), File), TaskError> {
+    let (mut copy, mut offset) = (driver.files.create()?, 0);
+    let mut pieces = std::pin::pin!(driver.read_file(file));
+    while let Some(piece) = pieces.try_next().await? {
+        let at = offset;
+        offset += piece.len() as u64;
+        let write = move || copy.write_all_at(&piece, at).map(|()| copy);
+        copy = tokio::task::spawn_blocking(write).await.map_err(io::Error::other)??;
+    }
+    Ok(((file.node.0, file.id.0), copy))
+}
+
+async fn read_recording(
+    recording: Option<Recording>,
+    name: &str,
+    in_bulk: bool,
+) -> Result<Option<Bytes>, String> {
+    let store = recording.ok_or("only a replay may read the recording")?.store();
+    let mut options = GetOptions::default();
+    if in_bulk {
+        options.extensions.insert(InBulk);
+    }
+    match store.get_opts(&name.into(), options).await {
+        Ok(object) if object.meta.size > OBJECT_BYTES_MAX => Ok(None),
+        Ok(object) => object.bytes().await.map(Some).map_err(|error| with_causes(&error)),
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error) => Err(with_causes(&error)),
+    }
+}

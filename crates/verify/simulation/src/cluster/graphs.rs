@@ -1,0 +1,118 @@
+//! The linked graphs in the store, and the nodes that wait for them to be linked.
+
+use std::sync::Arc;
+
+use contrail_graph::{InMemory, Manifest, Objects, Read, read};
+use contrail_scheduler::{
+    Admission, Answer, Job, JobId, LinkOutcome, Method, NodeId, QueryId, Series,
+};
+use rand::{Rng, seq::IteratorRandom};
+
+use super::Cluster;
+use crate::Question;
+
+/// One series' folder in the store.
+#[derive(Debug, Default)]
+pub(super) struct Graph {
+    pub(super) objects: InMemory,
+    state: Option<LinkOutcome>,
+}
+
+impl Graph {
+    /// As in the engine, the first graph stays.
+    pub(super) fn publish(&mut self, outcome: LinkOutcome) {
+        if matches!(self.state, Some(LinkOutcome::Linked { .. })) {
+            return;
+        }
+        let kept =
+            if let LinkOutcome::Linked { objects, .. } = &outcome { &objects[..] } else { &[] };
+        self.objects.contents().retain(|name, _| kept.contains(name));
+        self.state = Some(outcome);
+    }
+}
+
+impl Cluster {
+    /// Has `node` ask for the question's series to be linked, with this budget.
+    pub fn link(&mut self, node: NodeId, question: &Question, bytes_max: u64) {
+        let series = question.job.series;
+        self.introduce(node, question);
+        let query = QueryId(
+            u128::from_le_bytes(*series.recording.first_chunk().expect("it is longer"))
+                ^ series.policy as u128,
+        );
+        let job = Arc::new(Job::link(series, self.layout_of(question), bytes_max));
+        let id = self.with_peer(node, |peer| peer.submit(query, job, Admission::Ask, 0));
+        if let Some(id) = id {
+            self.links.insert((node, id));
+            self.follow_link(node, id);
+        }
+    }
+
+    pub fn graph(&self, series: Series) -> Option<&LinkOutcome> {
+        self.graphs.get(&series)?.state.as_ref()
+    }
+
+    /// Whether a living node waits for a graph.
+    pub fn is_linking(&self) -> bool {
+        self.links.iter().any(|(node, _)| self.nodes.contains_key(node))
+    }
+
+    /// For news of a job that is a link.
+    pub(super) fn follow_link(&mut self, node: NodeId, id: JobId) {
+        if self.links.contains(&(node, id))
+            && self.nodes.contains_key(&node)
+            && self.nodes[&node].peer.answer(id) != Ok(Answer::Pending)
+        {
+            self.links.remove(&(node, id));
+            self.with_peer(node, |peer| peer.release(id));
+        }
+    }
+
+    /// The job that reads the graph, if there is one with a sound manifest.
+    pub(super) fn linked_job(&mut self, question: &Question) -> Option<Job> {
+        let graph = self.graphs.get_mut(&question.job.series)?;
+        let Some(LinkOutcome::Linked { manifest, manifest_bytes, .. }) = graph.state.clone() else {
+            return None;
+        };
+        let bytes =
+            graph.objects.get(&[Read { name: manifest.clone(), offset: 0, len: manifest_bytes }]);
+        let Ok(decoded) = bytes.and_then(|bytes| Manifest::decode(&bytes[0])) else {
+            graph.state = None;
+            return None;
+        };
+        let [sources, sinks] = question.ends.map(|end| read::Extent {
+            span: end.span,
+            events: end.events,
+            bytes: end.bytes,
+        });
+        let mut parts = read::plan(&decoded, &question.job.query, sources, sinks, 8);
+        // A tiny guest never needs several parts, so they are halved at random.
+        for _ in 0..self.random.random_range(0..6) {
+            let Some(index) = (0..parts.len()).choose(&mut self.random) else { break };
+            let (mut first, end) = (parts[index].clone(), parts[index].positions.end);
+            first.positions.end = self.random.random_range(first.positions.start..=end);
+            parts[index].positions.start = first.positions.end;
+            parts.insert(index, first);
+        }
+        let mut job = question.job.clone();
+        job.method = Method::Read { manifest, manifest_bytes, parts };
+        Some(job)
+    }
+
+    pub(super) fn discard_graph(&mut self, series: Series) {
+        self.graphs.entry(series).or_default().state = None;
+    }
+
+    /// Deletes or damages one object of some graph, finished or not.
+    pub(super) fn lose_block(&mut self) {
+        let Some(graph) = self.graphs.values().choose(&mut self.random) else { return };
+        let mut objects = graph.objects.contents();
+        let Some(name) = objects.keys().choose(&mut self.random).cloned() else { return };
+        let mut bytes = objects.remove(&name).expect("it is listed").to_vec();
+        if self.random.random() && !bytes.is_empty() {
+            let place = self.random.random_range(0..bytes.len());
+            bytes[place] ^= 1;
+            objects.insert(name, bytes.into());
+        }
+    }
+}

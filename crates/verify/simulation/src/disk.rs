@@ -1,0 +1,222 @@
+//! A node's files, where a fault can reach them, and the real work of the tasks that make them.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    io,
+};
+
+use bytes::Bytes;
+use contrail_graph::{InMemory, Objects};
+use contrail_machine::{InstructionCount, Memory, Span};
+use contrail_scheduler::{
+    Blob, BlobId, Failure, Grant, Helpers, Host, InTurn, LinkOutcome, NodeId, Output, OutputKind,
+    Series, Stored, TaskError, Work, execute,
+};
+use contrail_summary::{Logger, Summary};
+
+use crate::Subject;
+
+#[derive(Debug)]
+pub struct Disk {
+    node: NodeId,
+    sizes: Sizes,
+    pub(crate) files: BTreeMap<BlobId, File>,
+    next_id: u64,
+}
+
+/// Far smaller than a real node's, so that tiny guests reach every path.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// Of an answer's text.
+    pub part_bytes: usize,
+    /// An output that is larger than this is a file.
+    pub inline_bytes_max: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct File {
+    pub(crate) stored: Stored,
+    /// `None` once it has gone bad.
+    pub(crate) content: Option<Bytes>,
+    pub(crate) summary: Option<(Series, Span)>,
+}
+
+/// What a task has made, before any of it is written.
+#[derive(Debug, Default)]
+pub(crate) struct Products {
+    pub(crate) outputs: Vec<(OutputKind, Bytes)>,
+    pub(crate) link: Option<LinkOutcome>,
+}
+
+struct TaskHost<'a> {
+    grant: &'a Grant,
+    read: &'a dyn Fn(Stored) -> Option<Bytes>,
+    objects: &'a InMemory,
+    part_bytes: usize,
+    folder: u64,
+    products: RefCell<Products>,
+}
+
+thread_local! {
+    // Fresh ones cost more than an epoch does.
+    static LOGGER: RefCell<Logger> = RefCell::default();
+    static MEMORY: Cell<Option<Memory>> = const { Cell::new(None) };
+}
+
+impl Default for Sizes {
+    fn default() -> Sizes {
+        Sizes { part_bytes: 1 << 18, inline_bytes_max: 64 }
+    }
+}
+
+impl Disk {
+    pub fn new(node: NodeId, sizes: Sizes) -> Disk {
+        Disk { node, sizes, files: BTreeMap::new(), next_id: 0 }
+    }
+
+    /// Does a whole task at once, for those who drive a peer without a [`Cluster`](crate::Cluster).
+    pub fn run(&mut self, subject: &Subject, grant: &Grant) -> Result<Vec<Output>, TaskError> {
+        if let Work::Replay { span, .. } = grant.task.work {
+            if span.is_empty() || span.end.0 > subject.instructions() {
+                return Err(Failure::Recording(format!("there is no {span}")).into());
+            }
+            return Ok(self.seal(subject, grant.job.series, &[span.start, span.end], 1));
+        }
+        let products = self.execute(grant, &|file| self.read(file), &InMemory::default(), 0)?;
+        Ok(products.outputs.into_iter().map(|(kind, bytes)| self.write(kind, bytes)).collect())
+    }
+
+    pub(crate) fn read(&self, file: Stored) -> Option<Bytes> {
+        self.files.get(&file.id).filter(|own| own.stored == file)?.content.clone()
+    }
+
+    pub(crate) fn summaries(&self) -> impl Iterator<Item = (Series, Span, &File)> {
+        self.files
+            .values()
+            .filter_map(|file| file.summary.map(|(series, span)| (series, span, file)))
+    }
+
+    /// Makes a summary between each two `cuts`. Each counts as `bytes_each` for an instruction.
+    pub(crate) fn seal(
+        &mut self,
+        subject: &Subject,
+        series: Series,
+        cuts: &[InstructionCount],
+        bytes_each: u64,
+    ) -> Vec<Output> {
+        let guest = &subject.guest;
+        let (mut machine, mut world) =
+            MEMORY.take().map_or_else(|| guest.start(), |memory| guest.start_in(memory));
+        _ = machine.run(cuts[0], &mut world, &mut ());
+        let mut outputs = Vec::new();
+        for &end in &cuts[1..] {
+            let summary = LOGGER.with_borrow_mut(|logger| {
+                logger.begin(&machine, series.policy, &Default::default(), 1 << 30);
+                while machine.cpu.instructions < end {
+                    let now = machine.cpu.instructions.0;
+                    _ = machine.run(
+                        InstructionCount(now + Logger::STRIDE).min(end),
+                        &mut world,
+                        logger,
+                    );
+                    assert!(machine.cpu.instructions.0 > now, "limit: {end} is past the run's end");
+                    assert!(logger.tidy().expect("a random guest's inputs are small"));
+                }
+                logger.seal(end)
+            });
+            let mut content = Vec::new();
+            summary.write_to(&mut content).expect("writing to memory");
+            let bytes = summary.span.len() * bytes_each;
+            let file = self.insert(content.into(), bytes, Some((series, summary.span)));
+            outputs.push(Output::Summary(summary.span, file));
+        }
+        MEMORY.set(Some(machine.memory));
+        outputs
+    }
+
+    /// Does any task but a replay. `folder` must differ from one call to the next.
+    pub(crate) fn execute(
+        &self,
+        grant: &Grant,
+        read: &dyn Fn(Stored) -> Option<Bytes>,
+        objects: &InMemory,
+        folder: u64,
+    ) -> Result<Products, TaskError> {
+        let (part_bytes, products) = (self.sizes.part_bytes, RefCell::default());
+        let host = TaskHost { grant, read, objects, part_bytes, folder, products };
+        execute(&grant.job, &grant.task.work, &host).map(|()| host.products.take())
+    }
+
+    pub(crate) fn write(&mut self, kind: OutputKind, content: Bytes) -> Output {
+        let bytes = content.len();
+        let blob = match bytes <= self.sizes.inline_bytes_max || kind == OutputKind::Note {
+            true => Blob::Inline(content),
+            false => Blob::Stored(self.insert(content, bytes as u64, None)),
+        };
+        kind.of(blob)
+    }
+
+    /// For a summary that an earlier process left.
+    pub(crate) fn adopt(&mut self, file: File) -> Stored {
+        let stored = self.insert(Bytes::new(), file.stored.bytes, file.summary);
+        let stored = Stored { hash: file.stored.hash, ..stored };
+        self.files.insert(stored.id, File { stored, ..file });
+        stored
+    }
+
+    fn insert(&mut self, content: Bytes, bytes: u64, summary: Option<(Series, Span)>) -> Stored {
+        let mut hasher = DefaultHasher::new();
+        content.hash(&mut hasher);
+        self.next_id += 1;
+        let stored = Stored {
+            node: self.node,
+            id: BlobId(self.next_id),
+            bytes,
+            hash: hasher.finish().into(),
+        };
+        self.files.insert(stored.id, File { stored, content: Some(content), summary });
+        stored
+    }
+}
+
+impl Host for TaskHost<'_> {
+    fn open(&self, file: Stored) -> Result<Bytes, TaskError> {
+        (self.read)(file).ok_or(TaskError::Missing(file))
+    }
+
+    fn open_summary(&self, file: Stored) -> Result<Summary, TaskError> {
+        Summary::from_bytes(self.open(file)?).map_err(|_| TaskError::Missing(file))
+    }
+
+    fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()> {
+        self.products.borrow_mut().outputs.push((kind, Bytes::copy_from_slice(bytes)));
+        Ok(())
+    }
+
+    fn objects(&self) -> &dyn Objects {
+        self.objects
+    }
+
+    fn fresh_folder(&self) -> String {
+        self.folder.to_string()
+    }
+
+    fn publish(&self, outcome: LinkOutcome) -> Result<(), TaskError> {
+        self.products.borrow_mut().link = Some(outcome);
+        Ok(())
+    }
+
+    fn helpers(&self) -> &dyn Helpers {
+        &InTurn { parts: 3 }
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        self.grant.memory_bytes.min(1 << 30)
+    }
+
+    fn part_bytes(&self) -> usize {
+        self.part_bytes
+    }
+}
