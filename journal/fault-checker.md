@@ -22,12 +22,12 @@ Something had to judge the whole cluster from outside, by its promises alone.
 
 - **That twelve seconds is long enough for a fault.** The first 49 faults were lifted after a fixed time, and broke no
   promise. But under a clock jump, queries stood still for 10 to 12 s: the cluster was waiting for the fault to end. Once
-  faults lasted until the cluster served without the machine, the first two found both bugs of `docs/reliability.md`.
+  faults lasted until the cluster served without the machine, the first two found both bugs of `docs/internals/reliability.md`.
 - **That a forgotten query is how an early acknowledgement shows.** The planted one was missed in 108 queries, since the
   write landed a moment later. The checker now pauses two etcd members and allows no acknowledgement meanwhile. That needed a
   client that waits for nothing, because all the others were stuck on their running queries by then.
 - **That a cancelled query's stream must end in `cancelled`.** Two of 930 ended with the whole, exact answer, which
-  `docs/api.md` allows while the end is being saved. The check now allows that for a stream that began before anyone saw
+  `docs/users/api.md` allows while the end is being saved. The check now allows that for a stream that began before anyone saw
   the cancellation, and for no other.
 - **That any node will do for a retry.** With patience doubling, one client drew the same paused node time after time and
   waited over a minute. That was charged to the cluster. Sending each retry elsewhere spared a failing node its retries, so
@@ -54,7 +54,7 @@ clients were added, and the others' load was left as it was.
 - **An explanation has no one right value,** since any path will do. The oracle's rows give pairs that flow, and the byte just past
   a run of sources gives one that does not. The checker holds a path to its two ends and to being unbroken.
 
-The first campaign with them found the two bugs of `docs/reliability.md`. The second of those broke no promise: it showed only as a
+The first campaign with them found the two bugs of `docs/internals/reliability.md`. The second of those broke no promise: it showed only as a
 longest wait of 26 s, beside a table of stalls that stopped at 6 s. That table follows a query's status, and this query had ended.
 
 ## What the load did not reach

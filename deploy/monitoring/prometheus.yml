@@ -1,4 +1,4 @@
-# Scrapes a cluster. docs/monitoring.md says where the files come from. The rules rely on the jobs' names.
+# Scrapes a cluster. docs/operators/monitoring.md says where the files come from. The rules rely on the jobs' names.
 
 global:
   scrape_interval: 15s

@@ -1,4 +1,4 @@
-# Alerts for the failures in docs/operating.md, "When things fail". Each `runbook` quotes the start of its rows there.
+# Alerts for the failures in docs/operators/operating.md, "When things fail". Each `runbook` quotes the start of its rows there.
 # rules.test.yml tests them: promtool test rules rules.test.yml
 
 groups:

@@ -1,4 +1,4 @@
-"""Reading an answer, as rows or as a table. docs/tables.md defines the columns."""
+"""Reading an answer, as rows or as a table. docs/users/tables.md defines the columns."""
 
 import hashlib
 import json

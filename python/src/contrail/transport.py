@@ -15,7 +15,7 @@ STREAM_SILENCE_SECONDS = 10.0
 
 
 class ContrailError(Exception):
-    """`code` is one of those in docs/api.md."""
+    """`code` is one of those in docs/users/api.md."""
 
     def __init__(self, code: str, message: str, retry_after_seconds: float | None = None):
         super().__init__(f"{message} ({code})")

@@ -1,4 +1,4 @@
-// A finished answer as the table of docs/tables.md, built in the browser's memory.
+// A finished answer as the table of docs/users/tables.md, built in the browser's memory.
 
 import { parquetWriteBuffer } from "hyparquet-writer";
 import { api, body, type Excerpt, type Failure, type QueryStatus, type Side } from "../api/client";

@@ -24,8 +24,8 @@ const FILES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/monito
 const RULES: &str = include_str!("../../../../deploy/monitoring/rules.yml");
 const RULE_TESTS: &str = include_str!("../../../../deploy/monitoring/rules.test.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/monitoring/dashboard.json");
-const OPERATING: &str = include_str!("../../../../docs/operating.md");
-const MONITORING: &str = include_str!("../../../../docs/monitoring.md");
+const OPERATING: &str = include_str!("../../../../docs/operators/operating.md");
+const MONITORING: &str = include_str!("../../../../docs/operators/monitoring.md");
 
 /// What follows `key` on each line of the rules that has it.
 fn in_rules(key: &str) -> impl Iterator<Item = &'static str> {
@@ -54,7 +54,10 @@ fn every_failure_in_the_runbook_has_an_alert_or_a_reason_to_have_none() {
     quotes.extend(first_cells(MONITORING, "## Failures with no alert"));
     for failure in &failures {
         let is_covered = quotes.iter().any(|quote| failure.starts_with(quote));
-        assert!(is_covered, "neither rules.yml nor docs/monitoring.md quotes {failure:?}");
+        assert!(
+            is_covered,
+            "neither rules.yml nor docs/operators/monitoring.md quotes {failure:?}"
+        );
     }
     for quote in quotes {
         assert!(failures.iter().any(|row| row.starts_with(quote)), "the runbook lacks {quote:?}");
@@ -93,7 +96,7 @@ struct Prometheus {
 }
 
 impl Prometheus {
-    /// Runs the project's own configuration, with the files that docs/monitoring.md lists.
+    /// Runs the project's own configuration, with the files listed in docs/operators/monitoring.md.
     fn start(cluster: &TestCluster, folder: &Folder) -> Prometheus {
         let node = cluster.node_settings(0).unwrap();
         let (tls, client) = (&node.tls, cluster.client_settings().unwrap());

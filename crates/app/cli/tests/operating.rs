@@ -1,4 +1,4 @@
-//! `contrail cluster`, used as docs/operating.md describes.
+//! `contrail cluster`, used as docs/operators/operating.md describes.
 
 use std::fs;
 use std::path::{Path, PathBuf};

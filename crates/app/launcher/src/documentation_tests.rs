@@ -1,4 +1,4 @@
-//! `docs/settings.md` lists every setting that the program reads, and no other.
+//! `docs/operators/settings.md` lists every setting that the program reads, and no other.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -9,7 +9,7 @@ use toml::{Table, Value};
 
 use crate::cluster_file::ClusterFile;
 
-const PAGE: &str = include_str!("../../../../docs/settings.md");
+const PAGE: &str = include_str!("../../../../docs/operators/settings.md");
 
 /// A way down to a table: each step is a key, and whether that key holds a list of tables.
 type Route = Vec<(String, bool)>;
@@ -92,7 +92,7 @@ fn the_documented_settings_are_those_that_are_read() {
     variables_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."), &mut read);
     let (read, documented) = (BTreeSet::from_iter(read), documented());
     let missing: Vec<_> = read.difference(&documented).collect();
-    assert!(missing.is_empty(), "docs/settings.md lacks {missing:?}");
+    assert!(missing.is_empty(), "docs/operators/settings.md lacks {missing:?}");
     let gone: Vec<_> = documented.difference(&read).collect();
-    assert!(gone.is_empty(), "docs/settings.md has {gone:?}, which nothing reads");
+    assert!(gone.is_empty(), "docs/operators/settings.md has {gone:?}, which nothing reads");
 }

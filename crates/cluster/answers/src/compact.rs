@@ -1,4 +1,4 @@
-//! A shorter spelling of an answer's rows, for the way to a client: see `docs/api.md`.
+//! A shorter spelling of an answer's rows, for the way to a client: see `docs/users/api.md`.
 //!
 //! It is still a line for each row, which begins with the sink and a tab, so a [`Cursor`] works on
 //! it. A line may refer to the one before, so each connection needs a new pair of these.

@@ -1,4 +1,4 @@
-//! The public API's JSON types and errors, shared by nodes and clients. See `docs/api.md`.
+//! The public API's JSON types and errors, shared by nodes and clients. See `docs/users/api.md`.
 
 mod audit;
 mod cluster;

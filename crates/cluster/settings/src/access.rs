@@ -2,7 +2,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Secret;
 
-/// Who may get in, and what they may read. `docs/settings.md` describes each key.
+/// Who may get in, and what they may read. `docs/operators/settings.md` describes each key.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Access {

@@ -1,4 +1,4 @@
-//! Recording a run, storing it, and replaying any part of it: `docs/recording-format.md`.
+//! Recording a run, storing it, and replaying any part of it: `docs/internals/recording-format.md`.
 //!
 //! [`record`] runs a guest against some [`Traffic`] and writes to an object store. [`Recording`]
 //! opens the result, and from it come a [`Replay`], the [`Events`] and their bytes.

@@ -195,7 +195,7 @@ impl Contents {
     }
 
     /// Checks all that readers rely on without checking it again. That includes a bound on every
-    /// number by which anybody loops or allocates: `docs/recording-format.md` lists them.
+    /// number by which anybody loops or allocates: `docs/internals/recording-format.md` lists them.
     fn check(&self) -> Result<(), &'static str> {
         require(self.pieces().all(Piece::is_within_limits), "names a chunk of an impossible size")?;
         require(self.program.len() <= MAX_PROGRAM_BYTES, "names too large a program")?;

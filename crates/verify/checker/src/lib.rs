@@ -1,5 +1,5 @@
 //! The fault checker: `docs/promises.md` says what it holds the cluster to, and
-//! `docs/reliability.md` how to run it.
+//! `docs/internals/reliability.md` how to run it.
 //!
 //! It knows a cluster only as users and operators do: by its HTTP API, its commands and its
 //! folders. It uses neither the project's client nor the API's types, so that a mistake in them

@@ -1,4 +1,4 @@
-//! `contrail-checker`: see `docs/reliability.md`.
+//! `contrail-checker`: see `docs/internals/reliability.md`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -22,7 +22,7 @@ use crate::{
 };
 
 const MARKER: &[u8] = b"@chunk";
-/// As in `docs/recording-format.md`.
+/// As in `docs/internals/recording-format.md`.
 const MANIFEST_HEADER: &[u8] = b"CONTRAIL\x01\0\0\0";
 const CHUNK_HEADER: &[u8] = b"CTC\x01";
 /// A manifest may truthfully claim a run of any length.

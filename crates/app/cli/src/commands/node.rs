@@ -12,7 +12,7 @@ use crate::exit::bad_input;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
-    /// The node's settings, as docs/operating.md describes them
+    /// The node's settings, as docs/operators/operating.md describes them
     #[arg(long, value_name = "FILE")]
     settings: PathBuf,
     /// This node's name, if the settings are a pool's

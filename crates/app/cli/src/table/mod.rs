@@ -1,4 +1,4 @@
-//! An answer as a table, with a record for each run of each row. `docs/tables.md` defines the
+//! An answer as a table, with a record for each run of each row. `docs/users/tables.md` defines the
 //! columns, which the Python client and the web page write too.
 
 mod csv;

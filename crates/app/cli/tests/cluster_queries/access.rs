@@ -1,4 +1,4 @@
-//! The rules of `docs/access.md`, on a cluster whose recordings are private.
+//! The rules of `docs/operators/access.md`, on a cluster whose recordings are private.
 
 use contrail_api::{AuditEntry, ErrorCode, NewToken};
 use contrail_client::{Client, Method};

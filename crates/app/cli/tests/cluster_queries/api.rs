@@ -1,4 +1,4 @@
-//! The rules of `docs/api.md`.
+//! The rules of `docs/users/api.md`.
 
 use std::collections::HashSet;
 

@@ -1,8 +1,8 @@
-//! Runs the commands in the `console` blocks of `docs/tutorial.md`, and compares what they print.
+//! Runs the `console` blocks of `docs/users/tutorial.md`, and compares what they print.
 
 use crate::harness::Folder;
 
-const TUTORIAL: &str = include_str!("../../../../../docs/tutorial.md");
+const TUTORIAL: &str = include_str!("../../../../../docs/users/tutorial.md");
 
 /// A line of `...` in `shown` stands for any lines.
 fn fits(shown: &[&str], printed: &[&str]) -> bool {

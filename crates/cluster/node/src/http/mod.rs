@@ -1,4 +1,4 @@
-//! The HTTP API: see `docs/api.md`.
+//! The HTTP API: see `docs/users/api.md`.
 
 mod admission;
 mod audit;
