@@ -1,17 +1,22 @@
 //! The graph equals the oracle on random programs, cuts, layouts, queries, parts and budgets.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Mutex};
 
+use bytes::Bytes;
 use contrail_graph::{
-    Error, InMemory, Manifest,
+    Error, InMemory, Manifest, Objects, Read,
     link::{self, Layout, LiveSet, Names},
     read::{self, Extent, Part, Strategy},
 };
-use contrail_machine::{Event, InstructionCount, Observer, Span};
-use contrail_query::{Grain, Observed, Policy, Query, Selector, canonical_text};
+use contrail_machine::{Channel, Event, InstructionCount, Observer, Span, Time};
+use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term, canonical_text};
+use contrail_recording::{Message, TrafficWriter};
 use contrail_summary::{Logger, Summary};
-use contrail_testkit::{Guest, History, random_query};
-use proptest::prelude::{ProptestConfig, proptest};
+use contrail_testkit::{Guest, History, echo_elf, random_query};
+use proptest::{
+    collection::vec,
+    prelude::{ProptestConfig, proptest},
+};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const QUERIES_PER_GRAPH: u64 = 8;
@@ -46,6 +51,19 @@ fn summaries(guest: &Guest, policy: Policy, cuts: &BTreeSet<u64>) -> Vec<Summary
         }
     }
     summaries
+}
+
+/// A guest that sends back messages of these lengths.
+fn echo(lengths: impl Iterator<Item = usize>) -> Guest {
+    let mut traffic = Vec::new();
+    let mut writer = TrafficWriter::new(&mut traffic).unwrap();
+    for (time, len) in (0..).zip(lengths) {
+        writer
+            .write(&Message { time: Time(time), channel: Channel(7), bytes: vec![1; len] })
+            .unwrap();
+    }
+    writer.finish().unwrap();
+    Guest { elf: echo_elf(1 << 16), traffic }
 }
 
 fn random_layout(random: &mut StdRng) -> Layout {
@@ -115,7 +133,11 @@ fn extent(selector: &Selector, events: &[Event]) -> Extent {
 
 impl Case {
     fn new(seed: u64, instructions: u64, epochs: u64) -> Case {
-        let (mut random, guest) = (StdRng::seed_from_u64(seed), Guest::random(seed, instructions));
+        Case::of(Guest::random(seed, instructions), seed, epochs)
+    }
+
+    fn of(guest: Guest, seed: u64, epochs: u64) -> Case {
+        let mut random = StdRng::seed_from_u64(seed);
         let (history, policy) = (guest.history(), *Policy::ALL.choose(&mut random).unwrap());
         let cuts = (1..epochs).map(|_| random.random_range(1..history.instructions.0)).collect();
         let objects = InMemory::default();
@@ -207,6 +229,13 @@ proptest! {
     #[test]
     fn with_long_runs_whose_sets_grow_large(seed: u64, epochs in 1..40_u64) {
         Case::new(seed, 100_000, epochs).check();
+    }
+
+    /// A long copy is one reference, which the index files under wider cells.
+    #[test]
+    fn with_long_copies(seed: u64, powers in vec(0..16_u32, 1..8), epochs in 1..9_u64) {
+        let lengths = powers.iter().map(|power| (1 << power) + seed as usize % (1 << power));
+        Case::of(echo(lengths), seed, epochs).check();
     }
 
     #[test]
@@ -307,4 +336,58 @@ fn linking_in_sequence_gives_the_same_answer() {
     case.manifest = link::in_sequence(&summaries, "graph", &case.objects).unwrap();
     assert!(!case.expected(&case.query(0)).is_empty());
     case.check();
+}
+
+/// Notes the bytes of each round trip.
+struct Metered<'a>(&'a InMemory, Mutex<Vec<u64>>);
+
+impl Objects for Metered<'_> {
+    fn get(&self, reads: &[Read]) -> Result<Vec<Bytes>, Error> {
+        self.1.lock().unwrap().push(reads.iter().map(|read| u64::from(read.len)).sum());
+        self.0.get(reads)
+    }
+
+    fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
+        self.0.put(name, bytes)
+    }
+}
+
+#[test]
+fn a_narrow_query_reads_little_and_a_wide_one_is_shared_among_the_cores() {
+    const EPOCHS: u64 = 60;
+    const CORES: u32 = 4;
+    let mut random = StdRng::seed_from_u64(1);
+    let guest = echo((0..30_000).map(|_| random.random_range(1..200)));
+    let (history, objects) = (guest.history(), InMemory::default());
+    let cuts = (1..EPOCHS).map(|epoch| history.instructions.0 * epoch / EPOCHS).collect();
+    let manifest =
+        link::in_sequence(&summaries(&guest, Policy::Data, &cuts), "g", &objects).unwrap();
+    let plan = |query: &Query| {
+        let (sources, sinks) =
+            (extent(&query.sources, &history.inputs), extent(&query.sinks, &history.outputs));
+        read::plan(&manifest, query, sources, sinks, CORES)
+    };
+
+    let one = Selector { terms: vec![Term { events: Range::only(17_000), ..Term::EVERYTHING }] };
+    let all = Query { grain: Grain::Event, ..Query::default() };
+    for query in
+        [Query { sources: one.clone(), ..all.clone() }, Query { sinks: one, ..all.clone() }]
+    {
+        let (metered, mut text) = (Metered(&objects, Mutex::default()), Vec::new());
+        let [part] = &plan(&query)[..] else { panic!("a narrow query is one part") };
+        read::answer(&manifest, &query, part, &metered, 1 << 26, &mut text).unwrap();
+        assert_eq!(text, b"17000\t17000\n");
+        let trips = metered.1.into_inner().unwrap();
+        assert!(
+            trips.len() <= 6 && trips.iter().sum::<u64>() < manifest.stored_bytes() / 20,
+            "{trips:?}"
+        );
+    }
+
+    let sizes = Vec::from_iter(
+        plan(&Query::default()).iter().map(|it| it.positions.end - it.positions.start),
+    );
+    let (first, rest) = sizes.split_at(sizes.len() - CORES as usize);
+    let (least, most) = (*rest.iter().min().unwrap(), *rest.iter().max().unwrap());
+    assert!(first[0] < least / 8 && most < least * 5 / 4, "{sizes:?}");
 }

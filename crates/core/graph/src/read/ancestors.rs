@@ -9,11 +9,13 @@ use std::collections::BTreeMap;
 use super::{
     Reader,
     grouped::Grouped,
+    node_map::{Absent, NodeMap},
     store::{Place, Table},
     values::Value,
 };
 use crate::{
     Error,
+    error::damaged,
     keys::{LASTING, LISTS, Run, TIER_SHIFT, append, normalize, number_of},
     manifest::Kind,
     records::Records,
@@ -29,9 +31,7 @@ const TABLES_AHEAD: usize = 128;
 
 /// The user of a node whose own value is wanted.
 const ROOT: Owner = u32::MAX;
-/// The state of a record that no owner has reached.
-const UNREACHED: Owner = u32::MAX;
-/// In the state of a record: it is this owner's own node.
+/// In the state of a node: it is this owner's own.
 const IS_OWNER: Owner = 1 << 31;
 
 /// What a link takes by the time it is a value's operand, with its share of an owner.
@@ -39,9 +39,17 @@ const BYTES_PER_LINK: usize = 48;
 
 type Owner = u32;
 
-/// An owner includes the sets of some keys.
+/// The owner of a node that has been reached, perhaps with [`IS_OWNER`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct State(Owner);
+
+impl Absent for State {
+    const ABSENT: State = State(u32::MAX);
+}
+
+/// An owner includes these inputs.
 #[derive(Clone, Copy)]
-struct Edge {
+struct Inputs {
     keys: Run,
     user: Owner,
 }
@@ -50,12 +58,16 @@ struct Sweep<'r, 'a> {
     reader: &'r mut Reader<'a>,
     /// Nodes with lower numbers hold no source.
     floor: u64,
-    /// For each stream, the edges into it that have not been sorted by block. Streams are in
-    /// order of kind, and then of segment.
-    loose: Vec<Vec<Edge>>,
+    states: NodeMap<State>,
+    /// The keys of the block that is being visited.
+    visiting: Run,
+    /// For each stream, the nodes reached in it whose blocks are not yet known. Streams are in order
+    /// of kind, and then of segment.
+    loose: Vec<Vec<u64>>,
+    loose_count: usize,
     /// By stream and index, each block that is still to be visited.
-    pending: BTreeMap<(usize, usize), (Place, Vec<Edge>)>,
-    inputs: Vec<Edge>,
+    pending: BTreeMap<(usize, usize), Place>,
+    inputs: Vec<Inputs>,
     /// Each owner with its key, in descending order.
     owners: Vec<(Owner, u64)>,
     owner_count: u32,
@@ -72,21 +84,23 @@ impl Reader<'_> {
     /// Adds the values of the nodes in `roots` to `self.nodes`.
     pub(super) fn find_each(&mut self, roots: &[Run]) -> Result<(), Error> {
         let mut sweep = Sweep::new(self);
-        for &keys in roots {
-            if keys.iter().any(|key| sweep.reader.nodes.get(key).is_none()) {
-                sweep.add_edge(Edge { keys, user: ROOT });
-            }
-        }
+        roots.iter().for_each(|&keys| sweep.reach_all(keys, ROOT));
         sweep.run()?.map_or_else(|| self.find_each_in_dense_graph(roots), |_| Ok(()))
     }
 
     /// The union of the nodes in `roots`. That is cheaper than finding each, if they share ancestors.
     pub(super) fn find_union(&mut self, roots: &[Run]) -> Result<Value, Error> {
         let mut sweep = Sweep::new(self);
-        let user = sweep.new_owner();
-        sweep.owners.push((user, 0));
-        roots.iter().for_each(|&keys| sweep.add_edge(Edge { keys, user }));
-        Ok(sweep.run()?.expect("a sweep with one owner makes no links")[user as usize])
+        let user = 0;
+        (sweep.owners, sweep.owner_count) = (vec![(user, 0)], 1);
+        roots.iter().for_each(|&keys| sweep.reach_all(keys, user));
+        if let Some(values) = sweep.run()? {
+            return Ok(values[user as usize]);
+        }
+        self.find_each_in_dense_graph(roots)?;
+        let mut operands = Vec::new();
+        roots.iter().for_each(|&keys| self.nodes.append_within(keys, &mut operands));
+        Ok(self.values.unite(&[], &mut operands))
     }
 }
 
@@ -96,6 +110,9 @@ impl<'r, 'a> Sweep<'r, 'a> {
             floor: reader.first_node_with_sources(),
             loose: vec![Vec::new(); Kind::NODES.len() * reader.store.manifest.segments.len()],
             reader,
+            states: NodeMap::default(),
+            visiting: Run::default(),
+            loose_count: 0,
             pending: BTreeMap::new(),
             inputs: Vec::new(),
             owners: Vec::new(),
@@ -108,9 +125,9 @@ impl<'r, 'a> Sweep<'r, 'a> {
         }
     }
 
-    /// Returns the value of each owner, unless they share more ancestors than memory has room for.
+    /// Returns the value of each owner, unless there are more ancestors than memory has room for.
     fn run(mut self) -> Result<Option<Vec<Value>>, Error> {
-        let (mut records, mut states) = (Records::default(), Vec::new());
+        let mut records = Records::default();
         for stream in (0..self.loose.len()).rev() {
             loop {
                 if !self.loose[stream].is_empty() {
@@ -120,14 +137,14 @@ impl<'r, 'a> Sweep<'r, 'a> {
                     self.sort_by_block(stream)?;
                 }
                 let next = self.pending.last_key_value().filter(|(key, _)| key.0 == stream);
-                let Some((&(_, block), &(place, _))) = next else { break };
+                let Some((&(_, block), &place)) = next else { break };
                 if !self.reader.store.has(&place) {
                     self.prefetch_blocks(stream, block)?;
                 }
-                let (_, edges) = self.pending.remove(&(stream, block)).expect("it is the last");
+                self.pending.remove(&(stream, block));
                 self.reader.store.decode_first(&[place], &mut records)?;
-                self.visit(&records, &edges, &mut states);
-                if self.links.len() * BYTES_PER_LINK > self.reader.sets_bytes {
+                self.visit(&records);
+                if self.bytes() > self.reader.sets_bytes {
                     return Ok(None);
                 } else if size_of_val(&self.inputs[..]) > self.reader.batch_bytes {
                     self.identify_inputs()?;
@@ -143,33 +160,24 @@ impl<'r, 'a> Sweep<'r, 'a> {
         Table::Records { kind: Kind::ALL[stream / segments], segment: stream % segments }
     }
 
-    fn new_owner(&mut self) -> Owner {
-        assert!(self.owner_count < IS_OWNER - 1, "the owners fit in memory");
-        self.owner_count += 1;
-        self.owner_count - 1
-    }
-
-    #[inline]
-    fn add_edge(&mut self, edge: Edge) {
-        let segments = &self.reader.store.manifest.segments;
-        let start = number_of(edge.keys.start).max(self.floor);
-        let numbers = Run { start, end: number_of(edge.keys.end) };
-        if !numbers.is_empty() {
-            let first = ((edge.keys.start >> TIER_SHIFT) as usize - 1) * segments.len();
-            for segment in numbers.among(segments, |segment| segment.nodes) {
-                self.loose[first + segment].push(edge);
-            }
-        }
+    fn bytes(&self) -> usize {
+        (self.links.len() + self.constants.len()) * BYTES_PER_LINK
+            + self.loose_count * size_of::<u64>()
+            + self.states.bytes()
     }
 
     fn sort_by_block(&mut self, stream: usize) -> Result<(), Error> {
         let table = self.table(stream);
         let (blocks, folder) =
             (self.reader.store.record_table(table)?, self.reader.store.folder_of(table));
-        for edge in std::mem::take(&mut self.loose[stream]) {
-            for index in edge.keys.among(&blocks, |block| block.heads) {
-                let place = Place { folder, stored: blocks[index].stored };
-                self.pending.entry((stream, index)).or_insert((place, Vec::new())).1.push(edge);
+        let (keys, mut last) = (std::mem::take(&mut self.loose[stream]), Run::default());
+        self.loose_count -= keys.len();
+        for key in keys {
+            if !last.contains(key) {
+                let index = blocks.partition_point(|block| block.heads.end <= key);
+                let block = blocks.get(index).ok_or_else(|| damaged("a node is missing"))?;
+                self.pending.insert((stream, index), Place { folder, stored: block.stored });
+                last = block.heads;
             }
         }
         Ok(())
@@ -209,7 +217,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
         }
         let ahead = self.blocks_ahead(stream, block)?;
         self.misses += 1;
-        let mut pending = self.pending.values().rev().map(|(place, _)| *place);
+        let mut pending = self.pending.values().rev().copied();
         self.reader.store.prefetch(pending.next().into_iter().chain(ahead).chain(pending))
     }
 
@@ -244,58 +252,59 @@ impl<'r, 'a> Sweep<'r, 'a> {
         Ok(places)
     }
 
-    fn visit(&mut self, records: &Records, edges: &[Edge], states: &mut Vec<Owner>) {
-        states.clear();
-        states.resize(records.len(), UNREACHED);
-        for edge in edges {
-            let reached = &mut states[records.overlapping(edge.keys)];
-            reached.iter_mut().for_each(|state| self.reach(state, edge.user));
-        }
-        let (first_key, sources) = (records.heads[0].start, self.reader.sources.hull());
-        let mut end = records.len();
-        while let Some(index) = states[..end].iter().rposition(|&state| state != UNREACHED) {
-            let (key, user) = (records.heads[index].start, states[index] & !IS_OWNER);
-            end = index;
-            if states[index] & IS_OWNER != 0 {
-                self.owners.push((user, key));
-            }
-            if let Some(value) = self.reader.nodes.get(key) {
-                self.constants.push((user, value));
-                continue;
+    fn visit(&mut self, records: &Records) {
+        let sources = self.reader.sources.hull();
+        self.visiting = records.heads[0].run().hull(records.heads[records.len() - 1].run());
+        for (index, head) in records.heads.iter().enumerate().rev() {
+            let Some(State(state)) = self.states.get(head.start) else { continue };
+            let user = state & !IS_OWNER;
+            if state & IS_OWNER != 0 {
+                self.owners.push((user, head.start));
             }
             for &keys in records.runs_of(index) {
-                if keys.start < LISTS {
-                    if keys.overlaps(sources) {
-                        self.inputs.push(Edge { keys, user });
-                    }
-                    continue;
-                } else if keys.start < first_key {
-                    self.add_edge(Edge {
-                        keys: Run { end: keys.end.min(first_key), ..keys },
-                        user,
-                    });
-                }
-                if first_key < keys.end {
-                    let reached = &mut states[records.overlapping(keys)];
-                    reached.iter_mut().for_each(|state| self.reach(state, user));
+                if keys.start >= LISTS {
+                    self.reach_all(keys, user);
+                } else if keys.overlaps(sources) {
+                    self.inputs.push(Inputs { keys, user });
                 }
             }
         }
     }
 
     #[inline]
-    fn reach(&mut self, state: &mut Owner, user: Owner) {
-        if user != ROOT && (*state == UNREACHED || *state == user) {
-            *state = user;
-            return;
-        } else if *state == UNREACHED || *state & IS_OWNER == 0 {
-            let owner = self.new_owner();
-            self.links.extend((*state != UNREACHED).then_some((*state, owner)));
-            *state = owner | IS_OWNER;
+    fn reach_all(&mut self, nodes: Run, user: Owner) {
+        for key in nodes.iter().skip(self.floor.saturating_sub(number_of(nodes.start)) as usize) {
+            match self.reader.nodes.get(key) {
+                None => self.reach(key, user),
+                Some(Value::EMPTY) => {}
+                Some(value) => self.constants.extend((user != ROOT).then_some((user, value))),
+            }
         }
-        let link = (user, *state & !IS_OWNER);
-        if user != ROOT && self.links.last() != Some(&link) {
-            self.links.push(link);
+    }
+
+    #[inline]
+    fn reach(&mut self, key: u64, user: Owner) {
+        let entry = self.states.entry(key);
+        let (State(old), is_new) = (*entry, *entry == State::ABSENT);
+        if user != ROOT && (is_new || old == user) {
+            *entry = State(user);
+        } else {
+            if is_new || old & IS_OWNER == 0 {
+                assert!(self.owner_count < IS_OWNER - 1, "the owners fit in memory");
+                *entry = State(self.owner_count | IS_OWNER);
+                self.links.extend((!is_new).then_some((old, self.owner_count)));
+                self.owner_count += 1;
+            }
+            let link = (user, entry.0 & !IS_OWNER);
+            if user != ROOT && self.links.last() != Some(&link) {
+                self.links.push(link);
+            }
+        }
+        if is_new && !self.visiting.contains(key) {
+            let segments = &self.reader.store.manifest.segments;
+            let segment = segments.partition_point(|segment| segment.nodes.end <= number_of(key));
+            self.loose[((key >> TIER_SHIFT) as usize - 1) * segments.len() + segment].push(key);
+            self.loose_count += 1;
         }
     }
 
@@ -303,7 +312,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
     fn identify_inputs(&mut self) -> Result<(), Error> {
         let Reader { store, sources, values, .. } = &mut *self.reader;
         let identified =
-            sources.identify_all(store, self.inputs.iter().map(|edge| edge.keys).collect())?;
+            sources.identify_all(store, self.inputs.iter().map(|inputs| inputs.keys).collect())?;
         let mut end = 0;
         let groups = self.inputs.chunk_by(|left, right| left.user == right.user).map(|group| {
             end += group.len();

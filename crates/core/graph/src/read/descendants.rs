@@ -10,10 +10,9 @@ use contrail_summary::gallop;
 
 use super::{
     Reader,
-    node_values::NodeValues,
     plan::cost_of,
     store::{Place, Table},
-    values::Value,
+    values::{NodeValues, Value},
 };
 use crate::{
     Error, Manifest,

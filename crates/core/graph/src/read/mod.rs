@@ -8,7 +8,7 @@ mod dense;
 mod descendants;
 mod event_starts;
 mod grouped;
-mod node_values;
+mod node_map;
 mod plan;
 mod rows;
 mod selection;
@@ -23,13 +23,17 @@ use contrail_query::{Grain, Observed, Query};
 pub use plan::{Extent, Part, Strategy, plan};
 
 use self::{
-    node_values::NodeValues, rows::Rows, selection::Selection, store::Store, text::Text,
-    values::Values,
+    rows::Rows,
+    selection::Selection,
+    store::{Store, Table},
+    text::Text,
+    values::{NodeValues, Values},
 };
 use crate::{
     Error, Manifest, Objects,
     events::{INPUTS, OUTPUTS},
     keys::{LISTS, Run},
+    manifest::Kind,
 };
 
 /// Larger batches share no more work, and their indexes would not fit in 32 bits.
@@ -60,6 +64,19 @@ impl Reader<'_> {
         let (mut segments, sources) = (self.store.manifest.segments.iter(), self.sources.hull());
         let first = segments.find(|segment| segment.positions(INPUTS).overlaps(sources));
         first.map_or(LISTS, |segment| segment.nodes.start)
+    }
+
+    /// Most flows end in the segment where they began. So if the part starts from one segment, all of
+    /// that segment's tables are read in the first round trip.
+    fn prefetch_home_tables(&mut self, strategy: Strategy, positions: Run) -> Result<(), Error> {
+        let homes = match strategy {
+            Strategy::Backward => Vec::from_iter(self.sinks.segments(positions).take(2)),
+            Strategy::Forward => Vec::from_iter(self.sources.segments(self.sources.hull()).take(2)),
+        };
+        let [segment] = homes[..] else { return Ok(()) };
+        let events = [&self.sources, &self.sinks].map(|selection| selection.table(segment));
+        let records = Kind::ALL.map(|kind| Table::Records { kind, segment });
+        self.store.prefetch_tables(events.into_iter().flatten().chain(records))
     }
 
     fn forget_nodes(&mut self) {
@@ -105,6 +122,7 @@ pub fn answer(
     if positions.is_empty() || reader.sources.hull().is_empty() {
         return Ok(());
     }
+    reader.prefetch_home_tables(part.strategy, positions)?;
     let blocks = match part.strategy {
         Strategy::Forward => reader.find_descendants(positions)?,
         Strategy::Backward => None,

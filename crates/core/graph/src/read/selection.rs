@@ -318,7 +318,11 @@ impl<'a> Selection<'a> {
         store: &mut Store<'_>,
         position: u64,
     ) -> Result<u64, Error> {
-        if self.grain == Grain::Byte || position <= self.hull.start || position >= self.hull.end {
+        let starts = self
+            .manifest
+            .segments
+            .binary_search_by_key(&position, |it| it.positions(self.side).start);
+        if self.grain == Grain::Byte || starts.is_ok() || !self.hull.contains(position) {
             return Ok(position);
         }
         let chunk = self.chunk_at(store, position - 1)?;

@@ -5,7 +5,7 @@
 //! it walks its deferred ancestors, and an ancestor that many walks have crossed is made after all.
 
 use super::{
-    node_values::NodeValues,
+    node_map::{Absent, NodeMap},
     sets::{Set, Sets},
 };
 use crate::keys::Run;
@@ -44,9 +44,13 @@ pub(super) struct Values {
 
 impl Value {
     pub(super) const EMPTY: Value = Value(0);
-    /// Marks a node that has no value.
-    pub(super) const UNKNOWN: Value = Value(u32::MAX);
 }
+
+impl Absent for Value {
+    const ABSENT: Value = Value(u32::MAX);
+}
+
+pub(super) type NodeValues = NodeMap<Value>;
 
 impl Values {
     pub(super) fn new(budget_bytes: usize) -> Values {
@@ -242,5 +246,54 @@ impl Values {
         self.scratch.clear();
         self.scratch.extend(values.iter().map(|value| self.slots[value.0 as usize].set));
         self.sets.union_of(runs, &self.scratch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::keys::normalize;
+
+    #[test]
+    fn deferred_unions_match_plain_lists_in_any_order_and_under_any_budget() {
+        for seed in 0..100 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut values = Values::new([0, 1 << 30][seed as usize % 2]);
+            let mut made = vec![(Value::EMPTY, Vec::new())];
+            for _ in 0..150 {
+                let count = random.random_range(0..8);
+                let mut runs =
+                    Vec::from_iter((0..count).map(|_| Run::at(random.random_range(0..9000), 2)));
+                normalize(&mut runs);
+                let recent = made.len().saturating_sub(12)..made.len();
+                let operands = [(); 3].map(|()| &made[random.random_range(recent.clone())]);
+                let value = values.unite(&runs, &mut operands.map(|operand| operand.0).to_vec());
+                runs.extend(operands.iter().flat_map(|operand| &operand.1));
+                normalize(&mut runs);
+                made.push((value, runs));
+            }
+            // Asking for the newest first walks the others again and again.
+            made.retain(|_| random.random_ratio(1, 4));
+            made.iter().for_each(|(value, _)| values.pin(*value));
+            made.sort_by_cached_key(|(value, _)| u32::MAX - value.0 - random.random_range(0..60));
+            for (value, expected) in made {
+                let (set, mut runs) = (values.settle(value), Vec::new());
+                values.sets.visit(set, &mut |leaf| runs.extend_from_slice(leaf));
+                normalize(&mut runs);
+                assert_eq!(runs, expected, "seed {seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_chain_of_a_million_unions_needs_no_stack() {
+        let (mut values, mut total) = (Values::new(1 << 30), Value::EMPTY);
+        for step in 0..1_000_000 {
+            total = values.unite(&[Run::at(2 * step, 1)], &mut vec![total]);
+        }
+        let set = values.settle(total);
+        assert_eq!(values.sets.size(set), 1_000_000);
     }
 }

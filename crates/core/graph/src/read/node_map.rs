@@ -1,25 +1,28 @@
-//! The values of some nodes, by key.
+//! A map from the keys of nodes to small values.
 //!
 //! It may hold ten nodes or ten million. Records list their keys in order, so a table that keeps
 //! neighbours together is read far faster than a hash table would be.
 
-use super::values::Value;
 use crate::keys::{Run, TIER_SHIFT, TIERS, number_of};
 
 const PAGE: u64 = 16;
 const PAGES_IN_DIRECTORY: usize = 1 << 10;
 const FILTER_WORDS: usize = 1 << 11;
 
-type Page = [Value; PAGE as usize];
 /// Indexes of pages.
 type Directory = [u32; PAGES_IN_DIRECTORY];
 
-pub(super) struct NodeValues {
+pub(super) trait Absent: Copy + Eq {
+    /// What a key has that is not in the map.
+    const ABSENT: Self;
+}
+
+pub(super) struct NodeMap<T> {
     /// By tier.
     directories: [Vec<Option<Box<Directory>>>; TIERS],
     directory_count: usize,
     /// The first has no values, and stands in for every absent page.
-    pages: Vec<Page>,
+    pages: Vec<[T; PAGE as usize]>,
     /// A bit for the low bits of each page's number. A scan asks mostly for nodes that are absent.
     filter: Box<[u64; FILTER_WORDS]>,
 }
@@ -37,30 +40,35 @@ fn filter_bit(key: u64) -> (usize, u64) {
     ((key / PAGE / 64) as usize % FILTER_WORDS, 1 << (key / PAGE % 64))
 }
 
-impl Default for NodeValues {
-    fn default() -> NodeValues {
-        NodeValues {
+impl<T: Absent> Default for NodeMap<T> {
+    fn default() -> NodeMap<T> {
+        NodeMap {
             directories: Default::default(),
             directory_count: 0,
-            pages: vec![[Value::UNKNOWN; PAGE as usize]],
+            pages: vec![[T::ABSENT; PAGE as usize]],
             filter: bytemuck::zeroed_box(),
         }
     }
 }
 
-impl NodeValues {
+impl<T: Absent> NodeMap<T> {
     /// About what a node takes that is far from any other.
-    pub(super) const NODE_BYTES: usize = 2 * size_of::<Page>();
+    pub(super) const NODE_BYTES: usize = 2 * size_of::<[T; PAGE as usize]>();
 
     #[inline]
-    pub(super) fn get(&self, key: u64) -> Option<Value> {
+    pub(super) fn get(&self, key: u64) -> Option<T> {
         let (tier, directory, page) = locate(key);
         let page = self.directories[tier].get(directory)?.as_deref()?[page];
-        Some(self.pages[page as usize][(key % PAGE) as usize]).filter(|&it| it != Value::UNKNOWN)
+        Some(self.pages[page as usize][(key % PAGE) as usize]).filter(|&it| it != T::ABSENT)
     }
 
     #[inline]
-    pub(super) fn insert(&mut self, key: u64, value: Value) {
+    pub(super) fn insert(&mut self, key: u64, value: T) {
+        *self.entry(key) = value;
+    }
+
+    #[inline]
+    pub(super) fn entry(&mut self, key: u64) -> &mut T {
         let ((tier, directory, page), (word, bit)) = (locate(key), filter_bit(key));
         self.filter[word] |= bit;
         if self.directories[tier].len() <= directory {
@@ -73,11 +81,11 @@ impl NodeValues {
             *page = u32::try_from(self.pages.len()).expect("the pages fit in memory");
             self.pages.push(self.pages[0]);
         }
-        self.pages[*page as usize][(key % PAGE) as usize] = value;
+        &mut self.pages[*page as usize][(key % PAGE) as usize]
     }
 
     #[inline]
-    pub(super) fn within(&self, keys: Run) -> impl Iterator<Item = (u64, Value)> {
+    pub(super) fn within(&self, keys: Run) -> impl Iterator<Item = (u64, T)> {
         keys.iter().filter_map(|key| Some((key, self.get(key)?)))
     }
 
@@ -88,7 +96,7 @@ impl NodeValues {
 
     /// Leaves out a value that repeats the last.
     #[inline]
-    pub(super) fn append_within(&self, keys: Run, values: &mut Vec<Value>) {
+    pub(super) fn append_within(&self, keys: Run, values: &mut Vec<T>) {
         for key in keys.iter() {
             if let Some(value) = self.get(key).filter(|value| values.last() != Some(value)) {
                 values.push(value);
