@@ -1,7 +1,7 @@
 # Checking answers that the oracle cannot reach, on machines that are dear
 
 **Problem.** The oracle does under 1e8 instructions a second, so a full-size run would take it ten hours. Workers are paid for by the
-minute, and must not wait for it. [docs/internals/real-machines.md](../docs/internals/real-machines.md) has the results.
+minute, and must not wait for it. [real-machines.md](real-machines.md) has the results.
 
 **Choice.** Whether a source reaches a sink does not depend on what else is selected, so any two right answers agree where their
 sources and sinks overlap. The driver keeps every answer, and one rule compares each two afterwards. A planted incident, the oracle
@@ -35,7 +35,7 @@ prove little. A coordinator can be given a fixed stride instead.
 
 ## The run itself
 
-[docs/internals/full-size.md](../docs/internals/full-size.md) has the figures.
+[full-size.md](full-size.md) has the figures.
 
 - **A slice of the true recording was the best rehearsal.** Six workers on its last 5% have the full size's epochs and heap, for a
   sixteenth of the price. That showed in two minutes that `index` would spend 650 s in its pass, and there was time to cure it.

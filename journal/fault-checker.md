@@ -22,7 +22,7 @@ Something had to judge the whole cluster from outside, by its promises alone.
 
 - **That twelve seconds is long enough for a fault.** The first 49 faults were lifted after a fixed time, and broke no
   promise. But under a clock jump, queries stood still for 10 to 12 s: the cluster was waiting for the fault to end. Once
-  faults lasted until the cluster served without the machine, the first two found both bugs of `docs/internals/reliability.md`.
+  faults lasted until the cluster served without the machine, the first two found both bugs of `journal/fault-campaigns.md`.
 - **That a forgotten query is how an early acknowledgement shows.** The planted one was missed in 108 queries, since the
   write landed a moment later. The checker now pauses two etcd members and allows no acknowledgement meanwhile. That needed a
   client that waits for nothing, because all the others were stuck on their running queries by then.
@@ -54,7 +54,7 @@ clients were added, and the others' load was left as it was.
 - **An explanation has no one right value,** since any path will do. The oracle's rows give pairs that flow, and the byte just past
   a run of sources gives one that does not. The checker holds a path to its two ends and to being unbroken.
 
-The first campaign with them found the two bugs of `docs/internals/reliability.md`. The second of those broke no promise: it showed only as a
+The first campaign with them found the two bugs of `journal/fault-campaigns.md`. The second of those broke no promise: it showed only as a
 longest wait of 26 s, beside a table of stalls that stopped at 6 s. That table follows a query's status, and this query had ended.
 
 ## What the load did not reach

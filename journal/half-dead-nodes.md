@@ -1,7 +1,7 @@
 # Not waiting for a node that is only half alive
 
 **Problem.** A warm query takes 0.05 s, and a silent or half-dead node cost its user up to 21 s (`bench/stalls`, in
-[reliability.md](../docs/internals/reliability.md)). The seconds were timeouts in a row. A client gave a paused node 1.6 s of pings. The
+[fault-campaigns.md](fault-campaigns.md)). The seconds were timeouts in a row. A client gave a paused node 1.6 s of pings. The
 next node waited over 2 s for the lease, and then 0.3 s for the same node's answer to its survey. A node that was cut off from
 etcd answered pings, so its clients waited out a 5 s deadline, sometimes twice. A deaf one kept its lease, and ran the query alone.
 

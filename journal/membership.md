@@ -2,7 +2,7 @@
 
 **Problem.** Every node watched the whole list of members in etcd, and read it again now and then. `bench/crowd` showed the square:
 when 1,000 nodes started, etcd sent each 400 KB, against 21 KB among 50. They took 19 s to be ready in one run, and over two minutes
-in another. [scale.md](../docs/operators/scale.md) has all the figures.
+in another. [many-nodes.md](many-nodes.md) has all the figures.
 
 **Choice.** The top byte of a node's ID is its *district*, which is one range of etcd's keys. Each series has its own order of the 256
 districts, and a coordinator reads the first few, alongside the read that admission makes anyway. It reads them again every 2 s while

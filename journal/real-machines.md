@@ -1,8 +1,8 @@
 # On real machines
 
 Measured on up to 256 cores, with recordings of up to 1e11 instructions. [The full size](full-size.md) has a page of its own. These rounds
-came before it, and before [overlapped hops](../../journal/overlapped-hops.md) and the cure for [false alarms](../../journal/saturated-store.md).
-The drivers and their options were those at `b36f428`; [`contrail-bench mix`](../../crates/verify/bench/README.md) replaces them. No checked answer was wrong.
+came before it, and before [overlapped hops](overlapped-hops.md) and the cure for [false alarms](saturated-store.md).
+The drivers and their options were those at `b36f428`; [`contrail-bench mix`](../crates/verify/bench/README.md) replaces them. No checked answer was wrong.
 
 All machines are virtual (AMD EPYC, 4 GiB a core) and talk through tunnels that use their own cores. A worker has 8 cores and a
 gateway. Beside the workers were 30 storage hosts and 3 for etcd and the monitors, with 2 cores each, and the client's.

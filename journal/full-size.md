@@ -39,12 +39,12 @@ by the clock the first answer over the whole run came after 44 minutes.
 | a window, beside other queries | 300 | **stopped at 272,** with 1.7 of its 2.8 GiB | | |
 | all-to-all, cold, beside those two | an hour | stopped at 292 (124), with 1.8 GiB | | |
 
-The `index` query that never ended and the slow window were faults of ours, told [here](../../journal/answer-delivery.md) and
-[here](../../journal/overlapped-hops.md). By the time that they were fixed we had only **256 cores:**
+The `index` query that never ended and the slow window were faults of ours, told [here](answer-delivery.md) and
+[here](overlapped-hops.md). By the time that they were fixed we had only **256 cores:**
 
 | seconds (to the first result), on 256 cores | commit | wait | answer | core-seconds |
 |---|---|---|---|---|
-| cold, under `index`, from one output to all inputs, [in waves](../../journal/waves.md) | `922e85e` with `34c3381` | **284** (276) | one row of 2.8 GiB | 40,800, with some other work |
+| cold, under `index`, from one output to all inputs, [in waves](waves.md) | `922e85e` with `34c3381` | **284** (276) | one row of 2.8 GiB | 40,800, with some other work |
 | a cold window | `19bd4a8` | **120** (26) | 2.8 GiB | 3,700 |
 | cold, backward | `19bd4a8` | **44.1** | the same digest | 9,400 |
 | straight after it, a report, for which the last 3% of the run were cold | `19bd4a8` | 11.8 (10.2) | the same digest | 600 |
@@ -67,7 +67,7 @@ The design's burst, 50 queries on up to three recordings, was not run at this si
 
 The cores are full only from the 7th second to the 17th. Before that they wait for the store, which gives 42 GB in the first 5 s and 73 GB
 in all. In the last 4 s fewer than 5% of them work: to help a late epoch, a core must first read a checkpoint and replay up to a cut.
-Starting each replay as soon as its own bytes are there gained nothing in [simulation](../../journal/saturated-store.md). So halving the wait needs
+Starting each replay as soon as its own bytes are there gained nothing in [simulation](saturated-store.md). So halving the wait needs
 fewer bytes before the first instruction, more checkpoints to cut at, and cheaper logging. Summaries take 195 GiB under `data` and 877 GiB under `index`, and a narrow
 query sends 1 to 17 MiB between nodes. The fullest node held 21.4 of its 27 GiB. No node took the busy store for a lost one.
 

@@ -1,0 +1,80 @@
+# The journal
+
+Each entry records one decision or one round of measurements, as it stood then: the problem, the options with their numbers, and the wrong
+guesses. Entries are not kept up to date, so their names for crates and commands may be old. [The documents](../docs/README.md) say what is true now.
+
+**†** marks an entry whose mechanism went when the scheduler and the engine were rebuilt, and **‡** one of which only a part still stands.
+The problems that they describe are still real.
+
+## Scheduling and memory
+
+- [One order of tasks](one-order-of-tasks.md): the present scheduler.
+- [Sharing late replays](sharing-late-replays.md)
+- [Scheduling as standing wishes](scheduling.md) ‡ Messages still state whole wishes; the roles have changed.
+- [Skew: cuts, stealing and handovers](skew.md) ‡
+- [Keeping narrow queries out from behind expensive ones](isolation.md) †
+- [Turns: suspending work for narrow queries](turns-and-suspension.md) †
+- [A first burst](first-burst.md) ‡ Admission still counts recordings.
+- [Making `--memory` true](memory-limit.md) ‡ What it found about the allocator stands.
+- [Warm queries whose summaries pass their share of memory](warm-summaries.md) †
+- [When summaries outgrow memory and disk](waves.md) †
+- [Spilling without filling the disk](disk-reserve.md) ‡ The disk's reserve stands.
+
+## Replay, logging and sealing
+
+- [Native code](native-code.md), and [making it shorter](shorter-native-code.md)
+- [One term for a word](word-shadow.md)
+- [What an epoch leaves behind](summaries.md)
+- [Cheap sealing](sealing.md), [sealing in buckets](sealing-in-buckets.md), and [smaller summaries under `index`](smaller-summaries.md)
+
+## Passes and questions
+
+- [Which passes a query needs](passes.md)
+- [Wide frontiers](wide-frontiers.md) ‡ and [cheaper hops](cheaper-hops.md) ‡ The sets and sweeps stand; the way between nodes has changed.
+- [Overlapped hops](overlapped-hops.md) †
+- [Findings that do not fit](findings-within-a-budget.md) †
+- [Explaining a flow](explain.md)
+- [Look-ups, the state and branches](questions.md)
+
+## Recordings and the store
+
+- [Checkpoints](checkpoint-encoding.md), [the event log](event-log.md), and [finding an event by its content](event-search.md)
+- [Saving a run while it grows](growing-runs.md)
+- [Cleaning up safely](catalog-folders.md), and [claims and a store that fills up](claims-and-space.md)
+- [Getting past a silent gateway](gateway-failover.md), and [telling a slow store from a lost one](saturated-store.md)
+
+## The server
+
+- [Who owns a query](query-ownership.md)
+- [From the engine's rows to the client's last byte](answer-delivery.md)
+- [Not waiting for a half-dead node](half-dead-nodes.md)
+- [Who needs to know the members](membership.md)
+- [Fair shares of a node](fair-shares.md)
+- [Sign-on, readers and the audit log](sign-on-and-readers.md)
+- [A page for answers of any size](web-page.md), and [tables and alerts](tables-and-alerts.md)
+
+## Operating
+
+- [Starting a cluster](starting-a-cluster.md)
+- [The rejoin guard](rejoin-guard.md), and [the guard on a starved machine](starved-guard.md)
+- [Upgrades, pools, and Ceph without its manager](deploying.md)
+- [Kubernetes, Ray or Slurm](elastic-pools.md)
+
+## Guests
+
+- [Generating a run of any size](guests-pacing.md), and [making the guests hard](guests-hard-cases.md)
+- [Ordinary programs](ordinary-programs.md)
+
+## Testing
+
+- [The oracle's sets](oracle-sets.md), and [random guests](property-tests.md)
+- [The simulation](simulation.md) ‡ The bugs that it lists were the first scheduler's.
+- [The fault checker](fault-checker.md)
+- [One benchmark program](one-benchmark-program.md), [checking its answers](bench-oracle.md), and [checking beyond the oracle's reach](checking-at-full-size.md)
+
+## Measurements of the first scheduler
+
+- [Benchmarks on one machine](first-benchmarks.md) †
+- [32 to 256 real cores](real-machines.md) †, and [the full size](full-size.md) †
+- [1,000 processes, and 5,000 simulated nodes](many-nodes.md) †
+- [Fault campaigns](fault-campaigns.md) †
