@@ -1,5 +1,5 @@
 //! The passes that stitch summaries into an answer. This crate knows what happens at one summary;
-//! `pipeline` decides where and when.
+//! `scheduler` decides where and when.
 //!
 //! A pass carries a [`Frontier`] from one cut to the next. A hop distributes over union, so the
 //! work at a summary splits in three, and only the middle part has to wait for a neighbour:

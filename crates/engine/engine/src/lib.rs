@@ -3,7 +3,7 @@
 //!
 //! Every decision is made by a [`contrail_scheduler::Peer`]. This crate carries those out: it gives
 //! the peer ticks and messages, runs its tasks in executor processes, and keeps their files.
-//! All but the module `child` runs in the front process, which never runs a guest's code.
+//! All but the module `child` runs in the front process, so the engine runs no guest there.
 
 mod child;
 mod driver;
