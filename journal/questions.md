@@ -38,6 +38,9 @@ register. It may have been loaded any number of epochs before.
 For `why` the last call is the request itself. A call is nearly always followed by a return, where all was live already.
 The tests fail if either the rule for calls or the lead-in is taken out.
 
+On SQLite at 1e10 instructions and six cores, in CPU seconds, from two runs each: a cold narrow query took 26 to 30 under `data` and
+32 to 38 under `table`; `sources --fault` took 35 to 36, and `why` 35. A second `why` with a cache took 33, which is a miss.
+
 A question about all of memory looks only at pages in use. A delta checkpoint used to leave out a page that had been written with
 nothing but zeros, and zeros can be tainted, so it now lists such a page. Selections of up to 1 MiB do not depend on that.
 

@@ -20,27 +20,53 @@ export const [PARCELS, PARCEL_BYTES] = [30_000, 100];
 export const run = async (program: string, ...words: string[]) =>
   (await promisify(execFile)(program, words)).stdout.trim();
 
-/** A hostile message, one for the table, and then three million bytes of parcels. */
-async function recordEcho(folder: string): Promise<string> {
-  const message = (index: number, channel: number, text: string) => {
-    const [head, bytes] = [Buffer.alloc(16), Buffer.from(text)];
-    head.writeBigUInt64LE(BigInt(Date.UTC(2026, 2, 2, 6) + 100 * index) * 1_000_000n);
-    head.writeUInt32LE(channel, 8);
-    head.writeUInt32LE(bytes.length, 12);
-    return Buffer.concat([head, bytes]);
-  };
-  const parcel = (_: unknown, index: number) =>
-    message(index, 10 + (index % 3), `parcel P${index} `.padEnd(PARCEL_BYTES, "."));
-  const first = [Buffer.from("TRAFFIC1"), message(0, 1, HOSTILE), message(0, 2, "looked up")];
-  const [traffic, guest, recording] = [
-    join(folder, "traffic"),
-    join(folder, "guest"),
-    join(folder, "echo"),
-  ];
-  await writeFile(traffic, Buffer.concat([...first, ...Array.from({ length: PARCELS }, parcel)]));
-  await run("../guests/kit/build", "-o", guest, "tests/echo.c");
+const message = (index: number, channel: number, text: string) => {
+  const [head, bytes] = [Buffer.alloc(16), Buffer.from(text)];
+  head.writeBigUInt64LE(BigInt(Date.UTC(2026, 2, 2, 6) + 100 * index) * 1_000_000n);
+  head.writeUInt32LE(channel, 8);
+  head.writeUInt32LE(bytes.length, 12);
+  return Buffer.concat([head, bytes]);
+};
+
+async function record(recording: string, source: string, messages: Buffer[]): Promise<string> {
+  const [traffic, guest] = [`${recording}.traffic`, `${recording}.elf`];
+  await writeFile(traffic, Buffer.concat([Buffer.from("TRAFFIC1"), ...messages]));
+  await run("../guests/kit/build", "-o", guest, source);
+  await run("../guests/kit/embed-sources", guest, source);
   await run(PROGRAM, "record", guest, "--traffic", traffic, "--out", recording);
   return recording;
+}
+
+/** A hostile message, one for the table, and then three million bytes of parcels. */
+function recordEcho(folder: string): Promise<string> {
+  const parcel = (_: unknown, index: number) =>
+    message(index, 10 + (index % 3), `parcel P${index} `.padEnd(PARCEL_BYTES, "."));
+  const first = [message(0, 1, HOSTILE), message(0, 2, "looked up")];
+  const messages = [...first, ...Array.from({ length: PARCELS }, parcel)];
+  return record(join(folder, "echo"), "tests/echo.c", messages);
+}
+
+/** Output 0 is a total that leaves out order 1, and output 1 says FRAUD. Then the shop crashes. */
+function recordShop(folder: string): Promise<string> {
+  const day = ["A1 250", "A2 700", "A3 40", "L0 500", "V1 1", "T0 ", "F2 ", "N0 12", "C0 "];
+  const source = "../crates/app/cli/tests/one_machine/shop.c";
+  return record(
+    join(folder, "shop"),
+    source,
+    day.map((text, index) => message(index, 7, text)),
+  );
+}
+
+/** Runs `contrail ui` for as long as `use` does. */
+async function serve(recording: string, use: (link: string) => Promise<void>) {
+  const server = spawn(PROGRAM, ["ui", recording, "--jobs", "2"], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exit = once(server, "exit");
+  const { value: link } = await createInterface(server.stdout)[Symbol.asyncIterator]().next();
+  await use(link);
+  server.kill("SIGINT");
+  expect(await exit).toEqual([0, null]);
 }
 
 type Cluster = {
@@ -51,7 +77,14 @@ type Cluster = {
   signal: (role: string, signal: NodeJS.Signals) => Promise<void>;
 };
 
-type Servers = { folder: string; echo: string; cluster: Cluster; uiLink: string };
+type Servers = {
+  folder: string;
+  echo: string;
+  cluster: Cluster;
+  uiLink: string;
+  shopLink: string;
+  sqliteLink: string;
+};
 
 const forWorker = { scope: "worker", timeout: 600_000 } as const;
 
@@ -104,16 +137,13 @@ export const test = base.extend<object, Servers>({
     forWorker,
   ],
 
-  uiLink: [
-    async ({ echo }, use) => {
-      const server = spawn(PROGRAM, ["ui", echo, "--jobs", "2"], {
-        stdio: ["ignore", "pipe", "inherit"],
-      });
-      const exit = once(server, "exit");
-      const { value: link } = await createInterface(server.stdout)[Symbol.asyncIterator]().next();
-      await use(link);
-      server.kill("SIGINT");
-      expect(await exit).toEqual([0, null]);
+  uiLink: [({ echo }, use) => serve(echo, use), forWorker],
+  shopLink: [async ({ folder }, use) => serve(await recordShop(folder), use), forWorker],
+  sqliteLink: [
+    async ({ folder }, use) => {
+      const recording = join(folder, "sqlite");
+      await run(PROGRAM, "generate", "sqlite", "--instructions", "1e8", "--out", recording);
+      await serve(recording, use);
     },
     forWorker,
   ],

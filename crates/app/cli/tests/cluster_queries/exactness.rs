@@ -14,7 +14,7 @@ const NODES: u8 = 4;
 #[tokio::test(flavor = "multi_thread")]
 async fn every_conformance_case() {
     let site = Site::start(NODES).await;
-    for case in conformance::cases() {
+    for case in conformance::cases().into_iter().chain(conformance::question_cases()) {
         let every = case.guest.history().instructions.0.div_ceil(20).max(1);
         let mut traffic = TrafficReader::new(case.guest.traffic.as_slice()).unwrap();
         let recording = site.record(&case.guest.elf, &mut traffic, every).await;
@@ -63,5 +63,17 @@ async fn every_guest_while_nodes_are_killed() {
             let answer = site.ok(&command, &incident.query.to_json()).await;
             assert_eq!(answer, canonical_text(&incident.answer), "{}", incident.name);
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn why_and_a_crash_are_told_as_the_oracle_tells_them() {
+    let site = Site::start(NODES).await;
+    let recording = site.generate(Guest::Sqlite, 30_000_000, 7).await.recording;
+    let (id, last) = (recording.id(), recording.facts().outputs - 1);
+    for command in [format!("why {id} --output {last}"), format!("sources {id} --fault")] {
+        let told = site.ok(&command, "").await;
+        assert!(told.contains("INSERT") || told.contains("UPDATE"), "{told}");
+        assert_eq!(told, site.ok(&format!("{command} --sequential"), "").await);
     }
 }

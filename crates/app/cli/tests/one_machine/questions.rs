@@ -35,7 +35,7 @@ fn each<'a>(list: &'a Value, pointer: &str) -> Vec<&'a Value> {
 }
 
 fn sources(folder: &Folder, options: &str) -> Value {
-    let answer = folder.json(&format!("contrail sources rec {options} --json --sequential"));
+    let answer = folder.json(&format!("contrail sources rec {options} --json"));
     json!(each(&answer["inputs"]["listed"], "/text"))
 }
 
@@ -62,7 +62,7 @@ fn a_bad_jump_is_blamed_on_the_call_that_made_it() {
     assert_eq!(crash["stack"][0]["code"]["text"], "shop.hook();");
     assert_eq!(crash["operands"][0]["value"], 4000);
     assert_eq!(sources(&folder, "--fault"), json!(["H0 4000"]));
-    let why = folder.json("contrail why rec --fault --json --sequential");
+    let why = folder.json("contrail why rec --fault --json");
     assert_eq!(why["lines"][0]["code"]["text"], "shop.hook();");
 }
 
@@ -79,7 +79,7 @@ fn a_variable_is_traced_as_it_was_at_a_time() {
     ] {
         assert_eq!(sources(&folder, &format!("--variable {options}")), expected, "{options}");
     }
-    let told = folder.ok("contrail sources rec --variable shop.limit --at 0 --sequential");
+    let told = folder.ok("contrail sources rec --variable shop.limit --at 0");
     assert!(told.contains("\n    500, or "), "{told}");
 
     for (name, complaint) in [
@@ -108,17 +108,16 @@ fn why_finds_the_request_that_voided_a_row_and_those_behind_a_choice() {
     for (output, line, inputs) in
         [(0, "order->is_void", &["4"][..]), (1, "> shop.limit", &["3", "1"])]
     {
-        let why = folder.json(&format!("contrail why rec --output {output} --json --sequential"));
+        let why = folder.json(&format!("contrail why rec --output {output} --json"));
         let first = &why["lines"][0];
         assert!(first["code"]["text"].as_str().unwrap().contains(line), "{why}");
         assert_eq!(each(&first["suspects"], "/input/number"), inputs);
         assert_eq!(why["inputs"], inputs.len().to_string());
     }
-    let told = folder.ok("contrail why rec --output 1 --limit 1 --sequential");
+    let told = folder.ok("contrail why rec --output 1 --limit 1");
     assert!(told.contains("is a guess") && told.contains("... and 1 more"), "{told}");
 
-    let compared =
-        folder.json("contrail sinks rec --input 4 --compared --from 5e9 --json --sequential");
+    let compared = folder.json("contrail sinks rec --input 4 --compared --from 5e9 --json");
     assert_eq!(each(&compared["lines"], "/code/function"), ["total"]);
 }
 

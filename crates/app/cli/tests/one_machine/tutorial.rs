@@ -1,8 +1,6 @@
-//! Runs the `console` blocks of `docs/users/tutorial.md`, and compares what they print.
+//! Runs the commands in the `console` blocks of the tutorials, and compares what they print.
 
 use crate::harness::Folder;
-
-const TUTORIAL: &str = include_str!("../../../../../docs/users/tutorial.md");
 
 /// A line of `...` in `shown` stands for any lines.
 fn fits(shown: &[&str], printed: &[&str]) -> bool {
@@ -15,10 +13,19 @@ fn fits(shown: &[&str], printed: &[&str]) -> bool {
 
 #[test]
 fn every_command_prints_what_the_tutorial_shows() {
+    check(include_str!("../../../../../docs/users/tutorial.md"));
+}
+
+#[test]
+fn each_of_sqlites_incidents_is_solved_as_the_second_tutorial_shows() {
+    check(include_str!("../../../../../docs/users/tutorial-sqlite.md"));
+}
+
+fn check(tutorial: &str) {
     let (folder, mut exports) = (Folder::new(), String::new());
-    let blocks = TUTORIAL.split("```console").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let blocks = tutorial.split("```console").skip(1).map(|rest| rest.split("```").next().unwrap());
     let commands: Vec<&str> = blocks.flat_map(|block| block.split("\n$ ").skip(1)).collect();
-    assert_eq!(commands.len(), TUTORIAL.matches("\n$ ").count());
+    assert_eq!(commands.len(), tutorial.matches("\n$ ").count());
     for command in commands {
         let [line, shown @ ..] = &command.lines().collect::<Vec<_>>()[..] else { unreachable!() };
         let printed = folder.ok(&format!("{exports}{line}"));
