@@ -91,6 +91,9 @@ lint: web/node_modules
 SEEDS ?= 10000
 simulate:
 	cargo run --locked --bin simulate -- storm --seeds $(SEEDS)
+	cargo run --locked --bin simulate -- linked-storm --seeds $(SEEDS)
+	cargo run --locked --bin simulate -- cramped-storm --seeds $(SEEDS)
+	cargo run --locked --bin simulate -- planner-crash --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- worker-crash --seeds $(SEEDS)
 	cargo run --locked --bin simulate -- coordinator-crash --seeds $(SEEDS)
 

@@ -179,9 +179,9 @@ pub(crate) struct ReplayReport {
     pub(crate) position: Position,
     /// Recent ticks for each instruction logged, suspensions included.
     pub(crate) pace: Option<f64>,
-    /// How long it has had a core in these two phases, and since it last moved.
     /// What its last sealing took for each instruction. It is zero before the first.
     pub(crate) seal_pace: f64,
+    /// How long it has had a core in these two phases, and since it last moved.
     pub(crate) ticks_restoring: u64,
     pub(crate) ticks_logging: u64,
     pub(crate) ticks_stalled: u64,

@@ -23,6 +23,8 @@ pub(crate) const EXCLUSION_MAX: u64 = 6000;
 pub(crate) const FAILURE_BACKOFF: u64 = 10;
 /// A job fails when the same work has failed this often. Lost workers are not counted.
 pub(crate) const ATTEMPTS_MAX: usize = 3;
+/// A file goes missing for innocent reasons, such as an eviction, so this many count as one failure.
+pub(crate) const MISSING_FILES_PER_ATTEMPT: usize = 4;
 /// A client plans its job itself after this many planners have let it down.
 pub(crate) const PLANNERS_TRIED_MAX: usize = 2;
 
@@ -97,7 +99,7 @@ pub(crate) const FIRST_RESTORE_ESTIMATE: f64 = 4.0;
 /// A replay's pace is an average in which each tick weighs this much less than the next.
 pub(crate) const PACE_DECAY: f64 = 0.9;
 /// A replay is not split unless that should end it this much sooner.
-pub(crate) const SPLIT_GAIN_MIN: f64 = 3.0;
+pub(crate) const SPLIT_GAIN_MIN: f64 = 2.0;
 /// A worker has this long to confirm a split or to start a replay, before it counts as unable to.
 pub(crate) const CONFIRMATION_LASTS: u64 = 3;
 /// A replay that stands still for this many times a usual restore is started again elsewhere.
@@ -107,7 +109,7 @@ pub(crate) const SLOW_WORKER_FACTOR: f64 = 2.5;
 /// Idle cores share a lost epoch in at most this many parts. More would mostly add plain replay.
 pub(crate) const EPOCHS_PER_LOST_EPOCH_MAX: f64 = 6.0;
 /// A summary is expected to be this much larger than the series' average for its length.
-pub(crate) const SUMMARY_SIZE_MARGIN: f64 = 1.1;
+pub(crate) const SUMMARY_SIZE_MARGIN: f64 = 1.05;
 /// How many restores a planner judges by, and how many moves it can show.
 pub(crate) const RESTORES_REMEMBERED: usize = 1024;
 pub(crate) const MOVES_REMEMBERED: usize = 1024;

@@ -121,10 +121,13 @@ pub(crate) async fn link(
 /// Links a recording whose first query has just been answered. That query is kept until linking is
 /// admitted, so that the replays which it has begun go on.
 pub(crate) fn link_after(driver: &Arc<Driver>, recording: &Recording, policy: Policy, query: Run) {
-    let known = lock(&driver.graphs.linking).get(&(recording.id(), policy)).cloned();
-    if known.is_none_or(|linking| linking.outcome.borrow().is_some()) {
-        start_linking(driver, recording, policy, Some(query));
-    }
+    let (owner, recording) = (driver.clone(), recording.clone());
+    driver.runtime.spawn(async move {
+        // Another query may have had it linked since this one began.
+        if let Ok(None) = owner.graphs.read_state(recording.id(), policy).await {
+            start_linking(&owner, &recording, policy, Some(query));
+        }
+    });
 }
 
 fn start_linking(
@@ -315,6 +318,10 @@ impl Graphs {
     pub(crate) async fn delete(&self, id: RecordingId, policy: Policy) -> Result<(), Failure> {
         self.opened.invalidate(&(id, policy)).await;
         self.delete_all_but(id, policy, BTreeSet::new()).await.map_err(Failure::Unavailable)
+    }
+
+    pub(crate) async fn close(&self, id: RecordingId, policy: Policy) {
+        self.opened.invalidate(&(id, policy)).await;
     }
 
     pub(crate) fn forget_cached(&self) {

@@ -31,6 +31,14 @@ const LINK_BUDGET_PER_RECORDED_BYTE: u64 = 24;
 const LINK_BUDGET_MIN: u64 = 256 << 20;
 
 impl Prepared {
+    /// Of the graph that the query reads.
+    pub(crate) fn manifest(&self) -> Option<&str> {
+        match &self.linked.as_ref()?.method {
+            Method::Read { manifest, .. } => Some(manifest),
+            _ => None,
+        }
+    }
+
     /// `None` if the answer is known to be empty.
     pub(crate) async fn query(
         driver: &Driver,

@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use tokio::{sync::Notify, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{driver::Driver, graphs, jobs::Prepared, lock, protocol::hash, trace};
+use crate::{Source, driver::Driver, graphs, jobs::Prepared, lock, protocol::hash, trace};
 
 /// Dropping it cancels the work and releases the workers.
 #[derive(Debug)]
@@ -70,7 +70,7 @@ impl Run {
                     None => {}
                 },
                 Ok(Answer::Complete) => self.complete(),
-                Err(failure) => self.fall_back(failure)?,
+                Err(failure) => self.fall_back(failure).await?,
             }
         }
         Ok(None)
@@ -117,7 +117,7 @@ impl Run {
             match self.driver.with_peer(|peer| peer.admission(job)) {
                 Ok(Some(_)) => break,
                 Ok(None) => self.wake.notified().await,
-                Err(failure) => self.fall_back(failure)?,
+                Err(failure) => self.fall_back(failure).await?,
             }
         }
         Ok(self)
@@ -156,23 +156,26 @@ impl Run {
         }
     }
 
-    /// A damaged graph costs time and never an answer: the query's own passes go on from the byte
-    /// that was reached.
-    fn fall_back(&mut self, failure: Failure) -> Result<(), Failure> {
+    /// A damaged or replaced graph costs time and never an answer: its successor, or else the query's
+    /// own passes, go on from the byte that was reached.
+    async fn fall_back(&mut self, failure: Failure) -> Result<(), Failure> {
         let prepared = self.prepared.as_mut().filter(|_| matches!(failure, Failure::Graph(_)));
         let Some(prepared) = prepared else { return Err(failure) };
-        let Some(Job { method: Method::Read { manifest, .. }, series, .. }) =
-            prepared.linked.take()
-        else {
-            return Err(failure);
-        };
-        tracing::warn!(query = %self.query, %failure, "answering by the query's own passes");
-        prepared.is_unlinked = true;
-        let (driver, id, job) =
-            (self.driver.clone(), prepared.recording.id(), prepared.own_passes.clone());
-        self.driver
-            .runtime
-            .spawn(async move { driver.graphs.discard(id, series.policy, &manifest).await });
+        let Some(damaged) = prepared.manifest().map(str::to_owned) else { return Err(failure) };
+        let (driver, id) = (self.driver.clone(), prepared.recording.id());
+        let query = prepared.own_passes.query.clone();
+        let policy = query.policy;
+        driver.graphs.close(id, policy).await;
+        let again = Prepared::query(&driver, id, query, Source::GraphIfLinked).await?;
+        let is_new = |again: &Prepared| again.manifest().is_some_and(|name| name != damaged);
+        prepared.linked = again.filter(is_new).and_then(|again| again.linked);
+        if prepared.linked.is_none() {
+            tracing::warn!(query = %self.query, %failure, "answering by the query's own passes");
+            prepared.is_unlinked = true;
+            let discard = async move { driver.graphs.discard(id, policy, &damaged).await };
+            self.driver.runtime.spawn(discard);
+        }
+        let job = prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone();
         self.submit(job, Admission::Granted);
         Ok(())
     }

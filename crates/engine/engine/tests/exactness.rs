@@ -147,6 +147,24 @@ fn a_graph_with_any_object_missing_or_damaged_gives_the_right_answer_or_none_of_
 }
 
 #[test]
+fn a_node_that_knows_a_replaced_graph_reads_its_successor() {
+    let guest = Guest::random(1, 20_000);
+    let (recording, query) = (record(&guest, 3000), Query::from_json(b"{}").unwrap());
+    Runtime::new().unwrap().block_on(async {
+        let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
+        let [reader, linker] = [(); 2].map(|()| {
+            Engine::local(config(2, None), recording.clone(), Some(store.clone())).unwrap()
+        });
+        link(&linker, &recording, query.policy).await;
+        // This opens the graph, and reads none of its blocks.
+        link(&reader, &recording, query.policy).await;
+        linker.unlink(recording.id(), query.policy).await.unwrap();
+        link(&linker, &recording, query.policy).await;
+        assert!(answer(&reader, 0, &recording, &query).await == (oracle(&guest, &query), true));
+    });
+}
+
+#[test]
 fn saved_summaries_spare_a_replay_and_damaged_ones_are_made_again() {
     let (guest, cache) = (Guest::random(1, 20_000), tempfile::tempdir().unwrap());
     let (recording, query) = (record(&guest, 3000), Query::from_json(b"{}").unwrap());

@@ -270,7 +270,9 @@ fn an_onlooker_can_tell_stolen_work_from_retried() {
         let question = question(&Subject::with_checkpoints(&mut cluster.random, 1000, 50), seed);
         let is_crash = seed % 2 == 0;
         let query = admit(&mut cluster, nodes[0], &question);
-        cluster.strike(if is_crash { Fault::Crash(nodes[2]) } else { Fault::Slow(nodes[2], 10) });
+        // A planner's successor does not know what was lost with it.
+        let victim = *nodes.iter().rfind(|&&node| Some(node) != cluster.planner(query)).unwrap();
+        cluster.strike(if is_crash { Fault::Crash(victim) } else { Fault::Slow(victim, 10) });
         let (mut retries, mut thefts) = (0, 0);
         while (retries, thefts) == (0, 0) {
             assert!(cluster.now() < DEADLINE, "no work moves");
@@ -407,5 +409,87 @@ fn an_epoch_is_not_blamed_for_workers_that_are_only_cut_off() {
         cluster.await_endings(DEADLINE);
         cluster.calm();
         finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn links_keep_out_no_query() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2, 1);
+        for _ in 0..8 {
+            let question = question(&subject(&mut cluster, 4), seed);
+            cluster.link(nodes[0], &question, u64::MAX);
+            cluster.run_for(TICK);
+        }
+        let index = subject(&mut cluster, 4).whole_question(Policy::Index, Strategy::Backward);
+        let query = admit(&mut cluster, nodes[1], &index);
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_running_query_uses_nodes_that_join() {
+    check(6, |seed| {
+        let waits = [0, 3].map(|joiners| {
+            let (mut cluster, nodes) = cluster(seed, 1, 2);
+            (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(100), 1.0);
+            let question =
+                question(&Subject::with_checkpoints(&mut cluster.random, 1000, 50), seed);
+            let query = admit(&mut cluster, nodes[0], &question);
+            cluster.run_for(Duration::from_secs(1));
+            cluster.start(vec![Limits::new(2, 800, u64::MAX); joiners]);
+            cluster.await_endings(DEADLINE);
+            cluster.wait(query).unwrap()
+        });
+        assert!(waits[1] < waits[0] / 3, "{waits:?}");
+        Tally::default()
+    });
+}
+
+#[test]
+fn a_long_epoch_is_not_blamed_though_its_worker_dies_every_ten_seconds() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(30), 1.0);
+        cluster.pace.downtime = Duration::ZERO;
+        let question = question(&subject(&mut cluster, 1), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        for _ in 0..8 {
+            cluster.run_for(Duration::from_secs(10));
+            let worker = cluster.living().into_iter().find(|node| cluster.load(*node).replays > 0);
+            cluster.strike(Fault::Crash(worker.expect("the epoch is not done")));
+        }
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+/// The neighbour's passes take a minute each, and all the memory that a task can have.
+#[test]
+fn no_query_waits_for_the_memory_or_the_cores_of_a_worse_class() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2, 2);
+        let [wide, narrow, linked] = [(); 3].map(|()| subject(&mut cluster, 4));
+        let linked = linked.whole_question(Policy::Data, Strategy::Backward);
+        cluster.link(nodes[0], &linked, u64::MAX);
+        assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+
+        let wide = wide.whole_question(Policy::Data, Strategy::PruneThenForward);
+        let neighbour = cluster.submit(nodes[0], &wide);
+        cluster.appetites.insert(neighbour, Limits::new(2, 800, u64::MAX).memory_bytes / 4 * 3);
+        cluster.costly_passes.insert(neighbour, 12_000);
+        cluster.run_for(Duration::from_secs(20));
+        let narrow = narrow.whole_question(Policy::Data, Strategy::Backward);
+        // Alone, the cold one takes up to five seconds.
+        for (question, millis) in [(&linked, 200), (&narrow, 7000)] {
+            let query = cluster.submit(nodes[1], question);
+            let is_answered = |cluster: &Cluster| cluster.ending(query) == Some(Ending::Answered);
+            assert!(
+                cluster.run_until(Duration::from_millis(millis), is_answered),
+                "over {millis} ms"
+            );
+        }
+        assert_eq!(cluster.ending(neighbour), None);
+        cluster.costly_passes.clear();
+        finish_with_answers(cluster, &[neighbour])
     });
 }

@@ -60,9 +60,14 @@ impl Planner {
             (idle + passes.count()).min(self.workers.views[&worker].capacity.cores as usize)
         };
         let idle: usize = self.helpers(context).into_iter().map(with_passes).sum();
-        let Some(pace) = self.usual_pace() else { return idle };
-        let is_ending = |runner: &Runner| runner.ticks_left() <= instructions as f64 * pace;
-        idle + self.runners(pace).into_iter().filter(is_ending).count()
+        idle + self.replays_ending_within(|pace| instructions as f64 * pace)
+    }
+
+    /// `ticks` is given the usual pace.
+    fn replays_ending_within(&self, ticks: impl Fn(f64) -> f64) -> usize {
+        let Some(pace) = self.usual_pace() else { return 0 };
+        let ticks = ticks(pace);
+        self.runners(pace).iter().filter(|runner| runner.ticks_left() <= ticks).count()
     }
 
     /// Call it only when every wanted epoch has a worker. Returns whether some no longer has.
@@ -86,7 +91,9 @@ impl Planner {
         if idle == 0 {
             return false;
         }
-        for &task in stuck.iter().take(idle) {
+        for &task in
+            stuck.iter().take(idle + self.replays_ending_within(|_| 2.0 * self.restore_ticks(0.5)))
+        {
             self.move_replay(task, context);
         }
         !stuck.is_empty() || self.split_late_replays(idle.min(allowed), context)
@@ -149,8 +156,9 @@ impl Planner {
         let view = self.workers.view(worker);
         view.rejected.insert(task);
         view.avoided_until = context.now.after(FAILURE_BACKOFF);
+        let is_silent = context.now.since(view.heard_at) >= CONFIRMATION_LASTS;
         self.workers.events.push((job, Event::Moved { worker, span }));
-        self.note_move(span, Move::Theft);
+        self.note_move(span, if is_silent { Move::Retry } else { Move::Theft });
     }
 
     /// Finds the soonest moment at which all replays can end, if each core that is idle or will be takes
@@ -236,13 +244,16 @@ impl Planner {
         let (mut idle_from, mut tails) = (vec![0.0; idle], BinaryHeap::new());
         for (index, runner) in runners.iter().enumerate() {
             if runner.ticks_left() > deadline + slack {
-                let tail = runner.tail_after(deadline);
+                let tail = runner.tail_after(deadline)?;
                 tails.push((runner.effort(tail), index, tail));
             } else if !runner.is_on_slow_worker {
                 idle_from.push(runner.ticks_left());
             }
         }
         idle_from.sort_by(f64::total_cmp);
+        // A replay that is only a little late may be about to enter what makes another very late.
+        let pace =
+            tails.iter().map(|&(_, index, _)| runners[index].helper_pace).fold(0.0, f64::max);
         let (mut idle_from, mut epochs) = (idle_from.into_iter(), Vec::new());
         while let Some((_, index, tail)) = tails.pop() {
             let ticks = deadline - idle_from.next()? - 2.0 * overhead.restore;
@@ -250,7 +261,7 @@ impl Planner {
             let fits = |start: InstructionCount| {
                 let lead_in = (start.0 - self.layout.checkpoint_for(start).0) as f64;
                 let len = (tail.end.0 - start.0) as f64;
-                lead_in * overhead.plain_pace + len * runner.helper_pace <= ticks
+                lead_in * overhead.plain_pace + len * pace <= ticks
             };
             let start = first_that_fits(tail, fits)?;
             epochs.push((index, Span { start, end: tail.end }));
@@ -275,14 +286,16 @@ impl Runner {
         self.overhead + self.rest.len() as f64 * self.pace
     }
 
-    /// What others must do for it to end by `deadline`. If it cannot even seal by then, that is all.
-    fn tail_after(&self, deadline: f64) -> Span {
+    /// What others must do for it to end by `deadline`. If it cannot even seal by then, that is all of
+    /// its span, which only a faster machine can do sooner.
+    fn tail_after(&self, deadline: f64) -> Option<Span> {
+        let Span { start, end } = self.rest;
+        if deadline < self.overhead || start == end {
+            let is_worth_it = self.is_on_slow_worker || start == self.unsealed_from;
+            return is_worth_it.then_some(Span { start: self.unsealed_from, end });
+        }
         let kept = ((deadline - self.overhead) / self.pace) as u64;
-        let start = match deadline < self.overhead {
-            true => self.unsealed_from,
-            false => InstructionCount(self.rest.start.0.saturating_add(kept)),
-        };
-        Span { start: start.min(InstructionCount(self.rest.end.0 - 1)), end: self.rest.end }
+        Some(Span { start: InstructionCount(start.0 + kept.min(self.rest.len() - 1)), end })
     }
 
     fn effort(&self, tail: Span) -> u64 {

@@ -24,7 +24,7 @@ use self::{
     workers::{State, Workers},
 };
 use crate::{
-    Admission, Class, Event, Failure, Job, JobId, Layout, NodeId, Series, TICK, TraceEntry,
+    Admission, Class, Event, Failure, Job, JobId, Layout, NodeId, Part, Series, TICK, TraceEntry,
     message::{Body, JobOrder, Request, Scope},
     peer::Context,
     tuning::{
@@ -73,6 +73,8 @@ struct JobEntry {
     ticket: u64,
     dataflow: Dataflow,
     clients: BTreeMap<NodeId, Subscription>,
+    /// Where the parts that can be fetched end, and the answer's length once that is known.
+    answer: (Option<u64>, Option<u64>),
     is_complete: bool,
     replay_cpu: Duration,
     pass_cpu: Duration,
@@ -148,6 +150,7 @@ impl Planner {
             arrival: context.next_serial(),
             dataflow: Dataflow::new(id, job.clone()),
             clients: BTreeMap::new(),
+            answer: (None, None),
             is_complete: false,
             replay_cpu: Duration::ZERO,
             pass_cpu: Duration::ZERO,
@@ -327,6 +330,9 @@ impl Planner {
             job.dataflow.plan(&self.tiling, &mut self.workers, context);
             job.dataflow.deliver(0, &mut self.workers);
             self.must_place |= wants != job.dataflow.wants;
+            let (parts, bytes) = job.dataflow.parts();
+            let answer = (parts.last().map(Part::end), bytes);
+            job.must_report |= std::mem::replace(&mut job.answer, answer) != answer;
             self.classify(id);
         }
     }
@@ -507,6 +513,10 @@ impl Planner {
         if self.moves.len() < MOVES_REMEMBERED && !span.is_empty() {
             self.moves.push((span, kind));
         }
+    }
+
+    fn was_stolen(&self, span: Span) -> bool {
+        self.moves.iter().any(|&(moved, kind)| kind == Move::Theft && moved.overlaps(span))
     }
 
     fn record_events(&mut self, context: &mut Context) {

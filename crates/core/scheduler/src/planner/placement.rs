@@ -222,7 +222,9 @@ impl Planner {
             Direction::Backward => (Span::new(end.0 - len, end.0), Span::new(start.0, end.0 - len)),
         };
         let bytes = self.expected_bytes(span, share);
-        if !self.make_room(worker, bytes, want.rank, ranks) && !want.is_blocking {
+        // An evicted summary is soon wanted itself. If it could evict the next, all would be replayed twice.
+        let kept_rank = if want.is_blocking { want.rank } else { 2 * want.rank };
+        if !self.make_room(worker, bytes, kept_rank, ranks) && !want.is_blocking {
             return false;
         }
         let mut cuts: Vec<_> = self.cuts_within(span).collect();

@@ -75,7 +75,9 @@ impl Planner {
             let serial = if was == State::New { 0 } else { context.next_serial() };
             self.adopt_summaries((!has_lost_any).then_some(from), serial);
         }
-        let mut paces: Vec<f64> = tasks.iter().filter_map(|task| task.replay?.pace).collect();
+        let replays = tasks.iter().filter_map(|task| task.replay);
+        let first_attempts = replays.filter(|replay| !self.was_stolen(replay.unsealed()));
+        let mut paces: Vec<f64> = first_attempts.filter_map(|replay| replay.pace).collect();
         let is_foreign = |task: &TaskReport| {
             task.outcome.is_none() && !self.workers.assignments.contains_key(&task.id)
         };
@@ -206,7 +208,7 @@ impl Planner {
             }
         } else {
             let job = self.jobs.get_mut(&job_id).expect("its job exists");
-            (job.must_plan, job.must_report) = (true, true);
+            job.must_plan = true;
             let verdict = match &outcome {
                 Ok(()) => job.dataflow.finish(id, results, &mut self.workers),
                 Err(error) => job.dataflow.fail(id, error, memory, &mut self.workers),

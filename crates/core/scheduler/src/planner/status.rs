@@ -53,7 +53,8 @@ impl Planner {
     }
 
     fn epochs(&self, job: &JobEntry) -> Vec<EpochView> {
-        let moves = &self.moves[job.moves_before..];
+        let is_watched = job.clients.values().any(|client| client.wants_epochs);
+        let moves = if is_watched { &self.moves[job.moves_before..] } else { &[] };
         let view = |Tile { span, state }| {
             let count = |kind: Move| {
                 moves.iter().filter(|(moved, how)| *how == kind && moved.overlaps(span)).count()

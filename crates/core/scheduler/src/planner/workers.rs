@@ -37,8 +37,8 @@ pub(super) struct View {
     exclusions: u32,
     /// It gets new work before then only if no other worker can.
     pub(super) avoided_until: Tick,
-    /// The median pace of its replays when it last had most, in ticks for each instruction. The last
-    /// few to end are the expensive ones, and say nothing of the machine.
+    /// The median pace of its replays when it last had most, in ticks for each instruction. Those
+    /// that end last or were stolen are the expensive ones, and say nothing of the machine.
     pub(super) pace: Option<f64>,
     pub(super) replays_max: usize,
     /// The jobs that it knows, each with whether it holds them to be admitted.

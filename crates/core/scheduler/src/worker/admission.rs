@@ -2,8 +2,8 @@
 //!
 //! Jobs of one class are served in the order of their arrival, so a later job never slows an earlier
 //! one, and admission only has to bound the queue. A queue is for bursts: under lasting overload it
-//! would stay full and make every job wait. So the bound is a window, as in TCP. It grows by one
-//! when a place is given back, and shrinks by one with each refusal.
+//! would stay full and make every job wait. So the bound is a window, as in TCP. It shrinks by one
+//! with each refusal, and grows by one when a place is given back with no refusal since the last.
 
 use std::collections::BTreeSet;
 
@@ -35,6 +35,7 @@ struct Window {
     limits: WindowSize,
     size: usize,
     taken: usize,
+    has_refused: bool,
     used_at: Tick,
 }
 
@@ -56,10 +57,10 @@ impl Gate {
         cold_recording: Option<[u8; 32]>,
         now: Tick,
     ) -> bool {
-        self.observe(queue, now);
         let adds_recording =
             cold_recording.is_some_and(|one| !queue.cold_recordings.contains(&one));
-        let is_admitted = self.jobs.admits() && (!adds_recording || self.recordings.admits());
+        let is_admitted = self.jobs.admits(queue.jobs)
+            && (!adds_recording || self.recordings.admits(queue.cold_recordings.len()));
         if !is_admitted {
             self.refused_at = Some(now);
         }
@@ -69,12 +70,14 @@ impl Gate {
 
 impl Window {
     fn new(limits: WindowSize) -> Window {
-        Window { limits, size: limits[1], taken: 0, used_at: Tick::default() }
+        Window { limits, size: limits[1], taken: 0, has_refused: false, used_at: Tick::default() }
     }
 
     fn observe(&mut self, taken: usize, now: Tick) {
         let [_, first, most] = self.limits;
-        self.size = most.min(self.size + self.taken.saturating_sub(taken));
+        if taken < self.taken && !std::mem::take(&mut self.has_refused) {
+            self.size = most.min(self.size + self.taken - taken);
+        }
         if std::mem::replace(&mut self.taken, taken) > 0 {
             self.used_at = now;
         } else if now.since(self.used_at) > WINDOW_RESETS_AFTER {
@@ -82,10 +85,10 @@ impl Window {
         }
     }
 
-    fn admits(&mut self) -> bool {
-        let has_place = self.taken < self.size;
+    fn admits(&mut self, taken: usize) -> bool {
+        let has_place = taken < self.size;
         if !has_place {
-            self.size = self.limits[0].max(self.size - 1);
+            (self.size, self.has_refused) = (self.limits[0].max(self.size - 1), true);
         }
         has_place
     }

@@ -7,7 +7,7 @@ use contrail_machine::{InstructionCount, Span};
 use crate::{
     Job, JobId, Output, Phase, Position, Task, TaskError, TaskId, Work,
     message::{ReplayReport, TaskReport},
-    tuning::{PACE_DECAY, PLAIN_SPEEDUP},
+    tuning::{CONFIRMATION_LASTS, PACE_DECAY, PLAIN_SPEEDUP},
 };
 
 #[derive(Debug)]
@@ -149,10 +149,16 @@ impl ReplayMeter {
 
         if phase == Phase::Sealing {
             let unsealed = Span { start: report.unsealed_from, end: at }.len();
-            self.sealing.get_or_insert((0, unsealed)).0 += 1;
+            let (ticks, instructions) = self.sealing.get_or_insert((0, unsealed));
+            *ticks += 1;
+            report.seal_pace = report.seal_pace.max(*ticks as f64 / (*instructions).max(1) as f64);
             return;
         } else if let Some((ticks, instructions)) = self.sealing.take() {
             report.seal_pace = ticks as f64 / instructions.max(1) as f64;
+        }
+        if report.ticks_stalled > CONFIRMATION_LASTS {
+            // It waits for the store, which more replays would only make slower.
+            return;
         }
         let [ticks, instructions] = self.recent.map(|sum| sum * PACE_DECAY);
         self.recent = [ticks + 1.0, instructions + logged as f64 + skipped as f64 / PLAIN_SPEEDUP];

@@ -115,7 +115,7 @@ impl Worker {
             }
         }
         for class in Class::ALL {
-            let queue = self.queue_of(class);
+            let queue = self.queue_of(class, false);
             self.gates[class as usize].observe(&queue, now);
         }
         self.pool.retire_unused(context);
@@ -173,8 +173,10 @@ impl Worker {
         if let (Output::Summary(span, file), Some(meter)) = (&output, &mut entry.replay) {
             meter.report.unsealed_from = span.end;
             self.summaries.insert(series, *span, *file, context);
-            let planners = self.sessions.iter_mut().filter(|(id, _)| id.1 == Scope::Series(series));
-            planners.for_each(|(_, session)| session.must_report = true);
+            if meter.report.position.at >= meter.report.position.end {
+                // The task is about to end. Summaries that are reported together can share tasks.
+                return;
+            }
         } else {
             self.scratch.extend(output.stored().map(|file| (file.id, (job_id, file.bytes))));
             let is_text = matches!(output, Output::Text(_));
@@ -310,7 +312,10 @@ impl Worker {
             claim.is_admitted |= admission == Admission::Granted;
         } else if let Some(job) = job {
             let is_admitted = admission == Admission::Granted || {
-                let (queue, recording) = (self.queue_of(class), job.series.recording);
+                let queries = self.queue_of(class, false);
+                self.gates[class as usize].observe(&queries, context.now);
+                let (queue, recording) =
+                    (self.queue_of(class, job.is_link()), job.series.recording);
                 self.gates[class as usize].admits(&queue, is_cold.then_some(recording), context.now)
             };
             // A job that has changed planner keeps its place.
@@ -364,8 +369,11 @@ impl Worker {
     }
 
     fn report_task(&mut self, id: TaskId) {
-        for session in self.sessions.values_mut() {
-            session.must_report |= session.tasks.contains_key(&id);
+        // Any planner of the series can use a replay.
+        let replay = self.tasks.get(&id).filter(|entry| entry.replay.is_some());
+        let shared = replay.map(|entry| Scope::Series(entry.job.series));
+        for ((_, scope), session) in &mut self.sessions {
+            session.must_report |= session.tasks.contains_key(&id) || Some(*scope) == shared;
         }
         self.has_changed = true;
     }
@@ -461,10 +469,11 @@ impl Worker {
         self.sessions.keys().filter_map(series_of).collect()
     }
 
-    fn queue_of(&self, class: Class) -> Queue {
+    /// Links belong to no user's share, so they may keep out only other links.
+    fn queue_of(&self, class: Class, has_links: bool) -> Queue {
         let mut queue = Queue::default();
         for claim in self.sessions.values().flat_map(|session| session.jobs.values()) {
-            if claim.is_admitted && claim.class == class {
+            if claim.is_admitted && claim.class == class && (has_links || !claim.job.is_link()) {
                 queue.jobs += 1;
                 queue.cold_recordings.extend(claim.is_cold.then_some(claim.job.series.recording));
             }

@@ -20,7 +20,7 @@ pub(super) struct Client {
     /// The job of the rightful coordinator.
     job: Option<JobId>,
     layout: Layout,
-    /// Deposed coordinators run on, until the query ends.
+    /// Deposed coordinators run on for a while.
     readers: BTreeMap<JobId, Reader>,
     ending: Option<Ending>,
     /// From submission to the answer.
@@ -45,6 +45,8 @@ struct Reader {
     is_waiting: bool,
 }
 
+/// A coordinator watches its claim in etcd. This outlasts every time limit in a peer.
+const DEPOSITION_NOTICED_WITHIN: Duration = Duration::from_secs(15);
 /// A query may end in an error only after at least this many faults of a kind that explains it.
 const EXCUSES: u64 = 3;
 
@@ -65,11 +67,14 @@ impl Cluster {
         query
     }
 
-    /// Hands an acknowledged query to `node`, without telling its coordinator.
+    /// Hands an acknowledged query to `node`, which its coordinator learns only later.
     pub fn take_over(&mut self, query: QueryId, node: NodeId) {
         let client = self.client(query);
         assert!(client.is_acknowledged && client.ending.is_none(), "it is not running");
         self.tally.add("takeovers", 1);
+        if let Some((deposed, job)) = self.coordinator(query) {
+            self.schedule_within(DEPOSITION_NOTICED_WITHIN, deposed, Event::Deposed(job));
+        }
         self.coordinate(node, query, Admission::Granted);
     }
 
@@ -343,7 +348,7 @@ impl Cluster {
         }
     }
 
-    fn release(&mut self, node: NodeId, job: JobId) {
+    pub(super) fn release(&mut self, node: NodeId, job: JobId) {
         self.client(job.query).readers.remove(&job);
         self.with_peer(node, |peer| peer.release(job));
     }

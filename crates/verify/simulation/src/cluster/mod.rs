@@ -136,6 +136,7 @@ enum Event {
     Task(TaskId, u64),
     Position(TaskId),
     Read(JobId),
+    Deposed(JobId),
     Fetched(JobId, Part, Result<Bytes, TaskError>),
     /// These two outlive the node.
     LeaseEnd,
@@ -290,7 +291,6 @@ impl Cluster {
             let (series, span) = file.summary.expect("only summaries outlive a process");
             peer.adopt(series, span, disk.adopt(file));
         }
-        peer.set_summary_room(self.room_bytes.unwrap_or(u64::MAX));
         let node = Node {
             peer,
             limits,
@@ -321,11 +321,7 @@ impl Cluster {
             }
             Event::Tick => {
                 self.schedule(TICK, id, Event::Tick);
-                let room_bytes = self.room_bytes.unwrap_or(u64::MAX);
-                self.with_peer(id, |peer| {
-                    peer.set_summary_room(room_bytes);
-                    peer.tick();
-                });
+                self.with_peer(id, Peer::tick);
             }
             Event::Message(from, bytes) => {
                 let message = Message::decode(&bytes).expect("limit: a message does not decode");
@@ -335,6 +331,7 @@ impl Cluster {
             Event::Members => self.refresh_members(id),
             Event::Task(task, generation) => self.continue_task(id, task, generation),
             Event::Position(task) => self.report_position(id, task),
+            Event::Deposed(job) => self.release(id, job),
             Event::Read(job) => self.read(id, job),
             Event::Fetched(job, part, text) => self.take_part(id, job, &part, text),
         }
@@ -345,6 +342,7 @@ impl Cluster {
         let is_checked =
             self.scheduled.is_multiple_of(self.nodes.len().div_ceil(NODES_CHECKED).max(1) as u64);
         let peer = &mut self.nodes.get_mut(&id)?.peer;
+        peer.set_summary_room(self.room_bytes.unwrap_or(u64::MAX));
         let result = call(peer);
         let effects = peer.take_effects();
         if is_checked {

@@ -7,11 +7,11 @@ use crate::{
     Blob, Event, Failure, Method, Output, Stage, Stored, TaskError, TaskId,
     job::Direction,
     planner::workers::Workers,
-    tuning::{ATTEMPTS_MAX, LINK_FORECAST_MARGIN, LINK_SAMPLE_DIVISOR, RESERVATION_GROWTH},
+    tuning::{
+        ATTEMPTS_MAX, LINK_FORECAST_MARGIN, LINK_SAMPLE_DIVISOR, MISSING_FILES_PER_ATTEMPT,
+        RESERVATION_GROWTH,
+    },
 };
-
-/// A file goes missing for innocent reasons, such as an eviction, so that is forgiven more often.
-const MISSING_FILES_PER_ATTEMPT: usize = 4;
 
 impl Dataflow {
     /// Takes the text that a running task has written since its last report.
