@@ -16,6 +16,7 @@ The problems that they describe are still real.
 - [Turns: suspending work for narrow queries](turns-and-suspension.md) †
 - [A first burst](first-burst.md) ‡ Admission still counts recordings.
 - [Making `--memory` true](memory-limit.md) ‡ What it found about the allocator stands.
+- [Executors: the sandbox and the limit on memory](executors.md)
 - [Warm queries whose summaries pass their share of memory](warm-summaries.md) †
 - [When summaries outgrow memory and disk](waves.md) †
 - [Spilling without filling the disk](disk-reserve.md) ‡ The disk's reserve stands.
@@ -31,6 +32,7 @@ The problems that they describe are still real.
 
 - [The linked graph: linking it, storing it and reading it](linked-graph.md)
 - [Which passes a query needs](passes.md)
+- [A query's own passes on dense guests](own-passes.md)
 - [Wide frontiers](wide-frontiers.md) ‡ and [cheaper hops](cheaper-hops.md) ‡ The sets and sweeps stand; the way between nodes has changed.
 - [Overlapped hops](overlapped-hops.md) †
 - [Findings that do not fit](findings-within-a-budget.md) †

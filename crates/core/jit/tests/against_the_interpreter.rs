@@ -7,7 +7,7 @@ use contrail_jit::Native;
 use contrail_machine::{
     Address, Event, Instruction, InstructionCount, Machine, Observer, Op, Span,
 };
-use contrail_passes::{Allowance, Cursor, Frontier, Harvest, Hop, InTurn, Pass};
+use contrail_passes::{InTurn, Pass, stages};
 use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector, canonical_text};
 use contrail_summary::Logger;
 use contrail_testkit::{Guest, conformance, padded_echo_elf};
@@ -102,7 +102,7 @@ fn answer(
 ) -> Vec<Row> {
     let (mut machine, mut world) = guest.start();
     let native = Native::of(machine.program());
-    let (mut frontier, mut rows) = (Frontier::default(), Vec::new());
+    let mut summaries = Vec::new();
     let last = query.observed.span().map_or(InstructionCount(u64::MAX), |sinks| sinks.end);
     for cut in cuts.map(|cut| cut.min(last)) {
         let observed = query.observed.within(Span { start: machine.cpu.instructions, end: cut });
@@ -116,26 +116,15 @@ fn answer(
             };
             logger.tidy().unwrap();
         }
-        let (summary, seeds) = (&logger.seal(machine.cpu.instructions), Span::new(0, u64::MAX));
-        let hop = Hop {
-            summary,
-            query,
-            pass: Pass::Forward,
-            seeds,
-            pruning: None,
-            should_stop: &|| false,
-            helpers: &InTurn { parts: 2 },
-        };
-        let (next, arrivals) = hop.carry(&frontier, hop.launch().unwrap()).unwrap();
-        let mut harvest = Harvest::new(Cursor::default(), Allowance::UNLIMITED);
-        hop.harvest(&arrivals, &mut harvest).unwrap();
-        rows.extend(harvest.into_rows());
-        frontier = next;
+        summaries.push(logger.seal(machine.cpu.instructions));
         if end.is_some() || cut == last {
             break;
         }
     }
-    rows
+    let (seeds, helpers, mut text) = (Span::new(0, u64::MAX), &InTurn { parts: 2 }, Vec::new());
+    let context = stages::Context { query, pass: Pass::Forward, seeds, is_trail: false, helpers };
+    stages::in_sequence(&[context], &summaries, &mut || false, &mut text).unwrap();
+    str::from_utf8(&text).unwrap().lines().map(|line| line.parse().unwrap()).collect()
 }
 
 fn expected(guest: &Guest, query: &Query) -> Vec<Row> {

@@ -1,121 +1,198 @@
 //! What crosses a cut.
 
-use contrail_summary::Stretch;
+use std::mem::take;
 
 use crate::{
-    helpers::{Helpers, map},
+    helpers::{Helpers, map, pieces},
     id_set::IdSet,
-    labels::Label,
-    overlap::Placed,
-    shard::{Builder, Run, SHARD_PLACES, Shard},
+    labels::{Labels, NewSets},
+    set_table::{Label, SetTable, hash},
+    shard::{Run, Shard, united, without},
 };
 
 /// Locations, each with the sources that it is derived from or the sinks that use it.
 ///
 /// It holds nothing private to one summary or one attempt, so it means the same whoever made it
 /// and however the run was cut elsewhere.
-#[derive(Clone, Debug, Default)]
-pub struct Frontier {
-    /// In ascending order of number.
+#[derive(Debug, Default)]
+pub(crate) struct Frontier {
+    /// In ascending order of number, and none without a run.
     pub(crate) shards: Vec<Shard>,
+    /// Some may have fallen out of use.
+    pub(crate) sets: SetTable,
+    /// How large the sets are that have been added since those out of use were last dropped.
+    leaves_added: usize,
 }
 
+/// What a sweep adds to a frontier. Its labels are the frontier's, or else those of its own sets.
+#[derive(Debug)]
+pub(crate) struct Addition {
+    shards: Vec<Shard>,
+    sets: NewSets,
+}
+
+/// Dropping unused sets reads every run. Building a leaf costs about as much as reading this many.
+const RUNS_READ_PER_LEAF: usize = 4;
+/// A sweep that makes more sets than this has about one for each run, and few are known already.
+const SETS_INTERNED_MAX: usize = 1 << 14;
+
 impl Frontier {
-    pub fn is_empty(&self) -> bool {
-        self.shards.is_empty()
+    pub(crate) fn new(shards: Vec<Shard>, sets: SetTable) -> Frontier {
+        assert!(shards.is_sorted_by(|a, b| a.number < b.number));
+        Frontier { shards, sets, leaves_added: 0 }
     }
 
-    /// `runs` are ascending and disjoint, and their labels index `sets`.
-    pub(crate) fn from_runs<'a>(
-        runs: impl IntoIterator<Item = &'a Run>,
-        sets: &[IdSet],
-    ) -> Frontier {
-        let (mut shards, mut builder, mut number) = (Vec::new(), Builder::default(), 0);
-        // For each label, one more than the last shard that used it, and what it is called there.
-        // Zeros take no memory until they are written, which the caller can stop.
-        let mut renamed = vec![[0; 2]; sets.len()];
-        for run in runs {
-            let mut start = run.start;
-            while start < run.end {
-                if start / SHARD_PLACES != number {
-                    shards.extend(std::mem::take(&mut builder).finish());
-                    number = start / SHARD_PLACES;
-                }
-                let [shard, label] = &mut renamed[run.label.index()];
-                if std::mem::replace(shard, number + 1) != number + 1 {
-                    *label = builder.label(&sets[run.label.index()]).0;
-                }
-                let end = run.end.min((number * SHARD_PLACES).saturating_add(SHARD_PLACES));
-                builder.push(start..end, Label(*label));
-                start = end;
-            }
-        }
-        shards.extend(builder.finish());
-        Frontier { shards }
+    pub(crate) fn is_empty(&self) -> bool {
+        self.shards.is_empty()
     }
 
     pub(crate) fn run_count(&self) -> usize {
         self.shards.iter().map(|shard| shard.runs.len()).sum()
     }
 
-    /// Takes out the shards that do not lie above all of `other`.
-    pub(crate) fn take_up_to(&mut self, other: &Frontier) -> Frontier {
-        let highest = other.shards.last().map(|shard| shard.number);
-        let count = self.shards.partition_point(|shard| Some(shard.number) <= highest);
-        Frontier { shards: self.shards.drain(..count).collect() }
+    pub(crate) fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.shards.iter().flat_map(|shard| &shard.runs)
     }
 
-    pub(crate) fn shard(&self, number: u32) -> Option<&Shard> {
-        let index = self.shards.binary_search_by_key(&number, |shard| shard.number).ok()?;
-        Some(&self.shards[index])
+    /// Lets `change` take runs out of lists of neighbouring shards, side by side.
+    pub(crate) fn change_shards<R: Send>(
+        &mut self,
+        helpers: &dyn Helpers,
+        threads: usize,
+        change: impl Fn(&mut [Shard]) -> R + Sync,
+    ) -> Vec<R> {
+        let share = self.shards.len().div_ceil(pieces(threads)).max(1);
+        let results = map(helpers, threads, self.shards.chunks_mut(share), change);
+        self.shards.retain(|shard| !shard.runs.is_empty());
+        results
     }
 
-    pub(crate) fn within(&self, places: &[impl Placed + Copy]) -> Frontier {
-        Frontier { shards: self.shards.iter().filter_map(|shard| shard.within(places)).collect() }
-    }
-
-    /// Only shards that are in more than one part cost anything. The largest part should be first.
-    pub fn union(parts: Vec<Frontier>, helpers: &dyn Helpers) -> Frontier {
-        let mut shards: Vec<Shard> = parts.into_iter().flat_map(|part| part.shards).collect();
-        shards.sort_by_key(|shard| shard.number);
-        let shared =
-            || shards.chunk_by(|a, b| a.number == b.number).filter(|alike| alike.len() > 1);
-        let threads = helpers.parts_for(shared().flatten().map(|shard| shard.runs.len()).sum());
-        let unite = |alike: &&[Shard]| alike.iter().rev().cloned().reduce(Shard::united);
-        let united = map(helpers, threads, &shared().collect::<Vec<_>>(), unite);
-        let mut united = united.into_iter().flatten().peekable();
-        shards.dedup_by_key(|shard| shard.number);
-        for shard in &mut shards {
-            if let Some(union) = united.next_if(|union| union.number == shard.number) {
-                *shard = union;
-            }
+    /// Only the shards that are added to cost anything. If `wants_new_places`, it returns the
+    /// added runs, in ascending order, whose locations the frontier did not have.
+    pub(crate) fn add(
+        &mut self,
+        additions: Vec<Addition>,
+        wants_new_places: bool,
+        helpers: &dyn Helpers,
+    ) -> Vec<Run> {
+        let mut added = Vec::new();
+        for Addition { mut shards, sets } in additions {
+            self.adopt(sets, &mut shards);
+            added.append(&mut shards);
         }
-        Frontier { shards }
+        let threads = helpers.parts_for(added.iter().map(|shard| shard.runs.len()).sum());
+        added.sort_by_key(|shard| shard.number);
+        let mut work: Vec<(Shard, &mut [Shard])> = Vec::new();
+        let mut rest = &mut self.shards[..];
+        for alike in added.chunk_by_mut(|a, b| a.number == b.number) {
+            let number = alike[0].number;
+            let before = rest.partition_point(|shard| shard.number < number);
+            rest = &mut rest[before..];
+            let mut shard = rest
+                .first_mut()
+                .filter(|shard| shard.number == number)
+                .map(take)
+                .unwrap_or_default();
+            shard.number = number;
+            work.push((shard, alike));
+        }
+
+        let (share, sets) = (work.len().div_ceil(pieces(threads)).max(1), &self.sets);
+        let merged = map(helpers, threads, work.chunks_mut(share), |work| {
+            merge(work, sets, wants_new_places)
+        });
+        self.shards.retain(|shard| !shard.runs.is_empty());
+        let mut new_places = Vec::new();
+        for (Addition { mut shards, sets }, mut places) in merged {
+            self.adopt(sets, &mut shards);
+            self.shards.append(&mut shards);
+            new_places.append(&mut places);
+        }
+        self.shards.sort_by_key(|shard| shard.number);
+        if self.leaves_added > self.sets.len() / 2 + self.run_count() / RUNS_READ_PER_LEAF {
+            self.drop_unused_sets();
+        }
+        new_places
     }
 
-    /// At most `parts` lists of neighbouring shards, with about as many runs in each.
-    pub(crate) fn divide(&self, parts: usize) -> Vec<&[Shard]> {
-        let share = self.run_count().div_ceil(parts.max(1));
-        let (mut lists, mut start, mut runs) = (Vec::new(), 0, 0);
-        for (index, shard) in self.shards.iter().enumerate() {
-            runs += shard.runs.len();
-            if runs >= share * (lists.len() + 1) || index + 1 == self.shards.len() {
-                lists.push(&self.shards[start..=index]);
-                start = index + 1;
-            }
+    /// Gives the runs of `shards` the labels that their sets have here.
+    fn adopt(&mut self, NewSets { first, mut sets }: NewSets, shards: &mut [Shard]) {
+        if sets.iter().all(|set| set.leaves() == 0) {
+            return;
         }
-        lists
+        let mut adopted = vec![Label::NONE; sets.len()];
+        for shard in shards {
+            for run in shard.runs.iter_mut().filter(|run| run.label >= first) {
+                let index = run.label.index() - first.index();
+                if adopted[index] == Label::NONE {
+                    let (set, count) = (take(&mut sets[index]), self.sets.len());
+                    let hash = (adopted.len() <= SETS_INTERNED_MAX).then(|| hash(&set));
+                    adopted[index] = match hash {
+                        Some(hash) => self.sets.intern(set, hash),
+                        None => self.sets.push(set),
+                    };
+                    self.leaves_added +=
+                        (self.sets.len() - count) * self.sets[adopted[index]].leaves() as usize;
+                }
+                run.label = adopted[index];
+            }
+            Run::join_alike(&mut shard.runs);
+        }
     }
 
-    pub(crate) fn locations(&self) -> Vec<Stretch> {
-        let mut stretches: Vec<Stretch> = Vec::new();
-        for &Run { start, end, .. } in self.shards.iter().flat_map(|shard| shard.runs.iter()) {
-            match stretches.last_mut() {
-                Some(last) if last.end == start => last.end = end,
-                _ => stretches.push(Stretch { start, end }),
+    fn drop_unused_sets(&mut self) {
+        let (mut old, mut kept) = (take(&mut self.sets).into_sets(), vec![IdSet::Empty]);
+        let mut renamed = vec![Label::NONE; old.len()];
+        for run in self.shards.iter_mut().flat_map(|shard| &mut shard.runs) {
+            let label = &mut renamed[run.label.index()];
+            if *label == Label::NONE {
+                *label = Label(kept.len() as u32);
+                kept.push(take(&mut old[run.label.index()]));
             }
+            run.label = *label;
         }
-        stretches
+        (self.sets, self.leaves_added) = (SetTable::new(kept), 0);
+    }
+}
+
+/// Adds to each shard the others that come with it.
+fn merge(
+    work: &mut [(Shard, &mut [Shard])],
+    sets: &SetTable,
+    wants_new_places: bool,
+) -> (Addition, Vec<Run>) {
+    let (mut labels, mut new_places) = (Labels::new(sets), Vec::new());
+    let mut shards = Vec::with_capacity(work.len());
+    for (shard, added) in work {
+        let added = added.iter_mut().map(|one| take(&mut one.runs));
+        let added = added.fold(Vec::new(), |union, runs| united(union, runs, &mut labels));
+        if wants_new_places {
+            let mut known = Vec::new();
+            shard.overlaps(&added[..], |places, label, _| Run::append(&mut known, places, label));
+            new_places.append(&mut without(&added, &known));
+        }
+        shard.add(added, &mut labels);
+        shards.push(take(shard));
+    }
+    if labels.has_deferred() {
+        let mut runs: Vec<&mut Run> = shards.iter_mut().flat_map(|shard| &mut shard.runs).collect();
+        labels.settle(&mut runs, |run| &mut run.label);
+    }
+    (Addition { shards, sets: labels.into_new_sets() }, new_places)
+}
+
+impl Addition {
+    /// `runs` are ascending and disjoint, and their labels are settled.
+    pub(crate) fn new(runs: &[Run], labels: Labels<'_>) -> Addition {
+        let mut shards = Vec::new();
+        Shard::extend(&mut shards, runs);
+        Addition { shards, sets: labels.into_new_sets() }
+    }
+}
+
+impl From<Frontier> for Addition {
+    fn from(Frontier { shards, sets, .. }: Frontier) -> Addition {
+        Addition { shards, sets: NewSets { first: Label::NONE, sets: sets.into_sets() } }
     }
 }
 
@@ -127,95 +204,97 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{InTurn, labels::Label};
+    use crate::{InTurn, overlap::Placed, shard::SHARD_PLACES};
 
     type Model = BTreeMap<u32, BTreeSet<u64>>;
 
     /// Gaps, lengths and labels, laid out from a little before the end of a shard.
-    fn frontier() -> impl Strategy<Value = (Frontier, Model)> {
-        let len = prop_oneof![9 => 1..9_u32, 1 => 1..700_u32];
-        prop::collection::vec((0..6_u32, len, 0..4_u32), 0..60).prop_map(|steps| {
-            let ids = |label: u32| Range {
-                first: u64::from(label) * 50,
-                last: 90 + 40 * u64::from(label),
+    fn runs() -> impl Strategy<Value = Vec<Run>> {
+        let len = prop_oneof![30 => 1..9_u32, 1 => 1..700_u32];
+        prop::collection::vec((0..9_u32, len, 1..40_u32), 0..100).prop_map(|steps| {
+            let mut end = SHARD_PLACES - 60;
+            let run = |(gap, len, label)| {
+                end += gap + len;
+                Run { start: end - len, end, label: Label(label) }
             };
-            let (mut runs, mut model, mut end) = (Vec::new(), Model::new(), SHARD_PLACES - 60);
-            for (gap, len, label) in steps {
-                let (start, Range { first, last }) = (end + gap, ids(label));
-                end = start + len;
-                runs.push(Run { start, end, label: Label(label) });
-                model.extend((start..end).map(|place| (place, (first..=last).collect())));
-            }
-            let sets: Vec<IdSet> = (0..4).map(|label| IdSet::from_range(ids(label))).collect();
-            (Frontier::from_runs(&runs, &sets), model)
+            steps.into_iter().map(run).collect()
         })
     }
 
-    fn spelt_out(shards: impl IntoIterator<Item = Shard>) -> Model {
+    /// The odd labels have large sets.
+    fn set_of(label: Label) -> IdSet {
+        let (first, count) = (u64::from(label.0), if label.0 % 2 == 1 { 20 } else { 1 });
+        IdSet::from_words(&Vec::from_iter((0..count).map(|leaf| (2048 * leaf, 1 << first))))
+    }
+
+    fn addition(runs: &[Run]) -> Addition {
+        let mut shards = Vec::new();
+        Shard::extend(&mut shards, runs);
+        let sets = [IdSet::Empty].into_iter().chain((1..40).map(Label).map(set_of));
+        Frontier::new(shards, SetTable::new(sets.collect())).into()
+    }
+
+    fn spelt_out(frontier: &Frontier) -> Model {
         let mut model = Model::new();
-        for shard in shards {
-            for run in shard.runs.iter() {
-                let mut ids = Vec::new();
-                shard.sets[run.label].runs(0, usize::MAX, &mut ids);
+        for shard in &frontier.shards {
+            assert!(!shard.runs.is_empty());
+            for run in &shard.runs {
+                let members = frontier.sets[run.label].members();
                 for place in run.places() {
                     assert_eq!(place / SHARD_PLACES, shard.number);
                     assert!(model.last_key_value().is_none_or(|(&last, _)| last < place));
-                    model.insert(place, ids.iter().flat_map(|ids| ids.first..=ids.last).collect());
+                    model.insert(place, members.clone());
                 }
             }
         }
         model
     }
 
-    #[test]
-    fn a_long_list_of_sets_is_added_to_until_it_is_stale() {
-        let with_own_sets = |places: Vec<u32>, first_id: u64| {
-            let run = |(label, &start)| Run { start, end: start + 3, label: Label(label) };
-            let runs: Vec<Run> = (0..).zip(&places).map(run).collect();
-            let ids = (first_id..).take(runs.len());
-            let sets: Vec<IdSet> = ids.map(|id| IdSet::from_range(Range::only(id))).collect();
-            Frontier::from_runs(&runs, &sets)
-        };
-        let mut frontier = with_own_sets((0..2000).map(|number| 5 * number).collect(), 0);
-        let mut model = spelt_out(frontier.shards.clone());
-        for hop in 1..60 {
-            let made = with_own_sets(
-                (0..50).map(|number| 200 * number + hop).collect(),
-                5000 * u64::from(hop),
-            );
-            let written: Vec<Stretch> = (0..50)
-                .map(|number| 199 * number + 2 * hop)
-                .map(|start| Stretch { start, end: start + 6 })
-                .collect();
-            model.retain(|place, _| !written.iter().any(|one| one.places().contains(place)));
-            for (place, ids) in spelt_out(made.shards.clone()) {
-                model.entry(place).or_default().extend(ids);
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn a_frontier_behaves_as_one_map(
+            hops in prop::collection::vec((runs(), prop::collection::vec(runs(), 0..3), any::<bool>()), 1..6),
+            parts in 1..4_usize,
+        ) {
+            let (helpers, mut frontier, mut model) = (&InTurn { parts }, Frontier::default(), Model::new());
+            let places = |runs: &[Run]| runs.iter().flat_map(Run::places).collect::<Vec<_>>();
+            for (written, made, is_packed) in hops {
+                let remove = |shards: &mut [Shard]| shards.iter_mut().flat_map(|one| one.remove(&written[..])).collect::<Vec<_>>();
+                let removed = frontier.change_shards(helpers, parts, remove).concat();
+                let expected = places(&written).into_iter().filter(|place| model.remove(place).is_some());
+                prop_assert_eq!(places(&removed), expected.collect::<Vec<_>>());
+
+                let new: BTreeSet<u32> = places(&made.concat()).into_iter().filter(|place| !model.contains_key(place)).collect();
+                let added = frontier.add(made.iter().map(|runs| addition(runs)).collect(), true, helpers);
+                prop_assert_eq!(places(&added), Vec::from_iter(new));
+                for run in made.concat() {
+                    run.places().for_each(|place| model.entry(place).or_default().extend(set_of(run.label).members()));
+                }
+                if is_packed {
+                    frontier = Frontier::unpack(&frontier.pack(helpers), helpers).unwrap();
+                }
+                prop_assert!(spelt_out(&frontier) == model);
             }
-            let untouched =
-                Frontier { shards: Vec::from_iter(frontier.shards[0].without(&written)) };
-            frontier = Frontier::union(vec![untouched, made], &InTurn { parts: 1 });
-            assert!(spelt_out(frontier.shards.clone()) == model, "hop {hop}");
-            assert!(frontier.shards[0].sets.len() < 2 * frontier.run_count(), "hop {hop}");
         }
     }
 
-    proptest! {
-        #[test]
-        fn shards_behave_as_one_map((a, model) in frontier(), (b, other) in frontier(), parts in 1..4_usize) {
-            let (helpers, places) = (&InTurn { parts }, b.locations());
-            let (inside, outside): (Model, Model) =
-                model.clone().into_iter().partition(|(place, _)| other.contains_key(place));
-            prop_assert_eq!(spelt_out(a.within(&places).shards), inside);
-            prop_assert_eq!(spelt_out(a.shards.iter().filter_map(|one| one.without(&places))), outside);
-
-            let unpacked = Frontier::unpack(&a.pack(helpers), helpers).unwrap();
-            prop_assert_eq!(&spelt_out(unpacked.shards), &model);
-
-            let mut union = model;
-            for (place, ids) in other {
-                union.entry(place).or_default().extend(ids);
-            }
-            prop_assert_eq!(spelt_out(Frontier::union(vec![a, b], helpers).shards), union);
+    #[test]
+    fn sets_that_have_fallen_out_of_use_are_dropped() {
+        let (helpers, mut frontier) = (&InTurn { parts: 1 }, Frontier::default());
+        for hop in 0..1000 {
+            let mut labels = Labels::new(&frontier.sets);
+            let run = Run {
+                start: hop % 10,
+                end: hop % 10 + 1,
+                label: labels.push(IdSet::from_range(Range::only(hop.into()))),
+            };
+            let made = Addition::new(&[run], labels);
+            frontier.change_shards(helpers, 1, |shards| shards[0].remove(&[run][..]));
+            frontier.add(vec![made], false, helpers);
+            assert!(frontier.sets.len() < 40, "hop {hop}");
         }
+        assert!(spelt_out(&frontier).into_values().flatten().eq(990..1000));
     }
 }

@@ -1,12 +1,6 @@
 //! Other threads for the steps that a whole query waits for.
 
-use std::{
-    io,
-    sync::{
-        OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-};
+use std::{io, sync::Mutex};
 
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
@@ -30,7 +24,8 @@ pub struct Threads {
 }
 
 /// Less work than this takes about as long as waking a thread for it.
-const LEAST_RUNS_PER_THREAD: usize = 16_384;
+const RUNS_PER_THREAD_MIN: usize = 16_384;
+const PIECES_PER_HELPER: usize = 4;
 
 impl Threads {
     pub fn new(threads: usize) -> io::Result<Threads> {
@@ -43,7 +38,7 @@ impl Threads {
 impl Helpers for Threads {
     fn parts_for(&self, runs: usize) -> usize {
         let others = self.others.as_ref().map_or(0, ThreadPool::current_num_threads);
-        (runs / LEAST_RUNS_PER_THREAD).clamp(1, others + 1)
+        (runs / RUNS_PER_THREAD_MIN).clamp(1, others + 1)
     }
 
     fn share(&self, threads: usize, work: &(dyn Fn() + Sync)) {
@@ -67,25 +62,32 @@ impl Helpers for InTurn {
     }
 }
 
-/// Applies `act` to each item, on at most `threads` threads.
-pub(crate) fn map<T: Sync, R: Send + Sync>(
+/// Into how many pieces to cut work for this many threads. With several each, a helper that wakes
+/// late holds nobody up.
+pub(crate) fn pieces(threads: usize) -> usize {
+    1 + (threads - 1) * PIECES_PER_HELPER
+}
+
+/// Applies `act` to each item, on at most `threads` threads, and returns the results in order.
+pub(crate) fn map<T: Send, R: Send>(
     helpers: &dyn Helpers,
     threads: usize,
-    items: &[T],
-    act: impl Fn(&T) -> R + Sync,
+    items: impl Iterator<Item = T> + Send,
+    act: impl Fn(T) -> R + Sync,
 ) -> Vec<R> {
-    let threads = threads.min(items.len());
     if threads <= 1 {
-        return items.iter().map(act).collect();
+        return items.map(act).collect();
     }
-    let results: Vec<OnceLock<R>> = items.iter().map(|_| OnceLock::new()).collect();
-    let next = AtomicUsize::new(0);
+    const SOUND: &str = "nothing panics while holding the lock";
+    let (items, results) = (Mutex::new(items.enumerate()), Mutex::new(Vec::new()));
+    let next = || items.lock().expect(SOUND).next();
     helpers.share(threads, &|| {
-        loop {
-            let index = next.fetch_add(1, Relaxed);
-            let Some(item) = items.get(index) else { return };
-            results[index].get_or_init(|| act(item));
+        while let Some((index, item)) = next() {
+            let result = act(item);
+            results.lock().expect(SOUND).push((index, result));
         }
     });
-    results.into_iter().map(|result| result.into_inner().expect("all were waited for")).collect()
+    let mut results = results.into_inner().expect(SOUND);
+    results.sort_unstable_by_key(|result| result.0);
+    results.into_iter().map(|result| result.1).collect()
 }

@@ -1,26 +1,25 @@
 //! One pass's work at one summary.
 
-mod bytes;
 mod transfer;
 
-use std::fmt;
-
-use contrail_machine::Span;
-use contrail_query::{Grain, Query, Range};
-use contrail_summary::{Ports, Reach, Stretch, Summary};
+use contrail_query::{Grain, Range};
+use contrail_summary::{Port, Ports, Reach, Summary};
 use serde::{Deserialize, Serialize};
 
-use self::transfer::Sequel;
 use crate::{
-    Cursor, Frontier, Harvest, Helpers, InTurn, Interrupted, Leg,
-    cover::Cover,
-    helpers::map,
+    frontier::{Addition, Frontier},
     id_set::IdSet,
-    labels::{Label, Labels},
-    marks::Vertices,
-    shard::Shard,
+    labels::Labels,
+    overlap::{List, overlaps},
+    packing,
+    pruning::{Pruning, pack_locations},
+    set_table::{Label, SetTable},
+    shard::{Run, Shard},
     side::Side,
-    sweep::{Route, Sweep},
+    stages::{Context, Error},
+    sweep::{Route, Sharing, Sweep},
+    varint,
+    visited::{Vertices, Visited},
 };
 
 /// Identities travel from the narrower end of a query, and a pass from that end visits only what
@@ -35,66 +34,23 @@ pub enum Pass {
     Forward,
 }
 
-#[derive(Clone, Copy)]
-pub struct Hop<'a> {
-    pub summary: &'a Summary,
-    pub query: &'a Query,
-    pub pass: Pass,
-    /// Covers every event at which the pass starts: sources going forward, or else sinks.
-    pub seeds: Span,
-    /// What the pruning pass left of this summary, if there was one before this pass.
-    pub pruning: Option<&'a Pruning>,
-    pub should_stop: &'a (dyn Fn() -> bool + Sync),
-    pub helpers: &'a dyn Helpers,
+pub(crate) struct Hop<'a> {
+    context: Context<'a>,
+    summary: &'a Summary,
+    pruning: Option<Pruning<'a>>,
 }
 
-/// What a pass has done at a summary before the last of its frontier comes. The default is right
-/// for a summary that has no seeds.
-#[derive(Debug, Default)]
-pub struct Headway {
-    /// What it has yet to add to the frontier that leaves.
-    made: Frontier,
-    uses: Uses,
-    /// What has arrived of the parts that came ahead.
-    unswept: Vec<Frontier>,
-    swept: Vec<Frontier>,
-    cover: Option<Cover>,
+/// What a frontier brings to a summary.
+#[derive(Default)]
+struct Arrived {
+    /// Runs of vertices, each in one block, that lead to the far side.
+    seeds: Vec<Run>,
+    /// The locations that lead to the summary's own events. In the pruning pass, all the exits.
+    kept: Vec<Run>,
 }
 
-/// The part of a neighbour's frontier that matters to one summary.
-#[derive(Debug, Default)]
-pub struct Arrivals {
-    /// One for each sweep, and none empty.
-    frontiers: Vec<Frontier>,
-    had_claims: bool,
-    /// Going forward, the summary's rows all come before this sink.
-    sinks_end: u64,
-    uses: Uses,
-    /// On a trail, all that there is to harvest.
-    pub(crate) leg: Option<Leg>,
-}
-
-/// What the pruning pass notes as it crosses a summary. It is empty in the other passes.
-#[derive(Debug, Default)]
-struct Uses {
-    /// The vertices that the summary's own sinks use.
-    to_sinks: Vertices,
-    /// The entries that are used here, and those that are used later.
-    here: Vec<Frontier>,
-    later: Vec<Frontier>,
-}
-
-/// The parts of one summary that some sink uses.
-#[derive(Debug)]
-pub struct Pruning {
-    /// The two are kept apart so that the chain never works for the summary's own sinks.
-    to_sinks: Vertices,
-    to_exits: Vertices,
-    exits: Vec<Stretch>,
-    last_uses: Vec<Stretch>,
-}
-
-const RUNS_PASSED_PER_RUN_MERGED: usize = 2;
+/// A run that only passes through costs this much less than one that is merged.
+const RUNS_PASSED_PER_RUN_MERGED: usize = 4;
 
 impl Pass {
     pub fn is_forward(self) -> bool {
@@ -103,329 +59,224 @@ impl Pass {
 }
 
 impl<'a> Hop<'a> {
-    /// What the summary's own seeds add to the frontier that leaves it.
-    pub fn launch(&self) -> Result<Headway, Interrupted> {
-        let is_pruning = self.pass == Pass::Prune;
-        let toward = if is_pruning { Reach::FROM_ANYWHERE } else { self.far_side().1 };
-        let mut sweep = self.sweep(toward, self.should_stop);
-        self.seed(&mut sweep);
-        let made = self.leave(&mut sweep, |_, _| {})?;
-        let mut uses = Uses::default();
-        if is_pruning {
-            (uses.to_sinks, uses.here) = (sweep.marks.to_vertices(), vec![made.clone()]);
-        }
-        Ok(Headway { made, uses, ..Headway::default() })
-    }
-
-    /// Takes a part of the neighbour's frontier across without sweeping. What arrives is set aside,
-    /// and what has been made so far goes along, as far up as the part's own locations.
-    pub fn relay(&self, part: &Frontier, headway: &mut Headway) -> Frontier {
-        let untouched = self.pass_through(part, headway);
-        Frontier::union(vec![untouched, headway.made.take_up_to(part)], self.helpers)
-    }
-
-    /// The same for the part that ends a batch, which takes along all that has been made.
-    pub fn relay_all(&self, part: &Frontier, headway: &mut Headway) -> Frontier {
-        let untouched = self.pass_through(part, headway);
-        Frontier::union(vec![untouched, std::mem::take(&mut headway.made)], self.helpers)
-    }
-
-    /// Takes `part` across, and sweeps all that has arrived so far. Later parts have that much less
-    /// to do, and one of them must take the result on.
-    pub fn sweep_ahead(
-        &self,
-        part: &Frontier,
-        headway: &mut Headway,
-    ) -> Result<Frontier, Interrupted> {
-        self.cross(part, headway, Sequel::MoreSweeps)
-    }
-
-    /// The frontier that leaves the summary, less what has been relayed, given the last part
-    /// of the one that comes to it.
-    pub fn carry(
-        &self,
-        incoming: &Frontier,
-        mut headway: Headway,
-    ) -> Result<(Frontier, Arrivals), Interrupted> {
-        let outgoing = self.cross(incoming, &mut headway, Sequel::None)?;
-        let sinks_end = if self.pass.is_forward() { self.sinks().end_of_ids() } else { u64::MAX };
-        let Headway { swept: frontiers, uses, cover, .. } = headway;
-        Ok((
-            outgoing,
-            Arrivals { frontiers, had_claims: cover.is_some(), sinks_end, uses, leg: None },
-        ))
-    }
-
-    /// The pruning pass's last step, where the others harvest.
-    pub fn prune(&self, arrivals: &Arrivals) -> Result<Pruning, Interrupted> {
-        assert_eq!(self.pass, Pass::Prune);
-        let mut sweep = self.sweep(Reach::FROM_ANYWHERE, self.should_stop);
-        let arrived = arrivals.united(self.helpers);
-        sweep.add_shards(&arrived.shards, self.near_side());
-        sweep.run()?;
-        let to_exits = sweep.marks.to_vertices();
-        let Uses { to_sinks, here, later } = &arrivals.uses;
-        let [here, later] = [here, later].map(|all| Frontier::union(all.clone(), self.helpers));
-        let (exits, last_uses) = (arrived.locations(), self.not_in(&here, &later).locations());
-        Ok(Pruning { to_sinks: to_sinks.clone(), to_exits, exits, last_uses })
-    }
-
-    /// Adds the part of the answer that has its sinks here, going forward, or else its sources.
-    pub fn harvest(&self, arrivals: &Arrivals, harvest: &mut Harvest) -> Result<(), Interrupted> {
-        assert_ne!(self.pass, Pass::Prune);
-        if let Some(leg) = arrivals.leg {
-            leg.write(harvest);
-            return Ok(());
-        }
-        let (found, mut labels) = self.find(arrivals)?;
-        match self.pass.is_forward() {
-            true => harvest.add_sinks(&found, &mut labels, self.should_stop),
-            false => harvest.add_sources(&found, &mut labels, self.should_stop),
-        }
-    }
-
-    /// The summary's selected sinks, going forward, or else its sources, each with its label.
-    pub(crate) fn find(
-        &self,
-        arrivals: &Arrivals,
-    ) -> Result<(Vec<(Range, Label)>, Labels), Interrupted> {
-        let (side, toward) = match self.pass.is_forward() {
-            true => (self.sinks(), Reach::TO_OUTPUT),
-            false => (self.sources(), Reach::FROM_INPUT),
-        };
-        let mut sweep = self.sweep(toward, self.should_stop);
-        self.seed(&mut sweep);
-        sweep.add_shards(&arrivals.united(&InTurn { parts: 1 }).shards, self.near_side());
-        let reached = sweep.run_to(side.ports, |ports| side.sift(ports), |_, _| {})?;
-        let found = side.selected(&reached, &mut sweep.labels, &sweep.lookout)?;
-        Ok((found, sweep.labels))
-    }
-
-    fn cross(
-        &self,
-        part: &Frontier,
-        headway: &mut Headway,
-        sequel: Sequel,
-    ) -> Result<Frontier, Interrupted> {
-        let untouched = self.pass_through(part, headway);
-        let mut made = self.catch_up(headway, sequel)?;
-        made.insert(0, untouched);
-        Ok(Frontier::union(made, self.helpers))
-    }
-
-    /// Sweeps to the far side.
-    fn leave(
-        &self,
-        sweep: &mut Sweep<'_>,
-        visit: impl FnMut(u32, u64),
-    ) -> Result<Frontier, Interrupted> {
-        let runs = sweep.run_to(self.far_side().0, |_| {}, visit)?;
-        for run in &runs {
-            sweep.labels.settle(run.label, self.should_stop)?;
-        }
-        let made = Frontier::from_runs(sweep.lookout.watch(&runs), sweep.labels.sets());
-        sweep.lookout.verdict()?;
-        Ok(match self.pruning {
-            Some(pruning) => made.within(&pruning.exits),
-            None => made,
+    pub(crate) fn new(
+        context: &Context<'a>,
+        summary: &'a Summary,
+        pruning: Option<&'a [u8]>,
+    ) -> Result<Hop<'a>, Error> {
+        Ok(Hop {
+            context: *context,
+            summary,
+            pruning: pruning.map(Pruning::from_bytes).transpose()?,
         })
     }
 
-    /// What the summary leaves as it is. The rest is set aside to be swept.
-    fn pass_through(&self, part: &Frontier, headway: &mut Headway) -> Frontier {
-        let threads = self.helpers.parts_for(part.run_count() / RUNS_PASSED_PER_RUN_MERGED);
-        let (mut arrived, mut untouched) = (Frontier::default(), Frontier::default());
-        for [arriving, passing] in map(self.helpers, threads, &part.shards, |one| self.split(one)) {
-            arrived.shards.extend(arriving);
-            untouched.shards.extend(passing);
+    /// Two sections: a packed frontier, and in the pruning pass the vertices that were visited.
+    pub(crate) fn launch(&self) -> Vec<u8> {
+        if self.pruning.is_some_and(|pruning| pruning.exits.is_empty()) {
+            return Vec::new();
         }
-        if self.pass == Pass::Prune {
-            let entries = self.summary.entries.by_place();
-            let shards = map(self.helpers, threads, &part.shards, |one| one.within(entries));
-            headway.uses.later.push(Frontier { shards: shards.into_iter().flatten().collect() });
+        let (no_sets, mut route) = (SetTable::default(), self.route_across());
+        let visited = self.is_pruning().then(|| self.nothing_visited());
+        if self.is_pruning() {
+            route.toward = Reach::FROM_ANYWHERE;
         }
-        headway.unswept.extend((!arrived.is_empty()).then_some(arrived));
-        untouched
+        let mut sweep = self.seeded_sweep(route, &no_sets);
+        let runs = sweep.run(Sharing { visited: visited.as_ref(), ..Sharing::ALONE }, |_| {});
+        let mut labels = sweep.into_labels();
+        let runs = self.leaving(runs, &mut labels);
+        let made = packing::pack(
+            &[&runs],
+            labels.count(),
+            &|label| labels.set(label),
+            self.context.helpers,
+        );
+        varint::join([&made, &visited.map(|visited| visited.to_bytes()).unwrap_or_default()])
     }
 
-    /// What arrives of one shard, and what passes through. Going backward, the first may include
-    /// locations that the summary leaves clean.
-    fn split(&self, shard: &Shard) -> [Option<Shard>; 2] {
-        if !self.pass.is_forward() {
-            let arriving = shard.within(&self.summary.written[..]);
-            let passing = shard.without_its(arriving.as_ref().map_or(&[], |own| &own.runs));
-            return [arriving, passing];
+    /// Returns the arrivals: a packed frontier, or in the pruning pass the last three sections of
+    /// a [`Pruning`].
+    pub(crate) fn cross(&self, frontier: &mut Frontier, launched: &[u8]) -> Result<Vec<u8>, Error> {
+        let helpers = self.context.helpers;
+        let [launched, _] = varint::split(launched).ok_or(Error::Malformed)?;
+        let launched = Frontier::unpack(launched, helpers)?;
+
+        let touched = self.summary.written.len() + self.near_side().by_place().len();
+        let threads =
+            helpers.parts_for(touched.min(frontier.run_count() / RUNS_PASSED_PER_RUN_MERGED));
+        let arrived = frontier.change_shards(helpers, threads, |shards| self.take_arrivals(shards));
+        let (seeds, kept): (Vec<_>, Vec<_>) =
+            arrived.into_iter().map(|one| (one.seeds, one.kept)).unzip();
+
+        let visited = self.is_pruning().then(|| self.nothing_visited());
+        let mut made = self.transfer(seeds.concat(), &frontier.sets, visited.as_ref());
+        made.push(launched.into());
+        let Some(visited) = visited else {
+            let (kept, sets) = (Vec::from_iter(kept.iter().map(Vec::as_slice)), &frontier.sets);
+            let arrivals = packing::pack(&kept, sets.len(), &|label| &sets[label], helpers);
+            frontier.add(made, false, helpers);
+            return Ok(arrivals);
+        };
+        let last_uses = frontier.add(made, true, helpers);
+        Ok(varint::join([
+            &visited.to_bytes(),
+            &pack_locations(&kept.concat()),
+            &pack_locations(&last_uses),
+        ]))
+    }
+
+    /// The summary's selected sinks, going forward, or else its sources, each with a settled label.
+    pub(crate) fn find<'b>(&'b self, arrivals: &'b Frontier) -> (Vec<(Range, Label)>, Labels<'b>) {
+        let route = self.route_to_events();
+        let mut sweep = self.seeded_sweep(route, &arrivals.sets);
+        for shard in &arrivals.shards {
+            overlaps(&shard.runs, self.near_side().by_place(), |places, run, port| {
+                sweep.seed(port.vertices_at(places), run.label);
+            });
         }
-        let mut passing = shard.without(&self.summary.written);
+        let side = if self.is_forward() { self.sinks() } else { self.sources() };
+        let reached = sweep.run(Sharing::ALONE, |ports| side.sift(ports));
+        let mut labels = sweep.into_labels();
+        let mut found = side.selected(&reached, &mut labels);
+        drop(reached);
+        labels.settle(&mut found, |item| &mut item.1);
+        (found, labels)
+    }
+
+    /// Leaves in `shards` what passes through the summary.
+    fn take_arrivals(&self, shards: &mut [Shard]) -> Arrived {
+        let (across, to_events) = (self.route_across(), self.route_to_events());
+        let mut arrived = Arrived::default();
+        let mut arrive = |places: std::ops::Range<u32>, label: Label, port: &Port| {
+            let vertices = port.vertices_at(places.clone());
+            if self.is_pruning() || to_events.admits_any(vertices.clone()) {
+                Run::append(&mut arrived.kept, places, label);
+            }
+            if across.admits_any(vertices.clone()) {
+                arrived.seeds.push(Run { start: vertices.start, end: vertices.end, label });
+            }
+        };
+        let (mut ports, mut written) = (self.near_side().by_place(), &self.summary.written[..]);
+        for shard in shards {
+            // Each search starts where the one before ended.
+            let first = shard.runs[0].start;
+            ports = ports.part(ports.count_before(first)..ports.len());
+            written = &written[written.count_before(first)..];
+            if self.is_forward() {
+                shard.overlaps(ports, &mut arrive);
+                shard.remove(written);
+                self.pruning.inspect(|pruning| _ = shard.remove(pruning.last_uses));
+            } else {
+                overlaps(&shard.remove(written), ports, |places, run, port| {
+                    arrive(places, run.label, port)
+                });
+            }
+        }
+        arrived
+    }
+
+    /// Keeps those runs at the far side that are used later, and settles their labels.
+    fn leaving(&self, mut runs: Vec<Run>, labels: &mut Labels<'_>) -> Vec<Run> {
         if let Some(pruning) = self.pruning {
-            passing = passing.and_then(|passing| passing.without(&pruning.last_uses));
+            let all = std::mem::take(&mut runs);
+            overlaps(&all, pruning.exits, |places, run, _| {
+                Run::append(&mut runs, places, run.label)
+            });
         }
-        [shard.within(self.summary.entries.by_place()), passing]
+        labels.settle(&mut runs, |run| &mut run.label);
+        Run::join_alike(&mut runs);
+        runs
     }
 
-    /// The part of `frontier` whose locations are not in `other`.
-    fn not_in(&self, frontier: &Frontier, other: &Frontier) -> Frontier {
-        let threads = self.helpers.parts_for(frontier.run_count());
-        let shards = map(self.helpers, threads, &frontier.shards, |shard| {
-            shard.without(other.shard(shard.number).map_or(&[][..], |other| &other.runs))
-        });
-        Frontier { shards: shards.into_iter().flatten().collect() }
+    /// Takes some of the vertices that a frontier has arrived at to the far side.
+    fn sweep_across(&self, seeds: &[Run], sets: &SetTable, sharing: Sharing<'_>) -> Addition {
+        let mut sweep = Sweep::new(self.route_across(), sets);
+        seeds.iter().for_each(|seed| sweep.seed(seed.start..seed.end, seed.label));
+        let runs = sweep.run(sharing, |_| {});
+        let mut labels = sweep.into_labels();
+        Addition::new(&self.leaving(runs, &mut labels), labels)
     }
 
-    fn seed(&self, sweep: &mut Sweep<'_>) {
-        let mut side = if self.pass.is_forward() { self.sources() } else { self.sinks() };
-        if self.pass == Pass::Prune {
+    /// A sweep that starts from the summary's own sources, going forward, or else from its sinks.
+    fn seeded_sweep<'b>(&self, route: Route<'b>, sets: &'b SetTable) -> Sweep<'b> {
+        let mut side = if self.is_forward() { self.sources() } else { self.sinks() };
+        if self.is_pruning() {
             side.grain = Grain::Event;
         }
-        let (mut last_ids, mut label) = (None, Label::NONE);
-        side.for_each_seed(self.seeds, |vertices, ids| {
-            if !sweep.admits_any(vertices.clone()) || sweep.lookout.count(1).is_err() {
-                return;
+        let (mut sweep, mut last_ids, mut label) = (Sweep::new(route, sets), None, Label::NONE);
+        side.for_each_seed(self.context.seeds, |vertices, ids| {
+            if route.admits_any(vertices.clone()) {
+                let ids = if self.is_pruning() { Range::only(0) } else { ids };
+                if last_ids.replace(ids) != Some(ids) {
+                    label = sweep.labels.push(IdSet::from_range(ids));
+                }
+                sweep.seed(vertices, label);
             }
-            let ids = if self.pass == Pass::Prune { Range::only(0) } else { ids };
-            if last_ids.replace(ids) != Some(ids) {
-                sweep.labels.release(label);
-                label = sweep.labels.insert(IdSet::from_range(ids));
-            }
-            sweep.add(vertices, label);
         });
+        sweep
     }
 
-    fn sweep<'b>(&'b self, toward: Reach, should_stop: &'b dyn Fn() -> bool) -> Sweep<'b> {
-        let Hop { summary, pass, pruning, .. } = *self;
-        Sweep::new(Route {
-            edges: if pass.is_forward() { &summary.children } else { &summary.parents },
-            ascending: pass.is_forward(),
-            reach: &summary.reach,
+    /// To the far side.
+    fn route_across(&self) -> Route<'a> {
+        let pruned = self.pruning.map(|pruning| (Reach::FROM_ENTRY, pruning.to_exits));
+        match self.is_forward() {
+            true => self.route(Reach::TO_EXIT, &self.summary.exits, pruned),
+            false => self.route(Reach::FROM_ENTRY, &self.summary.entries, None),
+        }
+    }
+
+    /// To the summary's own sinks, going forward, or else to its sources.
+    fn route_to_events(&self) -> Route<'a> {
+        let pruned = self.pruning.map(|pruning| (Reach::TO_OUTPUT, pruning.to_sinks));
+        match self.is_forward() {
+            true => self.route(Reach::TO_OUTPUT, &self.summary.outputs, pruned),
+            false => self.route(Reach::FROM_INPUT, &self.summary.inputs, None),
+        }
+    }
+
+    fn route(
+        &self,
+        toward: Reach,
+        ports: &'a Ports,
+        pruned: Option<(Reach, Vertices<'a>)>,
+    ) -> Route<'a> {
+        let (Summary { parents, children, reach, .. }, ascending) =
+            (self.summary, self.is_forward());
+        Route {
+            edges: if ascending { children } else { parents },
+            ascending,
+            reach,
             toward,
-            allowed: pruning.map(|pruning| match toward {
-                Reach::TO_OUTPUT => &pruning.to_sinks,
-                _ => &pruning.to_exits,
-            }),
-            should_stop,
-        })
+            pruned,
+            ports,
+        }
+    }
+
+    fn nothing_visited(&self) -> Visited {
+        Visited::new(self.summary.reach.vertex_count())
+    }
+
+    fn is_forward(&self) -> bool {
+        self.context.pass.is_forward()
+    }
+
+    fn is_pruning(&self) -> bool {
+        self.context.pass == Pass::Prune
     }
 
     fn near_side(&self) -> &'a Ports {
-        if self.pass.is_forward() { &self.summary.entries } else { &self.summary.exits }
-    }
-
-    fn far_side(&self) -> (&'a Ports, Reach) {
-        match self.pass.is_forward() {
-            true => (&self.summary.exits, Reach::TO_EXIT),
-            false => (&self.summary.entries, Reach::FROM_ENTRY),
-        }
+        if self.is_forward() { &self.summary.entries } else { &self.summary.exits }
     }
 
     fn sources(&self) -> Side<'a> {
-        let Summary { inputs: ports, input_events: events, .. } = self.summary;
-        Side { ports, events, selector: &self.query.sources, grain: self.query.grain }
+        let (Summary { inputs: ports, input_events: events, .. }, query) =
+            (self.summary, self.context.query);
+        Side { ports, events, selector: &query.sources, grain: query.grain }
     }
 
     fn sinks(&self) -> Side<'a> {
-        let Summary { outputs: ports, output_events: events, .. } = self.summary;
-        Side { ports, events, selector: &self.query.sinks, grain: self.query.grain }
-    }
-}
-
-impl Headway {
-    /// `made` will leave the summary with the next parts.
-    pub fn add(&mut self, made: Frontier, helpers: &dyn Helpers) {
-        self.made = Frontier::union(vec![made, std::mem::take(&mut self.made)], helpers);
-    }
-}
-
-impl Arrivals {
-    /// Whether all that their summary could add to the answer comes before `cursor`.
-    pub fn precede(&self, cursor: Cursor) -> bool {
-        self.sinks_end <= cursor.sink && self.leg.is_none()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.frontiers.is_empty() && self.leg.is_none()
-    }
-
-    /// Whether more sweeps of the summary would probably not have repeated each other.
-    pub fn had_claims(&self) -> bool {
-        self.had_claims
-    }
-
-    fn united(&self, helpers: &dyn Helpers) -> Frontier {
-        Frontier::union(self.frontiers.clone(), helpers)
-    }
-}
-
-impl fmt::Debug for Hop<'_> {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Hop({:?} through {})", self.pass, self.summary.span)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-
-    use contrail_machine::{
-        Address, Channel, Event, EventNumber, InstructionCount, Observer, Position, Time,
-    };
-    use contrail_query::Row;
-    use contrail_summary::Logger;
-
-    use super::*;
-    use crate::{Allowance, Passage};
-
-    const PAGE_BYTES: u32 = 1 << 16;
-    const COPIES: u64 = 100;
-    const ONE_COPY: &[u8] = br#"{"sinks": [{"events": [70, 70]}]}"#;
-
-    /// Harvests a page that came in once and went out many times, and is told to stop at one look.
-    fn rows_of_a_harvest(
-        query: &[u8],
-        pass: Pass,
-        stopping_look: u32,
-    ) -> Result<Vec<Row>, Interrupted> {
-        let event = |number: u64| Event {
-            number: EventNumber(number),
-            position: Position(number * u64::from(PAGE_BYTES)),
-            len: PAGE_BYTES,
-            channel: Channel(1),
-            time: Time(0),
-            instruction: InstructionCount(number),
-        };
-        let (mut logger, page, looks) = (Logger::new(), Address(1 << 20), AtomicU32::new(0));
-        logger.input(&event(0), page, &[]);
-        (0..COPIES).for_each(|number| logger.output(&event(number), page, &[]));
-        let should_stop = || looks.fetch_add(1, Relaxed) == stopping_look;
-        let hop = Hop {
-            summary: &logger.seal(InstructionCount(COPIES)),
-            query: &Query::from_json(query).unwrap(),
-            pass,
-            seeds: Span::new(0, COPIES),
-            pruning: None,
-            should_stop: &should_stop,
-            helpers: &InTurn { parts: 1 },
-        };
-        let mut harvest = Harvest::new(Cursor::default(), Allowance::UNLIMITED);
-        hop.harvest(&Arrivals::default(), &mut harvest)?;
-        let page = harvest.finish(&should_stop)?.page(Cursor::default(), usize::MAX).unwrap();
-        Ok(page.passages().unwrap().into_iter().flat_map(Passage::into_rows).collect())
-    }
-
-    #[test]
-    fn a_harvest_labels_only_the_selected_copies_and_can_be_stopped_among_them() {
-        let one_copy = rows_of_a_harvest(ONE_COPY, Pass::Forward, 30);
-        assert_eq!(one_copy.unwrap().len(), PAGE_BYTES as usize);
-        assert!(rows_of_a_harvest(b"{}", Pass::Forward, 30).is_err());
-    }
-
-    /// Memory may come free right after a look, so a loop that skipped some work must remember it.
-    #[test]
-    fn a_harvest_that_is_told_to_stop_at_any_one_look_gives_no_rows() {
-        for pass in [Pass::Forward, Pass::Backward] {
-            let whole = rows_of_a_harvest(ONE_COPY, pass, u32::MAX).unwrap();
-            let mut outcomes = (0..).map(|look| (look, rows_of_a_harvest(ONE_COPY, pass, look)));
-            let (looks, rows) = outcomes.find(|(_, rows)| rows.is_ok()).unwrap();
-            assert!(rows.unwrap() == whole && looks >= 16, "{pass:?}: {looks} looks");
-        }
+        let (Summary { outputs: ports, output_events: events, .. }, query) =
+            (self.summary, self.context.query);
+        Side { ports, events, selector: &query.sinks, grain: query.grain }
     }
 }

@@ -1,248 +1,298 @@
-//! The sets that one sweep handles, by number.
+//! The labels that one sweep makes, on top of those of a frontier.
 //!
-//! Most edges only copy a label, and a narrow query asks for the same few unions millions of times.
-//! With numbers, a copy touches nothing that another thread shares, and a repeated union is one
-//! look-up that gives the same label again, so that equal sets stay recognisable.
+//! Most edges only copy a label, and most unions repeat a recent one or add nothing. Those cost no
+//! more than a comparison or two. Any other union is *deferred*: it gets a label that only names its
+//! operands. After the sweep, [`Labels::settle`] builds the sets that are wanted. A sum over a
+//! million records defers a million unions, and its one set is built in one go.
 //!
-//! A union of large sets is put off until the set is asked for. A sum over a million records makes
-//! a million of them, of which only the last is wanted, and that one is best built in one go.
+//! While a sweep has few sets and they are small, as in a narrow query, unions are built at once
+//! instead. Then equal sets keep one label however they were made.
 
 use crate::{
-    Interrupted,
-    id_set::{FEW_LEAVES, IdSet, Uniter},
+    id_set::{FEW_LEAVES, IdSet},
+    set_table::{Label, SetTable, hash},
+    union_cache::UnionCache,
 };
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Label(pub(crate) u32);
-
-/// A label is freed with its last holder, because a wide query makes far more than it keeps.
+/// Labels number the sets of `base`, then those of `own`, and from [`FIRST_DEFERRED`] on the unions.
 #[derive(Debug)]
-pub(crate) struct Labels {
-    /// Empty for a union that has been put off.
-    sets: Vec<IdSet>,
-    holders: Vec<u32>,
-    deferrals: Vec<Deferral>,
-    free: Vec<Label>,
-    /// Two labels and their union, placed by a hash of the two. Each entry holds all three.
+pub(crate) struct Labels<'a> {
+    base: &'a SetTable,
+    own: SetTable,
+    /// The operands of each deferred union.
+    deferred: Vec<[Label; 2]>,
+    /// Two labels and their union, placed by a hash of the two.
     recent: Box<[[Label; 3]; RECENT_UNIONS]>,
-    walks: u32,
-    met_since_poll: usize,
-    uniter: Uniter,
+    /// See [`Labels::expect_broadcast`]. The list has labels that it includes, once one was needed.
+    broadcast: Label,
+    in_broadcast: Vec<Label>,
+    cache: UnionCache,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Deferral {
-    /// Those of a union that has been put off. It holds them.
-    operands: Option<[Label; 2]>,
-    /// The last walk that met this label, and how many have passed through it.
-    last_walk: u32,
-    walks: u8,
+/// The sets that a sweep has added to its frontier's, by label from `first` on.
+#[derive(Debug)]
+pub(crate) struct NewSets {
+    pub(crate) first: Label,
+    pub(crate) sets: Vec<IdSet>,
 }
 
-/// Few enough to stay in the nearest cache, and to keep little garbage alive.
-const RECENT_UNIONS: usize = 1024;
-/// Labels met between two looks at whether to stop.
-const LABELS_PER_POLL: usize = 4096;
-/// If every step of a long chain is wanted, walking it each time would be quadratic. So a union
-/// that this many walks have passed through is made after all.
-const MOST_WALKS: u8 = 3;
-
-impl Label {
-    /// The empty set, which needs no holder.
-    pub(crate) const NONE: Label = Label(0);
-
-    pub(crate) fn index(self) -> usize {
-        self.0 as usize
-    }
+/// How one deferred union is settled. Unions go by their index plus one here, and 0 is none.
+///
+/// Most are never built, but are walked through by their *owners*, the nearest later unions that
+/// are built. If every step of a chain had many owners, walking would be quadratic. So a union with
+/// more owners than there is room for here is built too, and shares most of the one before.
+#[derive(Clone, Copy, Default)]
+struct Plan {
+    /// For a union that is built: [`BUILT`], and then its place among the built sets.
+    owners: [u32; 2],
+    /// Once this one is built, the union's own set can be dropped.
+    last_owner: u32,
+    last_walker: u32,
 }
 
-impl Labels {
-    pub(crate) fn new() -> Labels {
+const FIRST_DEFERRED: u32 = 1 << 31;
+const BUILT: u32 = u32::MAX;
+/// In place of the last owner of a union that the caller wants.
+const WANTED: u32 = u32::MAX;
+/// Few enough to stay in the nearest cache.
+const RECENT_UNIONS: usize = 2048;
+/// How many of the labels that a broadcast one was gathered from are looked at.
+const GATHERED_MAX: usize = 64;
+/// Up to this many sets, small unions are built at once.
+const FEW_SETS: usize = 4096;
+
+impl<'a> Labels<'a> {
+    pub(crate) fn new(base: &'a SetTable) -> Labels<'a> {
+        let (own, deferred, cache, broadcast, in_broadcast) = Default::default();
         Labels {
-            sets: vec![IdSet::Empty],
-            holders: vec![0],
-            deferrals: vec![Deferral::default()],
-            free: Vec::new(),
+            base,
+            own,
+            deferred,
+            broadcast,
+            in_broadcast,
             recent: Box::new([[Label::NONE; 3]; RECENT_UNIONS]),
-            walks: 0,
-            met_since_poll: 0,
-            uniter: Uniter::default(),
+            cache,
         }
     }
 
-    /// Makes the set of a label. It is best asked for the oldest first.
+    /// The label must be settled.
     #[inline]
-    pub(crate) fn settle(
-        &mut self,
-        label: Label,
-        should_stop: &dyn Fn() -> bool,
-    ) -> Result<&IdSet, Interrupted> {
-        if self.operands(label).is_some() {
-            self.met_since_poll += self.make_in_one_go(label);
-            if self.met_since_poll > LABELS_PER_POLL {
-                self.met_since_poll = 0;
-                if should_stop() {
-                    return Err(Interrupted);
-                }
-            }
-        }
-        Ok(&self.sets[label.index()])
-    }
-
-    /// Indexed by label. Only the sets of settled labels are right.
-    pub(crate) fn sets(&self) -> &[IdSet] {
-        &self.sets
-    }
-
-    /// The caller holds the new label.
-    pub(crate) fn insert(&mut self, set: IdSet) -> Label {
-        let label = self.free.pop().unwrap_or_else(|| {
-            self.sets.push(IdSet::Empty);
-            self.holders.push(0);
-            self.deferrals.push(Deferral::default());
-            Label(self.sets.len() as u32 - 1)
-        });
-        self.sets[label.index()] = set;
-        self.hold(label)
+    pub(crate) fn set(&self, label: Label) -> &IdSet {
+        set_in([self.base, &self.own], label)
     }
 
     #[inline]
-    pub(crate) fn hold(&mut self, label: Label) -> Label {
-        self.holders[label.index()] += 1;
-        label
+    pub(crate) fn is_deferred(label: Label) -> bool {
+        deferral(label).is_some()
     }
 
+    pub(crate) fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    /// All settled labels are below this.
+    pub(crate) fn count(&self) -> usize {
+        self.base.len() + self.own.len()
+    }
+
+    /// For a set that is known to be new.
     #[inline]
-    pub(crate) fn release(&mut self, label: Label) {
-        if self.loses_last_holder(label) {
-            self.free_from(label);
+    pub(crate) fn push(&mut self, set: IdSet) -> Label {
+        Label(self.base.len() as u32 + self.own.push(set).0)
+    }
+
+    pub(crate) fn into_new_sets(self) -> NewSets {
+        assert!(self.count() < FIRST_DEFERRED as usize);
+        NewSets { first: Label(self.base.len() as u32), sets: self.own.into_sets() }
+    }
+
+    /// Tells that `label` is about to be added to many vertices.
+    ///
+    /// Numeric code often reduces a vector to one value, and then mixes that back into every element.
+    /// The elements end with equal sets, which only a long look into the value's operands can show.
+    #[inline]
+    pub(crate) fn expect_broadcast(&mut self, label: Label) {
+        if self.broadcast != label {
+            self.broadcast = label;
+            self.in_broadcast.clear();
         }
     }
 
-    /// Makes `held` its union with `other`.
-    #[inline]
-    pub(crate) fn absorb(&mut self, held: &mut Label, other: Label) {
-        if *held == other {
+    /// `held` is the label that a vertex has gathered so far.
+    #[inline(always)]
+    pub(crate) fn union(&mut self, held: Label, added: Label) -> Label {
+        let (older, newer) = (held.min(added), held.max(added));
+        if older == newer || older == Label::NONE {
+            return newer;
+        }
+        let key =
+            (u64::from(older.0) << 32 | u64::from(newer.0)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let place = (key >> (64 - RECENT_UNIONS.ilog2())) as usize;
+        let [first, second, union] = self.recent[place];
+        if (first, second) == (older, newer) {
+            return union;
+        }
+        let union = self.new_union(held, added);
+        self.recent[place] = [older, newer, union];
+        union
+    }
+
+    /// Builds the sets of the labels of `items`, and gives each item a label that has one. No
+    /// other deferred label may be used afterwards.
+    pub(crate) fn settle<T>(&mut self, items: &mut [T], label_of: impl Fn(&mut T) -> &mut Label) {
+        let mut plans = vec![Plan::default(); self.deferred.len()];
+        let mut wanted = items.iter_mut().filter_map(|item| deferral(*label_of(item))).peekable();
+        if wanted.peek().is_none() {
             return;
         }
-        let union = if *held == Label::NONE { other } else { self.union(*held, other) };
-        let before = std::mem::replace(held, self.hold(union));
-        self.release(before);
+        wanted.for_each(|index| {
+            plans[index] = Plan { owners: [BUILT, 0], last_owner: WANTED, last_walker: 0 }
+        });
+        self.find_owners(&mut plans);
+        let built = self.build(&mut plans);
+        for label in items.iter_mut().map(label_of) {
+            if let Some(index) = deferral(*label) {
+                *label = built[plans[index].owners[1] as usize].1;
+            }
+        }
+        (self.deferred, self.broadcast) = Default::default();
+        self.recent.fill([Label::NONE; 3]);
+    }
+
+    #[inline(never)]
+    fn new_union(&mut self, held: Label, added: Label) -> Label {
+        let (older, newer) = (held.min(added), held.max(added));
+        if let Some(operands) = self.operands(newer) {
+            let has_older = |label| {
+                label == older || self.operands(label).is_some_and(|own| own.contains(&older))
+            };
+            if operands.into_iter().any(has_older) {
+                return newer;
+            } else if added == self.broadcast && self.is_in_broadcast(held) {
+                return added;
+            }
+        } else if self.count() < FEW_SETS {
+            let [a, b] = [older, newer].map(|label| set_in([self.base, &self.own], label));
+            if a.leaves().max(b.leaves()) <= FEW_LEAVES {
+                let set = self.cache.union(a, b);
+                let same = [older, newer]
+                    .into_iter()
+                    .find(|&one| self.set(one).identity() == set.identity());
+                return same.unwrap_or_else(|| self.intern(set));
+            }
+        }
+        self.deferred.push([held, added]);
+        Label(FIRST_DEFERRED + self.deferred.len() as u32 - 1)
+    }
+
+    fn is_in_broadcast(&mut self, label: Label) -> bool {
+        if self.in_broadcast.is_empty() {
+            let mut gathered = self.broadcast;
+            for _ in 0..GATHERED_MAX {
+                let Some(operands) = self.operands(gathered) else { break };
+                self.in_broadcast.extend(operands);
+                gathered = operands[0];
+            }
+        }
+        let is_listed = |label: Label| self.in_broadcast.contains(&label);
+        is_listed(label) || self.operands(label).is_some_and(|own| own.into_iter().all(is_listed))
     }
 
     #[inline]
-    fn loses_last_holder(&mut self, label: Label) -> bool {
-        if label == Label::NONE {
-            return false;
-        }
-        self.holders[label.index()] -= 1;
-        self.holders[label.index()] == 0
-    }
-
-    /// The end of the free list serves as a queue, since a chain is too long for recursion.
-    fn free_from(&mut self, label: Label) {
-        let mut next = self.free.len();
-        self.free.push(label);
-        while let Some(&label) = self.free.get(next) {
-            next += 1;
-            self.sets[label.index()] = IdSet::Empty;
-            let operands = std::mem::take(&mut self.deferrals[label.index()]).operands;
-            for operand in operands.into_iter().flatten() {
-                if self.loses_last_holder(operand) {
-                    self.free.push(operand);
-                }
-            }
-        }
-    }
-
-    /// The result is held only by `recent`.
-    fn union(&mut self, a: Label, b: Label) -> Label {
-        let (a, b) = (a.min(b), a.max(b));
-        let hash = (u64::from(a.0) << 32 | u64::from(b.0)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        let place = (hash >> (64 - RECENT_UNIONS.ilog2())) as usize;
-        if let [first, second, union] = self.recent[place]
-            && (first, second) == (a, b)
-        {
-            return union;
-        }
-        let entry = [self.hold(a), self.hold(b), self.new_union(a, b)];
-        for evicted in std::mem::replace(&mut self.recent[place], entry) {
-            self.release(evicted);
-        }
-        entry[2]
-    }
-
-    /// The caller holds the result.
-    fn new_union(&mut self, a: Label, b: Label) -> Label {
-        let is_large = |label: Label| {
-            self.operands(label).is_some() || self.sets[label.index()].leaves() > FEW_LEAVES
-        };
-        if is_large(a) || is_large(b) {
-            let union = self.insert(IdSet::Empty);
-            self.deferrals[union.index()].operands = Some([self.hold(a), self.hold(b)]);
-            return union;
-        }
-        let set = self.uniter.union(&self.sets[a.index()], &self.sets[b.index()]);
-        let is_same = |label: &Label| self.sets[label.index()].identity() == set.identity();
-        match [a, b].into_iter().find(is_same) {
-            Some(operand) => self.hold(operand),
-            None => self.insert(set),
-        }
-    }
-
     fn operands(&self, label: Label) -> Option<[Label; 2]> {
-        self.deferrals[label.index()].operands
+        deferral(label).map(|index| self.deferred[index])
     }
 
-    /// Walks down to the sets that exist, and unites them all. Returns how many labels it met.
-    fn make_in_one_go(&mut self, union: Label) -> usize {
-        self.walks += 1;
-        let (mut pending, mut parts, mut met) = (vec![union], Vec::new(), 0);
-        while let Some(label) = pending.pop() {
-            let deferral = &mut self.deferrals[label.index()];
-            if std::mem::replace(&mut deferral.last_walk, self.walks) == self.walks {
-                continue;
-            }
-            met += 1;
-            match deferral.operands {
-                Some(operands) if deferral.walks < MOST_WALKS => {
-                    deferral.walks += 1;
-                    pending.extend(operands);
+    fn intern(&mut self, set: IdSet) -> Label {
+        let hash = hash(&set);
+        let known = self.base.find(&set, hash);
+        known.unwrap_or_else(|| Label(self.base.len() as u32 + self.own.intern(set, hash).0))
+    }
+
+    fn find_owners(&self, plans: &mut [Plan]) {
+        for (index, operands) in self.deferred.iter().enumerate().rev() {
+            let owners = match plans[index].owners {
+                [0, _] => continue,
+                [BUILT, _] => [index as u32 + 1, 0],
+                owners => owners,
+            };
+            for operand in operands.iter().copied().filter_map(deferral) {
+                let plan = &mut plans[operand];
+                for owner in owners.into_iter().filter(|&owner| owner != 0) {
+                    plan.last_owner = plan.last_owner.max(owner);
+                    plan.owners = match plan.owners {
+                        [0, _] => [owner, 0],
+                        same if same.contains(&owner) => same,
+                        [first, 0] if first != BUILT => [first, owner],
+                        _ => [BUILT, 0],
+                    };
                 }
-                _ => parts.push(label),
             }
         }
-        // Making a union lets go of its operands, so the parts need a holder meanwhile.
-        parts.iter().for_each(|&part| _ = self.hold(part));
-        parts.iter().for_each(|&part| self.make_step_by_step(part));
-        let sets: Vec<&IdSet> = parts.iter().map(|part| &self.sets[part.index()]).collect();
-        let set = self.uniter.union_of_all(&sets);
-        self.complete(union, set);
-        parts.into_iter().for_each(|part| self.release(part));
-        met
     }
 
-    /// Makes the set of every union below this one too, each sharing most of the one before.
-    fn make_step_by_step(&mut self, union: Label) {
-        let (mut label, mut above) = (Some(union), Vec::new());
-        while let Some((current, [a, b])) = label.and_then(|one| Some((one, self.operands(one)?))) {
-            label = [a, b].into_iter().find(|&operand| self.operands(operand).is_some());
-            if label.is_some() {
-                above.push(current);
+    /// Returns the built sets. Each has a label if it is wanted, or is known to have one.
+    fn build(&mut self, plans: &mut [Plan]) -> Vec<(IdSet, Label)> {
+        let mut built: Vec<(IdSet, Label)> = Vec::new();
+        let (mut pending, mut parts, mut spent) = (Vec::new(), Vec::new(), Vec::new());
+        for index in 0..plans.len() {
+            if plans[index].owners[0] != BUILT {
                 continue;
             }
-            let set = self.uniter.union(&self.sets[a.index()], &self.sets[b.index()]);
-            self.complete(current, set);
-            label = above.pop();
-        }
-    }
+            // Among the parts, a deferred label stands for a place among the built sets.
+            let walker = index as u32 + 1;
+            pending.extend(self.deferred[index]);
+            while let Some(label) = pending.pop() {
+                let Some(operand) = deferral(label) else {
+                    parts.push(label);
+                    continue;
+                };
+                let plan = &mut plans[operand];
+                if std::mem::replace(&mut plan.last_walker, walker) == walker {
+                    continue;
+                }
+                match plan.owners {
+                    [BUILT, place] => {
+                        parts.push(Label(FIRST_DEFERRED + place));
+                        spent.extend((plan.last_owner == walker).then_some(place as usize));
+                    }
+                    _ => pending.extend(self.deferred[operand]),
+                }
+            }
+            parts.sort_unstable();
+            parts.dedup();
 
-    fn complete(&mut self, union: Label, set: IdSet) {
-        self.sets[union.index()] = set;
-        for operand in self.deferrals[union.index()].operands.take().into_iter().flatten() {
-            self.release(operand);
+            let part = |&label: &Label| match deferral(label) {
+                Some(place) => (&built[place].0, built[place].1),
+                None => (set_in([self.base, &self.own], label), label),
+            };
+            let set = self.cache.union_of_all(parts.iter().map(|label| part(label).0));
+            let same = parts.iter().map(part).find(|(own, _)| own.identity() == set.identity());
+            let mut label = same.map_or(Label::NONE, |(_, label)| label);
+            if label == Label::NONE && plans[index].last_owner == WANTED {
+                label = self.intern(set.clone());
+            }
+            plans[index].owners[1] = built.len() as u32;
+            built.push((set, label));
+            parts.clear();
+            spent.drain(..).for_each(|place| built[place].0 = IdSet::Empty);
         }
+        built
     }
+}
+
+#[inline]
+fn set_in([base, own]: [&SetTable; 2], label: Label) -> &IdSet {
+    match label.0.checked_sub(base.len() as u32) {
+        Some(number) => &own[Label(number)],
+        None => &base[label],
+    }
+}
+
+/// The index of a deferred union.
+#[inline]
+fn deferral(label: Label) -> Option<usize> {
+    label.0.checked_sub(FIRST_DEFERRED).map(|index| index as usize)
 }
 
 #[cfg(test)]
@@ -254,59 +304,56 @@ mod tests {
 
     use super::*;
 
-    fn members(labels: &mut Labels, label: Label) -> BTreeSet<u64> {
-        let mut runs = Vec::new();
-        labels.settle(label, &|| false).unwrap().runs(0, usize::MAX, &mut runs);
-        runs.iter().flat_map(|run| run.first..=run.last).collect()
-    }
-
-    /// Holds a set with one member in each of `leaves` leaves.
-    fn scattered(labels: &mut Labels, first: u64, leaves: u64) -> (Label, BTreeSet<u64>) {
-        let model: BTreeSet<u64> = (0..leaves).map(|leaf| first + leaf * 70).collect();
-        let sets: Vec<IdSet> = model.iter().map(|&id| IdSet::from_range(Range::only(id))).collect();
-        (labels.insert(Uniter::default().union_of_all(&sets.iter().collect::<Vec<_>>())), model)
+    /// A set with one member in each of `leaves` leaves.
+    fn scattered(first: u64, leaves: u64) -> IdSet {
+        let ids = (0..leaves).map(|leaf| IdSet::from_range(Range::only(first + leaf * 1100)));
+        UnionCache::default().union_of_all(ids.collect::<Vec<_>>().iter())
     }
 
     proptest! {
         #[test]
-        fn labels_match_plain_sets_however_late_they_are_made(
-            starts in prop::collection::vec((0..9000_u64, prop_oneof![1..4_u64, 20..50_u64]), 2..12),
-            steps in prop::collection::vec((0..8_u8, any::<[usize; 2]>()), 0..300),
+        fn labels_match_plain_sets_whichever_are_wanted(
+            starts in prop::collection::vec((0..90_000_u64, prop_oneof![1..4_u64, 10..30_u64]), 2..12),
+            unions in prop::collection::vec((any::<usize>(), 0..6_usize), 0..300),
+            one_in in 1..40_usize,
         ) {
-            let mut labels = Labels::new();
-            let mut held: Vec<_> =
-                starts.iter().map(|&(first, leaves)| scattered(&mut labels, first, leaves)).collect();
-            for (action, picks) in steps {
-                let [one, other] = picks.map(|pick| pick % held.len());
-                let (mut label, model) = held[one].clone();
-                match action {
-                    0 => prop_assert_eq!(members(&mut labels, label), model),
-                    1 | 2 if held.len() > 2 => labels.release(held.swap_remove(one).0),
-                    _ => {
-                        labels.hold(label);
-                        labels.absorb(&mut label, held[other].0);
-                        held.push((label, &model | &held[other].1));
-                    }
-                }
+            let sets: Vec<IdSet> = starts.iter().map(|&(first, leaves)| scattered(first, leaves)).collect();
+            let (old, new) = sets.split_at(sets.len() / 2);
+            let base = SetTable::new([&[IdSet::Empty], old].concat());
+            let mut labels = Labels::new(&base);
+            let numbers: Vec<Label> = new.iter().map(|set| labels.push(set.clone())).collect();
+            let numbers = (1..base.len() as u32).map(Label).chain(numbers);
+            let mut held: Vec<(Label, BTreeSet<u64>)> = numbers.zip(sets.iter().map(IdSet::members)).collect();
+            for (any, back) in unions {
+                let (a, b) = (&held[any % held.len()], &held[held.len() - 1 - back % held.len()]);
+                held.push((labels.union(a.0, b.0), &a.1 | &b.1));
             }
-            for (label, model) in held.into_iter().rev() {
-                prop_assert_eq!(members(&mut labels, label), model);
+            let mut wanted: Vec<_> = held.into_iter().rev().step_by(one_in).collect();
+            labels.settle(&mut wanted, |item| &mut item.0);
+            for (label, model) in wanted {
+                prop_assert_eq!(labels.set(label).members(), model);
             }
         }
     }
 
     #[test]
-    fn asking_for_every_step_of_a_chain_from_its_end_is_not_quadratic() {
-        const STEPS: u64 = 3000;
-        let mut labels = Labels::new();
-        let mut sum = scattered(&mut labels, 0, 40).0;
-        let step = |step: u64| {
-            let term = labels.insert(IdSet::from_range(Range::only(step * 100)));
-            labels.absorb(&mut sum, term);
-            labels.hold(sum)
+    fn a_chain_is_built_only_where_it_is_wanted_and_is_walked_at_most_twice() {
+        let base = SetTable::default();
+        let mut labels = Labels::new(&base);
+        let mut sum = labels.push(scattered(0, 40));
+        let mut totals = [1, 2, 3].map(|first| labels.push(scattered(first, 40)));
+        for step in 0..3000 {
+            let term = labels.push(IdSet::from_range(Range::only(step * 100 + 7)));
+            sum = labels.union(sum, term);
+            totals = totals.map(|total| labels.union(total, sum));
+        }
+        let count_built = |wanted: &[Label]| {
+            let mut plans = vec![Plan::default(); labels.deferred.len()];
+            wanted.iter().for_each(|&label| plans[deferral(label).unwrap()].owners[0] = BUILT);
+            labels.find_owners(&mut plans);
+            plans.iter().filter(|plan| plan.owners[0] == BUILT).count()
         };
-        let sums: Vec<Label> = (0..STEPS).map(step).collect();
-        let met: usize = sums.iter().rev().map(|&sum| labels.make_in_one_go(sum)).sum();
-        assert!(met < 10 * STEPS as usize, "{met} labels met");
+        assert_eq!(count_built(&totals[..2]), 2);
+        assert!(count_built(&totals) > 3000);
     }
 }

@@ -1,135 +1,170 @@
-//! The vertices that a sweep has reached.
+//! The vertices that a sweep has reached, and their labels.
 //!
-//! It is a bitmap whose groups of blocks exist only once they are reached. So a narrow sweep costs
-//! what it reaches, a wide one works in a bit a vertex, and nothing has to choose between the two.
+//! Groups of blocks exist only once they are reached, so a narrow sweep costs what it reaches. A
+//! block whose vertices all have one label takes a bit a vertex, and only the others take an array.
 
-use std::{
-    ops::Range,
-    sync::{
-        OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::ops::Range;
 
 use contrail_summary::BLOCK;
+
+use crate::{labels::Labels, set_table::Label};
 
 pub(crate) struct Marks {
     /// For each group of blocks, its index in `groups`. The group at 0 stays empty.
     directory: Vec<u32>,
     groups: Vec<Group>,
-    /// How many vertices the blocks closed in this stage have, and how many such blocks there are.
-    pub(crate) count: u32,
-    pub(crate) blocks: usize,
+    /// A label for each vertex of a mixed block, which is [`Label::NONE`] until it is reached.
+    arrays: Vec<BlockLabels>,
+    free_arrays: Vec<u32>,
 }
 
-/// A set of one summary's vertices, with a word for each block.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Vertices(pub(crate) Vec<u64>);
+#[derive(Clone, Copy)]
+pub(crate) struct Block {
+    pub(crate) reached: u64,
+    /// That of every reached vertex, or else [`MIXED`].
+    label: Label,
+    /// If it is mixed, its index in `arrays`.
+    array: u32,
+}
 
-/// The vertices that some part of a sweep with one label has taken on, so that others can leave them
-/// alone. Two may take on the same vertex at once, which does no harm.
-#[derive(Debug)]
-pub(crate) struct Claims(Vec<OnceLock<Box<[AtomicU64; GROUP as usize]>>>);
-
-#[derive(Clone)]
 struct Group {
     /// A bit for each block that has been reached and not closed.
     open: u64,
-    reached: [u64; GROUP as usize],
-    /// For each closed block, how many vertices were closed before it in its stage.
-    before: [u32; GROUP as usize],
+    blocks: [Block; GROUP as usize],
 }
 
-const GROUP: u32 = u64::BITS;
-const EMPTY: Group = Group { open: 0, reached: [0; GROUP as usize], before: [0; GROUP as usize] };
+pub(crate) type BlockLabels = [Label; BLOCK as usize];
+
+pub(crate) const GROUP: u32 = u64::BITS;
+const MIXED: Label = Label(u32::MAX);
+const EMPTY: Group =
+    Group { open: 0, blocks: [Block { reached: 0, label: Label::NONE, array: 0 }; _] };
 
 impl Marks {
     pub(crate) fn new(vertices: usize) -> Marks {
         let directory = vec![0; vertices.div_ceil((BLOCK * GROUP) as usize)];
-        Marks { directory, groups: vec![EMPTY], count: 0, blocks: 0 }
+        Marks { directory, groups: vec![EMPTY], arrays: Vec::new(), free_arrays: Vec::new() }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.groups.len() == 1
     }
 
     pub(crate) fn all_groups(&self) -> Range<u32> {
         0..self.directory.len() as u32
     }
 
-    /// Ranks start again from 0.
-    pub(crate) fn begin_stage(&mut self) {
-        (self.count, self.blocks) = (0, 0);
-    }
-
-    #[inline]
-    pub(crate) fn mark(&mut self, block: u32, bits: u64) {
-        let mut index = self.directory[(block / GROUP) as usize];
+    /// Adds `label` to some vertices of a block, at least one.
+    #[inline(always)]
+    pub(crate) fn add(&mut self, number: u32, bits: u64, label: Label, labels: &mut Labels<'_>) {
+        let mut index = self.directory[(number / GROUP) as usize];
         if index == 0 {
-            index = self.add_group(block / GROUP);
+            index = self.add_group(number / GROUP);
         }
         let group = &mut self.groups[index as usize];
-        group.open |= 1 << (block % GROUP);
-        group.reached[(block % GROUP) as usize] |= bits;
+        let block = &mut group.blocks[(number % GROUP) as usize];
+        if block.label == label {
+            block.reached |= bits;
+            return;
+        } else if block.label == Label::NONE {
+            group.open |= 1 << (number % GROUP);
+            (block.reached, block.label) = (bits, label);
+            return;
+        } else if block.label != MIXED {
+            if block.reached == bits {
+                block.label = labels.union(block.label, label);
+                return;
+            }
+            block.mix(&mut self.arrays, &mut self.free_arrays);
+        }
+        block.reached |= bits;
+        let (array, mut rest) = (&mut self.arrays[block.array as usize], bits);
+        loop {
+            let held = &mut array[(rest.trailing_zeros() % BLOCK) as usize];
+            *held = labels.union(*held, label);
+            rest &= rest - 1;
+            if rest == 0 {
+                return;
+            }
+        }
     }
 
-    pub(crate) fn open_blocks(&self, group: u32) -> impl Iterator<Item = u32> + Clone {
-        let open = self.group(group * GROUP).open;
-        let rests = std::iter::successors(Some(open), |rest| Some(rest & rest.wrapping_sub(1)));
-        rests.take_while(|&rest| rest != 0).map(move |rest| group * GROUP + rest.trailing_zeros())
+    /// Adds a label to each vertex of a block.
+    #[inline]
+    pub(crate) fn add_each(&mut self, number: u32, added: &BlockLabels, labels: &mut Labels<'_>) {
+        let bits = bits_where(added, |label| label != Label::NONE);
+        let Some(first) = first_bit(bits, true) else { return };
+        let label = added[first as usize];
+        if bits_where(added, |other| other == label) == bits {
+            return self.add(number, bits, label, labels);
+        }
+        self.add(number, 1 << first, label, labels);
+        let block = &mut self.groups[self.directory[(number / GROUP) as usize] as usize].blocks
+            [(number % GROUP) as usize];
+        if block.label != MIXED {
+            block.mix(&mut self.arrays, &mut self.free_arrays);
+        }
+        let (array, shared) =
+            (&mut self.arrays[block.array as usize], block.reached & bits & !(1 << first));
+        block.reached |= bits;
+        ones(shared).for_each(|bit| {
+            array[bit as usize] = labels.union(array[bit as usize], added[bit as usize])
+        });
+        for (held, &label) in array.iter_mut().zip(added) {
+            *held = if *held == Label::NONE { label } else { *held };
+        }
     }
 
-    /// The first open block of a group, in the given direction.
-    pub(crate) fn next_open(&self, group: u32, ascending: bool) -> Option<u32> {
-        Some(group * GROUP + first_bit(self.group(group * GROUP).open, ascending)?)
+    /// Gives a mixed block other labels.
+    #[inline]
+    pub(crate) fn replace(&mut self, number: u32, labels: &BlockLabels) {
+        let block = &mut self.groups[self.directory[(number / GROUP) as usize] as usize].blocks
+            [(number % GROUP) as usize];
+        block.reached = bits_where(labels, |label| label != Label::NONE);
+        self.arrays[block.array as usize] = *labels;
     }
 
-    /// Settles which vertices of an open block count as reached. Nothing may mark it afterwards.
-    pub(crate) fn close(&mut self, block: u32, reached: u64) {
-        let group = &mut self.groups[self.directory[(block / GROUP) as usize] as usize];
-        group.open &= !(1 << (block % GROUP));
-        group.reached[(block % GROUP) as usize] = reached;
-        group.before[(block % GROUP) as usize] = self.count;
-        self.count += reached.count_ones();
-        self.blocks += usize::from(reached != 0);
+    /// Those of a mixed block.
+    #[inline]
+    pub(crate) fn labels(&self, block: Block) -> &BlockLabels {
+        &self.arrays[block.array as usize]
+    }
+
+    /// A bit for each open block of a group.
+    #[inline]
+    pub(crate) fn open_blocks(&self, group: u32) -> u64 {
+        self.group(group).open
+    }
+
+    /// Settles which vertices of an open block count as reached. If none do, its labels are
+    /// forgotten. Nothing may be added to it afterwards.
+    #[inline]
+    pub(crate) fn close(&mut self, number: u32, reached: u64) {
+        let group = &mut self.groups[self.directory[(number / GROUP) as usize] as usize];
+        group.open &= !(1 << (number % GROUP));
+        let block = &mut group.blocks[(number % GROUP) as usize];
+        block.reached = reached;
+        if reached == 0 && block.label == MIXED {
+            self.free_arrays.push(block.array);
+        }
     }
 
     #[inline]
-    pub(crate) fn reached(&self, block: u32) -> u64 {
-        self.group(block).reached[(block % GROUP) as usize]
+    pub(crate) fn block(&self, number: u32) -> Block {
+        self.group(number / GROUP).blocks[(number % GROUP) as usize]
     }
 
-    /// Reached vertices are numbered without gaps. These are the numbers of those among `vertices`,
-    /// which must be in one block.
+    /// The label of a reached vertex.
     #[inline]
-    pub(crate) fn ranks(&self, vertices: Range<u32>) -> Range<usize> {
-        let (group, block) = (self.group(vertices.start / BLOCK), vertices.start / BLOCK % GROUP);
-        let reached = group.reached[block as usize];
-        let below = reached & !(u64::MAX << (vertices.start % BLOCK));
-        let first = (group.before[block as usize] + below.count_ones()) as usize;
-        first..first + (reached & bits_of(vertices)).count_ones() as usize
+    pub(crate) fn label(&self, block: Block, bit: u32) -> Label {
+        block
+            .only_label()
+            .unwrap_or_else(|| self.arrays[block.array as usize][(bit % BLOCK) as usize])
     }
 
     #[inline]
-    pub(crate) fn rank(&self, vertex: u32) -> Option<u32> {
-        let (group, block) = (self.group(vertex / BLOCK), (vertex / BLOCK % GROUP) as usize);
-        let up_to_it = group.reached[block] << (BLOCK - 1 - vertex % BLOCK);
-        let rank = || group.before[block] + up_to_it.count_ones() - 1;
-        (up_to_it >> (BLOCK - 1) == 1).then(rank)
-    }
-
-    /// The blocks of some groups that have a reached vertex, in ascending order.
-    pub(crate) fn reached_blocks(&self, groups: Range<u32>) -> impl Iterator<Item = u32> {
-        let groups = groups.filter(|&group| self.directory[group as usize] != 0);
-        let blocks = groups.flat_map(|group| group * GROUP..(group + 1) * GROUP);
-        blocks.filter(|&block| self.reached(block) != 0)
-    }
-
-    pub(crate) fn to_vertices(&self) -> Vertices {
-        let end = self.directory.iter().rposition(|&index| index != 0).map_or(0, |last| last + 1);
-        let groups = self.directory[..end].iter().map(|&index| self.groups[index as usize].reached);
-        Vertices(groups.collect::<Vec<_>>().into_flattened())
-    }
-
-    #[inline]
-    fn group(&self, block: u32) -> &Group {
-        &self.groups[self.directory[(block / GROUP) as usize] as usize]
+    fn group(&self, group: u32) -> &Group {
+        &self.groups[self.directory[group as usize] as usize]
     }
 
     #[cold]
@@ -140,31 +175,28 @@ impl Marks {
     }
 }
 
-impl Claims {
-    pub(crate) fn new(vertices: usize) -> Claims {
-        Claims((0..vertices.div_ceil((BLOCK * GROUP) as usize)).map(|_| OnceLock::new()).collect())
+impl Block {
+    #[inline]
+    pub(crate) fn only_label(self) -> Option<Label> {
+        (self.label != MIXED).then_some(self.label)
     }
 
-    pub(crate) fn in_block(&self, block: u32) -> u64 {
-        let group = self.0[(block / GROUP) as usize].get();
-        group.map_or(0, |group| group[(block % GROUP) as usize].load(Relaxed))
-    }
-
-    pub(crate) fn claim(&self, block: u32, bits: u64) {
-        let empty = || Box::new([const { AtomicU64::new(0) }; _]);
-        let group = self.0[(block / GROUP) as usize].get_or_init(empty);
-        group[(block % GROUP) as usize].fetch_or(bits, Relaxed);
-    }
-}
-
-impl Vertices {
-    pub(crate) fn in_block(&self, block: u32) -> u64 {
-        self.0.get(block as usize).copied().unwrap_or(0)
+    #[inline(never)]
+    fn mix(&mut self, arrays: &mut Vec<BlockLabels>, free: &mut Vec<u32>) {
+        self.array = free.pop().unwrap_or_else(|| {
+            arrays.push([Label::NONE; _]);
+            arrays.len() as u32 - 1
+        });
+        let array = &mut arrays[self.array as usize];
+        array.fill(Label::NONE);
+        ones(self.reached).for_each(|bit| array[bit as usize] = self.label);
+        self.label = MIXED;
     }
 }
 
-pub(crate) fn group_of(vertex: u32) -> u32 {
-    vertex / (BLOCK * GROUP)
+#[inline]
+fn bits_where(labels: &BlockLabels, test: impl Fn(Label) -> bool) -> u64 {
+    contrail_summary::bits(std::array::from_fn(|bit| test(labels[bit])))
 }
 
 /// The bits of some vertices, at least one, in the word of the block that they are all in.
@@ -177,4 +209,14 @@ pub(crate) fn bits_of(vertices: Range<u32>) -> u64 {
 pub(crate) fn first_bit(bits: u64, ascending: bool) -> Option<u32> {
     let highest = bits.checked_ilog2()?;
     Some(if ascending { bits.trailing_zeros() } else { highest })
+}
+
+/// The numbers of the set bits, lowest first.
+#[inline]
+pub(crate) fn ones(mut bits: u64) -> impl Iterator<Item = u32> + Clone {
+    std::iter::from_fn(move || {
+        let lowest = first_bit(bits, true)?;
+        bits &= bits - 1;
+        Some(lowest)
+    })
 }

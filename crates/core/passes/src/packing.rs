@@ -1,161 +1,114 @@
-//! A frontier as bytes, for the network. The chain waits for this at every change of node, so it is
-//! made for speed.
+//! A frontier as bytes. The chain waits for this at every change of node, so it is made for speed.
 //!
-//! It is a row of zstd frames. The first has the sets that are worth sharing. Each of the others has
-//! some shards, and can be written or read beside the rest.
+//! It is a row of zstd frames, or nothing if there is no run. The first has the sets, in the order of
+//! their first use. Each of the others has some runs, and can be written or read beside the rest.
 
 mod runs;
 mod sets;
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-
-use self::{
-    runs::{PackedRuns, Shapes},
-    sets::{SharedSets, Token},
-};
 use crate::{
-    Frontier,
-    helpers::{Helpers, map},
+    frontier::Frontier,
+    helpers::{Helpers, map, pieces},
     id_set::IdSet,
-    shard::{MOST_SETS_MATCHED, SHARD_PLACES, Shard},
+    set_table::{Label, SetTable},
+    shard::{Run, Shard},
+    stages::Error,
 };
 
-#[derive(Debug, thiserror::Error)]
-#[error("a malformed frontier")]
-pub struct MalformedFrontier;
-
-#[derive(Serialize, Deserialize)]
-struct PackedShard {
-    sets: Vec<Token>,
-    runs: PackedRuns,
-}
-
-/// With several each, a helper that wakes late holds nobody up.
-const FRAMES_PER_HELPER: usize = 4;
 const COMPRESSION_LEVEL: i32 = 1;
 /// A frontier has at most one run for each byte of memory, and real ones are far smaller.
-const MOST_UNPACKED_BYTES: u64 = 8 << 30;
+const UNPACKED_BYTES_MAX: u64 = 8 << 30;
 /// No block of a true frame grows more than this, so a few bytes cannot ask for much memory.
-const MOST_EXPANSION: u64 = 1 << 15;
+const EXPANSION_MAX: u64 = 1 << 15;
+
+/// Each of `lists` lies after the one before, and all their labels are below `label_count`.
+pub(crate) fn pack<'a>(
+    lists: &[&[Run]],
+    label_count: usize,
+    set_of: &(dyn Fn(Label) -> &'a IdSet + Sync),
+    helpers: &dyn Helpers,
+) -> Vec<u8> {
+    let count: usize = lists.iter().map(|runs| runs.len()).sum();
+    if count == 0 {
+        return Vec::new();
+    }
+    let (mut renamed, mut used) = (vec![Label::NONE; label_count], Vec::new());
+    for run in lists.iter().copied().flatten() {
+        if renamed[run.label.index()] == Label::NONE {
+            used.push(run.label);
+            renamed[run.label.index()] = Label(used.len() as u32);
+        }
+    }
+    let threads = helpers.parts_for(count);
+    let frames =
+        [None].into_iter().chain(lists.chunks(lists.len().div_ceil(pieces(threads))).map(Some));
+    let frames = map(helpers, threads, frames, |lists| {
+        let plain = match lists {
+            Some(lists) => runs::write(lists, &renamed),
+            None => sets::write(used.iter().map(|&label| set_of(label))),
+        };
+        zstd::bulk::compress(&plain, COMPRESSION_LEVEL).expect("writing to memory")
+    });
+    frames.concat()
+}
 
 impl Frontier {
-    pub fn pack(&self, helpers: &dyn Helpers) -> Vec<u8> {
-        let threads = helpers.parts_for(self.run_count());
-        let lists = self.divide(1 + (threads - 1) * FRAMES_PER_HELPER);
-        let worth_sharing = map(helpers, threads, &lists, |&shards| {
-            let of = |shard| sets_of(shard).filter_map(|(set, is_shared)| is_shared.then_some(set));
-            shards.iter().flat_map(of).collect::<Vec<&IdSet>>()
-        });
-        let mut shared = SharedSets::default();
-        worth_sharing.into_iter().flatten().for_each(|set| shared.add(set));
-
-        let frames: Vec<Option<&[Shard]>> =
-            [None].into_iter().chain(lists.iter().copied().map(Some)).collect();
-        let frames = map(helpers, threads, &frames, |shards| {
-            let Some(shards) = shards else { return frame(&shared.tokens()) };
-            let mut shapes = Shapes::default();
-            let pack = |shard| PackedShard {
-                sets: shared.write(sets_of(shard)),
-                runs: shapes.pack(&shard.runs),
-            };
-            frame(&shards.iter().map(pack).collect::<Vec<_>>())
-        });
-        frames.concat()
+    pub(crate) fn pack(&self, helpers: &dyn Helpers) -> Vec<u8> {
+        let lists = Vec::from_iter(self.shards.iter().map(|shard| &shard.runs[..]));
+        pack(&lists, self.sets.len(), &|label| &self.sets[label], helpers)
     }
 
-    pub fn unpack(bytes: &[u8], helpers: &dyn Helpers) -> Result<Frontier, MalformedFrontier> {
-        unpack(bytes, helpers).ok_or(MalformedFrontier)
+    pub(crate) fn unpack(bytes: &[u8], helpers: &dyn Helpers) -> Result<Frontier, Error> {
+        match bytes {
+            [] => Ok(Frontier::default()),
+            _ => unpack(bytes, helpers).ok_or(Error::Malformed),
+        }
     }
 }
 
-/// Each with whether it belongs in the first frame. Small sets that are probably in no other shard
-/// are not looked for there.
-fn sets_of(shard: &Shard) -> impl Iterator<Item = (&IdSet, bool)> {
-    let are_common = shard.sets.len() <= MOST_SETS_MATCHED;
-    shard.sets.iter().map(move |set| (set, sets::is_large(set) || are_common && set.leaves() > 1))
-}
-
-fn frame(value: &impl Serialize) -> Vec<u8> {
-    let plain = postcard::to_stdvec(value).expect("writing to memory");
-    zstd::bulk::compress(&plain, COMPRESSION_LEVEL).expect("writing to memory")
+/// What one frame holds.
+enum Contents {
+    Sets(Vec<IdSet>),
+    /// With one more than their greatest label.
+    Runs(Vec<Shard>, usize),
 }
 
 fn unpack(mut bytes: &[u8], helpers: &dyn Helpers) -> Option<Frontier> {
-    // A run takes about a byte.
-    let threads = helpers.parts_for(bytes.len());
-    let (mut frames, mut room) = (Vec::new(), MOST_UNPACKED_BYTES);
+    let (mut frames, mut plain_bytes) = (Vec::new(), 0_u64);
     while !bytes.is_empty() {
         let len = zstd::zstd_safe::find_frame_compressed_size(bytes).ok()?;
         let plain_len = zstd::zstd_safe::get_frame_content_size(bytes).ok()??;
-        room = room.checked_sub(plain_len).filter(|_| plain_len <= len as u64 * MOST_EXPANSION)?;
+        plain_bytes = plain_bytes.saturating_add(plain_len);
+        if plain_bytes > UNPACKED_BYTES_MAX || plain_len > len as u64 * EXPANSION_MAX {
+            return None;
+        }
         frames.push((bytes.split_off(..len)?, plain_len as usize));
     }
-    let (first, rest) = frames.split_first()?;
-    let shared = sets::read_shared(&read_frame::<Token>(first)?)?;
-    let lists = map(helpers, threads, rest, |frame| {
-        let mut shapes = Shapes::default();
-        let unpack = |packed: PackedShard| {
-            let sets = sets::read(&packed.sets, &shared)?;
-            let runs = shapes.unpack(&packed.runs, sets.len())?;
-            let (first, last) = (runs.first()?.start, runs.last()?.end - 1);
-            (first / SHARD_PLACES == last / SHARD_PLACES).then(|| Shard::new(runs, sets))
-        };
-        read_frame(frame)?.into_iter().map(unpack).collect::<Option<Vec<Shard>>>()
-    });
-    let shards: Vec<Shard> =
-        lists.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten().collect();
-    shards.is_sorted_by(|a, b| a.number < b.number).then_some(Frontier { shards })
-}
-
-fn read_frame<T: DeserializeOwned>(&(frame, plain_len): &(&[u8], usize)) -> Option<Vec<T>> {
-    postcard::from_bytes(&zstd::bulk::decompress(frame, plain_len).ok()?).ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use contrail_query::Range;
-
-    use super::*;
-    use crate::{InTurn, id_set::Uniter, labels::Label, shard::Run};
-
-    /// More sets than have short labels or are matched, among them versions of one large set.
-    #[test]
-    fn many_sets_read_back_and_large_ones_stay_shared() {
-        const SETS: u32 = 2000;
-        let (mut uniter, mut sum, mut sets) = (Uniter::default(), IdSet::Empty, Vec::new());
-        for number in 0..u64::from(SETS / 2) {
-            let own = IdSet::from_range(Range {
-                first: number * 1000,
-                last: number * 1000 + number % 200,
-            });
-            sum = uniter.union(&sum, &own);
-            sets.extend([own, sum.clone()]);
+    let threads = helpers.parts_for(plain_bytes as usize / runs::BYTES_PER_RUN);
+    let contents =
+        map(helpers, threads, frames.into_iter().enumerate(), |(index, (frame, plain_len))| {
+            let plain = zstd::bulk::decompress(frame, plain_len).ok()?;
+            match index {
+                0 => sets::read(&plain).map(Contents::Sets),
+                _ => runs::read(&plain).map(|(shards, labels)| Contents::Runs(shards, labels)),
+            }
+        });
+    let (mut sets, mut shards) = (Vec::new(), Vec::<Shard>::new());
+    for contents in contents {
+        match contents? {
+            Contents::Sets(all) => sets = all,
+            Contents::Runs(more, labels) if labels <= sets.len() => {
+                let mut more = more.into_iter();
+                // A shard may begin in one frame and end in the next.
+                if let Some(Shard { runs, .. }) = more.next() {
+                    let end =
+                        shards.last().and_then(|last| last.runs.last()).map_or(0, |run| run.end);
+                    (end <= runs[0].start).then(|| Shard::extend(&mut shards, &runs))?;
+                }
+                shards.extend(more);
+            }
+            Contents::Runs(..) => return None,
         }
-        let run = |number: u32| {
-            let label = if number < SETS { number } else { number * 7 % SETS };
-            Run { start: 20 * number, end: 20 * number + 1 + number % 13, label: Label(label) }
-        };
-        let frontier = Frontier::from_runs(&(0..2 * SETS).map(run).collect::<Vec<_>>(), &sets);
-        let spelt_out = |frontier: &Frontier| {
-            let [shard] = &frontier.shards[..] else { panic!("{frontier:?}") };
-            let with_members = |run: &Run| {
-                let mut members = Vec::new();
-                shard.sets[run.label].runs(0, usize::MAX, &mut members);
-                (run.start, run.end, members)
-            };
-            shard.runs.iter().map(with_members).collect::<Vec<_>>()
-        };
-        let helpers = &InTurn { parts: 2 };
-        let unpacked = Frontier::unpack(&frontier.pack(helpers), helpers).unwrap();
-        assert!(spelt_out(&unpacked) == spelt_out(&frontier));
-
-        let mut shared = SharedSets::default();
-        unpacked.shards[0].sets.iter().for_each(|set| shared.add(set));
-        let leaves: u32 = sets.iter().map(IdSet::leaves).sum();
-        assert!(
-            shared.tokens().len() < leaves as usize / 10,
-            "{} of {leaves}",
-            shared.tokens().len()
-        );
     }
+    Some(Frontier::new(shards, SetTable::new(sets)))
 }

@@ -12,12 +12,7 @@ use std::{
 
 use contrail_query::Range;
 
-use crate::{
-    labels::{Label, Labels},
-    stages::Error,
-    text::RowWriter,
-    varint,
-};
+use crate::{labels::Labels, set_table::Label, stages::Error, text::RowWriter, varint};
 
 /// Ascending ranges, as they are being written.
 #[derive(Clone, Default)]
@@ -36,19 +31,18 @@ struct Reader<'a> {
 }
 
 /// Turns sources, which ascend and each have the label of their sinks, into a part.
-pub(crate) fn transpose(found: &[(Range, Label)], labels: &mut Labels) -> Vec<u8> {
+pub(crate) fn transpose(found: &[(Range, Label)], labels: &Labels<'_>) -> Vec<u8> {
     // For each label, where its runs are among `sinks`.
-    let mut lists = vec![0..0; labels.sets().len()];
-    let (mut sinks, mut runs) = (Vec::new(), Vec::new());
+    let mut lists = vec![0..0; labels.count()];
+    let mut sinks: Vec<Range> = Vec::new();
     for &(_, label) in found {
         if lists[label.index()].is_empty() {
-            labels.settle(label, &|| false).expect("nothing interrupts it").runs(
-                0,
-                usize::MAX,
-                &mut runs,
-            );
-            lists[label.index()] = sinks.len()..sinks.len() + runs.len();
-            sinks.append(&mut runs);
+            let start = sinks.len();
+            labels.set(label).for_each_run(&mut |run| match sinks[start..].last_mut() {
+                Some(last) if last.last + 1 == run.first => last.last = run.last,
+                _ => sinks.push(run),
+            });
+            lists[label.index()] = start..sinks.len();
         }
     }
     // Group `n` has the sinks from `cuts[n]` up to `cuts[n + 1]`.

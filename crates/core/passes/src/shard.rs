@@ -1,206 +1,170 @@
 //! The part of a frontier that lies in one aligned range of locations.
 //!
-//! Most of a wide frontier only passes through an epoch. Runs are plain numbers, so that this costs
-//! a copy, and each shard lists its own sets, so that shards can be worked on side by side.
+//! Most of a wide frontier only passes through a summary. A shard that the summary does not touch
+//! costs a search, and in the others the runs between the changes are copied in bulk.
 
-use std::{
-    ops::{Index, Range},
-    sync::Arc,
-};
-
-use rustc_hash::FxHashMap;
+use std::ops::{Range, RangeInclusive};
 
 use crate::{
-    id_set::{IdSet, Identity, Uniter},
-    labels::Label,
+    labels::Labels,
     overlap::{List, Placed, overlapping, overlaps, reaching_past},
-    stencil::Stencil,
+    set_table::Label,
 };
 
-#[derive(Clone, Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Shard {
     pub(crate) number: u32,
-    /// At least one. They are ascending and disjoint.
-    pub(crate) runs: Arc<Vec<Run>>,
-    pub(crate) sets: Sets,
-}
-
-/// A shard's sets, none empty, by label. Some may have fallen out of use.
-///
-/// Copying a set touches a count far off in memory. So a long list is shared from hop to hop, and
-/// only the few sets that have been added since are copied.
-#[derive(Clone, Debug)]
-pub(crate) struct Sets {
-    old: Arc<Vec<IdSet>>,
-    added: Arc<Vec<IdSet>>,
+    /// Ascending and disjoint. Only their labels may be changed from outside.
+    pub(crate) runs: Vec<Run>,
+    /// It is made when it is first of use.
+    filter: Option<Box<Filter>>,
 }
 
 /// Consecutive places that have the same label.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Run {
     pub(crate) start: u32,
     pub(crate) end: u32,
     pub(crate) label: Label,
 }
 
-/// Builds a shard from runs whose labels belong to others, and lists each set once.
-#[derive(Default)]
-pub(crate) struct Builder {
-    runs: Vec<Run>,
-    /// The sets that come before its own, if it adds to a list.
-    old: Option<Arc<Vec<IdSet>>>,
-    sets: Vec<IdSet>,
-    known: FxHashMap<Identity, Label>,
-}
+/// A bit for every few locations, which is set if a run may have one of them.
+///
+/// Merging two long lists that interleave costs a mispredicted branch at nearly every step. Holding
+/// one against a bitmap of the other costs none, and does not read the other.
+#[derive(Debug)]
+struct Filter([u64; (SHARD_PLACES / PLACES_PER_BIT / u64::BITS) as usize]);
 
-/// A shard's runs, as a union uses them up.
-struct Operand<'a> {
-    /// What is left of the first run.
-    head: Run,
-    tail: std::slice::Iter<'a, Run>,
-    sets: &'a Sets,
-    /// What each of its labels has become in the union. It is empty if they stay as they are.
-    renamed: Vec<Option<Label>>,
-}
-
-/// How many locations a shard covers: some thousands of runs in a heap, and many shards a core.
-pub(crate) const SHARD_PLACES: u32 = 1 << 17;
-
-/// A shard with more sets than this has about one for each run. Few of them will be in another
-/// shard too, so nothing looks for them there.
-pub(crate) const MOST_SETS_MATCHED: usize = 512;
-
-/// A list is made afresh once it has grown, or its runs have shrunk, by one part in this many.
-const STALE_AT: usize = 3;
-
+/// How many locations a shard covers: some hundreds of runs in a heap.
+pub(crate) const SHARD_PLACES: u32 = 1 << 15;
+/// Guests mostly write whole words, so the filter errs seldom.
+const PLACES_PER_BIT: u32 = 4;
 /// If one of two lists is this many times longer than the other, it is searched and not read.
 const LOPSIDED_AT: usize = 16;
-
-/// No real run starts at the last place, since its end could not be written.
-const EXHAUSTED: Run = Run { start: u32::MAX, end: u32::MAX, label: Label::NONE };
+/// With fewer runs, a filter would take more room than they do.
+const FILTERED_RUNS_MIN: usize = 32;
 
 impl Shard {
-    /// `runs` are in one shard.
-    pub(crate) fn new(runs: Vec<Run>, sets: Vec<IdSet>) -> Shard {
-        let sets = Sets { old: sets.into(), added: Arc::default() };
-        Shard { number: runs[0].start / SHARD_PLACES, runs: runs.into(), sets }
-    }
-
-    pub(crate) fn within(&self, places: impl List) -> Option<Shard> {
-        self.reduced_to(self.runs_within(places))
-    }
-
-    pub(crate) fn without(&self, places: &[impl Placed + Copy]) -> Option<Shard> {
-        self.without_its(&self.runs_within(places))
-    }
-
-    /// The runs whose sets pass the test, and the others.
-    pub(crate) fn partition(&self, test: impl Fn(&IdSet) -> bool) -> [Option<Shard>; 2] {
-        let passes: Vec<bool> = self.sets.iter().map(test).collect();
-        let (passed, failed) = self.runs.iter().partition(|run| passes[run.label.index()]);
-        [passed, failed].map(|runs| self.reduced_to(runs))
-    }
-
-    /// Takes runs of its own, or parts of them. What lies between those is copied in bulk.
-    pub(crate) fn without_its(&self, holes: &[Run]) -> Option<Shard> {
-        if holes.is_empty() {
-            return Some(self.clone());
-        }
-        let (mut runs, mut rest) =
-            (Vec::with_capacity(self.runs.len() + holes.len()), &self.runs[..]);
+    /// Adds runs that lie after all those of `shards`.
+    pub(crate) fn extend(shards: &mut Vec<Shard>, mut runs: &[Run]) {
         let mut from = 0;
-        for hole in holes.iter().chain([&EXHAUSTED]) {
-            let (first, later) = (runs.len(), reaching_past(rest, hole.start));
-            runs.extend_from_slice(&rest[..rest.len() - later.len()]);
-            let cut = later.first().filter(|run| run.start.max(from) < hole.start);
-            runs.extend(cut.map(|&run| Run { end: hole.start, ..run }));
-            if let Some(run) = runs.get_mut(first) {
-                run.start = run.start.max(from);
+        while let Some(first) = runs.first() {
+            let number = first.start.max(from) / SHARD_PLACES;
+            if shards.last().is_none_or(|last| last.number != number) {
+                shards.push(Shard { number, ..Shard::default() });
             }
-            (from, rest) = (hole.end, reaching_past(later, hole.end));
-        }
-        self.reduced_to(runs)
-    }
-
-    /// `other` should be the larger.
-    pub(crate) fn united(self, other: Shard) -> Shard {
-        let runs = Vec::with_capacity(self.runs.len() + other.runs.len());
-        let mut union = Builder { runs, ..Builder::default() };
-        let (mut uniter, mut pairs) = (Uniter::default(), FxHashMap::default());
-        let (mut a, mut b) = (Operand::new(&self), Operand::new(&other));
-        let Sets { old, added } = &other.sets;
-        if old.len() > MOST_SETS_MATCHED && (added.len() + self.runs.len()) * STALE_AT < old.len() {
-            (union.old, union.sets) = (Some(old.clone()), added.to_vec());
-        } else {
-            b.renamed = vec![None; b.sets.len()];
-        }
-        a.renamed = vec![None; a.sets.len()];
-        loop {
-            a.copy_before(b.head.start, &mut union);
-            b.copy_before(a.head.start, &mut union);
-            let start = a.head.start;
-            if start != b.head.start {
-                continue;
-            }
-            if start == EXHAUSTED.start {
-                return union.finish().expect("neither was empty");
-            }
-            let end = a.head.end.min(b.head.end);
-            let label = *pairs.entry((a.head.label, b.head.label)).or_insert_with(|| {
-                union.label(&uniter.union(&a.sets[a.head.label], &b.sets[b.head.label]))
-            });
-            union.push(start..end, label);
-            a.skip_to(end);
-            b.skip_to(end);
+            let shard = shards.last_mut().expect("there is one now");
+            from = shard.places().end;
+            copy(&mut runs, shard.places(), &mut shard.runs);
         }
     }
 
-    fn runs_within(&self, places: impl List) -> Vec<Run> {
+    /// Visits each overlap of a run with an item, in ascending order.
+    #[inline]
+    pub(crate) fn overlaps<L: List>(
+        &mut self,
+        items: L,
+        mut visit: impl FnMut(Range<u32>, Label, &L::Item),
+    ) {
+        let shard = self.places();
+        let items = overlapping(items, shard.clone());
+        let is_worth_filtering = items.len() < self.runs.len() * LOPSIDED_AT
+            && self.runs.len() >= FILTERED_RUNS_MIN
+            && (self.filter.is_some() || self.runs.len() < items.len() * LOPSIDED_AT);
+        if !is_worth_filtering {
+            return overlaps(&self.runs, items, |places, run, item| visit(places, run.label, item));
+        }
+        let filter = self.filter.get_or_insert_with(|| Filter::new(&self.runs));
+        let mut runs = &self.runs[..];
+        items.items().for_each(|item| {
+            let Range { start, end } = item.places();
+            if filter.may_overlap(start.max(shard.start)..end.min(shard.end)) {
+                runs = reaching_past(runs, start);
+                for run in runs.iter().take_while(|run| run.start < end) {
+                    visit(run.start.max(start)..run.end.min(end), run.label, &item);
+                }
+            }
+        });
+    }
+
+    /// Takes out the locations of `items`, and returns the runs that had them.
+    pub(crate) fn remove(&mut self, items: impl List) -> Vec<Run> {
+        let mut removed = Vec::new();
+        self.overlaps(items, |places, label, _| Run::append(&mut removed, places, label));
+        if !removed.is_empty() {
+            self.runs = without(&self.runs, &removed);
+            if let Some(filter) = &mut self.filter {
+                removed.iter().for_each(|run| filter.remove(run.places()));
+            }
+        }
+        removed
+    }
+
+    pub(crate) fn add(&mut self, runs: Vec<Run>, labels: &mut Labels<'_>) {
+        if let Some(filter) = &mut self.filter {
+            runs.iter().for_each(|run| filter.add(run.places()));
+        }
+        self.runs = united(std::mem::take(&mut self.runs), runs, labels);
+    }
+
+    /// No real run has the last place, since its end could not be written.
+    fn places(&self) -> Range<u32> {
         let start = self.number * SHARD_PLACES;
-        let shard = start..start.saturating_add(SHARD_PLACES);
-        let (places, mut candidates) = (overlapping(places, shard.clone()), &self.runs[..]);
-        let filtered: Vec<Run>;
-        if candidates.len().min(places.len()) * LOPSIDED_AT > candidates.len().max(places.len()) {
-            let stencil = Stencil::new(shard, places.items());
-            let may_overlap = |run: &Run| stencil.may_overlap(run.places());
-            filtered = candidates.iter().copied().filter(may_overlap).collect();
-            candidates = &filtered;
-        }
-        let mut runs = Vec::new();
-        overlaps(candidates, places, |places, run, _| Run::append(&mut runs, places, run.label));
-        runs
-    }
-
-    /// The list of sets is shared until it is plain that many of them have fallen out of use.
-    fn reduced_to(&self, runs: Vec<Run>) -> Option<Shard> {
-        if runs.len() + runs.len() / STALE_AT >= self.sets.len() {
-            return Some(Shard { runs: Arc::new(runs), ..self.clone() });
-        }
-        let mut builder = Builder::default();
-        for run in runs {
-            let label = builder.label(&self.sets[run.label]);
-            builder.push(run.places(), label);
-        }
-        builder.finish()
+        start..start.saturating_add(SHARD_PLACES)
     }
 }
 
-impl Sets {
-    pub(crate) fn len(&self) -> usize {
-        self.old.len() + self.added.len()
+/// It costs little more than the shorter list and a copy of the longer.
+pub(crate) fn united(a: Vec<Run>, b: Vec<Run>, labels: &mut Labels<'_>) -> Vec<Run> {
+    let (longer, shorter) = if a.len() >= b.len() { (a, b) } else { (b, a) };
+    if shorter.is_empty() {
+        return longer;
     }
-
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &IdSet> {
-        self.old.iter().chain(self.added.iter())
+    let (mut union, mut rest) = (Vec::with_capacity(longer.len() + shorter.len()), &longer[..]);
+    let mut at = 0;
+    for run in shorter {
+        copy(&mut rest, at..run.start, &mut union);
+        at = run.start;
+        while let Some(other) = rest.first().filter(|other| other.start.max(at) < run.end) {
+            let both = other.start.max(at)..other.end.min(run.end);
+            if at < both.start {
+                Run::append(&mut union, at..both.start, run.label);
+            }
+            at = both.end;
+            Run::append(&mut union, both, labels.union(run.label, other.label));
+            rest = &rest[usize::from(other.end == at)..];
+        }
+        if at < run.end {
+            Run::append(&mut union, at..run.end, run.label);
+        }
+        at = run.end;
     }
+    copy(&mut rest, at..u32::MAX, &mut union);
+    union
 }
 
-impl Index<Label> for Sets {
-    type Output = IdSet;
-
-    fn index(&self, label: Label) -> &IdSet {
-        self.old.get(label.index()).unwrap_or_else(|| &self.added[label.index() - self.old.len()])
+pub(crate) fn without(mut runs: &[Run], holes: &[Run]) -> Vec<Run> {
+    let (mut left, mut at) = (Vec::with_capacity(runs.len()), 0);
+    for hole in holes {
+        copy(&mut runs, at..hole.start, &mut left);
+        (runs, at) = (reaching_past(runs, hole.end), hole.end);
     }
+    copy(&mut runs, at..u32::MAX, &mut left);
+    left
+}
+
+/// Appends what `runs` have of `places`, and skips those that end there. None may end earlier.
+#[inline]
+fn copy(runs: &mut &[Run], places: Range<u32>, to: &mut Vec<Run>) {
+    let (ending, later) = runs.split_at(runs.count_before(places.end));
+    if let [first, others @ ..] = ending {
+        Run::append(to, first.start.max(places.start)..first.end, first.label);
+        to.extend_from_slice(others);
+    }
+    if let Some(cut) = later.first().filter(|cut| cut.start.max(places.start) < places.end) {
+        Run::append(to, cut.start.max(places.start)..places.end, cut.label);
+    }
+    *runs = later;
 }
 
 impl Run {
@@ -212,65 +176,78 @@ impl Run {
             _ => runs.push(Run { start, end, label }),
         }
     }
+
+    /// Joins neighbours whose labels have become equal.
+    pub(crate) fn join_alike(runs: &mut Vec<Run>) {
+        runs.dedup_by(|next, kept| {
+            let are_alike = kept.end == next.start && kept.label == next.label;
+            if are_alike {
+                kept.end = next.end;
+            }
+            are_alike
+        });
+    }
 }
 
 impl Placed for Run {
+    #[inline]
     fn places(&self) -> Range<u32> {
         self.start..self.end
     }
 }
 
-impl Builder {
-    pub(crate) fn label(&mut self, set: &IdSet) -> Label {
-        let Builder { known, old, sets, .. } = self;
-        *known.entry(set.identity()).or_insert_with(|| list(old, sets, set))
+/// All places are in the filter's shard.
+impl Filter {
+    fn new(runs: &[Run]) -> Box<Filter> {
+        let mut filter = Box::new(Filter([0; _]));
+        runs.iter().for_each(|run| filter.add(run.places()));
+        filter
     }
 
     #[inline]
-    pub(crate) fn push(&mut self, places: Range<u32>, label: Label) {
-        Run::append(&mut self.runs, places, label);
+    fn add(&mut self, places: Range<u32>) {
+        self.change(places, |word, bits| *word |= bits);
     }
 
-    pub(crate) fn finish(self) -> Option<Shard> {
-        let mut shard = (!self.runs.is_empty()).then(|| Shard::new(self.runs, self.sets))?;
-        if let Some(old) = self.old {
-            shard.sets = Sets { old, added: shard.sets.old };
+    /// A bit that also stands for other places stays set.
+    #[inline]
+    fn remove(&mut self, Range { start, end }: Range<u32>) {
+        let inner = start.next_multiple_of(PLACES_PER_BIT)..end - end % PLACES_PER_BIT;
+        if !inner.is_empty() {
+            self.change(inner, |word, bits| *word &= !bits);
         }
-        Some(shard)
-    }
-}
-
-impl<'a> Operand<'a> {
-    fn new(shard: &'a Shard) -> Operand<'a> {
-        let (tail, renamed) = (shard.runs[1..].iter(), Vec::new());
-        Operand { head: shard.runs[0], tail, sets: &shard.sets, renamed }
     }
 
     #[inline]
-    fn copy_before(&mut self, limit: u32, union: &mut Builder) {
-        while self.head.start < limit {
-            let (mut label, end) = (self.head.label, self.head.end.min(limit));
-            if let Some(renamed) = self.renamed.get_mut(label.index()) {
-                label = *renamed.get_or_insert_with(|| match self.sets.len() {
-                    ..=MOST_SETS_MATCHED => union.label(&self.sets[label]),
-                    _ => list(&union.old, &mut union.sets, &self.sets[label]),
-                });
+    fn may_overlap(&self, places: Range<u32>) -> bool {
+        let (words, [first, last]) = Filter::locate(places);
+        match &self.0[words] {
+            [only] => only & first & last != 0,
+            [low, high] => low & first | high & last != 0,
+            _ => true,
+        }
+    }
+
+    #[inline]
+    fn change(&mut self, places: Range<u32>, change: impl Fn(&mut u64, u64)) {
+        let (words, [first, last]) = Filter::locate(places);
+        match &mut self.0[words] {
+            [only] => change(only, first & last),
+            [low, between @ .., high] => {
+                change(low, first);
+                between.iter_mut().for_each(|word| change(word, u64::MAX));
+                change(high, last);
             }
-            union.push(self.head.start..end, label);
-            self.skip_to(end);
+            [] => unreachable!("no run is empty"),
         }
     }
 
+    /// The words that have the bits of `places`, and those bits in the first and in the last.
     #[inline]
-    fn skip_to(&mut self, place: u32) {
-        self.head.start = place;
-        if place == self.head.end {
-            self.head = *self.tail.next().unwrap_or(&EXHAUSTED);
-        }
+    fn locate(places: Range<u32>) -> (RangeInclusive<usize>, [u64; 2]) {
+        let [first, last] =
+            [places.start, places.end - 1].map(|place| place % SHARD_PLACES / PLACES_PER_BIT);
+        let masks = [u64::MAX << (first % u64::BITS), u64::MAX >> (!last % u64::BITS)];
+        ((first / u64::BITS) as usize..=(last / u64::BITS) as usize, masks)
     }
-}
-
-fn list(old: &Option<Arc<Vec<IdSet>>>, sets: &mut Vec<IdSet>, set: &IdSet) -> Label {
-    sets.push(set.clone());
-    Label((old.as_ref().map_or(0, |old| old.len()) + sets.len() - 1) as u32)
 }

@@ -7,10 +7,9 @@ use contrail_query::{Grain, Range, Selector, Term};
 use contrail_summary::{Events, Port, Ports, Stretch};
 
 use crate::{
-    Interrupted,
-    labels::{Label, Labels},
-    lookout::Lookout,
+    labels::Labels,
     overlap::{overlapping, overlaps, reaching_past},
+    set_table::Label,
     shard::Run,
 };
 
@@ -64,11 +63,12 @@ impl Side<'_> {
         if self.selector.terms.contains(&Term::EVERYTHING) {
             return;
         }
-        let (mut selection, mut event_end) = (Selection::new(self.selector), 0);
+        let (mut selection, mut index, mut event_end) = (Selection::new(self.selector), 0, 0);
         ports.retain(|port| {
             let places = port.places();
             if event_end <= places.start {
-                let (event, offsets) = self.events.get(self.events.index_at(places.start));
+                index = self.events.index_from(index, places.start);
+                let (event, offsets) = self.events.get(index);
                 selection.move_to(&event, offsets.start);
                 event_end = offsets.end;
             }
@@ -77,41 +77,32 @@ impl Side<'_> {
     }
 
     /// Keeps the reached bytes that the query selects, and names them by its grain.
-    pub(crate) fn selected(
-        &self,
-        reached: &[Run],
-        labels: &mut Labels,
-        lookout: &Lookout<'_>,
-    ) -> Result<Vec<(Range, Label)>, Interrupted> {
+    pub(crate) fn selected(&self, reached: &[Run], labels: &mut Labels<'_>) -> Vec<(Range, Label)> {
         let (mut found, mut selection) = (Vec::new(), Selection::new(self.selector));
-        let mut current: Option<(Event, Offsets<u32>)> = None;
+        let (mut index, mut current) = (0, None::<(Event, Offsets<u32>)>);
         for run in reached {
             let mut start = run.start;
             while start < run.end {
-                lookout.count(1)?;
                 current.take_if(|(_, offsets)| offsets.end <= start);
                 let (event, offsets) = current.get_or_insert_with(|| {
-                    let (event, offsets) = self.events.get(self.events.index_at(start));
+                    index = self.events.index_from(index, start);
+                    let (event, offsets) = self.events.get(index);
                     selection.move_to(&event, offsets.start);
                     (event, offsets)
                 });
                 overlaps(&[*run], &selection.stretches[..], |places, _, _| {
                     let ids = self.ids(event, places);
                     match found.last_mut() {
-                        Some((last, label)) if *last == ids => labels.absorb(label, run.label),
-                        _ => found.push((ids, labels.hold(run.label))),
+                        Some((last, label)) if *last == ids => {
+                            *label = labels.union(*label, run.label)
+                        }
+                        _ => found.push((ids, run.label)),
                     }
                 });
                 start = offsets.end;
             }
         }
-        Ok(found)
-    }
-
-    /// The events' identities are all below this.
-    pub(crate) fn end_of_ids(&self) -> u64 {
-        let last = self.events.count().checked_sub(1).map(|last| self.events.get(last));
-        last.map_or(0, |(event, offsets)| self.ids(&event, offsets).last + 1)
+        found
     }
 
     fn ids(&self, event: &Event, offsets: Offsets<u32>) -> Range {

@@ -17,12 +17,10 @@
 use std::{fmt, io};
 
 use contrail_machine::Span;
-use contrail_query::Query;
+use contrail_query::{Query, Range};
 use contrail_summary::Summary;
 
-use crate::{
-    Arrivals, Frontier, Headway, Helpers, Hop, Interrupted, Pass, Pruning, parts, text::RowWriter,
-};
+use crate::{Helpers, Leg, Pass, frontier::Frontier, hop::Hop, parts, text::RowWriter, varint};
 
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
@@ -30,7 +28,7 @@ pub struct Context<'a> {
     pub pass: Pass,
     /// Covers every event at which the pass starts: sources going forward, or else sinks.
     pub seeds: Span,
-    /// The query has one source and one sink, and each row is a [`Leg`](crate::Leg) between them.
+    /// The query has one source and one sink, and each row is a [`Leg`] between them.
     pub is_trail: bool,
     pub helpers: &'a dyn Helpers,
 }
@@ -56,12 +54,12 @@ pub fn launch(
     summary: &Summary,
     pruning: Option<&[u8]>,
 ) -> Result<Vec<u8>, Error> {
-    context.with_hop(summary, pruning, |hop| Ok(hop.launch()?.pack(context.helpers)))
+    Ok(Hop::new(context, summary, pruning)?.launch())
 }
 
 impl<'a> Chain<'a> {
     pub fn new(context: Context<'a>, incoming: &[u8]) -> Result<Chain<'a>, Error> {
-        Ok(Chain { context, frontier: Frontier::from_bytes(incoming, context.helpers)? })
+        Ok(Chain { context, frontier: Frontier::unpack(incoming, context.helpers)? })
     }
 
     /// Takes the frontier across the next summary, and returns the part that matters there.
@@ -72,14 +70,13 @@ impl<'a> Chain<'a> {
         pruning: Option<&[u8]>,
     ) -> Result<Vec<u8>, Error> {
         let Chain { context, frontier } = self;
-        context.with_hop(summary, pruning, |hop| {
-            let headway = Headway::unpack(launched, context.pass, context.helpers)?;
-            let follows = context.is_trail && context.pass.is_forward();
-            let cross = if follows { Hop::follow } else { Hop::carry };
-            let arrivals;
-            (*frontier, arrivals) = cross(hop, frontier, headway)?;
-            Ok(hop.pack_arrivals(&arrivals))
-        })
+        let from = frontier.runs().next().map(|run| run.start);
+        let arrivals = Hop::new(context, summary, pruning)?.cross(frontier, launched)?;
+        if context.is_trail && context.pass.is_forward() {
+            return Ok(postcard::to_stdvec(&Leg::choose(summary, from, frontier))
+                .expect("it is in memory"));
+        }
+        Ok(arrivals)
     }
 
     /// If so, and no seeds lie further on, the pass is over.
@@ -88,22 +85,21 @@ impl<'a> Chain<'a> {
     }
 
     pub fn pack(&self) -> Vec<u8> {
-        self.frontier.to_bytes(self.context.helpers)
+        self.frontier.pack(self.context.helpers)
     }
 }
 
 /// The parts of the summary that some sink uses.
 pub fn prune(
     context: &Context<'_>,
-    summary: &Summary,
+    _summary: &Summary,
     launched: &[u8],
     arrivals: &[u8],
 ) -> Result<Vec<u8>, Error> {
-    context.with_hop(summary, None, |hop| {
-        let headway = Headway::unpack(launched, context.pass, context.helpers)?;
-        let arrivals = Arrivals::unpack(arrivals, context.helpers)?.with_uses_of(headway);
-        Ok(hop.prune(&arrivals)?.pack())
-    })
+    assert_eq!(context.pass, Pass::Prune);
+    let [_, to_sinks] = varint::split(launched).ok_or(Error::Malformed)?;
+    let [to_exits, exits, last_uses] = varint::split(arrivals).ok_or(Error::Malformed)?;
+    Ok(varint::join([to_sinks, to_exits, exits, last_uses]))
 }
 
 /// Streams the rows of the summary's own sinks, or on a trail the row of its leg.
@@ -115,24 +111,21 @@ pub fn write_rows(
     out: &mut dyn io::Write,
 ) -> Result<(), Error> {
     assert_eq!(context.pass, Pass::Forward);
-    let arrivals = Arrivals::unpack(arrivals, context.helpers)?;
     let mut rows = RowWriter::new(out);
-    if context.is_trail {
-        if let Some((sink, fields)) = arrivals.leg.map(|leg| leg.to_row()) {
-            rows.write(sink, |row| fields.iter().for_each(|&field| row.push(field)))?;
-        }
-        return Ok(rows.finish()?);
-    }
-    context.with_hop(summary, pruning, |hop| {
-        let (found, mut labels) = hop.find(&arrivals)?;
+    if !context.is_trail {
+        let (hop, arrivals) =
+            (Hop::new(context, summary, pruning)?, Frontier::unpack(arrivals, context.helpers)?);
+        let (found, labels) = hop.find(&arrivals);
         for alike in found.chunk_by(|a, b| a.1 == b.1 && a.0.last + 1 == b.0.first) {
-            let ((mut sinks, label), end) = (alike[0], alike[alike.len() - 1].0.last);
-            sinks.last = end;
-            let set = labels.settle(label, &|| false)?;
-            rows.write(sinks, |row| set.for_each_run(&mut |run| row.push(run)))?;
+            let sinks = Range { first: alike[0].0.first, last: alike[alike.len() - 1].0.last };
+            rows.write(sinks, |row| labels.set(alike[0].1).for_each_run(&mut |run| row.push(run)))?;
         }
-        Ok(rows.finish()?)
-    })
+    } else if !arrivals.is_empty() {
+        let leg: Leg = postcard::from_bytes(arrivals).map_err(|_| Error::Malformed)?;
+        let (sink, fields) = leg.to_row();
+        rows.write(sink, |row| fields.iter().for_each(|&field| row.push(field)))?;
+    }
+    Ok(rows.finish()?)
 }
 
 /// The summary's part of each row, for [`merge`].
@@ -142,10 +135,10 @@ pub fn collect_sources(
     arrivals: &[u8],
 ) -> Result<Vec<u8>, Error> {
     assert_eq!(context.pass, Pass::Backward);
-    context.with_hop(summary, None, |hop| {
-        let (found, mut labels) = hop.find(&Arrivals::unpack(arrivals, context.helpers)?)?;
-        Ok(parts::transpose(&found, &mut labels))
-    })
+    let (hop, arrivals) =
+        (Hop::new(context, summary, None)?, Frontier::unpack(arrivals, context.helpers)?);
+    let (found, labels) = hop.find(&arrivals);
+    Ok(parts::transpose(&found, &labels))
 }
 
 /// Streams the whole answer of a backward pass.
@@ -196,33 +189,6 @@ pub fn in_sequence(
         }
     }
     Ok(())
-}
-
-impl Context<'_> {
-    fn with_hop<T>(
-        &self,
-        summary: &Summary,
-        pruning: Option<&[u8]>,
-        act: impl FnOnce(&Hop<'_>) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let Context { query, pass, seeds, helpers, .. } = *self;
-        let pruning = pruning.map(Pruning::unpack).transpose()?;
-        act(&Hop {
-            summary,
-            query,
-            pass,
-            seeds,
-            pruning: pruning.as_ref(),
-            should_stop: &|| false,
-            helpers,
-        })
-    }
-}
-
-impl From<Interrupted> for Error {
-    fn from(Interrupted: Interrupted) -> Error {
-        unreachable!("nothing interrupts a stage")
-    }
 }
 
 impl fmt::Debug for Context<'_> {

@@ -1,336 +1,209 @@
-//! Pushes labels along a summary's edges, in topological order.
-//!
-//! A sweep first finds what it reaches, in a bitmap, and notes the edges that it takes. Only then
-//! does it attach labels, in an array with no gaps. When all the seeds have one label, as in the
-//! pruning pass or a query about one event, there is no second part.
-//!
-//! The notes on a dense graph would be far larger than the graph. So a long sweep goes in stages,
-//! and an edge that leaves one stage is a seed of a later one.
+//! Pushes labels along a summary's edges, in topological order, a block of vertices at a time.
 
 use std::ops::Range;
 
-use contrail_summary::{Adjacency, BLOCK, Port, Ports, Reach, Reaches, STEPS_AHEAD, prefetch};
-use rustc_hash::FxHashMap;
+use contrail_summary::{Adjacency, BLOCK, Port, Ports, Reach, Reaches};
 
 use crate::{
-    Interrupted,
-    labels::{Label, Labels},
-    lookout::Lookout,
-    marks::{Claims, Marks, Vertices, bits_of, first_bit, group_of},
-    overlap::overlaps,
-    shard::{MOST_SETS_MATCHED, Run, Shard},
+    labels::Labels,
+    marks::{Block, GROUP, Marks, bits_of, first_bit, ones},
+    repetition::Repetition,
+    set_table::{Label, SetTable},
+    shapes::Shapes,
+    shard::Run,
+    visited::{Vertices, Visited},
 };
 
 pub(crate) struct Sweep<'a> {
     route: Route<'a>,
-    pub(crate) marks: Marks,
-    pub(crate) labels: Labels,
-    /// Seeds are dropped once it has stopped, and then the sweep does not run.
-    pub(crate) lookout: Lookout<'a>,
-    /// Each is in one block, and holds its label.
-    seeds: Vec<(Range<u32>, Label)>,
-    has_several_labels: bool,
-    /// It leaves these vertices alone.
-    pub(crate) claimed: Option<&'a Claims>,
-    /// And adds those that it sweeps to these.
-    pub(crate) claims: Option<&'a Claims>,
+    marks: Marks,
+    shapes: Shapes,
+    pub(crate) labels: Labels<'a>,
+    /// The swept blocks that have some of the route's ports.
+    blocks_with_ports: Vec<u32>,
 }
 
 /// Which way a sweep goes, and which vertices are worth visiting.
+#[derive(Clone, Copy)]
 pub(crate) struct Route<'a> {
     pub(crate) edges: &'a Adjacency,
     pub(crate) ascending: bool,
     pub(crate) reach: &'a Reaches,
-    /// Only vertices that lead to this kind of port.
+    /// Only vertices that have this kind of reach.
     pub(crate) toward: Reach,
-    /// If given, only these vertices.
-    pub(crate) allowed: Option<&'a Vertices>,
-    pub(crate) should_stop: &'a dyn Fn() -> bool,
+    /// If given, a vertex that has this kind of reach must also be among these vertices.
+    pub(crate) pruned: Option<(Reach, Vertices<'a>)>,
+    /// Where the labels are wanted.
+    pub(crate) ports: &'a Ports,
 }
 
-/// The edges that a sweep took, in its order.
-#[derive(Default)]
-struct Track {
-    /// Each vertex that has edges, and where its own end among the targets.
-    sources: Vec<(u32, u32)>,
-    targets: Vec<u32>,
+/// How a sweep gets along with others over the same summary.
+#[derive(Clone, Copy)]
+pub(crate) struct Sharing<'a> {
+    /// It leaves these vertices alone: they have been swept with a set that includes all its own.
+    pub(crate) covered: &'a [&'a Visited],
+    /// For sweeps that all have the same one label. Each vertex is left to the first that comes.
+    pub(crate) visited: Option<&'a Visited>,
+    /// It gives up if it repeats the others too much.
+    pub(crate) repetition: Option<&'a Repetition>,
 }
 
-/// How much is swept between two looks at whether to stop.
-const BLOCKS_PER_POLL: u32 = 256;
-const VERTICES_PER_POLL: usize = 16_384;
-/// In place of the rank of a target that was not worth visiting.
-const DROPPED: u32 = u32::MAX;
-/// And in place of the rank of one in a later stage.
-const LATER: u32 = u32::MAX - 1;
-/// A stage takes half as many edges as the graph has vertices, up to this. But it looks at all the
-/// seeds that are left, so it takes at least as many as those.
-const MOST_EDGES_PER_STAGE: usize = 1 << 22;
 /// Looking up the ports of one block costs about as much as scanning this many ports in order.
-const BLOCK_COST_IN_PORTS: usize = 64;
+const BLOCK_COST_IN_PORTS: usize = 32;
+/// A vertex with this many edges is worth a long look at what its label includes.
+const BROADCAST_EDGES_MIN: usize = 8;
+
+impl Sharing<'_> {
+    pub(crate) const ALONE: Sharing<'static> =
+        Sharing { covered: &[], visited: None, repetition: None };
+}
+
+impl Route<'_> {
+    /// Whether any of `vertices`, which are in one block, is worth a label.
+    #[inline]
+    pub(crate) fn admits_any(&self, vertices: Range<u32>) -> bool {
+        self.admitted(vertices.start / BLOCK) & bits_of(vertices) != 0
+    }
+
+    #[inline]
+    fn admitted(&self, block: u32) -> u64 {
+        let unused = |(kind, used): (Reach, Vertices<'_>)| {
+            self.reach.in_block(kind, block) & !used.in_block(block)
+        };
+        self.reach.in_block(self.toward, block) & !self.pruned.map_or(0, unused)
+    }
+}
 
 impl<'a> Sweep<'a> {
-    pub(crate) fn new(route: Route<'a>) -> Sweep<'a> {
-        let (marks, labels) = (Marks::new(route.reach.vertex_count()), Labels::new());
-        Sweep {
-            lookout: Lookout::new(route.should_stop),
-            route,
-            marks,
-            labels,
-            seeds: Vec::new(),
-            has_several_labels: false,
-            claimed: None,
-            claims: None,
-        }
-    }
-
-    pub(crate) fn add_shards(&mut self, shards: &[Shard], ports: &Ports) {
-        let mut known = FxHashMap::default();
-        for shard in shards {
-            let (mut renamed, mut unmatched) = (vec![None; shard.sets.len()], Vec::new());
-            overlaps(&shard.runs, ports.by_place(), |places, run, port| {
-                let vertices = port.vertices_at(places);
-                if !self.admits_any(vertices.clone()) || self.lookout.count(1).is_err() {
-                    return;
-                }
-                let label = *renamed[run.label.index()].get_or_insert_with(|| {
-                    let set = &shard.sets[run.label];
-                    let mut insert = || self.labels.insert(set.clone());
-                    match shard.sets.len() {
-                        ..=MOST_SETS_MATCHED => *known.entry(set.identity()).or_insert_with(insert),
-                        _ => {
-                            unmatched.push(insert());
-                            unmatched[unmatched.len() - 1]
-                        }
-                    }
-                });
-                self.add(vertices, label);
-            });
-            unmatched.into_iter().for_each(|label| self.labels.release(label));
-        }
-        known.into_values().for_each(|label| self.labels.release(label));
-    }
-
-    /// Whether any of `vertices`, which are in one block, is worth a label.
-    pub(crate) fn admits_any(&self, vertices: Range<u32>) -> bool {
-        let Route { reach, toward, allowed, .. } = self.route;
-        let (block, bits) = (vertices.start / BLOCK, bits_of(vertices));
-        allowed.is_none_or(|allowed| allowed.in_block(block) & bits != 0)
-            && reach.in_block(toward, block) & bits != 0
+    pub(crate) fn new(route: Route<'a>, sets: &'a SetTable) -> Sweep<'a> {
+        let (marks, labels) = (Marks::new(route.reach.vertex_count()), Labels::new(sets));
+        Sweep { route, marks, shapes: Shapes::default(), labels, blocks_with_ports: Vec::new() }
     }
 
     /// `vertices` are in one block.
     #[inline]
-    pub(crate) fn add(&mut self, vertices: Range<u32>, label: Label) {
-        self.marks.mark(vertices.start / BLOCK, bits_of(vertices.clone()));
-        if let Some((last, own)) = self.seeds.last_mut() {
-            self.has_several_labels |= *own != label;
-            if *own == label && last.end == vertices.start && !last.end.is_multiple_of(BLOCK) {
-                last.end = vertices.end;
-                return;
-            }
-        }
-        self.seeds.push((vertices, self.labels.hold(label)));
+    pub(crate) fn seed(&mut self, vertices: Range<u32>, label: Label) {
+        self.marks.add(vertices.start / BLOCK, bits_of(vertices), label, &mut self.labels);
     }
 
-    /// Sweeps, and returns the labels that reach `ports`, in ascending order of place. `visit` is
-    /// shown the number of each reached block, with a bit for each reached vertex. `sift` may drop
-    /// reached ports that are of no interest.
-    pub(crate) fn run_to(
-        &mut self,
-        ports: &Ports,
-        sift: impl Fn(&mut Vec<Port>),
-        mut visit: impl FnMut(u32, u64),
-    ) -> Result<Vec<Run>, Interrupted> {
-        self.lookout.verdict()?;
-        let (mut track, mut runs) = (Track::default(), Vec::new());
+    /// Returns the labels that reach the route's ports, in ascending order of place and not yet
+    /// settled; or none if the sweep gives up. `sift` may drop reached ports that are of no interest.
+    pub(crate) fn run(&mut self, sharing: Sharing<'_>, sift: impl Fn(&mut Vec<Port>)) -> Vec<Run> {
+        let is_complete = match self.route.ascending {
+            _ if self.marks.is_empty() => return Vec::new(),
+            true => self.spread::<true>(sharing),
+            false => self.spread::<false>(sharing),
+        };
+        let mut ports = if is_complete { self.reached_ports() } else { Vec::new() };
+        sift(&mut ports);
+        let mut runs = Vec::with_capacity(ports.len());
+        for port in ports {
+            let (block, mut bits) = self.reached_of(&port);
+            while let Some(low) = first_bit(bits, true) {
+                let len =
+                    if block.only_label().is_some() { (bits >> low).trailing_ones() } else { 1 };
+                let first = port.vertex.0 / BLOCK * BLOCK + low;
+                bits ^= bits_of(first..first + len);
+                Run::append(
+                    &mut runs,
+                    port.places_of(first..first + len),
+                    self.marks.label(block, low),
+                );
+            }
+        }
+        runs
+    }
+
+    pub(crate) fn into_labels(self) -> Labels<'a> {
+        self.labels
+    }
+
+    /// Returns false if it gave up.
+    fn spread<const ASCENDING: bool>(&mut self, sharing: Sharing<'_>) -> bool {
         let mut groups = self.marks.all_groups();
-        let Some(&(_, only_label)) = self.seeds.first() else { return Ok(runs) };
-        if !self.has_several_labels {
-            let stage = self.spread::<false>(&mut groups, &mut track, visit)?;
-            for port in self.reached_ports(ports, &stage)? {
-                self.lookout.count(port.vertices().len())?;
-                let (block, mut bits) = self.reached_of(&port);
-                while bits != 0 {
-                    let low = bits.trailing_zeros();
-                    let first = block * BLOCK + low;
-                    let vertices = first..first + (bits >> low).trailing_ones();
-                    bits ^= bits_of(vertices.clone());
-                    Run::append(&mut runs, port.places_of(vertices), only_label);
-                }
-            }
-            return Ok(runs);
-        }
-
-        while !groups.is_empty() {
-            let stage = self.spread::<true>(&mut groups, &mut track, &mut visit)?;
-            let mut ports = self.reached_ports(ports, &stage)?;
-            sift(&mut ports);
-            let labels = self.attach_labels(&mut track, &ports, &stage)?;
-            for port in ports {
-                self.lookout.count(port.vertices().len())?;
-                let (block, mut bits) = self.reached_of(&port);
-                for &label in &labels[self.marks.ranks(port.vertices())] {
-                    let vertex = block * BLOCK + bits.trailing_zeros();
-                    bits &= bits - 1;
-                    Run::append(&mut runs, port.places_of(vertex..vertex + 1), label);
-                }
-            }
-        }
-        // This sort merges the stages' runs, which are each in order.
-        runs.sort_by_key(|run| run.start);
-        Ok(runs)
-    }
-
-    /// Sweeps, for no more than the marks.
-    pub(crate) fn run(&mut self) -> Result<(), Interrupted> {
-        self.lookout.verdict()?;
-        self.spread::<false>(&mut self.marks.all_groups(), &mut Track::default(), |_, _| {})
-            .map(drop)
-    }
-
-    /// Takes the groups of the next stage from `groups`, and returns them.
-    fn spread<const TRACKED: bool>(
-        &mut self,
-        groups: &mut Range<u32>,
-        track: &mut Track,
-        mut visit: impl FnMut(u32, u64),
-    ) -> Result<Range<u32>, Interrupted> {
-        let (before, ascending, mut swept) = (groups.clone(), self.route.ascending, 0_u32);
-        self.marks.begin_stage();
-        let share = MOST_EDGES_PER_STAGE.min(self.route.reach.vertex_count() / 2);
-        while track.targets.len() <= share.max(self.seeds.len())
-            && let Some(group) = if ascending { groups.next() } else { groups.next_back() }
-        {
-            let open = self.marks.open_blocks(group);
+        while let Some(group) = if ASCENDING { groups.next() } else { groups.next_back() } {
+            let open = ones(self.marks.open_blocks(group)).map(|bit| group * GROUP + bit);
             open.clone().for_each(|block| self.route.reach.prefetch(block));
             self.route.edges.prefetch(open);
-            while let Some(block) = self.marks.next_open(group, ascending) {
-                let reached = self.spread_from::<TRACKED>(block, track);
-                self.marks.close(block, reached);
-                visit(block, reached);
-                swept += 1;
-                if swept.is_multiple_of(BLOCKS_PER_POLL) && (self.route.should_stop)() {
-                    return Err(Interrupted);
-                }
+            while let Some(bit) = first_bit(self.marks.open_blocks(group), ASCENDING) {
+                self.visit::<ASCENDING>(group * GROUP + bit, sharing);
+            }
+            if sharing.repetition.is_some_and(Repetition::is_excessive) {
+                return false;
             }
         }
-        Ok(if ascending { before.start..groups.start } else { groups.end..before.end })
+        true
     }
 
-    /// Marks go on all targets, and those not worth visiting are dropped a block at a time. Returns
-    /// the vertices that are left.
+    /// Labels go on all targets, and those not worth visiting are dropped here.
     #[inline]
-    fn spread_from<const TRACKED: bool>(&mut self, block: u32, track: &mut Track) -> u64 {
-        let Route { edges, ascending, reach, toward, allowed, .. } = self.route;
-        let mut admitted = allowed.map_or(u64::MAX, |allowed| allowed.in_block(block));
-        admitted &= !self.claimed.map_or(0, |claims| claims.in_block(block));
-        if self.marks.reached(block) & admitted == 0 {
-            return 0;
+    fn visit<const ASCENDING: bool>(&mut self, number: u32, sharing: Sharing<'_>) {
+        let mut admitted = self.route.admitted(number);
+        for visited in sharing.covered.iter().chain(&sharing.visited) {
+            admitted &= !visited.in_block(number);
         }
-        admitted &= reach.in_block(toward, block);
-        let mut left = admitted & edges.filled_in(block);
-        while let Some(bit) = first_bit(self.marks.reached(block) & left, ascending) {
+        if self.marks.block(number).reached & admitted == 0 {
+            return self.marks.close(number, 0);
+        }
+        self.follow_edges::<ASCENDING>(number, admitted);
+        let reached = self.marks.block(number).reached & admitted;
+        if let Some(visited) = sharing.visited {
+            visited.add(number, reached);
+        }
+        if let Some(repetition) = sharing.repetition {
+            repetition.note(number, reached);
+        }
+        let has_ports = self.route.ports.has_any_in(number);
+        self.blocks_with_ports.extend(has_ports.then_some(number));
+        self.marks.close(number, if has_ports { reached } else { 0 });
+    }
+
+    #[inline]
+    fn follow_edges<const ASCENDING: bool>(&mut self, number: u32, admitted: u64) {
+        let Sweep { route, marks, shapes, labels, .. } = self;
+        let mut left = admitted & route.edges.filled_in(number);
+        if left == 0 || shapes.follow((route.edges, ASCENDING), (number, admitted), marks, labels) {
+            return;
+        }
+        loop {
+            let block = marks.block(number);
+            let Some(bit) = first_bit(block.reached & left, ASCENDING) else { return };
             left ^= 1 << bit;
-            for target in edges.of(block * BLOCK + bit) {
-                self.marks.mark(target / BLOCK, 1 << (target % BLOCK));
-                if TRACKED {
-                    track.targets.push(target);
-                }
+            let label = marks.label(block, bit);
+            let targets = route.edges.of(number * BLOCK + bit);
+            if Labels::is_deferred(label) && targets.clone().nth(BROADCAST_EDGES_MIN - 1).is_some()
+            {
+                labels.expect_broadcast(label);
             }
-            if TRACKED {
-                track.sources.push((block * BLOCK + bit, track.targets.len() as u32));
+            for target in targets {
+                marks.add(target / BLOCK, 1 << (target % BLOCK), label, labels);
             }
         }
-        let reached = self.marks.reached(block) & admitted;
-        self.claims.inspect(|claims| claims.claim(block, reached));
-        reached
     }
 
     /// In ascending order of place.
-    fn reached_ports(&self, ports: &Ports, stage: &Range<u32>) -> Result<Vec<Port>, Interrupted> {
-        let is_reached =
-            |port: &Port| stage.contains(&group_of(port.vertex.0)) && self.reached_of(port).1 != 0;
-        let all = ports.by_place();
-        if self.marks.blocks * BLOCK_COST_IN_PORTS > all.len() {
+    fn reached_ports(&self) -> Vec<Port> {
+        let is_reached = |port: &Port| self.reached_of(port).1 != 0;
+        let (all, mut reached) = (self.route.ports.by_place(), Vec::new());
+        if self.blocks_with_ports.len() * BLOCK_COST_IN_PORTS > all.len() {
             // Unlike `collect`, this runs as one tight loop for each chunk of ports.
-            let mut reached = Vec::new();
-            all.iter()
-                .filter(is_reached)
-                .for_each(|port| reached.extend(self.lookout.count(1).is_ok().then_some(port)));
-            return self.lookout.verdict().map(|()| reached);
+            all.iter().filter(is_reached).for_each(|port| reached.push(port));
+            return reached;
         }
         // In separate loops, the reads of many ports can wait for memory at once.
         let mut indexes = Vec::new();
-        self.marks
-            .reached_blocks(stage.clone())
-            .for_each(|block| indexes.extend(ports.in_block(block)));
-        let mut reached: Vec<_> =
-            self.lookout.watch(all.gather(&indexes).filter(is_reached)).collect();
-        self.lookout.verdict()?;
+        self.blocks_with_ports
+            .iter()
+            .for_each(|&block| indexes.extend(self.route.ports.in_block(block)));
+        reached.extend(all.gather(&indexes).filter(is_reached));
         reached.sort_unstable_by_key(|port| port.places().start);
-        Ok(reached)
+        reached
     }
 
     /// The block of a port, and the bits of its reached vertices.
     #[inline]
-    fn reached_of(&self, port: &Port) -> (u32, u64) {
-        let block = port.vertex.0 / BLOCK;
-        (block, self.marks.reached(block) & bits_of(port.vertices()))
-    }
-
-    /// Returns a label for each rank. Only those of the vertices of `ports` are sure to be held.
-    fn attach_labels(
-        &mut self,
-        track: &mut Track,
-        ports: &[Port],
-        stage: &Range<u32>,
-    ) -> Result<Vec<Label>, Interrupted> {
-        let Sweep { route, marks, labels, seeds, lookout, .. } = self;
-        let is_in_stage = |vertex: u32| stage.contains(&group_of(vertex));
-        let mut by_rank = vec![Label::NONE; marks.count as usize];
-        for (vertices, label) in seeds.extract_if(.., |seed| is_in_stage(seed.0.start)) {
-            lookout.count(1)?;
-            by_rank[marks.ranks(vertices)].iter_mut().for_each(|held| labels.absorb(held, label));
-            labels.release(label);
-        }
-        let mut is_wanted = vec![false; by_rank.len()];
-        ports.iter().for_each(|port| is_wanted[marks.ranks(port.vertices())].fill(true));
-
-        let (Track { sources, targets: ranks }, mut next_seed) = (track, seeds.len());
-        for target in ranks.iter_mut() {
-            if is_in_stage(*target) {
-                *target = marks.rank(*target).unwrap_or(DROPPED);
-            } else {
-                lookout.count(1)?;
-                seeds.push((*target..*target + 1, Label::NONE));
-                *target = LATER;
-            }
-        }
-        let mut start = 0;
-        for batch in sources.chunks(VERTICES_PER_POLL) {
-            if (route.should_stop)() {
-                return Err(Interrupted);
-            }
-            for &(source, end) in batch {
-                let source = marks.rank(source).expect("it was swept") as usize;
-                let label = by_rank[source];
-                for edge in std::mem::replace(&mut start, end as usize)..start {
-                    prefetch(&by_rank, *ranks.get(edge + STEPS_AHEAD).unwrap_or(&0) as usize);
-                    if let Some(held) = by_rank.get_mut(ranks[edge] as usize) {
-                        labels.absorb(held, label);
-                    } else if ranks[edge] == LATER {
-                        seeds[next_seed].1 = labels.hold(label);
-                        next_seed += 1;
-                    }
-                }
-                if !is_wanted[source] {
-                    labels.release(label);
-                }
-            }
-        }
-        sources.clear();
-        ranks.clear();
-        Ok(by_rank)
+    fn reached_of(&self, port: &Port) -> (Block, u64) {
+        let block = self.marks.block(port.vertex.0 / BLOCK);
+        (block, block.reached & bits_of(port.vertices()))
     }
 }

@@ -5,11 +5,12 @@
 
 use contrail_machine::Span;
 use contrail_query::{Range, Row};
+use contrail_summary::Summary;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Arrivals, Frontier, Harvest, Headway, Hop, Interrupted, id_set::IdSet, labels::Label,
-    shard::Run,
+    frontier::Frontier,
+    shard::{Run, Shard},
 };
 
 /// A trail's way through one summary. A location is an address, or four times the number of a
@@ -33,31 +34,6 @@ const FIELD_SPACING: u64 = 1 << 33;
 /// This is a lane of `x0`, which never holds anything.
 const NOWHERE: u32 = 0;
 
-impl Hop<'_> {
-    /// Like [`Hop::carry`] going forward, but only one location leaves, and the harvest is a leg.
-    pub fn follow(
-        &self,
-        incoming: &Frontier,
-        headway: Headway,
-    ) -> Result<(Frontier, Arrivals), Interrupted> {
-        let (outgoing, mut arrivals) = self.carry(incoming, headway)?;
-        let from = incoming.locations().first().map(|stretch| stretch.start);
-        let choices = outgoing.locations();
-        let stay =
-            from.filter(|from| choices.iter().any(|one| (one.start..one.end).contains(from)));
-        // Memory comes after the registers, and a value there is likelier to rest.
-        let to = stay.or(choices.last().map(|stretch| stretch.start));
-        let written = &self.summary.written;
-        let rests = stay.is_some_and(|location| {
-            let next = written.get(written.partition_point(|stretch| stretch.end <= location));
-            next.is_none_or(|stretch| location < stretch.start)
-        });
-        arrivals.leg = Some(Leg { span: self.summary.span, from, to, rests });
-        let run = to.map(|start| Run { start, end: start + 1, label: Label(0) });
-        Ok((Frontier::from_runs(run.as_slice(), &[IdSet::from_range(Range::only(0))]), arrivals))
-    }
-}
-
 impl Leg {
     /// `None` if the row is not a leg.
     pub fn from_row(row: &Row) -> Option<Leg> {
@@ -71,9 +47,23 @@ impl Leg {
         Some(Leg { span, from: location(0)?, to: location(1)?, rests: field(2)? == 1 })
     }
 
-    pub(crate) fn write(self, harvest: &mut Harvest) {
-        let (sink, fields) = self.to_row();
-        harvest.writer.add_list(sink, &fields);
+    /// Leaves only one location in `outgoing`, the frontier that `from` has become across `summary`.
+    pub(crate) fn choose(summary: &Summary, from: Option<u32>, outgoing: &mut Frontier) -> Leg {
+        let has =
+            |location: &u32| outgoing.runs().any(|run| (run.start..run.end).contains(location));
+        let stay = from.filter(has);
+        // Memory comes after the registers, and a value there is likelier to rest.
+        let last = outgoing.runs().last().copied();
+        let to = stay.or(last.map(|run| run.start));
+        let written = &summary.written;
+        let rests = stay.is_some_and(|location| {
+            let next = written.get(written.partition_point(|stretch| stretch.end <= location));
+            next.is_none_or(|stretch| location < stretch.start)
+        });
+        let run = to.zip(last).map(|(start, last)| Run { start, end: start + 1, ..last });
+        outgoing.shards.clear();
+        Shard::extend(&mut outgoing.shards, run.as_slice());
+        Leg { span: summary.span, from, to, rests }
     }
 
     pub(crate) fn to_row(self) -> (Range, Vec<Range>) {

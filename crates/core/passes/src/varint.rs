@@ -1,5 +1,7 @@
 //! Numbers in seven bits a byte, lowest first, and byte strings that start with their length.
 
+const LENGTH_BYTES_MAX: usize = 10;
+
 #[inline(always)]
 pub(crate) fn put(bytes: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
@@ -36,6 +38,7 @@ pub(crate) fn take_section<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 pub(crate) fn join<const N: usize>(sections: [&[u8]; N]) -> Vec<u8> {
     let mut bytes = Vec::new();
     if sections.iter().any(|section| !section.is_empty()) {
+        bytes.reserve(sections.iter().map(|section| section.len() + LENGTH_BYTES_MAX).sum());
         sections.iter().for_each(|section| put_section(&mut bytes, section));
     }
     bytes

@@ -1,13 +1,14 @@
 //! Every plan of passes gives the oracle's answer, on random programs, queries and cuts.
 
-use contrail_machine::{InstructionCount, Span};
+use contrail_machine::{Event, InstructionCount, Memory, Span};
 use contrail_passes::{
     Helpers, InTurn, Leg, Pass, Threads,
     stages::{Context, in_sequence},
 };
-use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term, canonical_text};
+use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector, Term, canonical_text};
 use contrail_summary::{Logger, Summary};
 use contrail_testkit::{FUNNEL_HALF, Guest, funnel_elf, random_query};
+use contrail_workload::Workload;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -19,7 +20,7 @@ fn summaries(guest: &Guest, policy: Policy, mut stride: impl FnMut() -> u64) -> 
     let mut summaries = Vec::new();
     loop {
         let cut = InstructionCount(machine.cpu.instructions.0 + stride());
-        logger.begin(&machine, policy, &contrail_query::Observed::Outputs, 1 << 30);
+        logger.begin(&machine, policy, &Observed::Outputs, 1 << 30);
         let Ok(end) = machine.run(cut, &mut world, &mut logger);
         summaries.push(logger.seal(machine.cpu.instructions));
         if end.is_some() {
@@ -28,8 +29,17 @@ fn summaries(guest: &Guest, policy: Policy, mut stride: impl FnMut() -> u64) -> 
     }
 }
 
-fn answer(base: Context<'_>, plan: &[Pass], summaries: &[Summary], random: &mut StdRng) -> String {
-    let passes: Vec<_> = plan.iter().map(|&pass| Context { pass, ..base }).collect();
+/// `seeds` are the spans of the sources and of the sinks.
+fn answer(
+    base: Context<'_>,
+    plan: &[Pass],
+    seeds: [Span; 2],
+    summaries: &[Summary],
+    random: &mut StdRng,
+) -> String {
+    let context =
+        |&pass: &Pass| Context { pass, seeds: seeds[usize::from(!pass.is_forward())], ..base };
+    let passes: Vec<_> = plan.iter().map(context).collect();
     let mut text = Vec::new();
     in_sequence(&passes, summaries, &mut || random.random_ratio(1, 3), &mut text).unwrap();
     String::from_utf8(text).unwrap()
@@ -37,6 +47,19 @@ fn answer(base: Context<'_>, plan: &[Pass], summaries: &[Summary], random: &mut 
 
 fn context<'a>(query: &'a Query, helpers: &'a dyn Helpers) -> Context<'a> {
     Context { query, pass: Pass::Forward, seeds: WHOLE_RUN, is_trail: false, helpers }
+}
+
+/// The least span with every selected event.
+fn extent(selector: &Selector, events: &[Event]) -> Span {
+    let mut parts = Vec::new();
+    let is_selected = |event: &&Event| {
+        selector.select(event, &mut parts);
+        !parts.is_empty()
+    };
+    match Vec::from_iter(events.iter().filter(is_selected).map(|event| event.instruction.0))[..] {
+        [] => Span::new(0, 0),
+        ref all => Span::new(all[0], all[all.len() - 1] + 1),
+    }
 }
 
 fn oracle(guest: &Guest, query: &Query) -> Vec<Row> {
@@ -50,8 +73,10 @@ fn check(seed: u64, instructions: u64, longest_stride: u64, helpers: &dyn Helper
     for number in 0..6 {
         let query = Query { policy, ..random_query(seed.wrapping_add(number), &history) };
         let expected = canonical_text(&oracle(&guest, &query));
+        let seeds =
+            [extent(&query.sources, &history.inputs), extent(&query.sinks, &history.outputs)];
         for plan in PLANS {
-            let text = answer(context(&query, helpers), plan, &summaries, random);
+            let text = answer(context(&query, helpers), plan, seeds, &summaries, random);
             assert!(text == expected, "seed {seed}, {plan:?}: {}", query.to_json());
         }
     }
@@ -80,7 +105,7 @@ proptest! {
         let query = Query { sources, sinks, ..all };
         let summaries = summaries(&guest, query.policy, || stride);
         let trail = Context { is_trail: true, ..context(&query, &InTurn { parts: 1 }) };
-        let text = answer(trail, PLANS[2], &summaries, random);
+        let text = answer(trail, PLANS[2], [WHOLE_RUN; 2], &summaries, random);
         let legs: Vec<Leg> = text.lines().map(|line| Leg::from_row(&line.parse().unwrap()).unwrap()).collect();
         prop_assert!(legs.iter().map(|leg| leg.span).eq(summaries.iter().map(|summary| summary.span)));
         prop_assert!(legs.windows(2).all(|pair| pair[0].to == pair[1].from));
@@ -100,8 +125,50 @@ fn with_a_wide_frontier_on_several_threads() {
     let summaries = summaries(&guest, query.policy, || FUNNEL_HALF);
     let (threads, expected) = (Threads::new(4).unwrap(), canonical_text(&oracle(&guest, &query)));
     for plan in PLANS {
-        let text =
-            answer(context(&query, &threads), plan, &summaries, &mut StdRng::seed_from_u64(0));
+        let text = answer(
+            context(&query, &threads),
+            plan,
+            [WHOLE_RUN; 2],
+            &summaries,
+            &mut StdRng::seed_from_u64(0),
+        );
         assert!(text == expected, "{plan:?}");
+    }
+}
+
+/// Random guests are also too small for blocks that repeat, for sets of many leaves, and for heaps.
+#[test]
+fn on_every_built_in_guest() {
+    const SUMMARIES: u64 = 5;
+    let random = &mut StdRng::seed_from_u64(0);
+    for guest in contrail_workload::Guest::ALL {
+        let instructions = guest.fewest_instructions().max(InstructionCount(4_000_000));
+        let recording =
+            Workload::new(guest, instructions, 1).unwrap().record_in_memory().unwrap().recording;
+        let (end, mut logger) = (recording.facts().instructions.0, Logger::new());
+        let start = || recording.replay_from(InstructionCount(0), Memory::new().unwrap()).unwrap();
+        let mut replay = start();
+        let seal = |number: u64| {
+            let cut = InstructionCount(end * number / SUMMARIES);
+            logger.begin(replay.machine(), Policy::Data, &Observed::Outputs, 1 << 32);
+            while replay.machine().cpu.instructions < cut {
+                replay.run(cut, &mut logger).unwrap();
+                logger.tidy().unwrap();
+            }
+            logger.seal(cut)
+        };
+        let summaries: Vec<Summary> = (1..=SUMMARIES).map(seal).collect();
+        for (grain, parts) in [(Grain::Event, 3), (Grain::Byte, 1)] {
+            let (query, helpers) = (Query { grain, ..Query::default() }, InTurn { parts });
+            let rows = contrail_oracle::rows(&query, |pass| {
+                start().run(InstructionCount(end), pass).unwrap()
+            });
+            let expected = canonical_text(&rows);
+            for plan in PLANS {
+                let text =
+                    answer(context(&query, &helpers), plan, [WHOLE_RUN; 2], &summaries, random);
+                assert!(text == expected, "{guest}, {grain:?}, {plan:?}");
+            }
+        }
     }
 }

@@ -41,6 +41,22 @@ pub(crate) struct Group {
     base: u32,
 }
 
+/// Groups with the same shape have the same lists, relative to two other groups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Shape {
+    filled: u64,
+    table: u32,
+    /// Where the base lies within its group.
+    skew: u32,
+}
+
+/// What an item of a [`Shape`] is relative to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Own = 0,
+    Far = 1,
+}
+
 /// Takes lists in ascending order of key, a group at a time.
 pub(crate) struct Packer {
     groups: Vec<Group>,
@@ -59,6 +75,7 @@ pub(crate) struct Sorter {
     items: Vec<u32>,
 }
 
+#[derive(Clone)]
 struct Items<'a> {
     bytes: &'a [u8],
     rest: Range<usize>,
@@ -94,8 +111,36 @@ const MOST_SHAPES_KNOWN: usize = 1 << 15;
 
 impl Adjacency {
     #[inline]
-    pub fn of(&self, key: u32) -> impl Iterator<Item = u32> {
-        let Group { filled, table, base } = self.groups[key as usize / GROUP];
+    pub fn of(&self, key: u32) -> impl Iterator<Item = u32> + Clone {
+        self.list(self.groups[key as usize / GROUP], key)
+    }
+
+    /// The shape of the 64 keys from `64 * group` on, and the group at each of its [`Origin`]s.
+    #[inline]
+    pub fn shape_of(&self, group: u32) -> (Shape, [u32; 2]) {
+        let Group { filled, table, base } = self.groups[group as usize];
+        (Shape { filled, table, skew: base % GROUP as u32 }, [group, base / GROUP as u32])
+    }
+
+    /// Each key of a shape, from 0 up, with each of its items as an offset from the start of a group.
+    /// No far item is among the shape's own keys.
+    pub fn items_of(
+        &self,
+        Shape { filled, table, skew }: Shape,
+    ) -> impl Iterator<Item = (u32, Origin, i32)> {
+        // Keys are below 2^30, so the items of the two origins cannot meet.
+        const FAR: u32 = 1 << 31;
+        let group = Group { filled, table, base: FAR + skew };
+        (0..GROUP as u32).flat_map(move |key| {
+            self.list(group, key).map(move |item| match item.abs_diff(FAR) < 1 << 30 {
+                true => (key, Origin::Far, item.wrapping_sub(FAR) as i32),
+                false => (key, Origin::Own, item as i32),
+            })
+        })
+    }
+
+    #[inline(always)]
+    fn list(&self, Group { filled, table, base }: Group, key: u32) -> Items<'_> {
         let (bytes, table, offset) = (&self.bytes[..], table as usize, key % GROUP as u32);
         let (mut rest, mut steps, mut growth_bits) = (0..0, 0, 0);
         if filled >> offset & 1 == 1 {
@@ -439,6 +484,19 @@ mod tests {
         let packed = packer.finish(keys as usize);
         for key in 0..keys {
             assert_eq!(packed.of(key).collect::<Vec<_>>(), list(key), "key {key}");
+        }
+        for group in 0..keys / GROUP as u32 {
+            let (shape, origins) = packed.shape_of(group);
+            let first_at = |origin: Origin| origins[origin as usize] * GROUP as u32;
+            let items = packed
+                .items_of(shape)
+                .map(|(_, origin, offset)| first_at(origin).wrapping_add_signed(offset));
+            let expected: Vec<u32> =
+                (first_at(Origin::Own)..).take(GROUP).flat_map(&list).collect();
+            assert!(
+                expected.iter().any(|&item| item >= 1 << 30) || items.eq(expected),
+                "group {group}"
+            );
         }
         packed
     }

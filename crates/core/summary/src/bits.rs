@@ -60,7 +60,7 @@ pub(crate) fn width_of(number: u64) -> u8 {
 
 /// A bit for each flag. Made from an array, the flags compile to vector instructions.
 #[inline]
-pub(crate) fn bits(flags: [bool; 64]) -> u64 {
+pub fn bits(flags: [bool; 64]) -> u64 {
     /// Moves the lowest bit of each of eight bytes into the highest byte.
     const GATHER: u64 = 0x0102_0408_1020_4080;
     let flags = flags.map(u8::from);

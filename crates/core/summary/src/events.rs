@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 use contrail_machine::{Channel, Event, EventNumber, InstructionCount, Position, Time};
 
-use crate::Column;
+use crate::{Column, gallop};
 
 /// Within an epoch, the bytes of its events are named by 32-bit offsets from the first.
 ///
@@ -51,9 +51,10 @@ impl Events {
         (event, start..end)
     }
 
-    /// The index of the event that has the byte at `offset`.
-    pub fn index_at(&self, offset: u32) -> usize {
-        self.entries.partition_point(|entry| entry.end <= offset)
+    /// The index of the event that has the byte at `offset`, which is `from` or a later one. It is
+    /// quickest if that is near.
+    pub fn index_from(&self, from: usize, offset: u32) -> usize {
+        from + gallop(&self.entries[from..], |entry| entry.end <= offset)
     }
 
     /// How many of the events happened before `moment`.

@@ -24,7 +24,8 @@ mod summary;
 mod tag;
 mod unions;
 
-pub use adjacency::Adjacency;
+pub use adjacency::{Adjacency, Origin, Shape};
+pub use bits::bits;
 pub use column::Column;
 pub use events::Events;
 pub use live::{Moves, RawLog, RawShadow, RawTracker, RecentNode, Term};

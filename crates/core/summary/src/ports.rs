@@ -56,6 +56,11 @@ impl Ports {
         self.by_block.of(block)
     }
 
+    #[inline]
+    pub fn has_any_in(&self, block: u32) -> bool {
+        self.by_block.filled_in(block / GROUP as u32) >> (block % GROUP as u32) & 1 == 1
+    }
+
     pub(crate) fn index(ports: &[Port], vertices: usize, sorter: &mut Sorter) -> Ports {
         let pairs = ports.iter().map(|port| port.vertex.0 / BLOCK).zip(0..);
         let blocks = (vertices / BLOCK as usize).next_multiple_of(GROUP);

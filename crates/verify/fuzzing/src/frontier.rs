@@ -5,12 +5,15 @@
 use std::sync::{Arc, LazyLock};
 
 use contrail_machine::Program;
-use contrail_passes::{Cursor, Frontier, InTurn, Pass, Passage};
+use contrail_passes::{
+    InTurn, Pass,
+    stages::{self, Chain, Context},
+};
 use contrail_query::{Policy, Query};
 use contrail_summary::Summary;
 use contrail_testkit::Guest;
 
-use crate::small_run::{HELPERS, SmallRun, cross, harvest};
+use crate::small_run::{SmallRun, context};
 
 static HALVES: LazyLock<[Summary; 2]> = LazyLock::new(|| {
     let program = Program::load(&Guest::random(1, 600).elf).expect("a random guest is well-formed");
@@ -20,33 +23,66 @@ static HALVES: LazyLock<[Summary; 2]> = LazyLock::new(|| {
 /// Each with the half that it starts in.
 const PASSES: [(Pass, usize); 2] = [(Pass::Forward, 0), (Pass::Backward, 1)];
 
+/// A hostile frontier can stand for any number of rows, so only this much of them is compared.
+const TEXT_BYTES: usize = 4096;
+
 pub(crate) fn run(plain: &[u8]) -> bool {
-    _ = Frontier::unpack(plain, HELPERS);
+    let query = &Query::default();
+    _ = Chain::new(context(query, Pass::Forward), plain);
     let Some((len, plain)) = plain.split_first_chunk() else { return false };
     let frames: [&[u8]; 2] =
         plain.split_at(plain.len().min(u16::from_le_bytes(*len).into())).into();
-    let packed = frames.map(|frame| zstd::bulk::compress(frame, 1).expect("writing to memory"));
-    let Ok(frontier) = Frontier::unpack(&packed.concat(), HELPERS) else { return false };
-    let again = Frontier::unpack(&frontier.pack(HELPERS), HELPERS).expect("it was just packed");
+    let packed =
+        frames.map(|frame| zstd::bulk::compress(frame, 1).expect("writing to memory")).concat();
+    let Ok(chain) = Chain::new(context(query, Pass::Forward), &packed) else { return false };
+    let again = chain.pack();
     for (pass, first) in PASSES {
-        let [rows, rows_again] = [&frontier, &again].map(|frontier| {
-            let (summary, query) = (&HALVES[1 - first], &Query::default());
-            let (outgoing, arrivals) = cross(summary, query, pass, frontier);
-            Frontier::unpack(&outgoing.pack(HELPERS), HELPERS).expect("it was just packed");
-            let findings = harvest(&[(summary, arrivals)], query, pass).finish(&|| false);
-            let page = findings.expect("nothing interrupts it").page(Cursor::default(), 1000);
-            let passages = page.and_then(|page| page.passages()).expect("it was just written");
-            passages.into_iter().flat_map(Passage::into_rows).take(10).collect::<Vec<_>>()
+        let [text, text_again] = [&packed, &again].map(|incoming| {
+            first_rows(&context(query, pass), &HALVES[1 - first], incoming)
+                .expect("the frontier was accepted")
         });
-        assert_eq!(rows, rows_again);
+        assert_eq!(text, text_again);
     }
     true
 }
 
+fn first_rows(
+    context: &Context<'_>,
+    summary: &Summary,
+    incoming: &[u8],
+) -> Result<Vec<u8>, stages::Error> {
+    let (outgoing, arrivals) = cross(context, summary, incoming)?;
+    Chain::new(*context, &outgoing)?;
+    let mut text = vec![0; TEXT_BYTES];
+    let written = match context.pass {
+        Pass::Forward => stages::write_rows(context, summary, &arrivals, None, &mut &mut text[..]),
+        _ => stages::merge(
+            &[&stages::collect_sources(context, summary, &arrivals)?],
+            &mut &mut text[..],
+        ),
+    };
+    match written {
+        Ok(()) | Err(stages::Error::Write(_)) => Ok(text),
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns the outgoing frontier and the arrivals.
+fn cross(
+    context: &Context<'_>,
+    summary: &Summary,
+    incoming: &[u8],
+) -> Result<(Vec<u8>, Vec<u8>), stages::Error> {
+    let mut chain = Chain::new(*context, incoming)?;
+    let arrivals = chain.cross(summary, &stages::launch(context, summary, None)?, None)?;
+    Ok((chain.pack(), arrivals))
+}
+
 pub(crate) fn samples() -> Vec<Vec<u8>> {
+    let query = &Query::default();
     let sample = |(pass, first): (Pass, usize)| {
-        let (frontier, _) = cross(&HALVES[first], &Query::default(), pass, &Frontier::default());
-        let packed = frontier.pack(&InTurn { parts: 1 });
+        let context = Context { helpers: &InTurn { parts: 1 }, ..context(query, pass) };
+        let (packed, _) = cross(&context, &HALVES[first], &[]).expect("nothing comes in");
         let len = zstd::zstd_safe::find_frame_compressed_size(&packed).expect("it was just packed");
         let [first, both] = [&packed[..len], &packed]
             .map(|bytes| zstd::decode_all(bytes).expect("it was just packed"));

@@ -10,8 +10,11 @@ use contrail_machine::{
     CLOCK_CHANNEL, Channel, Cpu, InputCall, InstructionCount, Machine, Memory, Observer, Program,
     RANDOM_CHANNEL, Received, Span, Time, World,
 };
-use contrail_passes::{Allowance, Arrivals, Cursor, Frontier, Harvest, Hop, InTurn, Pass};
-use contrail_query::{Observed, Policy, Query};
+use contrail_passes::{
+    InTurn, Pass,
+    stages::{self, Context},
+};
+use contrail_query::{Observed, Policy, Query, canonical_text};
 use contrail_summary::{Logger, Summary};
 
 pub(crate) struct SmallRun(pub(crate) Arc<Program>);
@@ -28,29 +31,22 @@ thread_local! {
     static MEMORY: Cell<Option<Memory>> = const { Cell::new(None) };
 }
 
-/// More than any small run finds, though a hostile frontier may bring more.
-const ALLOWANCE: Allowance = Allowance { bytes: 1 << 20, runs_per_chunk: 50 };
 /// Small frontiers take the paths that wide ones do.
-pub(crate) const HELPERS: &InTurn = &InTurn { parts: 2 };
+const HELPERS: &InTurn = &InTurn { parts: 2 };
 
 impl SmallRun {
-    /// Checks both passes, across a cut in the middle, against the oracle.
+    /// Checks each plan of passes, across a cut in the middle, against the oracle.
     pub(crate) fn check(&self, query: &Query) {
         let expected = contrail_oracle::rows(query, |pass| {
             self.with_machine(|machine| advance(machine, MOST_INSTRUCTIONS, pass));
         });
-        let [early, late] = self.halves(query.policy);
-        for (pass, [first, second]) in
-            [(Pass::Forward, [&early, &late]), (Pass::Backward, [&late, &early])]
-        {
-            let (frontier, near) = cross(first, query, pass, &Frontier::default());
-            let frontier =
-                Frontier::unpack(&frontier.pack(HELPERS), HELPERS).expect("it was just packed");
-            let (_, far) = cross(second, query, pass, &frontier);
-            let mut parts = [(first, near), (second, far)];
-            parts.sort_by_key(|(summary, _)| summary.span);
-            let rows = harvest(&parts, query, pass).into_rows();
-            assert_eq!(rows, expected, "{pass:?}");
+        let halves = self.halves(query.policy);
+        for plan in [&[Pass::Forward][..], &[Pass::Backward], &[Pass::Prune, Pass::Forward]] {
+            let (passes, mut text) =
+                (Vec::from_iter(plan.iter().map(|&pass| context(query, pass))), Vec::new());
+            stages::in_sequence(&passes, &halves, &mut || true, &mut text)
+                .expect("all is in memory");
+            assert_eq!(String::from_utf8_lossy(&text), canonical_text(&expected), "{plan:?}");
         }
     }
 
@@ -78,28 +74,8 @@ impl SmallRun {
     }
 }
 
-pub(crate) fn cross(
-    summary: &Summary,
-    query: &Query,
-    pass: Pass,
-    incoming: &Frontier,
-) -> (Frontier, Arrivals) {
-    let hop = hop(summary, query, pass);
-    hop.launch().and_then(|launched| hop.carry(incoming, launched)).expect("nothing interrupts it")
-}
-
-/// Takes summaries in the order of the run.
-pub(crate) fn harvest(parts: &[(&Summary, Arrivals)], query: &Query, pass: Pass) -> Harvest {
-    let mut harvest = Harvest::new(Cursor::default(), ALLOWANCE);
-    for (summary, arrivals) in parts {
-        hop(summary, query, pass).harvest(arrivals, &mut harvest).expect("nothing interrupts it");
-    }
-    harvest
-}
-
-fn hop<'a>(summary: &'a Summary, query: &'a Query, pass: Pass) -> Hop<'a> {
-    let seeds = Span::new(0, u64::MAX);
-    Hop { summary, query, pass, seeds, pruning: None, should_stop: &|| false, helpers: HELPERS }
+pub(crate) fn context(query: &Query, pass: Pass) -> Context<'_> {
+    Context { query, pass, seeds: Span::new(0, u64::MAX), is_trail: false, helpers: HELPERS }
 }
 
 pub(crate) fn take_memory() -> Memory {

@@ -1,102 +1,126 @@
-//! Taking arrivals through a summary's transfer graph, on several threads and in several goes.
+//! Taking arrivals through a summary's transfer graph, on several threads.
+//!
+//! A sweep distributes over union, so the arrivals can be divided by address and each part swept by
+//! itself. The parts may run into the same large region, though, as they do under `index`. There are
+//! two remedies.
+//!
+//! - Parts that have one and the same label share a set of visited vertices. In a narrow query a few
+//!   labels cover nearly all arrivals, so each of those is swept apart from the rest. What a label
+//!   has reached gains nothing from a set that it includes, so later sweeps skip that too.
+//! - Other parts give up if they repeat each other, and then one sweep does it all.
 
-use super::{Headway, Hop, Pass};
+use std::cmp::Reverse;
+
+use rustc_hash::FxHashMap;
+
+use super::Hop;
 use crate::{
-    Frontier, Interrupted,
-    cover::{Cover, Covered},
+    frontier::Addition,
     helpers::map,
-    marks::Claims,
     repetition::Repetition,
-    shard::Shard,
+    set_table::{Label, SetTable},
+    shard::Run,
+    sweep::Sharing,
+    union_cache::UnionCache,
+    visited::Visited,
 };
 
-/// What may follow a sweep at the same summary.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Sequel {
-    MoreSweeps,
-    None,
-}
-
-/// Sweeping from one run costs about as much as merging this many.
+/// Sweeping from one run costs at least as much as merging this many.
 const SWEEP_COST_IN_RUNS: usize = 16;
+/// Sets with more leaves than this in all are dearer to compare than to sweep.
+const LEAVES_COMPARED_MAX: usize = 4096;
+/// A label is common if at least one seed in this many has it.
+const COMMON_ONE_IN: usize = 16;
 
 impl Hop<'_> {
-    /// Sweeps what has arrived. The result is the union of the frontiers, and includes what was
-    /// made before and has not left.
-    pub(super) fn catch_up(
+    /// `seeds` are runs of vertices. If `visited` is given, they all have the same set, and it is
+    /// left with the vertices that they reach.
+    pub(super) fn transfer(
         &self,
-        headway: &mut Headway,
-        sequel: Sequel,
-    ) -> Result<Vec<Frontier>, Interrupted> {
-        let arrived = Frontier::union(std::mem::take(&mut headway.unswept), self.helpers);
-        let mut made = vec![std::mem::take(&mut headway.made)];
-        if arrived.is_empty() {
-            return Ok(made);
+        mut seeds: Vec<Run>,
+        sets: &SetTable,
+        visited: Option<&Visited>,
+    ) -> Vec<Addition> {
+        if visited.is_some() || self.parts_for(&seeds) == 1 {
+            return self.sweep_in_parts(&seeds, sets, Sharing { visited, ..Sharing::ALONE });
         }
-        let is_only_sweep =
-            sequel == Sequel::None && headway.cover.is_none() && self.parts_to_sweep(&arrived) == 1;
-        let vertices = self.summary.reach.vertex_count();
-        let covered =
-            if is_only_sweep { None } else { Cover::fit(&mut headway.cover, &arrived, vertices) };
-        match covered.zip(headway.cover.as_ref()) {
-            Some((Covered { full, lesser }, Cover { claims, .. })) => {
-                made.extend(self.transfer_claiming(&full, claims)?);
-                made.extend(self.transfer(&lesser, Some(claims))?);
-            }
-            None => {
-                headway.cover = None;
-                made.extend(self.transfer(&arrived, None)?);
-            }
+        let (mut cache, mut made) = (UnionCache::default(), Vec::new());
+        let mut includes = |label: Label, other: Label| cache.includes(&sets[label], &sets[other]);
+        let mut swept: Vec<(Label, Visited)> = Vec::new();
+        for label in common_labels(&seeds, sets) {
+            let own: Vec<Run> = seeds.extract_if(.., |seed| seed.label == label).collect();
+            let greater = swept.iter().filter(|(other, _)| includes(*other, label));
+            let (covered, visited) =
+                (&Vec::from_iter(greater.map(|one| &one.1))[..], self.nothing_visited());
+            made.extend(self.sweep_in_parts(
+                &own,
+                sets,
+                Sharing { covered, visited: Some(&visited), repetition: None },
+            ));
+            swept.push((label, visited));
         }
-        if self.pass == Pass::Prune {
-            headway.uses.here.extend_from_slice(&made[1..]);
+        for (label, visited) in &swept {
+            let mut known = FxHashMap::default();
+            let is_lesser = |seed: &mut Run| {
+                *known.entry(seed.label).or_insert_with(|| includes(*label, seed.label))
+            };
+            let lesser: Vec<Run> = seeds.extract_if(.., is_lesser).collect();
+            made.extend(self.sweep_mixed(&lesser, sets, &[visited]));
         }
-        headway.swept.push(arrived);
-        Ok(made)
+        made.extend(self.sweep_mixed(&seeds, sets, &[]));
+        made
     }
 
-    /// Takes arrivals through the transfer graph, around what is `claimed`.
-    fn transfer(
+    /// For seeds with any labels.
+    fn sweep_mixed(&self, seeds: &[Run], sets: &SetTable, covered: &[&Visited]) -> Vec<Addition> {
+        let (alone, repetition) = (Sharing { covered, ..Sharing::ALONE }, Repetition::default());
+        let made =
+            self.sweep_in_parts(seeds, sets, Sharing { repetition: Some(&repetition), ..alone });
+        if repetition.is_excessive() {
+            drop(made);
+            return vec![self.sweep_across(seeds, sets, alone)];
+        }
+        made
+    }
+
+    fn sweep_in_parts(
         &self,
-        arrivals: &Frontier,
-        claimed: Option<&Claims>,
-    ) -> Result<Vec<Frontier>, Interrupted> {
-        let sweep_parts = |parts: &[&[Shard]], repetition: &Repetition| {
-            let should_stop = || repetition.is_excessive() || (self.should_stop)();
-            let swept = map(self.helpers, parts.len(), parts, |shards| {
-                let mut sweep = self.sweep(self.far_side().1, &should_stop);
-                sweep.claimed = claimed;
-                sweep.add_shards(shards, self.near_side());
-                self.leave(&mut sweep, |block, reached| repetition.note(block, reached))
-            });
-            swept.into_iter().collect()
-        };
-        let repetition = Repetition::default();
-        match sweep_parts(&arrivals.divide(self.parts_to_sweep(arrivals)), &repetition) {
-            Err(Interrupted) if repetition.is_excessive() => {
-                sweep_parts(&arrivals.divide(1), &Repetition::default())
-            }
-            swept => swept,
+        seeds: &[Run],
+        sets: &SetTable,
+        sharing: Sharing<'_>,
+    ) -> Vec<Addition> {
+        let threads = self.parts_for(seeds);
+        let parts = seeds.chunks(seeds.len().div_ceil(threads).max(1));
+        map(self.context.helpers, threads, parts, |seeds| self.sweep_across(seeds, sets, sharing))
+    }
+
+    fn parts_for(&self, seeds: &[Run]) -> usize {
+        // In a deep graph, a few seeds lead to many vertices.
+        let depth = self.summary.reach.vertex_count() / self.near_side().by_place().len().max(1);
+        self.context.helpers.parts_for(seeds.len() * depth.max(SWEEP_COST_IN_RUNS))
+    }
+}
+
+/// With the largest sets first. There are none unless the common labels have most of the seeds.
+fn common_labels(seeds: &[Run], sets: &SetTable) -> Vec<Label> {
+    let (mut counts, mut leaves) = (FxHashMap::<Label, usize>::default(), 0);
+    for alike in seeds.chunk_by(|a, b| a.label == b.label) {
+        let count = counts.entry(alike[0].label).or_default();
+        leaves += if *count == 0 { sets[alike[0].label].leaves() as usize } else { 0 };
+        *count += alike.len();
+        if leaves > LEAVES_COMPARED_MAX && counts.len() > 1 {
+            return Vec::new();
         }
     }
-
-    /// The same for arrivals that all have the set of `claims`. Its parts cannot repeat each other.
-    fn transfer_claiming(
-        &self,
-        arrivals: &Frontier,
-        claims: &Claims,
-    ) -> Result<Vec<Frontier>, Interrupted> {
-        let parts = arrivals.divide(self.parts_to_sweep(arrivals));
-        let swept = map(self.helpers, parts.len(), &parts, |shards| {
-            let mut sweep = self.sweep(self.far_side().1, self.should_stop);
-            (sweep.claimed, sweep.claims) = (Some(claims), Some(claims));
-            sweep.add_shards(shards, self.near_side());
-            self.leave(&mut sweep, |_, _| {})
-        });
-        swept.into_iter().collect()
+    counts.retain(|_, count| *count * COMMON_ONE_IN >= seeds.len());
+    if 2 * counts.values().sum::<usize>() < seeds.len() {
+        return Vec::new();
     }
-
-    fn parts_to_sweep(&self, arrivals: &Frontier) -> usize {
-        self.helpers.parts_for(arrivals.run_count() * SWEEP_COST_IN_RUNS)
-    }
+    let mut common: Vec<Label> = counts.into_keys().collect();
+    common.sort_by_cached_key(|&label| {
+        let mut members = 0;
+        sets[label].for_each_run(&mut |run| members += run.last - run.first + 1);
+        (Reverse(members), label)
+    });
+    common
 }

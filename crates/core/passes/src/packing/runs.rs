@@ -1,80 +1,76 @@
 //! Runs in two bytes each: one for the shape, and one for the label.
 //!
 //! A heap is made of a few kinds of record, so the same gaps and lengths recur. Both ends keep the
-//! recent ones in a small table, and only the others are spelt out.
+//! recent ones in a small table. Labels are numbered in the order of their first use, so most are
+//! close below the next that is due. What fits neither is spelt out in a third section.
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use crate::{
+    set_table::Label,
+    shard::{Run, Shard},
+    varint,
+};
 
-use crate::{labels::Label, shard::Run};
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct PackedRuns {
-    shapes: Bytes,
-    labels: Bytes,
-    /// For each byte that is [`SPELT_OUT`], a gap and a length, or a label.
-    numbers: Vec<u32>,
-}
+pub(super) const BYTES_PER_RUN: usize = 2;
+const SPELT_OUT: u8 = u8::MAX;
+/// Few enough to stay in the processor's cache.
+const RUNS_PER_BATCH: usize = 4096;
 
 /// Each is the gap since the run before, and a length.
-pub(super) struct Shapes([[u32; 2]; 256]);
+type Shapes = [[u32; 2]; 256];
 
-const SPELT_OUT: u8 = u8::MAX;
-/// Labels are numbered about in the order of their first use.
-const NEXT_LABEL: u8 = u8::MAX - 1;
-
-impl Shapes {
-    pub(super) fn pack(&mut self, runs: &[Run]) -> PackedRuns {
-        let (mut shapes, mut labels) = (vec![0; runs.len()], vec![0; runs.len()]);
-        let (mut numbers, mut end, mut next_label) = (Vec::new(), 0, 0);
-        for (run, (shape_code, label_code)) in runs.iter().zip(shapes.iter_mut().zip(&mut labels)) {
+pub(super) fn write(lists: &[&[Run]], renamed: &[Label]) -> Vec<u8> {
+    let count = lists.iter().map(|runs| runs.len()).sum();
+    let (mut shape_codes, mut label_codes, mut numbers) =
+        (vec![0; count], vec![0; count], Vec::new());
+    let (mut shapes, mut end, mut next_label): (Shapes, _, _) = ([[0; 2]; _], 0, 1_u32);
+    let mut codes = shape_codes.iter_mut().zip(&mut label_codes);
+    for runs in lists {
+        for (run, (shape_code, label_code)) in runs.iter().zip(&mut codes) {
             let shape = [run.start - std::mem::replace(&mut end, run.end), run.end - run.start];
             *shape_code = slot(shape);
-            if std::mem::replace(&mut self.0[usize::from(*shape_code)], shape) != shape {
+            if std::mem::replace(&mut shapes[usize::from(*shape_code)], shape) != shape {
                 *shape_code = SPELT_OUT;
-                numbers.extend(shape);
+                shape.into_iter().for_each(|number| varint::put(&mut numbers, number.into()));
             }
-            *label_code = match run.label.0 {
-                label if label < NEXT_LABEL.into() => label as u8,
-                label if label == next_label => NEXT_LABEL,
-                label => {
-                    numbers.push(label);
-                    SPELT_OUT
-                }
-            };
-            next_label = next_label.max(run.label.0 + 1);
+            let label = renamed[run.label.index()].0;
+            *label_code = next_label.wrapping_sub(label).min(SPELT_OUT.into()) as u8;
+            if *label_code == SPELT_OUT {
+                varint::put(&mut numbers, label.into());
+            }
+            next_label = next_label.max(label + 1);
         }
-        PackedRuns { shapes: shapes.into(), labels: labels.into(), numbers }
     }
+    varint::join([&shape_codes, &label_codes, &numbers])
+}
 
-    /// The runs are ascending and not empty, and their labels are below `label_count`.
-    pub(super) fn unpack(&mut self, packed: &PackedRuns, label_count: usize) -> Option<Vec<Run>> {
-        let mut runs = Vec::with_capacity(packed.shapes.len());
-        let (mut numbers, mut end, mut next_label) = (packed.numbers.iter().copied(), 0_u32, 0);
-        for (&shape_code, &label_code) in packed.shapes.iter().zip(&packed.labels[..]) {
-            let mut shape = self.0[usize::from(shape_code)];
+/// Also returns one more than the greatest label. No run is empty or has [`Label::NONE`].
+pub(super) fn read(bytes: &[u8]) -> Option<(Vec<Shard>, usize)> {
+    let [shape_codes, label_codes, mut numbers] = varint::split(bytes)?;
+    let mut number = || u32::try_from(varint::take(&mut numbers)?).ok();
+    let (mut shapes, mut end, mut next_label): (Shapes, _, _) = ([[0; 2]; _], 0_u32, 1_u32);
+    let (mut shards, mut runs) = (Vec::new(), Vec::new());
+    for (shape_codes, label_codes) in
+        shape_codes.chunks(RUNS_PER_BATCH).zip(label_codes.chunks(RUNS_PER_BATCH))
+    {
+        for (&shape_code, &label_code) in shape_codes.iter().zip(label_codes) {
+            let mut shape = shapes[usize::from(shape_code)];
             if shape_code == SPELT_OUT {
-                shape = [numbers.next()?, numbers.next()?];
-                self.0[usize::from(slot(shape))] = shape;
+                shape = [number()?, number()?];
+                shapes[usize::from(slot(shape))] = shape;
             }
             let label = match label_code {
-                SPELT_OUT => numbers.next()?,
-                NEXT_LABEL => next_label,
-                label => label.into(),
+                SPELT_OUT => number()?,
+                below => next_label.saturating_sub(below.into()),
             };
             next_label = next_label.max(label.checked_add(1)?);
             let start = end.checked_add(shape[0])?;
-            end = start.checked_add(shape[1]).filter(|&end| end > start)?;
+            end = start.checked_add(shape[1]).filter(|&end| end > start && label != 0)?;
             runs.push(Run { start, end, label: Label(label) });
         }
-        (next_label as usize <= label_count).then_some(runs)
+        Shard::extend(&mut shards, &runs);
+        runs.clear();
     }
-}
-
-impl Default for Shapes {
-    fn default() -> Shapes {
-        Shapes([[0; 2]; _])
-    }
+    Some((shards, next_label as usize))
 }
 
 #[inline]

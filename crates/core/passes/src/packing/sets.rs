@@ -1,153 +1,203 @@
-//! Sets as programs for a machine with a stack.
+//! Sets as their trees in prefix order. A node that has several holders is written once and then
+//! referred to, so that versions of one set still share their branches afterwards.
 //!
-//! Large sets that share branches still share them afterwards. Small branches are written wherever
-//! they occur, since there are many, and looking each one up would cost more than writing it.
+//! Each node starts with a byte for its kind. A leaf's place is its distance from the leaf before.
 
-use contrail_query::Range;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-use crate::id_set::{FEW_LEAVES, ID_LIMIT, IdSet, Identity, Uniter};
+use crate::{
+    id_set::{ID_LIMIT, IdSet, LEAF_LEVEL, LEAF_WORDS, Words},
+    marks::ones,
+    varint,
+};
 
-/// A leaf's place is given by its distance from the leaf before.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Token {
-    Range {
-        distance: i64,
-        more: u64,
-    },
-    Bits {
-        distance: i64,
-        bits: u64,
-    },
-    /// Replaces the top two by their union.
-    Unite,
-    /// Takes the top off, and gives it the next number.
-    Share,
-    Shared(u32),
-}
-
-#[derive(Default)]
-pub(super) struct SharedSets {
-    program: Program,
-    numbers: FxHashMap<Identity, u32>,
-}
+/// A word whose bits are consecutive: the place of the first, and a byte for how many more.
+const RUN: u8 = 0;
+/// A place, and eight bytes.
+const WORD: u8 = 1;
+/// A place, a bit for each word that is not zero, a bit for each that is full, and the others.
+const BITMAP: u8 = 2;
+/// A place, and a byte for the level.
+const FULL: u8 = 3;
+/// Both halves follow.
+const BRANCH: u8 = 4;
+/// The number of a shared node.
+const REFERENCE: u8 = 5;
+/// Added to the kind of a node that gets the next number, once it has been read.
+const SHARED: u8 = 8;
 
 #[derive(Default)]
-struct Program {
-    tokens: Vec<Token>,
-    last_leaf: u64,
+struct Writer {
+    bytes: Vec<u8>,
+    place: u64,
+    /// By address.
+    numbers: FxHashMap<u64, u32>,
 }
 
-#[derive(Default)]
-struct Machine {
-    stack: Vec<IdSet>,
-    last_leaf: u64,
-    uniter: Uniter,
+struct Reader<'a> {
+    bytes: &'a [u8],
+    place: u64,
+    shared: Vec<IdSet>,
 }
 
-impl SharedSets {
-    /// Takes a set that is more than a leaf.
-    pub(super) fn add(&mut self, set: &IdSet) {
-        let IdSet::Branch { halves, .. } = set else { return };
-        if self.numbers.contains_key(&set.identity()) {
-            return;
-        }
-        halves.iter().filter(|half| is_large(half)).for_each(|half| self.add(half));
-        for half in halves.iter() {
-            self.program.push(half, is_large(half).then(|| self.numbers[&half.identity()]));
-        }
-        self.program.tokens.extend([Token::Unite, Token::Share]);
-        self.numbers.insert(set.identity(), self.numbers.len() as u32);
-    }
-
-    pub(super) fn tokens(&self) -> &[Token] {
-        &self.program.tokens
-    }
-
-    /// Each set comes with whether it has been added.
-    pub(super) fn write<'a>(&self, sets: impl Iterator<Item = (&'a IdSet, bool)>) -> Vec<Token> {
-        let mut program = Program::default();
-        for (set, is_shared) in sets {
-            program.push(set, is_shared.then(|| self.numbers[&set.identity()]));
-        }
-        program.tokens
-    }
+/// None of the sets is empty.
+pub(super) fn write<'a>(sets: impl Iterator<Item = &'a IdSet>) -> Vec<u8> {
+    let mut writer = Writer::default();
+    sets.for_each(|set| writer.node(set));
+    writer.bytes
 }
 
-impl Program {
-    fn push(&mut self, set: &IdSet, number: Option<u32>) {
-        let mut step =
-            |leaf: u64| leaf as i64 - std::mem::replace(&mut self.last_leaf, leaf) as i64;
-        let token = match (set, number) {
-            (_, Some(number)) => Token::Shared(number),
-            (IdSet::Empty, _) => unreachable!("no label or half is empty"),
-            (&IdSet::Full { start, level }, _) => {
-                Token::Range { distance: step(start), more: (1 << level) - 1 }
+/// Returns the empty set, and then those that were written.
+pub(super) fn read(bytes: &[u8]) -> Option<Vec<IdSet>> {
+    let (mut reader, mut sets) =
+        (Reader { bytes, place: 0, shared: Vec::new() }, vec![IdSet::Empty]);
+    while !reader.bytes.is_empty() {
+        sets.push(reader.node(ID_LIMIT.ilog2())?);
+    }
+    Some(sets)
+}
+
+impl Writer {
+    fn node(&mut self, set: &IdSet) {
+        let is_shared = set.holders() > 1;
+        let address = set.identity().2;
+        if is_shared && let Some(&number) = self.numbers.get(&address) {
+            self.bytes.push(REFERENCE);
+            return varint::put(&mut self.bytes, number.into());
+        }
+        let flag = if is_shared { SHARED } else { 0 };
+        match *set {
+            IdSet::Empty => unreachable!("no label or half is empty"),
+            IdSet::Word { start, bits } => self.word(start, bits),
+            IdSet::Bitmap { start, ref words } => {
+                self.leaf(BITMAP + flag, start);
+                let mask = |test: fn(u64) -> bool| {
+                    words.iter().rev().fold(0, |mask, &word| mask << 1 | u64::from(test(word)))
+                };
+                let [used, full] = [mask(|word| word != 0), mask(|word| word == u64::MAX)];
+                [used, full].into_iter().for_each(|mask| varint::put(&mut self.bytes, mask));
+                ones(used & !full)
+                    .for_each(|index| self.bytes.extend(words[index as usize].to_le_bytes()));
             }
-            (&IdSet::Bits { start, bits }, _) => match bits.trailing_zeros() {
-                low if (bits >> low).wrapping_add(1).is_power_of_two() => Token::Range {
-                    distance: step(start + u64::from(low)),
-                    more: u64::from((bits >> low).trailing_ones() - 1),
-                },
-                _ => Token::Bits { distance: step(start), bits },
+            IdSet::Full { start, level } => {
+                self.leaf(FULL, start);
+                self.bytes.push(level);
+            }
+            IdSet::Branch { ref halves, .. } => {
+                self.bytes.push(BRANCH + flag);
+                halves.iter().for_each(|half| self.node(half));
+            }
+        }
+        if is_shared {
+            self.numbers.insert(address, self.numbers.len() as u32);
+        }
+    }
+
+    fn word(&mut self, start: u64, bits: u64) {
+        let low = bits.trailing_zeros();
+        if (bits >> low).trailing_ones() == bits.count_ones() {
+            self.leaf(RUN, start + u64::from(low));
+            self.bytes.push(bits.count_ones() as u8 - 1);
+        } else {
+            self.leaf(WORD, start);
+            self.bytes.extend(bits.to_le_bytes());
+        }
+    }
+
+    fn leaf(&mut self, kind: u8, place: u64) {
+        let distance = place.wrapping_sub(std::mem::replace(&mut self.place, place)) as i64;
+        self.bytes.push(kind);
+        varint::put(&mut self.bytes, (distance << 1 ^ distance >> 63) as u64);
+    }
+}
+
+/// Whatever the bytes are, a set that is read is well formed and not empty.
+impl Reader<'_> {
+    fn node(&mut self, levels_left: u32) -> Option<IdSet> {
+        let [kind] = self.take()?;
+        let set = match kind & !SHARED {
+            RUN => {
+                let (first, [more]) = (self.place(0)?, self.take()?);
+                let high = 63_u64.checked_sub(first % 64 + u64::from(more))?;
+                IdSet::Word {
+                    start: first & !63,
+                    bits: u64::MAX << (first % 64) & u64::MAX >> high,
+                }
+            }
+            WORD => IdSet::Word {
+                start: self.place(6)?,
+                bits: self.take().map(u64::from_le_bytes).filter(|&bits| bits != 0)?,
             },
-            (IdSet::Branch { halves, .. }, _) => {
-                halves.iter().for_each(|half| self.push(half, None));
-                Token::Unite
+            BITMAP => self.bitmap()?,
+            FULL => {
+                let (start, [level]) = (self.place(LEAF_LEVEL)?, self.take()?);
+                let is_sound = (LEAF_LEVEL.into()..=ID_LIMIT.ilog2().min(start.trailing_zeros()))
+                    .contains(&level.into());
+                is_sound.then_some(IdSet::Full { start, level })?
             }
+            BRANCH => {
+                let levels_left = levels_left.checked_sub(1)?;
+                let halves = [self.node(levels_left)?, self.node(levels_left)?];
+                let ((low, level), (high, _)) = (halves[0].window(), halves[1].window());
+                (low + (1 << level) <= high).then(|| IdSet::branch(halves))?
+            }
+            REFERENCE => self.shared.get(varint::take(&mut self.bytes)? as usize)?.clone(),
+            _ => return None,
         };
-        self.tokens.push(token);
-    }
-}
-
-impl Machine {
-    /// Uniting two sets, and not trusting that they are halves, keeps every set well formed.
-    fn run(&mut self, token: Token, shared: &[IdSet]) -> Option<()> {
-        let mut step = |distance: i64| {
-            self.last_leaf = self.last_leaf.checked_add_signed(distance)?;
-            (self.last_leaf < ID_LIMIT).then_some(self.last_leaf)
-        };
-        let set = match token {
-            Token::Range { distance, more } => {
-                let first = step(distance)?;
-                let last = first.checked_add(more).filter(|&last| last < ID_LIMIT)?;
-                IdSet::from_range(Range { first, last })
-            }
-            Token::Bits { distance, bits } => {
-                let start = step(distance).filter(|start| start.is_multiple_of(64) && bits != 0)?;
-                IdSet::from_bits(start, bits)
-            }
-            Token::Unite => {
-                let (high, low) = (self.stack.pop()?, self.stack.pop()?);
-                self.uniter.union(&low, &high)
-            }
-            Token::Shared(number) => shared.get(number as usize)?.clone(),
-            Token::Share => return None,
-        };
-        self.stack.push(set);
-        Some(())
-    }
-}
-
-pub(super) fn is_large(set: &IdSet) -> bool {
-    set.leaves() > FEW_LEAVES
-}
-
-pub(super) fn read_shared(tokens: &[Token]) -> Option<Vec<IdSet>> {
-    let (mut machine, mut shared) = (Machine::default(), Vec::new());
-    for &token in tokens {
-        match token {
-            Token::Share => shared.push(machine.stack.pop()?),
-            token => machine.run(token, &shared)?,
+        if kind & SHARED != 0 {
+            self.shared.push(set.clone());
         }
+        Some(set)
     }
-    Some(shared)
+
+    fn bitmap(&mut self) -> Option<IdSet> {
+        let (start, mut words) = (self.place(LEAF_LEVEL)?, Words::default());
+        let (used, full) = (varint::take(&mut self.bytes)?, varint::take(&mut self.bytes)?);
+        for index in ones(used) {
+            let word =
+                if full >> index & 1 == 1 { u64::MAX } else { u64::from_le_bytes(self.take()?) };
+            words[index as usize % LEAF_WORDS] = word;
+        }
+        Some(IdSet::leaf(start, words)).filter(|set| set.leaves() > 0)
+    }
+
+    /// It must be a multiple of `2^level`.
+    fn place(&mut self, level: u8) -> Option<u64> {
+        let folded = varint::take(&mut self.bytes)?;
+        self.place = self.place.wrapping_add(folded >> 1 ^ (folded & 1).wrapping_neg());
+        (self.place < ID_LIMIT && self.place.trailing_zeros() >= level.into()).then_some(self.place)
+    }
+
+    fn take<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.bytes.split_off(..N)?.try_into().ok()
+    }
 }
 
-pub(super) fn read(tokens: &[Token], shared: &[IdSet]) -> Option<Vec<IdSet>> {
-    let mut machine = Machine::default();
-    tokens.iter().try_for_each(|&token| machine.run(token, shared))?;
-    machine.stack.shrink_to_fit();
-    Some(machine.stack)
+#[cfg(test)]
+mod tests {
+    use contrail_query::Range;
+
+    use super::*;
+    use crate::union_cache::UnionCache;
+
+    #[test]
+    fn sets_of_every_form_read_back_and_versions_of_one_stay_shared() {
+        let (mut cache, mut sum, mut sets) = (UnionCache::default(), IdSet::Empty, Vec::new());
+        for number in 0..1000 {
+            let first = number * 5003;
+            let own = IdSet::from_range(Range {
+                first,
+                last: first + number * number % 4000 % (1 + 9 * number % 4001),
+            });
+            let own = cache.union(&own, &IdSet::from_range(Range::only(first.saturating_sub(2))));
+            sum = cache.union(&sum, &own);
+            sets.extend([own, sum.clone()]);
+        }
+        let bytes = write(sets.iter());
+        let read_back = read(&bytes).unwrap();
+        assert!(read_back[1..] == sets);
+        assert_eq!(write(read_back[1..].iter()).len(), bytes.len());
+        let leaves: u32 = sets.iter().map(IdSet::leaves).sum();
+        assert!(bytes.len() < leaves as usize / 4, "{} bytes for {leaves} leaves", bytes.len());
+    }
 }
