@@ -6,11 +6,10 @@ use contrail_api::{Big, Place, Repeats, Step, StepKind};
 use contrail_machine::{Address, Instruction, Time};
 use contrail_query::Policy;
 use contrail_recording::Recording;
-use contrail_symbols::Symbols;
+use contrail_symbols::{REGISTER_NAMES, Symbols, assembly};
 
 use crate::{
     Error,
-    assembly::{REGISTER_NAMES, assembly},
     path::{Fold, Move, Role},
     rules::operands,
     symbols::{after, of_path},

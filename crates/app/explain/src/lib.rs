@@ -4,7 +4,6 @@
 //! legs in which it moves are then replayed, side by side, to find the instructions. Their loops
 //! are folded, and the guest's ELF file supplies the names. `journal/explain.md` has the reasons.
 
-mod assembly;
 mod crew;
 mod describe;
 mod path;
