@@ -27,8 +27,13 @@ pub(crate) struct Client {
 
 impl Recorder {
     pub(crate) fn start(folder: &Folder, out: &str) -> Recorder {
+        Recorder::start_with(folder, &["--out", out])
+    }
+
+    pub(crate) fn start_with(folder: &Folder, options: &[&str]) -> Recorder {
         let mut process = Command::new(env!("CARGO_BIN_EXE_contrail"))
-            .args(["record", "guest.elf", "--listen", "127.0.0.1:0", "--out", out])
+            .args(["record", "guest.elf", "--listen", "127.0.0.1:0"])
+            .args(options)
             .current_dir(folder.path(""))
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
@@ -44,6 +49,12 @@ impl Recorder {
         let socket = TcpStream::connect(self.address).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
         Client { lines: BufReader::new(socket.try_clone().unwrap()).lines(), socket }
+    }
+
+    /// Waits until the run so far has been saved once more.
+    pub(crate) fn await_length(&mut self) {
+        let is_saved = |message: std::io::Result<String>| message.unwrap().starts_with("Saved the");
+        assert!(self.messages.any(is_saved), "the recorder has ended");
     }
 
     /// Presses Ctrl-C.

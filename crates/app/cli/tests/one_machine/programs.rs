@@ -38,7 +38,7 @@ fn mosquitto_serves_its_own_clients_and_a_message_is_traced_to_its_publisher() {
     let folder = built_by(
         r#"$kit/examples/mosquitto/build "$($root/scripts/debian-source mosquitto)" guest.elf"#,
     );
-    let recorder = Recorder::start(&folder, "rec");
+    let mut recorder = Recorder::start_with(&folder, &["--out", "rec", "--checkpoint-every", "1s"]);
     let place = format!("-h 127.0.0.1 -p {}", recorder.address.port());
     let publish = |options| folder.ok(&format!("mosquitto_pub {place} -q 2 {options}"));
     publish("-t depot/state -m open --retain");
@@ -51,6 +51,21 @@ fn mosquitto_serves_its_own_clients_and_a_message_is_traced_to_its_publisher() {
     publish("-t harbour/gate -m unheard");
     publish("-t depot/gate -m 'lorry 4711'");
     assert_eq!(lines.next().unwrap(), "depot/gate lorry 4711");
+
+    // The run is asked about while it goes on, and the subscriber is served again afterwards.
+    recorder.await_length();
+    while only_event(&folder, "rec --outputs --contains lorry").is_null() {
+        recorder.await_length();
+    }
+    let published = only_event(&folder, "rec --inputs --contains lorry");
+    let delivered = only_event(&folder, "rec --outputs --contains lorry");
+    let (input, output) = (&published["number"], &delivered["number"]);
+    let sinks = format!(r#"[{{"events": [{output}, {output}]}}]"#);
+    folder.write("q.json", format!(r#"{{"sinks": {sinks}, "policy": "copy", "grain": "event"}}"#));
+    let answer = format!("{output}\t{input}\n");
+    assert_eq!(folder.ok("contrail query rec --spec q.json"), answer);
+    assert_eq!(folder.json("contrail info rec --json")["end"], "cut_short");
+
     // The broker publishes a will when it sees its client's connection end without a goodbye.
     let mut doomed = recorder.connect();
     let connect = b"\x10\x1d\0\x04MQTT\x04\x06\0\x3c\0\x01d\0\x08depot/me\0\x04gone";
@@ -64,12 +79,7 @@ fn mosquitto_serves_its_own_clients_and_a_message_is_traced_to_its_publisher() {
     assert_eq!(folder.json("contrail info rec --json")["end"], "exit");
     assert!(texts(&folder, "--outputs --channel 2").contains("terminating"));
     folder.ok("contrail replay rec");
-    let published = only_event(&folder, "rec --inputs --contains lorry");
-    let delivered = only_event(&folder, "rec --outputs --contains lorry");
-    let (input, output) = (&published["number"], &delivered["number"]);
-    let sinks = format!(r#"[{{"events": [{output}, {output}]}}]"#);
-    folder.write("q.json", format!(r#"{{"sinks": {sinks}, "policy": "copy", "grain": "event"}}"#));
-    assert_eq!(folder.ok("contrail query rec --spec q.json"), format!("{output}\t{input}\n"));
+    assert_eq!(folder.ok("contrail query rec --spec q.json"), answer);
 }
 
 #[test]
