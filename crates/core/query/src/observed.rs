@@ -62,6 +62,8 @@ const MEMORY_RANGES_MAX: usize = 10_000;
 impl Observed {
     /// About a second of the interpreter's time, and ten million branches.
     pub const BRANCH_INSTRUCTIONS_MAX: u64 = 1 << 26;
+    /// Up to this many selected bytes are all looked at. Of more, only those in pages that were used.
+    pub const NARROW_STATE_BYTES_MAX: u64 = 1 << 20;
 
     /// The ranges may overlap, and may reach past what exists. So may `at`.
     pub fn state(at: InstructionCount, registers: &[Range], memory: &[Range]) -> Observed {

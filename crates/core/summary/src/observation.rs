@@ -18,9 +18,6 @@ pub(crate) struct Observation {
     used_pages: Option<Vec<u32>>,
 }
 
-/// Up to this many selected bytes are all looked at. Of more, only those in pages that were used.
-const NARROW_STATE_BYTES_MAX: u64 = 1 << 20;
-
 impl Observation {
     pub(crate) fn new(observed: &Observed, machine: &Machine) -> Observation {
         let (observed, now) = (observed.clone(), machine.cpu.instructions);
@@ -29,7 +26,7 @@ impl Observation {
             (Observed::Branches { .. }, Some(span)) => observation.branches = span.start..span.end,
             (Observed::State { memory, .. }, _) => {
                 observation.state_bytes = count(memory);
-                if observation.state_bytes > NARROW_STATE_BYTES_MAX {
+                if observation.state_bytes > Observed::NARROW_STATE_BYTES_MAX {
                     let used = machine.memory.used_pages().iter().map(|page| page.number());
                     observation.state_bytes = count(&in_pages(memory, used.clone()));
                     observation.used_pages = Some(used.collect());

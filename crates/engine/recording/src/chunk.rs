@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Error, manifest::FORMAT_VERSION};
+use crate::Error;
 
 /// The most that a chunk holds once unpacked. Smaller chunks would lengthen the manifest, and
 /// larger ones would make a worker fetch more that lies outside its epoch.
@@ -12,7 +12,7 @@ pub(crate) const MAX_CONTENT_BYTES: usize = 8 << 20;
 /// The most that a chunk takes in the store, with room for contents that do not compress.
 pub const MAX_CHUNK_BYTES: u64 = MAX_CONTENT_BYTES as u64 + (128 << 10);
 
-const HEADER: [u8; 4] = [b'C', b'T', b'C', FORMAT_VERSION as u8];
+const HEADER: [u8; 4] = *b"CTC\x01";
 const COMPRESSION_LEVEL: i32 = 1;
 
 macro_rules! hash_name {

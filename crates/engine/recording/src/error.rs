@@ -3,8 +3,12 @@
 use std::{io, sync::Arc};
 
 use contrail_machine::{InstructionCount, LoadError};
+use contrail_query::Observed;
 
-use crate::{TrafficError, manifest::FORMAT_VERSION};
+use crate::{
+    TrafficError,
+    manifest::{FORMAT_VERSION, OLDEST_FORMAT_VERSION},
+};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -14,8 +18,18 @@ pub enum Error {
     Missing,
     #[error("there is a recording here already; remove it or choose another place")]
     Exists,
-    #[error("the recording has format version {0}, and this program reads only {FORMAT_VERSION}")]
+    #[error(
+        "the recording has format version {0}, and this program reads only \
+         {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}"
+    )]
     Version(u32),
+    #[error(
+        "the recording has format version 1, which does not list every page in use, so it cannot \
+         answer about more than {max} bytes of memory at once; ask about less at a time, or record \
+         the run again",
+        max = Observed::NARROW_STATE_BYTES_MAX
+    )]
+    UnlistedPages,
     #[error("the recording is damaged: {place} {problem}")]
     Damaged { place: String, problem: String },
     #[error("the replay diverged from the recording at instruction {at}: {problem}")]

@@ -64,6 +64,11 @@ impl Recording {
         let sinks = match &observed {
             Observed::State { registers, memory, .. } => {
                 let bytes: u64 = memory.iter().map(|run| run.last - run.first + 1).sum();
+                if bytes > Observed::NARROW_STATE_BYTES_MAX
+                    && !self.manifest().lists_used_pages_before(span.end)
+                {
+                    return Err(Error::UnlistedPages);
+                }
                 4 * u64::from(registers.count_ones()) + bytes
             }
             _ => span.len(),

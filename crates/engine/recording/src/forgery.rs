@@ -15,7 +15,7 @@ use crate::{
     Chunk, Error, MANIFEST_NAME, Message, Options, Recording, Replay, Side, TrafficReader,
     TrafficWriter,
     index::{Block, IndexWriter, Summary},
-    manifest::{Contents, Log, seal},
+    manifest::{Contents, FORMAT_VERSION, Log, seal},
     record,
     storage::Storage,
     stream::{Piece, Stream},
@@ -307,7 +307,7 @@ fn no_mutation_of_any_part_makes_a_reader_panic() {
         if seed % 7 > 1 {
             mutate(&mut body, random);
         }
-        let outcome = forger.open(seal(&body)).and_then(|recording| {
+        let outcome = forger.open(seal(FORMAT_VERSION, &body)).and_then(|recording| {
             let selector = random_query(seed, &guest.history()).sources;
             let at =
                 InstructionCount(random.random_range(0..1000)).min(recording.facts().instructions);

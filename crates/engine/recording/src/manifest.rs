@@ -18,7 +18,9 @@ pub const MANIFEST_NAME: &str = "manifest";
 /// Enough to name several terabytes of chunks.
 pub const MAX_MANIFEST_BYTES: u64 = 32 << 20;
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 256 << 20;
-pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
+/// Version 1 differs only in that a delta may leave out a page that was first written with zeros.
+pub(crate) const OLDEST_FORMAT_VERSION: u32 = 1;
 const MAGIC: &[u8; 8] = b"CONTRAIL";
 /// Three days of a guest that never rests. The recorder stops a run that gets here.
 pub(crate) const MAX_INSTRUCTIONS: u64 = 1 << 48;
@@ -33,6 +35,7 @@ const MAX_CHECKPOINTS: usize = 1 << 19;
 pub struct Manifest {
     id: RecordingId,
     facts: Facts,
+    pub(crate) version: u32,
     pub(crate) contents: Contents,
 }
 
@@ -100,8 +103,9 @@ impl Manifest {
         }
         let (version, rest) = (stored.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
             .ok_or_else(|| damaged("does not begin as a manifest should"))?;
-        if u32::from_le_bytes(*version) != FORMAT_VERSION {
-            return Err(Error::Version(u32::from_le_bytes(*version)));
+        let version = u32::from_le_bytes(*version);
+        if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
+            return Err(Error::Version(version));
         }
         let (body, _) = (rest.split_last_chunk::<32>())
             .filter(|(body, checksum)| blake3::hash(body) == **checksum)
@@ -110,7 +114,7 @@ impl Manifest {
             return Err(damaged("cannot be decoded"));
         };
         contents.check().map_err(damaged)?;
-        Ok(Manifest { id: RecordingId::of(stored), facts: contents.facts(), contents })
+        Ok(Manifest { id: RecordingId::of(stored), facts: contents.facts(), version, contents })
     }
 
     pub fn id(&self) -> RecordingId {
@@ -141,6 +145,14 @@ impl Manifest {
         self.chunks().iter().map(|chunk| chunk.size).sum()
     }
 
+    /// Whether a machine that is restored to any checkpoint before `moment` knows every page that
+    /// had been written by then.
+    pub(crate) fn lists_used_pages_before(&self, moment: InstructionCount) -> bool {
+        let checkpoints = self.contents.checkpoints.iter();
+        let mut earlier = checkpoints.take_while(|checkpoint| checkpoint.instructions < moment);
+        self.version > OLDEST_FORMAT_VERSION || earlier.all(|checkpoint| checkpoint.is_key)
+    }
+
     /// What this value holds.
     pub(crate) fn memory_bytes(&self) -> u64 {
         let Contents { checkpoints, inputs, outputs, .. } = &self.contents;
@@ -162,7 +174,11 @@ impl Manifest {
 
 impl Contents {
     pub(crate) fn encode(&self) -> Vec<u8> {
-        seal(&postcard::to_stdvec(self).expect("numbers always encode"))
+        self.encode_as(FORMAT_VERSION)
+    }
+
+    pub(crate) fn encode_as(&self, version: u32) -> Vec<u8> {
+        seal(version, &postcard::to_stdvec(self).expect("numbers always encode"))
     }
 
     pub(crate) fn log(&self, side: Side) -> &Log {
@@ -271,8 +287,8 @@ impl Log {
 }
 
 /// Puts the header before an encoded [`Contents`], and the checksum after it.
-pub(crate) fn seal(body: &[u8]) -> Vec<u8> {
-    [MAGIC, &FORMAT_VERSION.to_le_bytes()[..], body, blake3::hash(body).as_bytes()].concat()
+pub(crate) fn seal(version: u32, body: &[u8]) -> Vec<u8> {
+    [MAGIC, &version.to_le_bytes()[..], body, blake3::hash(body).as_bytes()].concat()
 }
 
 fn require(condition: bool, problem: &'static str) -> Result<(), &'static str> {

@@ -64,6 +64,6 @@ impl Manifest {
             inputs: log(&contents.inputs, prefix.logs[0])?,
             outputs: log(&contents.outputs, prefix.logs[1])?,
         };
-        Some(earlier.encode())
+        Some(earlier.encode_as(self.version))
     }
 }

@@ -7,7 +7,7 @@ use contrail_testkit::Guest;
 use crate::harness::Folder;
 
 const FAILURE: i32 = 1;
-const BAD_INPUT: i32 = 2;
+pub(crate) const BAD_INPUT: i32 = 2;
 const RECORD: &str = "contrail record guest.elf --traffic traffic.bin --out rec";
 const QUERIES: [&str; 2] =
     ["contrail query rec --spec all.json", "contrail query rec --spec all.json --sequential"];

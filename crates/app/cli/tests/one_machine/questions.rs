@@ -4,7 +4,7 @@ use contrail_machine::{Channel, Time};
 use contrail_recording::{Message, TrafficWriter};
 use serde_json::{Value, json};
 
-use crate::harness::Folder;
+use crate::{bad_input::BAD_INPUT, harness::Folder};
 
 /// Output 0 is a total that leaves out order 1, and output 1 says FRAUD. Then the shop crashes.
 const DAY: [&str; 9] =
@@ -64,6 +64,25 @@ fn a_bad_jump_is_blamed_on_the_call_that_made_it() {
     assert_eq!(sources(&folder, "--fault"), json!(["H0 4000"]));
     let why = folder.json("contrail why rec --fault --json");
     assert_eq!(why["lines"][0]["code"]["text"], "shop.hook();");
+}
+
+/// Its deltas may leave out a page of tainted zeros, whose bytes would be missing from the answer.
+#[test]
+fn a_recording_of_format_1_refuses_a_question_about_more_memory_than_is_all_looked_at() {
+    let folder = shop(&DAY, "true");
+    for (name, last) in [("narrow", 0x10_ffff), ("wide", 0x11_0000)] {
+        let state = json!({"at": 1_000_000, "memory": [[0x1_0000, last]]});
+        folder.write(name, json!({"state": state, "policy": "data", "grain": "byte"}).to_string());
+    }
+    let answer = folder.ok("contrail query rec --spec wide");
+    assert!(!answer.is_empty());
+
+    let name = format!("rec/{}", contrail_recording::MANIFEST_NAME);
+    let mut manifest = std::fs::read(folder.path(&name)).unwrap();
+    manifest[8] = 1;
+    folder.write(&name, manifest);
+    assert_eq!(folder.ok("contrail query rec --spec narrow"), answer);
+    folder.fails("contrail query rec --spec wide", BAD_INPUT, &["version 1", "ask about less"]);
 }
 
 #[test]

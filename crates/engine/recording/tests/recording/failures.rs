@@ -157,7 +157,9 @@ fn a_manifest_changed_or_cut_at_any_byte_is_refused() {
         let mut flipped = whole.clone();
         flipped[place] ^= 2;
         match open(&flipped) {
-            Error::Version(version) => assert!((8..12).contains(&place) && version != 1),
+            Error::Version(version) => {
+                assert!((8..12).contains(&place) && !matches!(version, 1 | 2))
+            }
             Error::Damaged { .. } => assert!(!(8..12).contains(&place)),
             other => panic!("at {place}: {other}"),
         }
