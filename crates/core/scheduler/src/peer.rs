@@ -371,6 +371,11 @@ impl Context {
         self.serial
     }
 
+    /// Whether this node could still give out the ID, which only a faulty peer would then report.
+    pub(crate) fn is_unissued(&self, task: TaskId) -> bool {
+        task.planner == self.id && task.serial > self.serial
+    }
+
     pub(crate) fn suspect(&mut self, node: NodeId) {
         assert_ne!(node, self.id);
         self.suspects.insert(node, self.now);

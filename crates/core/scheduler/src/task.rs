@@ -156,6 +156,15 @@ impl Work {
         matches!(self, Work::Replay { .. })
     }
 
+    /// Whether it reads or writes a graph.
+    pub fn uses_graph(&self) -> bool {
+        match self {
+            Work::Epochs { stage, .. } => *stage == Stage::WriteSegment,
+            Work::Replay { .. } | Work::Merge { .. } => false,
+            _ => true,
+        }
+    }
+
     pub fn name(&self) -> &'static str {
         match self {
             Work::Replay { .. } => "replay",

@@ -23,8 +23,8 @@ pub(crate) const EXCLUSION_MAX: u64 = 6000;
 pub(crate) const FAILURE_BACKOFF: u64 = 10;
 /// A job fails when the same work has failed this often. Lost workers are not counted.
 pub(crate) const ATTEMPTS_MAX: usize = 3;
-/// A file goes missing for innocent reasons, such as an eviction, so this many count as one failure.
-pub(crate) const MISSING_FILES_PER_ATTEMPT: usize = 4;
+/// A file goes missing for innocent reasons, such as an eviction, so that is forgiven more often.
+pub(crate) const MISSING_FILES_MAX: usize = 12;
 /// A client plans its job itself after this many planners have let it down.
 pub(crate) const PLANNERS_TRIED_MAX: usize = 2;
 
@@ -52,8 +52,8 @@ pub(crate) const SLICE_CYCLE: u64 = 20;
 pub(crate) const LOOKUP_POOL_DIVISOR: u64 = 8;
 /// Lookups mostly wait for the store, so they have places of their own beside the cores.
 pub(crate) const LOOKUPS_PER_CORE: usize = 4;
-/// A replay usually reserves two shares of the pool, and another task one. So each core has room for
-/// a pass, a replay, and a suspended replay of a worse class.
+/// A replay or a sweep of a graph usually reserves two shares of the pool, and a pass one. So each core
+/// has room for a pass, a replay, and a suspended replay of a worse class.
 pub(crate) const SHARES_PER_CORE: u64 = 5;
 /// What an executor needs to do anything.
 pub const RESERVATION_MIN: u64 = 32 << 20;
@@ -70,6 +70,10 @@ pub(crate) const GUARANTEED_ROOM_DIVISOR: u64 = 4;
 pub(crate) type WindowSize = [usize; 3];
 /// For each class, the recordings whose replays are queued. An incident concerns up to three.
 pub(crate) const RECORDINGS_WINDOW: WindowSize = [2, 3, 6];
+/// Each job's end shrinks the count of recent refusals by this factor. Above that count, about as many
+/// jobs are refused as end, which is overload and not bad luck.
+pub(crate) const REFUSALS_DECAY: f64 = 0.7;
+pub(crate) const REFUSALS_IN_OVERLOAD: f64 = 2.0;
 /// An unused window returns to its first size after this long.
 pub(crate) const WINDOW_RESETS_AFTER: u64 = 50;
 
@@ -98,6 +102,8 @@ pub(crate) const PLAIN_SPEEDUP: f64 = 2.5;
 pub(crate) const FIRST_RESTORE_ESTIMATE: f64 = 4.0;
 /// A replay's pace is an average in which each tick weighs this much less than the next.
 pub(crate) const PACE_DECAY: f64 = 0.9;
+/// The first ticks of a replay are slow, so its pace is not told until they weigh this much together.
+pub(crate) const PACE_TICKS_MIN: f64 = 2.5;
 /// A replay is not split unless that should end it this much sooner.
 pub(crate) const SPLIT_GAIN_MIN: f64 = 2.0;
 /// A worker has this long to confirm a split or to start a replay, before it counts as unable to.

@@ -26,9 +26,9 @@ const USUAL_NANOSECONDS_PER_INSTRUCTION: f64 = 3.3;
 /// A query travels to each of its workers, and a term takes up to 80 bytes.
 const TERMS_MAX: usize = 20_000;
 /// Linking gives up if the pruned epochs take more than this many times the recording's size. They
-/// are about five times the size of the graph, which `index` makes several times that of the recording.
-const LINK_BUDGET_PER_RECORDED_BYTE: u64 = 24;
-const LINK_BUDGET_MIN: u64 = 256 << 20;
+/// are a little larger than the graph, which `index` can make larger than the recording.
+const LINK_BUDGET_PER_RECORDED_BYTE: u64 = 4;
+const LINK_BUDGET_MIN: u64 = 128 << 20;
 
 impl Prepared {
     /// Of the graph that the query reads.

@@ -45,10 +45,14 @@ struct Session {
     calls: JoinSet<()>,
     /// The executor's CPU time when the task began, and when it was last counted.
     cpu: [Duration; 2],
+    is_suspended: bool,
+    /// For how many ticks it has had a core and nothing to wait for, and has not run.
+    ticks_stalled: u32,
     /// Under which name the CPU time is counted now.
     activity: &'static str,
 }
 
+const STALLED_AFTER_TICKS: u32 = 30;
 const FILES_FETCHED_AT_ONCE: usize = 8;
 /// The store's limit on a chunk is far lower. This only keeps a hostile store from filling the memory.
 const OBJECT_BYTES_MAX: u64 = 256 << 20;
@@ -89,6 +93,8 @@ impl Session {
             created,
             calls,
             cpu,
+            is_suspended: false,
+            ticks_stalled: 0,
             activity,
         }
     }
@@ -110,6 +116,10 @@ impl Session {
             return (outcome, Some(self.executor));
         }
         self.executor.kill();
+        if self.is_stalled() {
+            // A process that waits for a disk cannot die, so its exit is not waited for.
+            return (Err(Failure::Unavailable("an executor has stalled".into()).into()), None);
+        }
         let error = match self.executor.exit().await {
             Exit::OutOfMemory => TaskError::OutOfMemory,
             Exit::Crashed(reason) => Failure::Crashed(reason).into(),
@@ -161,7 +171,14 @@ impl Session {
                     Control::Kill => return None,
                     control => self.obey(control),
                 },
-                _ = ticks.tick() => self.report(None),
+                _ = ticks.tick() => {
+                    let may_run = !self.is_suspended && self.calls.is_empty();
+                    self.ticks_stalled = if may_run { self.ticks_stalled + 1 } else { 0 };
+                    self.report(None);
+                    if self.is_stalled() {
+                        return None;
+                    }
+                }
                 received = self.executor.receive() => match parse(&received?.bytes) {
                     Some((FromExecutor::Done(outcome), _)) => return Some(self.check(outcome)),
                     Some((message, payload)) => self.handle(message, payload),
@@ -172,7 +189,16 @@ impl Session {
         }
     }
 
+    /// On a machine with no peers, waiting is all that can be done.
+    fn is_stalled(&self) -> bool {
+        self.ticks_stalled >= STALLED_AFTER_TICKS
+            && self.driver.cores_for_query() > self.driver.config.cores
+    }
+
     fn obey(&mut self, control: Control) {
+        if let Control::Suspend | Control::Resume = control {
+            self.is_suspended = matches!(control, Control::Suspend);
+        }
         match control {
             Control::Suspend => self.executor.suspend(),
             Control::Resume => self.executor.resume(),
@@ -237,6 +263,9 @@ impl Session {
 
     fn report(&mut self, position: Option<Position>) {
         let usage = self.executor.usage();
+        if usage.cpu != self.cpu[1] {
+            self.ticks_stalled = 0;
+        }
         let mut statistics = lock(&self.driver.statistics);
         statistics.resident_bytes.insert(self.grant.executor, usage.resident_bytes);
         let all_bytes = statistics.resident_bytes.values().sum();

@@ -91,7 +91,12 @@ fn fail_until_answered(
     deadline: Duration,
 ) {
     while !cluster.running().is_empty() {
-        assert!(cluster.now() < deadline, "progress: {:?} have not ended", cluster.running());
+        let first = cluster.running()[0];
+        assert!(
+            cluster.now() < deadline,
+            "progress: {first:?} has not ended: {:?}",
+            cluster.progress(first)
+        );
         fail(cluster, faults.next().expect("they never run out"));
     }
 }

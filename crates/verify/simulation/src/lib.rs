@@ -25,7 +25,7 @@ mod timing;
 
 pub use burst::{Burst, burst};
 pub use cluster::{Cluster, Ending, Fault, Pace};
-pub use cramped::cramped;
+pub use cramped::{beside_link, cramped};
 pub use crowd::{Crowd, crowd};
 pub use disk::{Disk, Sizes};
 pub use network::{Cut, Weather};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_simulation::{Shape, Strategy, Tally, cramped, cramped_storm, run_seeds};
+use contrail_simulation::{Shape, Strategy, Tally, beside_link, cramped, cramped_storm, run_seeds};
 
 /// With many nodes, waiting at each for a replay would cost many times what is allowed here.
 const SHAPE: Shape =
@@ -43,6 +43,11 @@ fn nor_do_two_passes() {
 #[test]
 fn a_lone_node_cuts_epochs_that_are_larger_than_its_room() {
     check(Shape { nodes: 1, ..SHAPE }, Strategy::Backward, 500, [220, 170]);
+}
+
+#[test]
+fn a_link_gives_its_room_to_a_query() {
+    assert_eq!(run_seeds(0..4, |seed| beside_link(seed, SHAPE)).1, []);
 }
 
 #[test]

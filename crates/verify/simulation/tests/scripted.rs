@@ -493,3 +493,33 @@ fn no_query_waits_for_the_memory_or_the_cores_of_a_worse_class() {
         finish_with_answers(cluster, &[neighbour])
     });
 }
+
+#[test]
+fn linking_ends_though_one_node_loses_the_store_at_any_moment() {
+    check(60, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        cluster.pace.step = Duration::from_millis(300);
+        let question = question(&subject(&mut cluster, 8), seed);
+        cluster.link(nodes[0], &question, u64::MAX);
+        cluster.run_for(Duration::from_millis(150 * seed));
+        cluster.deny_store(nodes[seed as usize % 4]);
+        assert!(
+            cluster.run_until(DEADLINE, |cluster| cluster.graph(question.job.series).is_some())
+        );
+        cluster.calm();
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn one_machine_whose_executors_crash_fails_no_query() {
+    check(60, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        cluster.pace.step = Duration::from_millis(100);
+        let question = question(&subject(&mut cluster, 8), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.run_for(Duration::from_millis(100 * seed));
+        cluster.sicken(nodes[seed as usize % 4]);
+        finish_with_answers(cluster, &[query])
+    });
+}

@@ -9,7 +9,7 @@ use contrail_machine::{InstructionCount, Span};
 use super::{
     Move, Planner,
     tiling::TileState,
-    workers::{Assignment, Split},
+    workers::{Assignment, Replay, Split},
 };
 use crate::{
     Event, NodeId, Phase, TaskId,
@@ -122,6 +122,12 @@ impl Planner {
         let restoring = replays.clone().filter(|(.., replay)| replay.phase() == Phase::Restoring);
         let has_evidence = restoring.count() <= self.restores.len();
         let patience = STALL_FACTOR * self.restore_ticks(0.9) + CONFIRMATION_LASTS as f64;
+        let plain_pace = self.usual_pace().unwrap_or(0.0) / PLAIN_SPEEDUP;
+        let ticks_to_redo = |replay: &Replay| {
+            let start = self.layout.checkpoint_for(replay.span.start);
+            let end = replay.report.map_or(start, |report| report.position.at);
+            Span { start, end }.len() as f64 * plain_pace
+        };
         let mut stuck = Vec::new();
         for (id, assignment, replay) in replays.filter(|(.., replay)| !replay.span.is_empty()) {
             let capacity = self.workers.views[&assignment.worker].capacity;
@@ -132,7 +138,7 @@ impl Planner {
                 _ if !capacity.reaches_store => {
                     stalled >= CONFIRMATION_LASTS && self.can_avoid_store_outage()
                 }
-                _ => has_evidence && stalled as f64 > patience,
+                _ => has_evidence && stalled as f64 > patience + ticks_to_redo(replay),
             };
             if is_stuck {
                 stuck.push((assignment.rank, id));
@@ -142,7 +148,7 @@ impl Planner {
         stuck.into_iter().map(|(_, id)| id).collect()
     }
 
-    fn can_avoid_store_outage(&self) -> bool {
+    pub(super) fn can_avoid_store_outage(&self) -> bool {
         self.workers.live().any(|(_, view)| view.capacity.reaches_store)
     }
 
@@ -210,10 +216,12 @@ impl Planner {
             let (report, Span { start, end }) = (replay.report?, replay.span);
             let (pace, at, worker) = (report.pace?, report.position.at, assignment.worker);
             let rest = Span { start: at.clamp(start, end), end };
-            let lead_in = Span { start: at, end: start }.len() as f64 * pace / PLAIN_SPEEDUP;
             // If its neighbours on the worker are as slow, the machine is to blame and not the epoch.
             let slowness = (self.workers.views[&worker].pace.unwrap_or(pace) / usual_pace).max(1.0);
             let is_on_slow_worker = slowness > SLOW_WORKER_FACTOR;
+            // A helper would have the same plain replay before it, however slow that is.
+            let pace = if at < start && !is_on_slow_worker { usual_pace } else { pace };
+            let lead_in = Span { start: at, end: start }.len() as f64 * pace / PLAIN_SPEEDUP;
             let unsealed = Span { start, end: rest.start }.len() as f64;
             let sealing = seal * slowness + unsealed * report.seal_pace;
             let pace = pace + report.seal_pace;
@@ -290,12 +298,12 @@ impl Runner {
     /// its span, which only a faster machine can do sooner.
     fn tail_after(&self, deadline: f64) -> Option<Span> {
         let Span { start, end } = self.rest;
-        if deadline < self.overhead || start == end {
-            let is_worth_it = self.is_on_slow_worker || start == self.unsealed_from;
-            return is_worth_it.then_some(Span { start: self.unsealed_from, end });
-        }
         let kept = ((deadline - self.overhead) / self.pace) as u64;
-        Some(Span { start: InstructionCount(start.0 + kept.min(self.rest.len() - 1)), end })
+        let cut = InstructionCount(start.0.saturating_add(kept).min(end.0 - 1));
+        match deadline < self.overhead || start == end || cut <= self.unsealed_from {
+            true => self.is_on_slow_worker.then_some(Span { start: self.unsealed_from, end }),
+            false => Some(Span { start: cut, end }),
+        }
     }
 
     fn effort(&self, tail: Span) -> u64 {

@@ -56,7 +56,7 @@ pub(crate) struct Planner {
     /// The ticks that the latest restores took.
     restores: Vec<u64>,
     replay_memory_bytes_min: u64,
-    failed_replays: Vec<Span>,
+    failed_replays: Vec<(Span, NodeId)>,
     moves: Vec<(Span, Move)>,
 }
 
@@ -455,12 +455,15 @@ impl Planner {
         self.jobs.values().flat_map(move |job| job.dataflow.cuts_within(span))
     }
 
-    /// A link that does not fit is not an error: that is its result.
-    fn fail_job(&mut self, id: JobId, failure: Failure) {
+    /// A link that does not fit in memory is not an error: that is its result. A full disk may be a
+    /// neighbour's doing, so that is no verdict on the graph.
+    fn fail_job(&mut self, id: JobId, failure: Failure, is_out_of_memory: bool) {
         let job = self.jobs.get_mut(&id).expect("it is listed");
         (job.must_plan, job.must_report) = (true, true);
         match failure {
-            Failure::OverBudget(reason) if job.job.is_link() && !job.dataflow.has_given_up() => {
+            Failure::OverBudget(reason)
+                if is_out_of_memory && job.job.is_link() && !job.dataflow.has_given_up() =>
+            {
                 job.dataflow.give_up(reason, &mut self.workers);
             }
             failure => {

@@ -15,7 +15,7 @@ use super::{
     tiling::{Tile, TileState},
 };
 use crate::{
-    Blob, Class, Event, JobId, NodeId, Task, Work,
+    Blob, Class, Event, JobId, NodeId, Stored, Task, Work,
     job::Direction,
     peer::Context,
     tuning::{
@@ -37,9 +37,16 @@ struct Want {
     is_blocking: bool,
 }
 
-/// For each wanted summary, by its start: its place in the list. One that a job can use without
-/// waiting for any replay has the first place, and so is never evicted.
-type Ranks = BTreeMap<InstructionCount, usize>;
+/// For each wanted summary, by its start.
+type Ranks = BTreeMap<InstructionCount, Rank>;
+
+#[derive(Clone, Copy, Debug)]
+struct Rank {
+    /// Its place in the list, or zero if it is the first that some job needs.
+    place: usize,
+    /// A job can use it without waiting for any replay, so it is not evicted for one.
+    is_usable_now: bool,
+}
 
 impl Planner {
     /// Returns whether every wanted epoch has a worker.
@@ -47,8 +54,9 @@ impl Planner {
         let jobs = self.jobs_in_order();
         jobs.iter().for_each(|&job| self.plan_gaps(job, context));
         let (mut planned, ranks) = self.rank_wants(&jobs);
-        for worker in self.workers.usable(context.now) {
+        for worker in self.workers.live().map(|(id, _)| id).collect::<Vec<_>>() {
             self.make_room(worker, 0, usize::MAX - 1, &ranks);
+            self.yield_room(worker, &ranks);
         }
         while let Some(class) = planned.front().map(|want| want.class) {
             let count = planned.iter().take_while(|want| want.class == class).count();
@@ -122,12 +130,14 @@ impl Planner {
                 }
                 for Tile { span, state } in tiles {
                     is_usable_now &= matches!(state, TileState::Sealed(..));
-                    let is_blocking =
-                        std::mem::take(&mut is_first) && !is_usable_now && !has_blocker;
+                    let is_next = std::mem::take(&mut is_first);
+                    let is_blocking = is_next && !is_usable_now && !has_blocker;
                     has_blocker |= !is_usable_now;
                     let (rank, is_new) = (ranks.len() + 1, !ranks.contains_key(&span.start));
-                    let known = ranks.entry(span.start).or_insert(rank);
-                    *known = if is_usable_now { 0 } else { *known };
+                    let known =
+                        ranks.entry(span.start).or_insert(Rank { place: rank, is_usable_now });
+                    known.is_usable_now |= is_usable_now;
+                    known.place = if is_next && is_usable_now { 0 } else { known.place };
                     match state {
                         TileState::Planned if is_new => {
                             planned.push_back(Want {
@@ -268,7 +278,7 @@ impl Planner {
         }
         let rank_of = |span: Span, file| {
             let rank = ranks.get(&span.start).filter(|_| self.tiling.summary(span) == Some(file));
-            rank.copied().unwrap_or(usize::MAX)
+            rank.map_or(usize::MAX, |rank| if rank.is_usable_now { 0 } else { rank.place })
         };
         let files = view.inventory.values().map(|&(span, file)| (rank_of(span, file), span, file));
         let mut victims: Vec<_> = files.filter(|victim| victim.0 > rank).collect();
@@ -279,13 +289,37 @@ impl Planner {
                 break;
             }
             excess = excess.saturating_sub(file.bytes);
-            if self.tiling.summary(span) == Some(file) {
-                self.tiling.remove(span);
-            }
-            self.workers.delete(&Blob::Stored(file));
-            self.note(span, Event::Evicted { worker, span });
+            self.evict(span, file);
         }
         excess == 0
+    }
+
+    /// A worker offers less room when a planner with a better claim needs it. The summaries that are
+    /// needed last then go, wanted or not. A replay may pass its share a little, which is let be.
+    fn yield_room(&mut self, worker: NodeId, ranks: &Ranks) {
+        let view = &self.workers.views[&worker];
+        let room = view.capacity.summary_bytes.saturating_add(self.disk_share(worker) / 2);
+        let mut held =
+            view.inventory.values().map(|(_, file)| file.bytes).fold(0, u64::saturating_add);
+        if held <= room {
+            return;
+        }
+        let place = |span: Span| ranks.get(&span.start).map_or(usize::MAX, |rank| rank.place);
+        let mut victims: Vec<_> =
+            view.inventory.values().copied().filter(|one| place(one.0) > 0).collect();
+        victims.sort_by_key(|victim| place(victim.0));
+        while let Some((span, file)) = victims.pop().filter(|_| held > room) {
+            held = held.saturating_sub(file.bytes);
+            self.evict(span, file);
+        }
+    }
+
+    fn evict(&mut self, span: Span, file: Stored) {
+        if self.tiling.summary(span) == Some(file) {
+            self.tiling.remove(span);
+        }
+        self.workers.delete(&Blob::Stored(file));
+        self.note(span, Event::Evicted { worker: file.node, span });
     }
 }
 

@@ -11,7 +11,7 @@ use crate::{
     Blob, Event, Failure, NodeId, Output, Phase, Stored, TaskError, TaskId,
     message::{ReplayReport, Report, TaskReport},
     peer::Context,
-    tuning::{ATTEMPTS_MAX, FAILURE_BACKOFF, RESERVATION_GROWTH, RESTORES_REMEMBERED},
+    tuning::{FAILURE_BACKOFF, RESERVATION_GROWTH, RESTORES_REMEMBERED},
 };
 
 impl Planner {
@@ -55,7 +55,10 @@ impl Planner {
 
         for id in self.workers.views[&from].tasks.clone() {
             let Some(assignment) = self.workers.assignments.get(&id) else { continue };
+            let is_stranded =
+                assignment.uses_graph && !capacity.reaches_store && self.can_avoid_store_outage();
             match tasks.iter().find(|task| task.id == id) {
+                _ if is_stranded => self.lose_task(id),
                 Some(task) => self.update_task(task.clone(), context),
                 None if assignment.first_sent.is_some_and(|sent| sent <= heeded) => {
                     self.lose_task(id)
@@ -79,7 +82,9 @@ impl Planner {
         let first_attempts = replays.filter(|replay| !self.was_stolen(replay.unsealed()));
         let mut paces: Vec<f64> = first_attempts.filter_map(|replay| replay.pace).collect();
         let is_foreign = |task: &TaskReport| {
-            task.outcome.is_none() && !self.workers.assignments.contains_key(&task.id)
+            task.outcome.is_none()
+                && !context.is_unissued(task.id)
+                && !self.workers.assignments.contains_key(&task.id)
         };
         let foreign = tasks.into_iter().filter(is_foreign).collect();
         self.workers.view(from).foreign = foreign;
@@ -204,17 +209,17 @@ impl Planner {
             self.tiling.remove(span);
             self.must_place = true;
             if let Err(error) = &outcome {
-                self.fail_replay(span, error, memory);
+                self.fail_replay((span, worker), error, memory);
             }
         } else {
             let job = self.jobs.get_mut(&job_id).expect("its job exists");
             job.must_plan = true;
             let verdict = match &outcome {
                 Ok(()) => job.dataflow.finish(id, results, &mut self.workers),
-                Err(error) => job.dataflow.fail(id, error, memory, &mut self.workers),
+                Err(error) => job.dataflow.fail((id, worker), error, memory, &mut self.workers),
             };
             if let Err(failure) = verdict {
-                self.fail_job(job_id, failure);
+                self.fail_job(job_id, failure, outcome == Err(TaskError::OutOfMemory));
             }
         }
         if let Err(error) = outcome {
@@ -261,7 +266,7 @@ impl Planner {
 
     fn fail_replay(
         &mut self,
-        span: Span,
+        (span, worker): (Span, NodeId),
         error: &TaskError,
         [memory_bytes, memory_bytes_max]: [u64; 2],
     ) {
@@ -278,15 +283,16 @@ impl Planner {
             _ => return,
         };
         self.note_move(span, Move::Retry);
-        self.failed_replays.push(span);
-        let attempts = self.failed_replays.iter().filter(|earlier| earlier.overlaps(span)).count();
+        self.failed_replays.push((span, worker));
+        let attempts = self.failed_replays.iter().filter(|(earlier, _)| earlier.overlaps(span));
+        let failed_on: Vec<NodeId> = attempts.map(|&(_, worker)| worker).collect();
         let is_final =
             matches!(error, TaskError::OutOfMemory | TaskError::Failed(Failure::Recording(_)));
-        if is_final || attempts >= ATTEMPTS_MAX {
-            self.failed_replays.retain(|earlier| !earlier.overlaps(span));
+        if is_final || self.workers.are_convinced(&failed_on) {
+            self.failed_replays.retain(|(earlier, _)| !earlier.overlaps(span));
             for id in self.jobs_in_order() {
                 if self.jobs[&id].dataflow.wants.iter().any(|(wanted, _)| wanted.overlaps(span)) {
-                    self.fail_job(id, failure.clone());
+                    self.fail_job(id, failure.clone(), *error == TaskError::OutOfMemory);
                 }
             }
         }
@@ -300,7 +306,7 @@ impl Planner {
         for (span, file) in unused.collect::<Vec<_>>() {
             if self.clear_way(span, span.len()) {
                 self.tiling.insert(span, TileState::Sealed(file, serial));
-                self.failed_replays.retain(|failed| !span.includes(*failed));
+                self.failed_replays.retain(|(failed, _)| !span.includes(*failed));
                 self.sealed = [
                     self.sealed[0].saturating_add(file.bytes),
                     self.sealed[1].saturating_add(span.len()),

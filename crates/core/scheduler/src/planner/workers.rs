@@ -12,7 +12,7 @@ use crate::{
     Blob, BlobId, Event, JobId, Member, NodeId, Phase, Stored, Task, TaskId,
     message::{Body, Capacity, JobOrder, Orders, ReplayReport, Scope, TaskOrder, TaskReport},
     peer::Context,
-    tuning::{EXCLUSION_MAX, FIRST_EXCLUSION},
+    tuning::{ATTEMPTS_MAX, EXCLUSION_MAX, FIRST_EXCLUSION},
     units::Tick,
 };
 
@@ -79,6 +79,7 @@ pub(super) struct Assignment {
     pub(super) memory_bytes: u64,
     pub(super) cpu: Duration,
     pub(super) replay: Option<Replay>,
+    pub(super) uses_graph: bool,
 }
 
 #[derive(Debug)]
@@ -138,6 +139,15 @@ impl Workers {
         self.live().filter(|(_, view)| Some(trouble(view)) == least).map(|(id, _)| id).collect()
     }
 
+    /// Whether work that has failed on these workers, once for each mention, is itself to blame. One
+    /// sick machine must not fail a job, so a second must agree if there is one.
+    pub(super) fn are_convinced(&self, failed_on: &[NodeId]) -> bool {
+        let mut others = self.live().filter(|(id, _)| !failed_on.contains(id));
+        failed_on.len() >= ATTEMPTS_MAX
+            && (failed_on.iter().any(|id| *id != failed_on[0])
+                || !others.any(|(_, view)| view.capacity.reaches_store))
+    }
+
     pub(super) fn cores(&self, context: &Context) -> u64 {
         let cores = self.live().filter(|(_, view)| view.capacity.reaches_store);
         let cores: u64 = cores.map(|(_, view)| u64::from(view.capacity.cores)).sum();
@@ -168,6 +178,7 @@ impl Workers {
         if task.work.is_replay() {
             assignment.replay = span.map(|span| Replay { span, report: None, split: None });
         }
+        assignment.uses_graph = task.work.uses_graph();
         assignment.unconfirmed = Some(Arc::new(task));
         self.insert(id, assignment);
         id
@@ -296,6 +307,7 @@ impl Assignment {
             memory_bytes: 0,
             cpu: Duration::ZERO,
             replay: None,
+            uses_graph: false,
         }
     }
 

@@ -2,14 +2,17 @@
 //!
 //! Jobs of one class are served in the order of their arrival, so a later job never slows an earlier
 //! one, and admission only has to bound the queue. A queue is for bursts: under lasting overload it
-//! would stay full and make every job wait. So the bound is a window, as in TCP. It shrinks by one
-//! with each refusal, and grows by one when a place is given back with no refusal since the last.
+//! would stay full and make every job wait. So the bound is a window, as in TCP. It grows by one
+//! when a place is given back, and shrinks by one with each refusal once refusals are frequent.
 
 use std::collections::BTreeSet;
 
 use crate::{
     Class,
-    tuning::{RECORDINGS_WINDOW, WINDOW_RESETS_AFTER, WindowSize, jobs_window},
+    tuning::{
+        RECORDINGS_WINDOW, REFUSALS_DECAY, REFUSALS_IN_OVERLOAD, WINDOW_RESETS_AFTER, WindowSize,
+        jobs_window,
+    },
     units::Tick,
 };
 
@@ -35,7 +38,8 @@ struct Window {
     limits: WindowSize,
     size: usize,
     taken: usize,
-    has_refused: bool,
+    /// A count that decays whenever a place is given back.
+    recent_refusals: f64,
     used_at: Tick,
 }
 
@@ -70,26 +74,32 @@ impl Gate {
 
 impl Window {
     fn new(limits: WindowSize) -> Window {
-        Window { limits, size: limits[1], taken: 0, has_refused: false, used_at: Tick::default() }
+        Window { limits, size: limits[1], taken: 0, recent_refusals: 0.0, used_at: Tick::default() }
     }
 
     fn observe(&mut self, taken: usize, now: Tick) {
         let [_, first, most] = self.limits;
-        if taken < self.taken && !std::mem::take(&mut self.has_refused) {
-            self.size = most.min(self.size + self.taken - taken);
+        for _ in taken..self.taken {
+            self.size = most.min(self.size + usize::from(!self.is_overloaded()));
+            self.recent_refusals *= REFUSALS_DECAY;
         }
         if std::mem::replace(&mut self.taken, taken) > 0 {
             self.used_at = now;
         } else if now.since(self.used_at) > WINDOW_RESETS_AFTER {
-            self.size = first;
+            (self.size, self.recent_refusals) = (first, 0.0);
         }
     }
 
     fn admits(&mut self, taken: usize) -> bool {
         let has_place = taken < self.size;
         if !has_place {
-            (self.size, self.has_refused) = (self.limits[0].max(self.size - 1), true);
+            self.recent_refusals += 1.0;
+            self.size = self.limits[0].max(self.size - usize::from(self.is_overloaded()));
         }
         has_place
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.recent_refusals > REFUSALS_IN_OVERLOAD
     }
 }

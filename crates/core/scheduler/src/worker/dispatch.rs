@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Worker, entry::State};
 use crate::{
-    Class, Effect, Event, Grant, JobId, Output, Phase, TaskId,
+    Class, Effect, Event, Grant, JobId, Output, Phase, TaskId, Work,
     peer::Context,
     tuning::{LOOKUPS_PER_CORE, SLICE_CYCLE},
     units::Tick,
@@ -70,8 +70,12 @@ impl Worker {
                 may_run = memory_goes_before.is_none_or(|first| priority < first)
                     && self.find_memory(id, priority, &queue, context);
                 if may_run {
-                    let threads = 1 + cores.saturating_sub(queue.len()) as u32;
-                    self.start(id, priority.class, threads, context);
+                    // All later stages wait for a serial one, so it may crowd the tasks beside it.
+                    let is_serial =
+                        matches!(self.tasks[&id].task.work, Work::Epochs { carried: Some(_), .. });
+                    let threads =
+                        if is_serial { cores } else { 1 + cores.saturating_sub(queue.len()) };
+                    self.start(id, priority.class, threads as u32, context);
                 } else {
                     memory_goes_before = Some(memory_goes_before.unwrap_or(priority).min(priority));
                 }

@@ -7,7 +7,7 @@ use contrail_machine::{InstructionCount, Span};
 use crate::{
     Job, JobId, Output, Phase, Position, Task, TaskError, TaskId, Work,
     message::{ReplayReport, TaskReport},
-    tuning::{CONFIRMATION_LASTS, PACE_DECAY, PLAIN_SPEEDUP},
+    tuning::{CONFIRMATION_LASTS, PACE_DECAY, PACE_TICKS_MIN, PLAIN_SPEEDUP},
 };
 
 #[derive(Debug)]
@@ -162,6 +162,7 @@ impl ReplayMeter {
         }
         let [ticks, instructions] = self.recent.map(|sum| sum * PACE_DECAY);
         self.recent = [ticks + 1.0, instructions + logged as f64 + skipped as f64 / PLAIN_SPEEDUP];
-        report.pace = (self.recent[1] > 0.0).then(|| self.recent[0] / self.recent[1]);
+        let is_known = self.recent[0] >= PACE_TICKS_MIN && self.recent[1] > 0.0;
+        report.pace = is_known.then(|| self.recent[0] / self.recent[1]);
     }
 }

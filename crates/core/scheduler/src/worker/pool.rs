@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Class, Effect, ExecutorId, Limits, Task, TaskId,
+    Class, Effect, ExecutorId, Limits, Task, TaskId, Work,
     peer::Context,
     tuning::{
         IDLE_EXECUTOR_LASTS, LOOKUP_POOL_DIVISOR, LOOKUPS_PER_CORE, RESERVATION_MIN,
@@ -48,10 +48,11 @@ impl Pool {
     pub(super) fn size_for(&self, task: &Task, class: Class) -> u64 {
         let cores = u64::from(self.limits.cores);
         let share = self.task_bytes_max() / cores / SHARES_PER_CORE;
-        let usual = match (task.work.is_replay(), class) {
-            (true, _) => 2 * share,
-            (false, Class::Lookup) => self.lookup_bytes() / cores / (LOOKUPS_PER_CORE as u64 / 2),
-            (false, _) => share,
+        let usual = match (&task.work, class) {
+            (Work::Replay { .. }, _) => 2 * share,
+            (_, Class::Lookup) => self.lookup_bytes() / cores / (LOOKUPS_PER_CORE as u64 / 2),
+            (Work::Read { .. }, _) => 2 * share,
+            _ => share,
         };
         usual.max(RESERVATION_MIN).max(task.memory_bytes_min).min(self.task_bytes_max())
     }

@@ -72,6 +72,11 @@ impl Cluster {
         self.poison = Some((question.subject.recording, question.middle_sink_call().0));
     }
 
+    /// Until the calm, the node's executors crash as they start.
+    pub fn sicken(&mut self, id: NodeId) {
+        self.sick = Some(id);
+    }
+
     /// The node cannot read the store, and knows it, until the calm.
     pub fn deny_store(&mut self, id: NodeId) {
         self.storeless.push(id);
@@ -87,7 +92,7 @@ impl Cluster {
     pub fn calm(&mut self) {
         self.trace(format_args!("calm"));
         self.network.heal();
-        self.fuse = None;
+        (self.fuse, self.sick) = (None, None);
         for id in std::mem::take(&mut self.storeless) {
             self.with_peer(id, |peer| peer.set_reaches_store(true));
         }

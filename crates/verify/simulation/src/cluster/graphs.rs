@@ -33,7 +33,7 @@ impl Graph {
 
 impl Cluster {
     /// Has `node` ask for the question's series to be linked, with this budget.
-    pub fn link(&mut self, node: NodeId, question: &Question, bytes_max: u64) {
+    pub fn link(&mut self, node: NodeId, question: &Question, bytes_max: u64) -> QueryId {
         let series = question.job.series;
         self.introduce(node, question);
         let query = QueryId(
@@ -46,6 +46,7 @@ impl Cluster {
             self.links.insert((node, id));
             self.follow_link(node, id);
         }
+        query
     }
 
     pub fn graph(&self, series: Series) -> Option<&LinkOutcome> {

@@ -64,7 +64,9 @@ pub struct Cluster {
     /// The replays that have begun, if a scenario wants them noted.
     pub(crate) replays: Option<Vec<replays::Begun>>,
     poison: Option<([u8; 32], u64)>,
-    /// Nodes whose replays hang, waiting for the store.
+    /// Every executor of this node crashes.
+    sick: Option<NodeId>,
+    /// Nodes whose tasks hang if they wait for the store.
     storeless: Vec<NodeId>,
     pub(crate) next_restore_waits: Option<(NodeId, Duration)>,
     /// Without one, every read is answered at once.
@@ -199,6 +201,7 @@ impl Cluster {
             subjects: Vec::new(),
             replays: None,
             poison: None,
+            sick: None,
             storeless: Vec::new(),
             next_restore_waits: None,
             store: None,

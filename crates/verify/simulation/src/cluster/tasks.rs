@@ -60,6 +60,8 @@ impl Cluster {
         let (state, time) = if appetite.is_some_and(|&bytes| bytes > grant.memory_bytes) {
             self.tally.add("tasks out of memory", 1);
             (State::Ending(Err(TaskError::OutOfMemory)), self.pace.step)
+        } else if self.sick == Some(id) {
+            (State::Ending(Err(Failure::Crashed("sick".into()).into())), self.pace.step)
         } else if grant.task.work.is_replay() {
             self.begin_replay(id, &grant)
         } else {
@@ -144,6 +146,12 @@ impl Cluster {
                 let state;
                 (state, next) = self.continue_replay(id, &grant, replay, &mut outputs);
                 state
+            }
+            waiting @ State::Computing(_)
+                if grant.task.work.uses_graph() && self.storeless.contains(&id) =>
+            {
+                next = RETRANSMISSION;
+                waiting
             }
             State::Computing(copies) => self.compute(id, &grant, &copies),
             State::Emitting(mut rest) => match rest.pop_front() {

@@ -15,7 +15,7 @@ use contrail_machine::{InstructionCount, Span};
 
 use self::delivery::Delivery;
 use super::workers::Workers;
-use crate::{Blob, Job, JobId, Method, Stage, Stored, TaskId, job::Direction};
+use crate::{Blob, Job, JobId, Method, NodeId, Stage, Stored, TaskId, job::Direction};
 
 #[derive(Debug)]
 pub(super) struct Dataflow {
@@ -41,8 +41,9 @@ pub(super) struct Dataflow {
     delivery: Delivery,
     /// For each stage and then for the final steps, what a task that ran out of memory asks for next.
     memory_bytes_min: Vec<u64>,
-    /// How often the work of a stage at a cut, or a final step, has failed.
-    failures: BTreeMap<(usize, u64), usize>,
+    /// For the work of a stage at a cut, or a final step: the worker of each failure, and how often a
+    /// file was missing.
+    failures: BTreeMap<(usize, u64), (Vec<NodeId>, usize)>,
 }
 
 /// An epoch, or a part of the run that has not been divided yet.

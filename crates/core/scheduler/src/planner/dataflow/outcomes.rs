@@ -4,13 +4,10 @@ use contrail_machine::Span;
 
 use super::{Dataflow, Slot, Target};
 use crate::{
-    Blob, Event, Failure, Method, Output, Stage, Stored, TaskError, TaskId,
+    Blob, Event, Failure, Method, NodeId, Output, Stage, Stored, TaskError, TaskId,
     job::Direction,
     planner::workers::Workers,
-    tuning::{
-        ATTEMPTS_MAX, LINK_FORECAST_MARGIN, LINK_SAMPLE_DIVISOR, MISSING_FILES_PER_ATTEMPT,
-        RESERVATION_GROWTH,
-    },
+    tuning::{LINK_FORECAST_MARGIN, LINK_SAMPLE_DIVISOR, MISSING_FILES_MAX, RESERVATION_GROWTH},
 };
 
 impl Dataflow {
@@ -64,7 +61,7 @@ impl Dataflow {
     /// could have had.
     pub(in crate::planner) fn fail(
         &mut self,
-        task: TaskId,
+        (task, worker): (TaskId, NodeId),
         error: &TaskError,
         [memory_bytes, memory_bytes_max]: [u64; 2],
         workers: &mut Workers,
@@ -72,7 +69,7 @@ impl Dataflow {
         let target = self.tasks[&task];
         self.forget_task(task, workers);
         let column = self.column(target);
-        let (failure, weight) = match error {
+        let failure = match error {
             TaskError::Preempted | TaskError::Unreachable(_) => return Ok(()),
             TaskError::OutOfMemory if memory_bytes < memory_bytes_max => {
                 let bytes = &mut self.memory_bytes_min[column];
@@ -86,16 +83,20 @@ impl Dataflow {
             TaskError::Failed(failure @ (Failure::Recording(_) | Failure::Graph(_))) => {
                 return Err(failure.clone());
             }
-            TaskError::Failed(failure) => (failure.clone(), MISSING_FILES_PER_ATTEMPT),
-            TaskError::Missing(_) => (Failure::Unavailable("a disk keeps losing files".into()), 1),
+            TaskError::Failed(failure) => failure.clone(),
+            TaskError::Missing(_) => Failure::Unavailable("a disk keeps losing files".into()),
         };
         let place = match target {
             Target::Stage(stage, span) => self.stages[stage].direction().entry(span).0,
             Target::Final(index) => index as u64,
         };
-        let count = self.failures.entry((column, place)).or_default();
-        *count += weight;
-        if *count < ATTEMPTS_MAX * MISSING_FILES_PER_ATTEMPT { Ok(()) } else { Err(failure) }
+        let (failed_on, missing_files) = self.failures.entry((column, place)).or_default();
+        match error {
+            TaskError::Missing(_) => *missing_files += 1,
+            _ => failed_on.push(worker),
+        }
+        let is_final = *missing_files >= MISSING_FILES_MAX || workers.are_convinced(failed_on);
+        if is_final { Err(failure) } else { Ok(()) }
     }
 
     /// Erases every output that has a file for which `is_lost` holds.

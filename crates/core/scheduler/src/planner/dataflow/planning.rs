@@ -216,7 +216,8 @@ impl Dataflow {
         };
         let mut epochs = vec![self.input(first, stage)];
         let is_urgent = kind.is_serial() || kind == Stage::Rows && self.is_next_section(first);
-        let Some(worker) = self.choose_worker(home(&epochs[0]), is_urgent, workers, context) else {
+        let home_now = home(&epochs[0]).map(|node| (node, kind == Stage::WriteSegment));
+        let Some(worker) = self.choose_worker(home_now, is_urgent, workers, context) else {
             return;
         };
         // Short epochs share a task, while that leaves each core several. Text belongs to one cell.
@@ -285,9 +286,12 @@ impl Dataflow {
                 continue;
             };
             let largest = work.files().into_iter().max_by_key(|file| file.bytes);
-            let Some(worker) =
-                self.choose_worker(largest.map(|one| one.node), is_next, workers, context)
-            else {
+            let Some(worker) = self.choose_worker(
+                largest.map(|one| (one.node, work.uses_graph())),
+                is_next,
+                workers,
+                context,
+            ) else {
                 return;
             };
             self.start(Target::Final(index), work, (worker, index as u64), workers, context);
@@ -314,11 +318,12 @@ impl Dataflow {
         })
     }
 
-    /// A task runs at its `home`, where its inputs are, or else where this job has least to do.
+    /// A task runs at its `home`, where its inputs are, or else where this job has least to do. It
+    /// leaves a home that has just failed, or that lacks the store if the flag says that it needs that.
     /// `None` if that worker has enough of this job's tasks, unless all others wait for this one.
     fn choose_worker(
         &self,
-        home: Option<NodeId>,
+        home: Option<(NodeId, bool)>,
         is_urgent: bool,
         workers: &Workers,
         context: &Context,
@@ -328,7 +333,12 @@ impl Dataflow {
             let own = view.tasks.iter().filter(|task| self.owns(**task)).count();
             own as f64 / f64::from(view.capacity.cores.max(1))
         };
-        let worker = home.or_else(|| {
+        let is_fit = |&(home, needs_store): &(NodeId, bool)| {
+            let view = &workers.views[&home];
+            (context.now >= view.avoided_until && (view.capacity.reaches_store || !needs_store))
+                || workers.usable(context.now).contains(&home)
+        };
+        let worker = home.filter(is_fit).map(|(home, _)| home).or_else(|| {
             let key = |worker: &NodeId| (load(*worker), *worker != context.id);
             let usable = workers.usable(context.now).into_iter();
             usable.min_by(|one, other| key(one).partial_cmp(&key(other)).expect("loads are finite"))
