@@ -90,6 +90,8 @@ async fn keeps_the_contract(settings: &StoreSettings) {
         store.get_range(&large, 9_000_000..9_000_009).await.unwrap(),
         bytes[9_000_000..][..9]
     );
+    let past_the_end = store.get_range(&large, 30_000_000..30_000_009).await;
+    assert!(matches!(past_the_end, Err(object_store::Error::Precondition { .. })));
     assert_eq!(store.head(&large).await.unwrap().size, bytes.len() as u64);
 
     let names: Vec<Path> = (0..MANY_OBJECTS).map(|n| format!("contract/a/{n:04}").into()).collect();

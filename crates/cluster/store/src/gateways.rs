@@ -197,7 +197,10 @@ async fn get_whole(
     pulse: Pulse,
 ) -> Result<GetResult> {
     let wants_body = !options.head;
-    let mut result = store.get_opts(location, options).await?;
+    let mut result = store
+        .get_opts(location, options)
+        .await
+        .map_err(|error| recognise_short(location, error))?;
     pulse.beat();
     if wants_body && let GetResultPayload::Stream(parts) = &mut result.payload {
         let expected = result.range.end.saturating_sub(result.range.start);
@@ -220,6 +223,15 @@ fn recognise_full(error: Error) -> Error {
     error
 }
 
+/// A range that begins past the end of its object is refused by every gateway alike. The client
+/// library has no error for that, so it is reported as a failed precondition, which is not retried.
+fn recognise_short(location: &Path, error: Error) -> Error {
+    if error.to_string().contains("416 Range Not Satisfiable") {
+        return Error::Precondition { path: location.to_string(), source: error.into() };
+    }
+    error
+}
+
 fn address_of(endpoint: &str) -> Option<String> {
     let url = Url::parse(endpoint).ok()?;
     Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?))
@@ -234,7 +246,7 @@ mod tests {
     use std::cell::RefCell;
 
     use contrail_settings::{Durability, Secret};
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
     use tokio::time::sleep;
 
     use super::*;
@@ -252,20 +264,31 @@ mod tests {
         .unwrap()
     }
 
+    async fn refuse_once(listener: &TcpListener, status: &str) -> TcpStream {
+        let (connection, _) = listener.accept().await.unwrap();
+        connection.peek(&mut [0]).await.unwrap();
+        let refusal = format!("HTTP/1.1 {status}\r\ncontent-length: 0\r\n\r\n");
+        connection.writable().await.unwrap();
+        connection.try_write(refusal.as_bytes()).unwrap();
+        connection
+    }
+
     #[tokio::test]
     async fn a_store_that_says_that_it_is_full_is_believed_at_once() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (gateways, object) = (gateways_at(&listener), "a".into());
-        let refuse = async {
-            let (connection, _) = listener.accept().await.unwrap();
-            connection.peek(&mut [0]).await.unwrap();
-            let refusal = b"HTTP/1.1 507 Insufficient Storage\r\ncontent-length: 0\r\n\r\n";
-            connection.writable().await.unwrap();
-            connection.try_write(refusal).unwrap();
-            connection
-        };
+        let refuse = refuse_once(&listener, "507 Insufficient Storage");
         let (outcome, _connection) = tokio::join!(gateways.put(&object, "b".into()), refuse);
         assert!(crate::is_full(&outcome.unwrap_err()) && gateways.failovers() == 0);
+    }
+
+    #[tokio::test]
+    async fn a_range_past_the_end_of_an_object_is_no_fault_of_the_gateway() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (gateways, object) = (gateways_at(&listener), "a".into());
+        let refuse = refuse_once(&listener, "416 Range Not Satisfiable");
+        let (outcome, _connection) = tokio::join!(gateways.get_range(&object, 5..9), refuse);
+        assert!(matches!(outcome, Err(Error::Precondition { .. })) && gateways.failovers() == 0);
     }
 
     #[tokio::test]
