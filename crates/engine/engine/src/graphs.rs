@@ -86,6 +86,7 @@ pub(crate) async fn link(
     driver: &Arc<Driver>,
     id: RecordingId,
     policy: Policy,
+    watch: impl FnOnce(&Monitor),
 ) -> Result<LinkState, Failure> {
     let graphs = &driver.graphs;
     let known = lock(&graphs.linking).get(&(id, policy)).cloned();
@@ -106,6 +107,7 @@ pub(crate) async fn link(
             }
         }
     };
+    watch(&linking.monitor);
     let ended =
         tokio::time::timeout(PROGRESS_INTERVAL, linking.outcome.wait_for(Option::is_some)).await;
     let Some(outcome) = ended.ok().and_then(|outcome| outcome.ok()?.clone()) else {

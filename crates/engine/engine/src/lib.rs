@@ -160,7 +160,17 @@ impl Engine {
     /// Starts linking unless that is done or under way, and says how far it is. Call it until it is
     /// finished. A failure is reported once, and the next call starts again.
     pub async fn link(&self, id: RecordingId, policy: Policy) -> Result<LinkState, Failure> {
-        graphs::link(&self.0, id, policy).await
+        self.link_watched(id, policy, |_| {}).await
+    }
+
+    /// The same. If there is linking to do, `watch` is given its monitor, however soon it ends.
+    pub async fn link_watched(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+        watch: impl FnOnce(&Monitor),
+    ) -> Result<LinkState, Failure> {
+        graphs::link(&self.0, id, policy, watch).await
     }
 
     /// `None` unless this node is waiting for the recording to be linked.

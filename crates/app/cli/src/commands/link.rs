@@ -2,7 +2,6 @@
 
 use bytesize::ByteSize;
 use contrail_api::{Graph, GraphState};
-use contrail_engine::LinkState;
 use contrail_node::describe_link;
 use contrail_query::Policy;
 
@@ -62,8 +61,8 @@ async fn link_here(
     }
     let mut monitor = None;
     let outcome = follow(async || {
-        let state: LinkState = engine.link(id, policy).await.map_err(local::explain)?;
-        monitor = monitor.take().or_else(|| engine.link_monitor(id, policy));
+        let state = engine.link_watched(id, policy, |one| monitor = Some(one.clone()));
+        let state = state.await.map_err(local::explain)?;
         Ok(describe_link(policy, Some(state)))
     });
     let outcome = outcome.await;

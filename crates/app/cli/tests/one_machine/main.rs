@@ -4,6 +4,7 @@ mod bad_input;
 mod commands;
 mod conformance;
 mod explain;
+mod graphs;
 mod guests;
 mod harness;
 mod live;

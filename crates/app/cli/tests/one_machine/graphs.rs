@@ -1,0 +1,56 @@
+//! `contrail link`, and queries that read its graph or do without it.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use crate::harness::Folder;
+
+const WIDE: &str = r#"{"grain": "event"}"#;
+
+/// Checks the answer, and returns the names of the tasks in the query's trace.
+fn tasks_of(folder: &Folder, options: &str, expected: &str) -> BTreeSet<String> {
+    let query = "contrail query rec --spec q.json --format canonical --jobs 2 --trace trace.json";
+    assert!(folder.ok(&format!("{query} {options}")) == expected, "the answer is wrong");
+    let trace = folder.json("cat trace.json");
+    let slices = trace["traceEvents"].as_array().unwrap().iter().filter(|event| event["ph"] == "X");
+    let tasks: BTreeSet<_> = slices.map(|slice| slice["name"].to_string()).collect();
+    assert!(!tasks.is_empty(), "{trace}");
+    tasks
+}
+
+#[test]
+fn a_graph_spares_the_replay_and_a_damaged_one_costs_only_time() {
+    let folder = Folder::new();
+    folder.ok("contrail generate routing --instructions 1e7 --out rec");
+    folder.write("q.json", WIDE);
+    let expected = folder.ok("contrail query rec --spec q.json --format canonical --sequential");
+    let replaying = tasks_of(&folder, "", &expected);
+    let replays = |options| !tasks_of(&folder, options, &expected).is_disjoint(&replaying);
+    assert!(!folder.ok("contrail info rec").contains("linked"));
+
+    let said = folder.ok("contrail link rec --jobs 2 --trace link.json");
+    assert!(said.starts_with("data: linked, in "), "{said}");
+    assert!(folder.json("cat link.json")["traceEvents"].is_array());
+    assert!(folder.ok("contrail info rec").contains(said.trim()));
+    assert!(!replays(""));
+    assert!(replays("--cold"));
+
+    let harms: [fn(&mut Vec<u8>); 3] = [
+        |bytes| bytes.iter_mut().step_by(64).for_each(|byte| *byte ^= 1),
+        Vec::clear,
+        |bytes| bytes.truncate(bytes.len() / 64),
+    ];
+    // The largest object is a segment. The two smallest are the state and the manifest.
+    for choice in ["tail -1", "head -1", "head -2 | tail -1"] {
+        for harm in harms {
+            let by_size = "find rec/derived -type f -printf '%s %p\\n' | sort -n | cut -d' ' -f2";
+            let path = folder.path(folder.ok(&format!("{by_size} | {choice}")).trim());
+            let mut bytes = fs::read(&path).unwrap();
+            harm(&mut bytes);
+            fs::write(&path, bytes).unwrap();
+            assert!(replays(""), "{}", path.display());
+            folder.ok("contrail link rec --jobs 2");
+            assert!(!replays(""), "{} was not made again", path.display());
+        }
+    }
+}
