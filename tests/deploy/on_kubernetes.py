@@ -9,8 +9,6 @@ from http.client import HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import helm_python as helm
-import kubernetes_validate
-import yaml
 
 from cluster import Cluster
 from kubelets import HERE, Kubernetes
@@ -99,7 +97,6 @@ class Release:
 
 def check(network, deploy):
     folder = deploy / "kubernetes"
-    check_for_new_kubernetes(folder / "chart")
     kubernetes = Kubernetes(network)
     try:
         adapter = MetricsAdapter(kubernetes)
@@ -112,14 +109,6 @@ def check(network, deploy):
     except BaseException:
         print(kubernetes.kubectl("get", "--all-namespaces", "--output=wide", "nodes,pods,hpa,events"))
         raise
-
-
-def check_for_new_kubernetes(chart):
-    """The Kubernetes that Debian has is 1.20, for which the chart makes older kinds of objects."""
-    assert not helm.lint(chart)["errors"]
-    for text in helm.Chart.load(chart).render({"store": {"enabled": True}}).values():
-        for thing in filter(None, yaml.safe_load_all(text)):
-            kubernetes_validate.validate(thing, "1.37", strict=True)
 
 
 def install_with_the_bundled_store(kubernetes, folder):

@@ -1,6 +1,8 @@
 //! `--memory`, `--cache` and `--jobs` change what a query costs and never its answer, as
 //! `contrail bench` shows.
 
+use std::process::Output;
+
 use serde_json::Value;
 
 use crate::harness::Folder;
@@ -19,14 +21,10 @@ fn bench(folder: &Folder, options: &str) -> Value {
     folder.json(&format!("contrail bench rec --json {options}"))["runs"][0].take()
 }
 
-/// Runs the program, and prints only the most that it held, in MiB.
+/// Runs the program, and prints only the most that it and its executors held together, in MiB.
 fn weighed(arguments: &str) -> String {
-    format!(
-        "python3 -c 'import resource, subprocess, sys
-status = subprocess.call(sys.argv[1:], stdout=subprocess.DEVNULL)
-print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10, end=\"\")
-sys.exit(status)' \"$PROGRAM\" {arguments}"
-    )
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/one_machine/weigh.py");
+    format!("python3 '{script}' \"$PROGRAM\" {arguments}")
 }
 
 /// Of a guest that echoes `count` messages of `len` bytes.
@@ -68,6 +66,10 @@ fn memory_bounds_the_engines_whole_process() {
         assert!(peak_mebibytes(&free) > LIMIT_MEBIBYTES, "the limit must bite: {guest}: {free}");
         assert!(peak_mebibytes(&bound) <= LIMIT_MEBIBYTES, "{guest}: {bound}");
         assert_eq!(bound["answer"], free["answer"], "{guest}");
+        // Those figures are the engine's own, so the system is asked too.
+        let query = format!("query rec --spec q.json --jobs 4 --memory {LIMIT_MEBIBYTES}MiB");
+        let peak_mebibytes: u64 = folder.ok(&weighed(&query)).parse().unwrap();
+        assert!(peak_mebibytes <= LIMIT_MEBIBYTES, "{guest}: {peak_mebibytes} MiB");
     }
 }
 
@@ -91,6 +93,15 @@ fn passes_over_huge_events_give_up_before_they_pass_the_memory() {
             let script = weighed(&format!("query rec --spec q.json --jobs 1 --memory {limit}MiB"));
             let peak_mebibytes: u64 =
                 folder.fails(&script, 1, &["budget", "--memory"]).parse().unwrap();
+            assert!(peak_mebibytes <= limit, "{query}: {peak_mebibytes} MiB of {limit}");
+        }
+        // These may be enough.
+        for limit in [500, 600] {
+            let script = weighed(&format!("query rec --spec q.json --jobs 1 --memory {limit}MiB"));
+            let Output { status, stdout, stderr } = folder.run(&script);
+            let message = String::from_utf8_lossy(&stderr);
+            assert!(status.success() || message.contains("budget"), "{query}: {message}");
+            let peak_mebibytes: u64 = String::from_utf8(stdout).unwrap().parse().unwrap();
             assert!(peak_mebibytes <= limit, "{query}: {peak_mebibytes} MiB of {limit}");
         }
     }
