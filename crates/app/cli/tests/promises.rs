@@ -6,7 +6,7 @@ use contrail_checker::faults::{self, Campaign, Shape};
 use contrail_checker::load::Crowd;
 
 /// One for each promise that a fault can endanger. None of them needs root.
-const STRIKES: [&str; 9] = [
+const STRIKES: [&str; 13] = [
     "kill:worker-replay",
     "kill:coordinator",
     "pause:streamer",
@@ -16,6 +16,10 @@ const STRIKES: [&str; 9] = [
     "etcd-amnesia",
     "too-few-storage",
     "destroy-two",
+    "kill:linker",
+    "kill-executors:worker-link",
+    "corrupt:graphs",
+    "truncate:graphs",
 ];
 
 #[tokio::test(flavor = "multi_thread")]
@@ -50,7 +54,12 @@ async fn every_promise_holds_under_load_and_faults() {
     for promise in [Promise::ExactAnswer, Promise::QuerySaved, Promise::RecordingSaved] {
         assert!(report.verdict.checks(promise) >= STRIKES.len(), "{promise:?} was hardly tried");
     }
-    for promise in [Promise::TrueExplanation, Promise::ExactSearch] {
+    for promise in [
+        Promise::TrueExplanation,
+        Promise::ExactSearch,
+        Promise::LinkEnds,
+        Promise::ColdIgnoresGraph,
+    ] {
         assert_ne!(report.verdict.checks(promise), 0, "{promise:?} was never tried");
     }
     folder.disable_cleanup(false);

@@ -122,6 +122,7 @@ impl Run {
                 queries.push(questions::draw(random, &generated.recording)?);
             }
             let under_index = questions::draw_under_index(random, &generated.recording);
+            queries.push(questions::draw_under_table(random, &generated.recording));
             Ok((generated.recording, queries, under_index))
         })
         .await??;

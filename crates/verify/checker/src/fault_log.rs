@@ -19,6 +19,8 @@ pub(crate) const TOO_FEW_STORAGE: &str = "too-few-storage";
 pub(crate) const NO_QUORUM: &str = "no-quorum";
 /// The target of a fault that strikes more than one machine.
 pub(crate) const SEVERAL: &str = "several";
+/// The target of a fault that harms the linked graphs in the store.
+pub(crate) const GRAPHS: &str = "graphs";
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Fault {

@@ -7,6 +7,7 @@ use std::sync::{LazyLock, Mutex};
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
+use contrail_query::Policy;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
@@ -53,6 +54,15 @@ pub(crate) enum Request {
     Delete {
         recording: String,
     },
+    /// Starts linking, or asks how far it is.
+    Link {
+        recording: String,
+        policy: Policy,
+    },
+    Unlink {
+        recording: String,
+        policy: Policy,
+    },
     Submit(Submission),
     Status {
         query: String,
@@ -86,6 +96,8 @@ pub(crate) struct Submission {
     pub recording: String,
     pub run: usize,
     pub question: usize,
+    /// The query is not to use the linked graph.
+    pub cold: bool,
 }
 
 /// A submission's idempotency key. It is also written into the query, as a sink that lies far past
@@ -108,11 +120,20 @@ pub(crate) enum Reply {
     Object {
         blake3: String,
     },
+    Graph(GraphState),
     Query(Status),
     Queries(Vec<Status>),
     Rows(Rows),
     Explanation(Explanation),
     Events(EventPage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum GraphState {
+    Linking,
+    Linked,
+    TooLarge,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,6 +212,7 @@ pub(crate) struct Progress {
     pub forward_epochs: Option<u32>,
     pub backward_epochs: Option<u32>,
     pub answer_bytes: String,
+    pub warmth: String,
 }
 
 /// Stands for some canonical text. The numbers are strings, as the API writes them.
@@ -278,6 +300,22 @@ impl Mark {
 
     pub(crate) fn fresh() -> Mark {
         Mark(rand::random_range(Mark::LEAST..u64::MAX))
+    }
+}
+
+impl Submission {
+    /// One in this many is cold. The others read the graph, once their recording is linked.
+    const COLD_ONE_IN: u32 = 3;
+
+    pub(crate) fn fresh(recording: String, run: usize, question: usize) -> Submission {
+        let cold = rand::random_ratio(1, Submission::COLD_ONE_IN);
+        Submission { mark: Mark::fresh(), recording, run, question, cold }
+    }
+}
+
+impl Status {
+    pub(crate) fn reads_graph(&self) -> bool {
+        self.progress.as_ref().is_some_and(|progress| progress.warmth == "linked")
     }
 }
 

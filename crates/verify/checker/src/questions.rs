@@ -8,6 +8,7 @@ use rand::{Rng, rngs::StdRng};
 
 /// Few enough for the oracle.
 const INDEX_INPUTS: u64 = 16;
+const TABLE_OUTPUTS: u64 = 8;
 
 /// Blocking.
 pub(crate) fn draw(random: &mut StdRng, recording: &Recording) -> Result<Query> {
@@ -50,6 +51,14 @@ pub(crate) fn draw_under_index(random: &mut StdRng, recording: &Recording) -> Qu
         grain: Grain::Event,
         ..Query::default()
     }
+}
+
+/// Every input against a few late outputs, under `table`.
+pub(crate) fn draw_under_table(random: &mut StdRng, recording: &Recording) -> Query {
+    let outputs = recording.facts().outputs;
+    let late_output = outputs - 1 - random.random_range(0..=outputs / 10);
+    let sinks = events(late_output.saturating_sub(TABLE_OUTPUTS - 1), late_output);
+    Query { sinks, policy: Policy::Table, grain: Grain::Event, ..Query::default() }
 }
 
 fn events(first: u64, last: u64) -> Selector {

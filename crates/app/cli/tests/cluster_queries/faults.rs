@@ -3,6 +3,8 @@
 //! Some steps need a query that is certain to be still running. They stall the store: an answer
 //! too large for etcd then cannot be saved, however fast the machine.
 
+use std::{fs, thread, time::Duration};
+
 use contrail_api::{ErrorCode, QueryState, QueryStatus};
 use contrail_client::{Client, Piece};
 use contrail_launcher::testing::TestCluster;
@@ -11,6 +13,7 @@ use contrail_store::Gateways;
 use contrail_workload::{Generated, Guest};
 use object_store::ObjectStoreExt;
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::{runtime::Handle, task::block_in_place};
 
 use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually, within_limit};
 
@@ -51,6 +54,57 @@ async fn a_worker_or_the_coordinator_fails_in_the_middle_of_a_replay() {
         let later = first.status(&id).await.unwrap();
         assert_eq!((later.coordinator, later.attempts), (status.coordinator, status.attempts));
     }
+}
+
+/// A worker that keeps dying must not be taken for a sign that the query kills it. The executors of
+/// the other node are held still meanwhile, so that the query lasts however fast the machine is.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_that_is_killed_again_and_again_fails_no_query() {
+    const KILLS: usize = 8;
+    let site = Site::start(2).await;
+    let Generated { recording, incidents } = site.generate(Guest::Routing, 600_000_000, 1).await;
+    let incident = incidents.iter().find(|incident| incident.name == "leaked-card").unwrap();
+    let (client, runtime) = (site.through(0), Handle::current());
+    let pid_of = |node| site.cluster.status(node).unwrap().pid.unwrap();
+    let coordinator = pid_of("node-0");
+    let signal_executors = |signal| {
+        executors_of(coordinator).into_iter().for_each(|pid| _ = kill_process(pid, signal));
+    };
+    let submit_and_kill = async || {
+        let id = client.submit(&recording.id().to_string(), &incident.query).await.unwrap().id;
+        for kills in 0..KILLS {
+            let works = async || {
+                let status = client.status(&id).await.unwrap();
+                assert_eq!(status.state, QueryState::Running, "after {kills}: {:?}", status.error);
+                !executors_of(pid_of("node-1")).is_empty()
+            };
+            eventually("the worker has a task", works).await;
+            site.on(&["node-1"], TestCluster::kill);
+            site.on(&["node-1"], TestCluster::start);
+        }
+        id
+    };
+    let id = block_in_place(|| {
+        thread::scope(|scope| {
+            let killing = scope.spawn(|| runtime.block_on(submit_and_kill()));
+            while !killing.is_finished() {
+                signal_executors(Signal::STOP);
+                thread::sleep(Duration::from_millis(5));
+            }
+            signal_executors(Signal::CONT);
+            killing.join().unwrap()
+        })
+    });
+    assert_answer(&client, &id, &canonical_text(&incident.answer)).await;
+    assert_eq!(ended(&client, &id).await.state, QueryState::Done);
+}
+
+fn executors_of(node: u32) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{node}/task")).unwrap().flatten();
+    let lists =
+        threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
+    let text: String = lists.collect();
+    text.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]

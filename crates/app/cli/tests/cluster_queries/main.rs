@@ -10,6 +10,7 @@ mod attacks;
 mod exactness;
 mod explanations;
 mod faults;
+mod graphs;
 mod greedy_users;
 mod half_alive;
 mod harness;

@@ -106,6 +106,11 @@ impl<'a> QueryLife<'a> {
         ended.map(|(exchange, status)| (exchange.ended, *status))
     }
 
+    /// Whether the graph gave the end of its answer.
+    pub(super) fn is_answered_from_graph(&self) -> bool {
+        self.statuses.iter().any(|(_, status)| status.state == State::Done && status.reads_graph())
+    }
+
     /// From the first attempt to submit it until its client had the whole answer.
     pub(super) fn wait(&self) -> Option<Seconds> {
         let client = &self.acknowledged?.client;
@@ -122,6 +127,8 @@ fn recording_of(request: &Request) -> Option<&str> {
         Request::Save { recording, .. }
         | Request::Fetch { recording, .. }
         | Request::Delete { recording }
+        | Request::Link { recording, .. }
+        | Request::Unlink { recording, .. }
         | Request::Explain(Inquiry { recording, .. })
         | Request::Search(Inquiry { recording, .. })
         | Request::Submit(Submission { recording, .. }) => Some(recording),

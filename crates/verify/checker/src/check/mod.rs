@@ -1,6 +1,7 @@
 //! Judging a history against each promise. It reads files, and touches no cluster.
 
 mod costs;
+mod graphs;
 mod ledger;
 mod lookups;
 mod overload;
@@ -38,6 +39,9 @@ pub enum Promise {
     RecordingSaved,
     ThreeCopies,
     DeletedStaysDeleted,
+    LinkEnds,
+    GraphIsUsed,
+    ColdIgnoresGraph,
     TrueExplanation,
     ExactSearch,
     LookupEnds,
@@ -79,6 +83,7 @@ impl Report {
     fn add(&mut self, ledger: &Ledger<'_>) {
         queries::check(ledger, &mut self.verdict);
         recordings::check(ledger, &mut self.verdict);
+        graphs::check(ledger, &mut self.verdict);
         lookups::check(ledger, &mut self.verdict);
         self.overload += &overload::check(ledger, &mut self.verdict);
         // Clients ask again after an internal error, but it is a bug all the same.
@@ -106,6 +111,7 @@ impl Report {
                     count("searches continued by cursor", 1)
                 }
                 (Request::Save { .. }, Reply::Saved { .. }) => count("recordings acknowledged", 1),
+                (Request::Unlink { .. }, Reply::Done) => count("graphs deleted on request", 1),
                 (_, reply) if reply.code() == Some("busy") => count("refusals as busy", 1),
                 _ => {}
             }
@@ -114,6 +120,12 @@ impl Report {
             let is_knock = life.acknowledged.is_some_and(|each| each.client.starts_with(KNOCKER));
             count("queries", 1);
             count("queries with a large answer", (life.oracle.len() > ANSWER_BYTES_MAX).into());
+            let is_from_graph = life.is_answered_from_graph();
+            count("queries answered from a graph", is_from_graph.into());
+            count(
+                "queries with a large answer from a graph",
+                (is_from_graph && life.oracle.len() > ANSWER_BYTES_MAX).into(),
+            );
             count("queries that were tiny, and read only in the audit", is_knock.into());
             count(
                 "queries taken over",
@@ -144,7 +156,9 @@ fn is_honest(exchange: &Exchange) -> bool {
         Request::Status { .. } | Request::Cancel { .. } => &["unknown_query"],
         Request::Submit(_) => &["busy", "unknown_recording", "bad_input"],
         Request::Fetch { .. } => &["unknown_recording", "unknown_chunk", "bad_recording"],
-        Request::Explain(_) | Request::Search(_) => &["busy", "unknown_recording"],
+        Request::Link { .. } | Request::Explain(_) | Request::Search(_) => {
+            &["busy", "unknown_recording"]
+        }
         Request::Delete { .. } => &["unknown_recording", "recording_in_use"],
         _ => &[],
     };

@@ -7,8 +7,8 @@ use super::*;
 use crate::corpus::{Question, Run};
 use crate::fault_log::{Fault, NO_QUORUM, SEVERAL, TOO_FEW_STORAGE};
 use crate::history::{
-    AUDITOR, Digest, Ending, EventPage, FoundEvent, Mark, Progress, Refusal, Rows, Status,
-    Submission,
+    AUDITOR, Digest, Ending, EventPage, FoundEvent, GraphState, Mark, Progress, Refusal, Rows,
+    Status, Submission,
 };
 use crate::load::overload::{BURST, FULL_LOAD, TRIPLE_LOAD};
 use crate::lookups::{Lookup, Match, Search};
@@ -111,7 +111,8 @@ impl Trial {
 }
 
 fn submit(mark: u64) -> Request {
-    Request::Submit(Submission { mark: Mark(mark), recording: "r".into(), run: 0, question: 0 })
+    let submission = Submission::fresh("r".into(), 0, 0);
+    Request::Submit(Submission { mark: Mark(mark), cold: false, ..submission })
 }
 
 fn watch(query: &str) -> Request {
@@ -190,6 +191,30 @@ fn a_query_that_is_forgotten_stuck_or_revived_is_found() {
     for code in ["unauthenticated", "internal"] {
         Trial::sound().with(WATCH, refused(code)).breaks(&[HonestErrors]);
     }
+}
+
+#[test]
+fn a_link_that_never_ends_and_a_graph_that_is_wrongly_used_or_unused_are_found() {
+    let link = || Request::Link { recording: "r".into(), policy: Default::default() };
+    let linked = || Trial::sound().then(link(), Reply::Graph(GraphState::Linked));
+    linked().breaks(&[]);
+    Trial::sound().then(link(), Reply::Graph(GraphState::Linking)).breaks(&[LinkEnds]);
+    Trial::sound().then(link(), refused("crashed")).breaks(&[LinkEnds, HonestErrors]);
+
+    let asked = |mut trial: Trial, cold, warmth: &str| {
+        let submission = Submission { cold, ..Submission::fresh("r".into(), 0, 0) };
+        let progress = Some(Progress { warmth: warmth.into(), ..Progress::default() });
+        let done = Status { progress, ..status("later", State::Done) };
+        trial.push("user", Request::Submit(submission), Reply::Query(done));
+        trial.audit("later");
+        trial
+    };
+    asked(linked(), false, "linked").breaks(&[]);
+    asked(linked(), true, "cold").breaks(&[]);
+    asked(linked(), true, "linked").breaks(&[ColdIgnoresGraph]);
+    asked(linked(), false, "warm").breaks(&[GraphIsUsed]);
+    let unlink = Request::Unlink { recording: "r".into(), policy: Default::default() };
+    asked(linked().then(unlink, Reply::Done), false, "warm").breaks(&[]);
 }
 
 #[test]

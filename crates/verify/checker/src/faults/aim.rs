@@ -34,11 +34,11 @@ impl<'a> Nemesis<'a> {
             let plays = |machine: &&Machine| match target {
                 Target::Monitor | Target::Storage | Target::Gateway => true,
                 Target::EtcdLeader => lab.is_etcd_leader(machine).unwrap_or(false),
-                Target::Streamer => scene
-                    .view()
-                    .streams
-                    .values()
-                    .any(|url| url.contains(&format!("/{}:", machine.address))),
+                Target::Streamer => scene.view().streams.values().any(|url| machine.serves(url)),
+                Target::Linker | Target::WorkerLink => {
+                    let is_asked = scene.view().linking_at.as_ref().map(|url| machine.serves(url));
+                    is_asked == Some(target == Target::Linker)
+                }
                 _ => scene.view().running.values().any(|status| involves(target, status, machine)),
             };
             found = candidates.iter().copied().filter(plays).choose(&mut self.random);

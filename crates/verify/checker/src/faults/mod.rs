@@ -6,6 +6,7 @@
 
 mod aim;
 mod disasters;
+mod graphs;
 mod plan;
 mod single;
 
@@ -19,7 +20,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 
-pub use plan::{Disaster, Kind, Strike, Target};
+pub use plan::{Disaster, Harm, Kind, Strike, Target};
 
 use crate::corpus::Corpus;
 use crate::fault_log::{self, Fault};
@@ -60,6 +61,8 @@ struct Nemesis<'a> {
     began: Option<Seconds>,
     lifted: Option<Seconds>,
     remark: String,
+    /// The fault lasts until a recording has been linked in spite of it.
+    awaits_link: bool,
 }
 
 /// Fails if the cluster does not heal or does not serve again. The history is worth checking even then.
@@ -85,6 +88,7 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
                 began: None,
                 lifted: None,
                 remark: String::new(),
+                awaits_link: false,
             }
             .run(&strikes)
         }
@@ -119,7 +123,9 @@ impl Nemesis<'_> {
         let struck = match strike {
             Strike::One(kind, target) => self.strike_one(kind, target),
             Strike::Several(disaster) => self.strike_several(disaster),
+            Strike::Graphs(harm) => self.harm_graphs(harm),
         };
+        self.awaits_link = false;
         let lifted = self.lifted.take().unwrap_or_else(history::now);
         let healed = struck.and_then(|()| self.lab.heal());
         let (began, (kind, target)) = (self.began.take().unwrap_or(lifted), strike.names());
@@ -144,6 +150,12 @@ impl Nemesis<'_> {
             let is_drained = !running.iter().any(|query| view.running.contains_key(query));
             Ok(is_drained && view.newest_answered > since && view.uploads_ended > uploads)
         })
+    }
+
+    /// Waits until the link that is under way has ended, and a new link too.
+    fn await_link(&self) -> Result<()> {
+        let since = history::now();
+        lab::wait_until("a link to end", || Ok(self.scene.view().newest_linked > since))
     }
 
     /// Returns as soon as a recording has been acknowledged. With machines down, none may be.

@@ -6,14 +6,15 @@ use std::str::FromStr;
 use clap::ValueEnum;
 use rand::{rngs::StdRng, seq::SliceRandom};
 
-use crate::fault_log::SEVERAL;
+use crate::fault_log::{GRAPHS, SEVERAL};
 use crate::lab::Role;
 
-/// Written `KIND:TARGET`, or as the name of a disaster.
+/// Written `KIND:TARGET`, `HARM:graphs`, or as the name of a disaster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Strike {
     One(Kind, Target),
     Several(Disaster),
+    Graphs(Harm),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -25,6 +26,12 @@ pub enum Kind {
     PausePastLease,
     /// Runs a tenth of the time.
     Slow,
+    /// A node's executors are killed again and again, and the node itself runs on.
+    KillExecutors,
+    /// The same, but they end as if their tasks had crashed them.
+    CrashExecutors,
+    /// A node's executors stand still, and the node itself runs on.
+    PauseExecutors,
     EmptyDisk,
     OldDisk,
     DamagedDisk,
@@ -57,10 +64,25 @@ pub enum Target {
     Coordinator,
     /// The node from which a client is reading an answer.
     Streamer,
+    /// The node at which a client waits for a link.
+    Linker,
+    /// Another node, meanwhile.
+    WorkerLink,
     EtcdLeader,
     Monitor,
     Storage,
     Gateway,
+}
+
+/// What is done to objects of the linked graphs, while they are being written and read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Harm {
+    Delete,
+    Truncate,
+    /// Some of its bits are flipped.
+    Corrupt,
+    /// It gets the content of another object, which is sound in itself.
+    Replace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -85,8 +107,9 @@ pub(crate) fn shuffled(random: &mut StdRng, count: usize, isolated: bool) -> Vec
     let targets =
         |&kind| Target::value_variants().iter().map(move |&target| Strike::One(kind, target));
     let disasters = Disaster::value_variants().iter().copied().map(Strike::Several);
+    let harms = Harm::value_variants().iter().copied().map(Strike::Graphs);
     let mut deck: Vec<_> =
-        Kind::value_variants().iter().flat_map(targets).chain(disasters).collect();
+        Kind::value_variants().iter().flat_map(targets).chain(disasters).chain(harms).collect();
     deck.retain(|strike| strike.is_possible(isolated));
     let mut strikes = Vec::new();
     while strikes.len() < count {
@@ -102,6 +125,7 @@ impl Strike {
         match self {
             Strike::One(kind, target) => (name(&kind), name(&target)),
             Strike::Several(disaster) => (name(&disaster), SEVERAL.into()),
+            Strike::Graphs(harm) => (name(&harm), GRAPHS.into()),
         }
     }
 
@@ -112,6 +136,9 @@ impl Strike {
             Strike::One(ClockJump, Target::EtcdLeader) => false,
             Strike::One(PartitionEtcd | PartitionStore, target) => {
                 isolated && target.role() == Role::Node
+            }
+            Strike::One(KillExecutors | CrashExecutors | PauseExecutors, target) => {
+                target.role() == Role::Node
             }
             // Gateways do not talk to each other.
             Strike::One(PartitionPeers, Target::Gateway) => false,
@@ -142,6 +169,7 @@ impl FromStr for Strike {
 
     fn from_str(text: &str) -> Result<Strike, String> {
         match text.split_once(':') {
+            Some((harm, GRAPHS)) => parse(harm).map(Strike::Graphs),
             Some((kind, target)) => Ok(Strike::One(parse(kind)?, parse(target)?)),
             None => parse(text).map(Strike::Several),
         }

@@ -18,6 +18,7 @@ const BRIEF: Duration = Duration::from_secs(3);
 pub(super) const LASTING: Duration = Duration::from_secs(12);
 const SLOW_RUNNING: Duration = Duration::from_millis(20);
 const SLOW_STOPPED: Duration = Duration::from_millis(180);
+const EXECUTOR_STRIKE_INTERVAL: Duration = Duration::from_millis(150);
 const CLOCK_FILE: &str = "clock";
 
 impl<'a> Nemesis<'a> {
@@ -37,10 +38,14 @@ impl<'a> Nemesis<'a> {
         if found.is_none() {
             self.remark += ", not seen in that part";
         }
+        self.awaits_link = matches!(target, Target::Linker | Target::WorkerLink);
         match kind {
             Kind::Kill | Kind::Restart | Kind::Pause | Kind::PausePastLease | Kind::Slow => {
                 self.signal(kind, machine)
             }
+            Kind::KillExecutors => self.signal_executors(machine, Signal::KILL),
+            Kind::CrashExecutors => self.signal_executors(machine, Signal::ILL),
+            Kind::PauseExecutors => self.signal_executors(machine, Signal::STOP),
             Kind::EmptyDisk | Kind::OldDisk | Kind::DamagedDisk | Kind::FullDisk => {
                 self.spoil_disk(kind, machine)
             }
@@ -59,9 +64,9 @@ impl<'a> Nemesis<'a> {
     /// Takes a copy of a running machine's disk.
     pub(super) fn snapshot(&self, machine: &Machine) -> Result<()> {
         let pids = self.lab.pids(machine)?;
-        lab::signal(&pids, Signal::STOP);
+        let stopped = lab::stop_with_children(&pids);
         let outcome = machine.disk.snapshot();
-        lab::signal(&pids, Signal::CONT);
+        lab::signal(&stopped, Signal::CONT);
         outcome
     }
 
@@ -110,21 +115,37 @@ impl<'a> Nemesis<'a> {
             Kind::Slow => thread::scope(|scope| {
                 let holding = scope.spawn(|| self.hold(LASTING));
                 while !holding.is_finished() {
-                    lab::signal(&pids, Signal::STOP);
+                    let stopped = lab::stop_with_children(&pids);
                     sleep(SLOW_STOPPED);
-                    lab::signal(&pids, Signal::CONT);
+                    lab::signal(&stopped, Signal::CONT);
                     sleep(SLOW_RUNNING);
                 }
                 holding.join().expect("holding does not panic")
             }),
             _ => {
-                lab::signal(&pids, Signal::STOP);
+                let stopped = lab::stop_with_children(&pids);
                 sleep(BRIEF);
                 let held = if kind == Kind::Pause { Ok(()) } else { self.hold(LASTING - BRIEF) };
-                lab::signal(&pids, Signal::CONT);
+                lab::signal(&stopped, Signal::CONT);
                 held
             }
         }
+    }
+
+    /// The node starts new executors, which get the signal too.
+    fn signal_executors(&mut self, machine: &Machine, signal: Signal) -> Result<()> {
+        let node = *self.lab.pids(machine)?.first().context("the node is down")?;
+        self.begin();
+        let held = thread::scope(|scope| {
+            let holding = scope.spawn(|| self.hold(BRIEF));
+            while !holding.is_finished() {
+                lab::signal(&lab::children(node), signal);
+                sleep(EXECUTOR_STRIKE_INTERVAL);
+            }
+            holding.join().expect("holding does not panic")
+        });
+        lab::signal(&lab::children(node), Signal::CONT);
+        held
     }
 
     /// A fault stays until the cluster has shown that it can do without the machine. Otherwise a
@@ -133,6 +154,9 @@ impl<'a> Nemesis<'a> {
         let until = Instant::now() + least;
         sleep(BRIEF.min(least));
         self.await_service().context("while the fault lasted")?;
+        if self.awaits_link {
+            self.await_link().context("while the fault lasted")?;
+        }
         sleep(until.saturating_duration_since(Instant::now()));
         Ok(())
     }

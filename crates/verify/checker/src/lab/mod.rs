@@ -11,6 +11,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use contrail_settings::NodeSettings;
+use contrail_store::Gateways;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
@@ -110,6 +112,14 @@ impl Lab {
 
     pub(crate) fn client_file(&self) -> PathBuf {
         self.folder.join("client.toml")
+    }
+
+    /// The bucket, with a node's own keys.
+    pub(crate) fn store(&self) -> Result<Gateways> {
+        let node = &self.with_role(Role::Node)[0].name;
+        let run_folder = self.folder.join("hosts").join(node).join("run").join(node);
+        let settings = NodeSettings::load(&run_folder.join("node.toml"))?;
+        Ok(Gateways::connect(&settings.store)?)
     }
 
     pub(crate) fn with_role(&self, role: Role) -> Vec<&Machine> {
@@ -218,6 +228,12 @@ impl Lab {
     }
 }
 
+impl Machine {
+    pub(crate) fn serves(&self, url: &str) -> bool {
+        url.contains(&format!("/{}:", self.address))
+    }
+}
+
 impl Drop for Lab {
     fn drop(&mut self) {
         if let Err(error) = run(&mut self.command("down")) {
@@ -229,6 +245,24 @@ impl Drop for Lab {
 /// A process may end by itself at any moment, so one that is gone is no error.
 pub(crate) fn signal(pids: &[Pid], signal: Signal) {
     pids.iter().for_each(|&pid| _ = kill_process(pid, signal));
+}
+
+/// A node's children are its executors.
+pub(crate) fn children(parent: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{}/task", parent.as_raw_nonzero()));
+    let threads = threads.into_iter().flatten().flatten();
+    let lists =
+        threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
+    let text: String = lists.collect();
+    text.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
+}
+
+/// Pauses a whole machine, given its [`Lab::pids`]. Returns the processes to resume.
+pub(crate) fn stop_with_children(pids: &[Pid]) -> Vec<Pid> {
+    signal(pids, Signal::STOP);
+    let children = pids.first().copied().map(children).unwrap_or_default();
+    signal(&children, Signal::STOP);
+    [&children, pids].concat()
 }
 
 /// Sends the signal, and waits until the processes have let go of their files.

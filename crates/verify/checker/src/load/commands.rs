@@ -52,7 +52,9 @@ impl Shell<'_> {
         let Some(submission) = self.scene.next_submission().await else { return Ok(()) };
         let file = tempfile::NamedTempFile::new()?;
         serde_json::to_writer(&file, &querier::spec(&self.scene.corpus, &submission))?;
-        let arguments = ["submit", &submission.recording, "--spec", &file.path().to_string_lossy()];
+        let path = file.path().to_string_lossy();
+        let mut arguments = vec!["submit", &submission.recording, "--spec", &path];
+        arguments.extend(submission.cold.then_some("--cold"));
         let accepted = |output: &Output| {
             printed(output).map(|id| Reply::Query(Status { id, ..Status::default() }))
         };

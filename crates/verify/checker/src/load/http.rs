@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use crate::history::{self, Exchange, Mark, Refusal, Reply, Request, Status, Writer};
+use crate::history::{self, Exchange, GraphState, Mark, Refusal, Reply, Request, Status, Writer};
 
 /// How long a first attempt may take. It doubles with each failure, so that a slow cluster gets
 /// the time that it needs and a dead node does not hold a client for long.
@@ -225,6 +225,9 @@ fn interpret(request: &Request, body: &[u8]) -> Reply {
                 .collect::<Option<_>>()
                 .map(Reply::Queries)
         }),
+        Request::Link { .. } => {
+            json().and_then(|graph| GraphState::deserialize(&graph["state"]).ok()).map(Reply::Graph)
+        }
         Request::Explain(_) => serde_json::from_slice(body).ok().map(Reply::Explanation),
         Request::Search(_) => serde_json::from_slice(body).ok().map(Reply::Events),
         _ => Some(Reply::Done),

@@ -3,6 +3,7 @@
 mod audit;
 mod commands;
 mod http;
+mod linker;
 mod looker;
 pub(crate) mod overload;
 mod querier;
@@ -87,6 +88,7 @@ pub(crate) async fn run(
     clients.push(uploader::trickle(user("trickler", 0).await?, scene).boxed_local());
     clients.push(querier::knock(user(KNOCKER, 0).await?, scene).boxed_local());
     clients.push(querier::ask_much(user("hoarder", 0).await?, scene).boxed_local());
+    clients.push(linker::run(user("linker", 0).await?, scene).boxed_local());
     clients.push(looker::run(user("looker", 0).await?, scene).map(Ok).boxed_local());
     let client = administrator.renamed("shell".into());
     let shell = commands::Shell { client, contrail: &crowd.contrail, client_file, scene };

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::http::Client;
 use super::{SETTLE_LIMIT, Saved, Scene, querier, results, uploader};
 use crate::corpus::Corpus;
-use crate::history::{Mark, Reply, Submission};
+use crate::history::{Reply, Submission};
 
 /// The names of the clients of each phase.
 const SATURATION: &str = "saturation";
@@ -84,7 +84,7 @@ impl Bench<'_> {
         let Some(saved) = cold.lock().unwrap().pop() else { return false };
         let client = self.users[rand::random_range(0..USERS)].renamed(name.into());
         let recording = saved.recording.clone();
-        let submission = Submission { mark: Mark::fresh(), recording, run: saved.run, question: 0 };
+        let submission = Submission { cold: false, ..Submission::fresh(recording, saved.run, 0) };
         let (reply, _) =
             client.insist(&querier::submit_call(&self.scene.corpus, &submission)).await;
         let Reply::Query(status) = reply else {

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::http::{self, Body, Call, Client};
 use super::{Saved, Scene, results, uploader};
 use crate::corpus::Corpus;
-use crate::history::{self, Mark, Reply, Request, State, Submission};
+use crate::history::{self, Reply, Request, State, Submission};
 
 /// How often a running query's status is asked for. Stalls are measured to about this.
 const WATCH_INTERVAL: Duration = Duration::from_millis(150);
@@ -51,16 +51,14 @@ pub(super) async fn ask_much(client: Client, scene: &Scene) -> Result<()> {
         questions.shuffle(&mut rand::rng());
         for question in questions.into_iter().take_while(|_| !scene.stop.is_cancelled()) {
             sleep(LARGE_QUERY_PAUSE).await;
-            let recording = recording.clone();
-            ask(&client, scene, &Submission { mark: Mark::fresh(), recording, run, question })
-                .await;
+            ask(&client, scene, &Submission::fresh(recording.clone(), run, question)).await;
         }
         uploader::delete(&client, recording).await;
     }
     Ok(())
 }
 
-async fn ask(client: &Client, scene: &Scene, submission: &Submission) {
+pub(super) async fn ask(client: &Client, scene: &Scene, submission: &Submission) {
     let (call, submitted) = (submit_call(&scene.corpus, submission), history::now());
     let twin = async {
         if rand::random_ratio(1, REPEAT_ONE_IN) {
@@ -91,8 +89,7 @@ pub(super) async fn knock(client: Client, scene: &Scene) -> Result<()> {
     // It keeps to one node, which then still trusts its token for a moment after losing etcd.
     let node = Cell::new(client.any_node());
     let knock = async |()| {
-        let submission =
-            Submission { mark: Mark::fresh(), recording: recording.clone(), run, question: 0 };
+        let submission = Submission::fresh(recording.clone(), run, 0);
         let (call, asked) = (submit_call(&scene.corpus, &submission), node.get());
         if client.attempt_at(asked, &call, http::patience(0)).await.0.is_open()
             && node.get() == asked
@@ -105,7 +102,8 @@ pub(super) async fn knock(client: Client, scene: &Scene) -> Result<()> {
 }
 
 pub(super) fn submit_call(corpus: &Corpus, submission: &Submission) -> Call {
-    let body = json!({ "recording": submission.recording, "query": spec(corpus, submission) });
+    let Submission { recording, cold, .. } = submission;
+    let body = json!({ "recording": recording, "query": spec(corpus, submission), "cold": cold });
     let request = Request::Submit(submission.clone());
     Call::new(request, Method::POST, "/v1/queries".into(), Body::Json(body))
 }

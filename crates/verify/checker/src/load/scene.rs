@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use tokio_util::sync::CancellationToken;
 
 use crate::corpus::Corpus;
-use crate::history::{Mark, Seconds, Status, Submission};
+use crate::history::{Seconds, Status, Submission};
 
 /// Queries go to the newest few recordings, so that they share replays as real ones do.
 const RECORDINGS_IN_USE: usize = 3;
@@ -33,6 +33,10 @@ pub(crate) struct View {
     pub streams: HashMap<String, String>,
     /// When the newest query that has been answered was submitted.
     pub newest_answered: Seconds,
+    /// The URL that last said that a requested link is under way, until that link ends.
+    pub linking_at: Option<String>,
+    /// When the newest link that has ended was first requested.
+    pub newest_linked: Seconds,
     queries_ended: u64,
     pub uploads_ended: u64,
     recordings: VecDeque<Saved>,
@@ -65,7 +69,7 @@ impl Scene {
     pub(super) async fn next_submission(&self) -> Option<Submission> {
         let Saved { recording, run } = self.any_recording().await?;
         let question = rand::random_range(0..self.corpus.runs[run].usual_questions());
-        Some(Submission { mark: Mark::fresh(), recording, run, question })
+        Some(Submission::fresh(recording, run, question))
     }
 
     /// One of those in use, or nothing once it is time to stop.
