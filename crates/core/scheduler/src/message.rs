@@ -108,6 +108,8 @@ pub(crate) struct JobOrder {
     /// Left out once the worker knows it.
     pub(crate) job: Option<Arc<Job>>,
     pub(crate) class: Class,
+    /// Within a class, a lower level goes first.
+    pub(crate) level: u32,
     /// Its place in the queue of its class, which is the same at every worker.
     pub(crate) ticket: u64,
     /// Whether it waits for any replay.

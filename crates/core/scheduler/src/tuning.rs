@@ -34,6 +34,10 @@ pub(crate) const PLANNERS_TRIED_MAX: usize = 2;
 pub(crate) const LOOKUP_COST_MAX: Duration = Duration::from_secs(1);
 /// A job that costs this many times an ordinary replay of its span is [`Class::Bulk`].
 pub(crate) const BULK_COST_FACTOR: f64 = 4.0;
+/// A `Batch` or `Bulk` job sinks a level once it has used all its cores for this long, and again each
+/// time that grows by the factor. Their costs differ a thousandfold, so the first must not hold up all.
+pub(crate) const FIRST_LEVEL_LASTS: Duration = Duration::from_secs(2);
+pub(crate) const LEVEL_FACTOR: u64 = 4;
 /// Until it has been measured, a replay under `index` is taken to cost this many ordinary ones.
 pub(crate) const INDEX_COST_FACTOR: f64 = 5.0;
 /// A series' cost is believed once its replays have logged for this long together.
@@ -52,8 +56,9 @@ pub(crate) const SLICE_CYCLE: u64 = 20;
 pub(crate) const LOOKUP_POOL_DIVISOR: u64 = 8;
 /// Lookups mostly wait for the store, so they have places of their own beside the cores.
 pub(crate) const LOOKUPS_PER_CORE: usize = 4;
-/// A replay or a sweep of a graph usually reserves two shares of the pool, and a pass one. So each core
-/// has room for a pass, a replay, and a suspended replay of a worse class.
+/// A pass usually reserves one share of the pool. A replay or a sweep of a graph reserves all the others
+/// of its core, since more memory means fewer epochs; or half of those, if it must take turns with a
+/// task of another class or level.
 pub(crate) const SHARES_PER_CORE: u64 = 5;
 /// What an executor needs to do anything.
 pub const RESERVATION_MIN: u64 = 32 << 20;

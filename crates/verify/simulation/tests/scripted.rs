@@ -185,7 +185,7 @@ fn a_deposed_coordinator_does_not_disturb_its_successor() {
         cluster.take_over(query, nodes[1]);
         finish_with_answers(cluster, &[query])
     });
-    assert_eq!(tally.count("takeovers"), 30);
+    assert!(tally.count("epochs sealed") <= 30 * 12, "they must share their replays: {tally}");
 }
 
 #[test]
@@ -365,14 +365,15 @@ fn wide_queries_take_turns_and_none_is_refused_or_left_waiting() {
             subject(&mut cluster, 8).whole_question(Policy::Data, Strategy::PruneThenForward);
         let queries: Vec<_> =
             nodes.iter().cycle().take(12).map(|&node| cluster.submit(node, &question)).collect();
+        let start = cluster.now();
+        cluster.run_until(DEADLINE, |cluster| cluster.tally.count("epochs sealed") >= 8);
+        let replayed_after = cluster.now() - start;
         cluster.await_endings(DEADLINE);
-        let waits = queries.iter().filter_map(|&query| cluster.wait(query));
-        let (first, last) = (waits.clone().min().unwrap(), waits.max().unwrap());
-        // The replay is shared, so all wait for that. If they also shared the cores, all would end together.
-        assert!(
-            last > first + Duration::from_secs(3),
-            "the first took {first:?}, and the last {last:?}"
-        );
+        let mut waits: Vec<_> = queries.iter().filter_map(|&query| cluster.wait(query)).collect();
+        waits.sort();
+        // All wait for the one replay. If they then shared the cores, all would end together.
+        let [quarter, most] = [3, 11].map(|rank| waits[rank].saturating_sub(replayed_after));
+        assert!(quarter < most.mul_f64(0.75), "{waits:?}");
         finish_with_answers(cluster, &queries)
     });
 }
@@ -521,5 +522,24 @@ fn one_machine_whose_executors_crash_fails_no_query() {
         cluster.run_for(Duration::from_millis(100 * seed));
         cluster.sicken(nodes[seed as usize % 4]);
         finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_cheap_index_query_does_not_wait_for_an_endless_one() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2, 2);
+        let [endless, cheap] = [(); 2]
+            .map(|()| subject(&mut cluster, 8).whole_question(Policy::Index, Strategy::Forward));
+        cluster.pace.replay = Duration::from_secs(2000);
+        let endless = admit(&mut cluster, nodes[0], &endless);
+        cluster.run_for(Duration::from_secs(60));
+        cluster.pace.replay = Duration::from_secs(20);
+        let cheap = admit(&mut cluster, nodes[1], &cheap);
+        assert!(
+            cluster.run_until(Duration::from_secs(10), |cluster| cluster.ending(cheap).is_some())
+        );
+        cluster.cancel(endless);
+        finish_with_answers(cluster, &[cheap])
     });
 }

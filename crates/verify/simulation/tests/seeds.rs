@@ -17,7 +17,6 @@ fn every_promise_holds_in_a_storm() {
         "messages repeated",
         "queries cancelled",
         "replays cut short",
-        "takeovers",
         "tasks preempted",
         "tasks suspended",
     ] {

@@ -28,8 +28,9 @@ use crate::{
     message::{Body, JobOrder, Request, Scope},
     peer::Context,
     tuning::{
-        BULK_COST_FACTOR, INDEX_COST_FACTOR, LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX,
-        MOVES_REMEMBERED, ORPHAN_LASTS, SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX,
+        BULK_COST_FACTOR, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR,
+        LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX, MOVES_REMEMBERED, ORPHAN_LASTS, SURVEY_LASTS,
+        SUSPECT_AFTER, TRACE_ENTRIES_MAX,
     },
     units::Tick,
 };
@@ -66,6 +67,7 @@ struct JobEntry {
     phase: Phase,
     /// It can only get worse.
     class: Class,
+    level: u32,
     is_cold: bool,
     /// The planner's serial number when it came.
     arrival: u64,
@@ -146,6 +148,7 @@ impl Planner {
             phase: Phase::Surveying(Admission::Ask),
             class: if is_tiny { Class::Lookup } else { job.best_class },
             ticket: 0,
+            level: 0,
             is_cold: false,
             arrival: context.next_serial(),
             dataflow: Dataflow::new(id, job.clone()),
@@ -333,7 +336,7 @@ impl Planner {
             let (parts, bytes) = job.dataflow.parts();
             let answer = (parts.last().map(Part::end), bytes);
             job.must_report |= std::mem::replace(&mut job.answer, answer) != answer;
-            self.classify(id);
+            self.classify(id, context);
         }
     }
 
@@ -344,7 +347,7 @@ impl Planner {
         if !has_own_worker || !(is_warm || self.is_surveyed(context)) {
             return;
         }
-        self.classify(id);
+        self.classify(id, context);
         let seen = self.workers.live().map(|(_, view)| view.capacity.last_ticket);
         let last_ticket = seen.chain(self.jobs.values().map(|job| job.ticket)).max().unwrap_or(0);
         let job = self.jobs.get_mut(&id).expect("it is listed");
@@ -382,7 +385,7 @@ impl Planner {
     }
 
     /// A job's class follows from what it has cost so far and what its replays are expected to cost.
-    fn classify(&mut self, id: JobId) {
+    fn classify(&mut self, id: JobId, context: &Context) {
         let unsealed = self.unsealed_instructions(id);
         let (factor, job) = (self.cost_factor(), self.jobs.get_mut(&id).expect("it is listed"));
         let seconds_for =
@@ -397,12 +400,21 @@ impl Planner {
             (false, false) => Class::Interactive.max(job.job.best_class),
             (false, true) => Class::Bulk,
         };
-        let now = (class.max(job.class), unsealed > 0);
-        if now.0 != job.class && job.phase == Phase::Running {
+        let class = class.max(job.class);
+        if class != job.class && job.phase == Phase::Running {
             self.workers.events.push((id, Event::Demoted { class }));
         }
-        if now != (job.class, job.is_cold) {
-            (job.class, job.is_cold) = now;
+        let cpu = job.pass_cpu.saturating_add(job.replay_cpu);
+        let turns = cpu.div_duration_f64(FIRST_LEVEL_LASTS) as u64 / self.workers.cores(context);
+        let level = match class {
+            // Nobody waits for a link.
+            _ if job.job.is_link() => u32::MAX,
+            Class::Lookup | Class::Interactive => 0,
+            Class::Batch | Class::Bulk => turns.checked_ilog(LEVEL_FACTOR).map_or(0, |log| log + 1),
+        };
+        let now = (class, level.max(job.level), unsealed > 0);
+        if now != (job.class, job.level, job.is_cold) {
+            (job.class, job.level, job.is_cold) = now;
             self.workers.notify_all();
         }
     }
@@ -439,7 +451,8 @@ impl Planner {
     /// The running jobs, in the order in which they are served.
     fn jobs_in_order(&self) -> Vec<JobId> {
         let running = self.jobs.iter().filter(|(_, job)| job.phase == Phase::Running);
-        let mut jobs: Vec<_> = running.map(|(&id, job)| (job.class, job.ticket, id)).collect();
+        let mut jobs: Vec<_> =
+            running.map(|(&id, job)| (job.class, job.level, job.ticket, id)).collect();
         jobs.sort();
         jobs.into_iter().map(|(.., id)| id).collect()
     }
@@ -542,7 +555,7 @@ impl JobEntry {
             Phase::Asking(judge) if judge == worker => Admission::Ask,
             _ => return None,
         };
-        let (class, ticket, is_cold) = (self.class, self.ticket, self.is_cold);
-        Some(JobOrder { id, job: Some(self.job.clone()), class, ticket, is_cold, admission })
+        let JobEntry { class, level, ticket, is_cold, .. } = *self;
+        Some(JobOrder { id, job: Some(self.job.clone()), class, level, ticket, is_cold, admission })
     }
 }

@@ -14,6 +14,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Priority {
     pub(super) class: Class,
+    pub(super) level: u32,
     /// Passes are short, and free the summaries that they cross.
     pub(super) is_replay: bool,
     pub(super) arrival: Arrival,
@@ -23,6 +24,12 @@ pub(super) struct Priority {
 
 /// A job's ticket, and its ID to order those that came at the same moment.
 pub(super) type Arrival = (u64, JobId);
+
+impl Priority {
+    fn tier(self) -> (Class, u32) {
+        (self.class, self.level)
+    }
+}
 
 impl Worker {
     /// The tasks that some planner wants, each with the best claim on it.
@@ -35,8 +42,13 @@ impl Worker {
                     continue;
                 };
                 let (class, is_replay) = (job.class, entry.replay.is_some());
-                let priority =
-                    Priority { class, is_replay, arrival: job.arrival, rank: order.rank };
+                let priority = Priority {
+                    class,
+                    level: job.level,
+                    is_replay,
+                    arrival: job.arrival,
+                    rank: order.rank,
+                };
                 let best = priorities.entry(*id).or_insert(priority);
                 *best = priority.min(*best);
             }
@@ -62,20 +74,23 @@ impl Worker {
         let (mut free_cores, mut free_lookups) = (cores, cores * LOOKUPS_PER_CORE);
         // Once a task waits for memory, none behind it may take any.
         let mut memory_goes_before = None::<Priority>;
+        let mut tiers = queue.iter().map(|one| one.0.tier()).filter(|tier| tier.0 != Class::Lookup);
+        let is_contested = tiers.next().is_some_and(|first| tiers.any(|tier| tier != first));
         for &(priority, id) in &queue {
             let is_lookup = priority.class == Class::Lookup && !priority.is_replay;
             let places = if is_lookup { &mut free_lookups } else { &mut free_cores };
             let mut may_run = *places > 0 && !self.is_held_back(id);
             if may_run && self.tasks[&id].state == State::Waiting {
+                let bytes = self.pool.size_for(&self.tasks[&id].task, priority.class, is_contested);
                 may_run = memory_goes_before.is_none_or(|first| priority < first)
-                    && self.find_memory(id, priority, &queue, context);
+                    && self.find_memory(bytes, priority, &queue, context);
                 if may_run {
                     // All later stages wait for a serial one, so it may crowd the tasks beside it.
                     let is_serial =
                         matches!(self.tasks[&id].task.work, Work::Epochs { carried: Some(_), .. });
                     let threads =
                         if is_serial { cores } else { 1 + cores.saturating_sub(queue.len()) };
-                    self.start(id, priority.class, threads as u32, context);
+                    self.start(id, priority.class, (bytes, threads as u32), context);
                 } else {
                     memory_goes_before = Some(memory_goes_before.unwrap_or(priority).min(priority));
                 }
@@ -127,12 +142,11 @@ impl Worker {
     /// order, provided that they are of a worse class or are not running, and that they have enough.
     fn find_memory(
         &mut self,
-        id: TaskId,
+        bytes: u64,
         priority: Priority,
         queue: &[(Priority, TaskId)],
         context: &mut Context,
     ) -> bool {
-        let bytes = self.pool.size_for(&self.tasks[&id].task, priority.class);
         if self.pool.fits(bytes, priority.class, &[]) {
             return true;
         }
@@ -141,7 +155,7 @@ impl Worker {
         let already_leaving = leaving.len();
         let mut victims: Vec<_> = (queue.iter().copied())
             .filter(|(other, id)| match self.tasks[id].state {
-                State::Running => other.class > priority.class,
+                State::Running => other.tier() > priority.tier(),
                 State::Suspended => *other > priority,
                 _ => false,
             })
@@ -149,7 +163,7 @@ impl Worker {
         // Later jobs of the same class go first, or a queue of them would keep a worse class from ever
         // finishing a task.
         let is_queued_behind =
-            |other: &Priority| other.class == priority.class && other.arrival > priority.arrival;
+            |other: &Priority| other.tier() == priority.tier() && other.arrival > priority.arrival;
         victims.sort_by_key(|&(other, id)| (is_queued_behind(&other), other, id));
         while !self.pool.fits(bytes, priority.class, &leaving) {
             let Some((_, victim)) = victims.pop() else { return false };
@@ -164,9 +178,15 @@ impl Worker {
         false
     }
 
-    fn start(&mut self, id: TaskId, class: Class, threads: u32, context: &mut Context) {
+    fn start(
+        &mut self,
+        id: TaskId,
+        class: Class,
+        (bytes, threads): (u64, u32),
+        context: &mut Context,
+    ) {
         let entry = self.tasks.get_mut(&id).expect("it is queued");
-        let reservation = self.pool.reserve(id, &entry.task, class, context);
+        let reservation = self.pool.reserve(id, &entry.task, (class, bytes), context);
         (entry.state, entry.memory_bytes) = (State::Running, reservation.bytes);
         entry.started_at = context.trace_time;
         if let Some(meter) = &mut entry.replay {

@@ -82,6 +82,7 @@ struct Session {
 struct Claim {
     job: Arc<Job>,
     class: Class,
+    level: u32,
     is_cold: bool,
     is_admitted: bool,
     arrival: Arrival,
@@ -305,10 +306,10 @@ impl Worker {
     }
 
     fn take_job(&mut self, session: SessionId, order: JobOrder, context: &Context) {
-        let JobOrder { id, job, class, ticket, is_cold, admission } = order;
+        let JobOrder { id, job, class, level, ticket, is_cold, admission } = order;
         self.last_ticket = self.last_ticket.max(ticket);
         if let Some(claim) = self.session(session).jobs.get_mut(&id) {
-            (claim.class, claim.is_cold) = (class, is_cold);
+            (claim.class, claim.level, claim.is_cold) = (class, level, is_cold);
             claim.is_admitted |= admission == Admission::Granted;
         } else if let Some(job) = job {
             let is_admitted = admission == Admission::Granted || {
@@ -321,7 +322,7 @@ impl Worker {
             // A job that has changed planner keeps its place.
             let earlier = self.sessions.values().find_map(|other| other.jobs.get(&id));
             let arrival = earlier.map_or((ticket, id), |claim| claim.arrival);
-            let claim = Claim { job, class, is_cold, is_admitted, arrival };
+            let claim = Claim { job, class, level, is_cold, is_admitted, arrival };
             self.session(session).jobs.insert(id, claim);
         }
     }
@@ -425,7 +426,8 @@ impl Worker {
     /// The disk goes by the same order as the cores, but every planner is sure of a part.
     fn room_for(&self, id: SessionId, series: Series) -> u64 {
         let rank = |(id, session): (&SessionId, &Session)| {
-            let claims = session.jobs.values().map(|claim| (claim.class, claim.arrival));
+            let claims =
+                session.jobs.values().map(|claim| (claim.class, claim.level, claim.arrival));
             (claims.len() == 0, claims.min(), *id)
         };
         let (own, mut room) = (&self.sessions[&id], self.summaries.room_bytes);

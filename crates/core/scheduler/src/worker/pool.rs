@@ -45,13 +45,14 @@ impl Pool {
     }
 
     /// What a task is given.
-    pub(super) fn size_for(&self, task: &Task, class: Class) -> u64 {
+    pub(super) fn size_for(&self, task: &Task, class: Class, is_contested: bool) -> u64 {
         let cores = u64::from(self.limits.cores);
         let share = self.task_bytes_max() / cores / SHARES_PER_CORE;
+        let large = share * (SHARES_PER_CORE - 1) / if is_contested { 2 } else { 1 };
         let usual = match (&task.work, class) {
-            (Work::Replay { .. }, _) => 2 * share,
+            (Work::Replay { .. }, _) => large,
             (_, Class::Lookup) => self.lookup_bytes() / cores / (LOOKUPS_PER_CORE as u64 / 2),
-            (Work::Read { .. }, _) => 2 * share,
+            (Work::Read { .. }, _) => large,
             _ => share,
         };
         usual.max(RESERVATION_MIN).max(task.memory_bytes_min).min(self.task_bytes_max())
@@ -73,10 +74,9 @@ impl Pool {
         &mut self,
         id: TaskId,
         task: &Task,
-        class: Class,
+        (class, bytes): (Class, u64),
         context: &mut Context,
     ) -> Reservation {
-        let bytes = self.size_for(task, class);
         assert!(self.fits(bytes, class, &[]), "a task starts only with its memory");
         // Only a replay can use the buffers that another has left, and they are the large ones.
         self.idle.sort_by_key(|idle| idle.bytes);
