@@ -57,7 +57,8 @@ async fn a_worker_or_the_coordinator_fails_in_the_middle_of_a_replay() {
 }
 
 /// A worker that keeps dying must not be taken for a sign that the query kills it. The executors of
-/// the other node are held still meanwhile, so that the query lasts however fast the machine is.
+/// the other node run only a hundredth of the time meanwhile, so that the query outlasts the kills.
+/// They are not held still, since that would be a second fault.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_that_is_killed_again_and_again_fails_no_query() {
     const KILLS: usize = 8;
@@ -88,10 +89,14 @@ async fn a_worker_that_is_killed_again_and_again_fails_no_query() {
         thread::scope(|scope| {
             let killing = scope.spawn(|| runtime.block_on(submit_and_kill()));
             while !killing.is_finished() {
-                signal_executors(Signal::STOP);
+                for _ in 0..99 {
+                    // Again and again, since the node may start new executors.
+                    signal_executors(Signal::STOP);
+                    thread::sleep(Duration::from_millis(5));
+                }
+                signal_executors(Signal::CONT);
                 thread::sleep(Duration::from_millis(5));
             }
-            signal_executors(Signal::CONT);
             killing.join().unwrap()
         })
     });
