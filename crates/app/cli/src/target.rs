@@ -102,11 +102,15 @@ impl Target {
             source: local.source(),
             row_bytes_max,
         };
-        local.resources.run_engine(question, self.graph_store(), deliver).await.map(drop)
+        local
+            .resources
+            .run_engine(question, self.graph_store(question.recording), deliver)
+            .await
+            .map(drop)
     }
 
     /// Only a recording in a folder has one on this machine.
-    pub(crate) fn graph_store(&self) -> GraphStore {
-        contrail_engine::graph_folder(&self.recording)
+    pub(crate) fn graph_store(&self, recording: &Recording) -> GraphStore {
+        contrail_engine::graph_folder(&self.recording, recording.id())
     }
 }

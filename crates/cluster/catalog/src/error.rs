@@ -44,6 +44,8 @@ pub enum Error {
     BadLabel(String),
     #[error("this user has {0} unfinished uploads already; finish some, or wait until they expire")]
     TooManyUploads(usize),
+    #[error("{0}; delete some, or ask an administrator")]
+    OverQuota(String),
     #[error("nothing can be saved, because {0}")]
     NotDurable(String),
     #[error("{0}")]

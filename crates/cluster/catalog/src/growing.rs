@@ -16,7 +16,7 @@ use crate::uploading::Contents;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Length, UploadId};
 
 /// More than any recorder saves.
-const LENGTHS_MAX: i64 = 1 << 17;
+const LENGTHS_MAX: u64 = 1 << 17;
 /// etcd allows 128 operations in a transaction, and a length has two keys.
 const LENGTHS_AT_ONCE: usize = 60;
 
@@ -29,8 +29,7 @@ impl Catalog {
         contents: &Contents,
     ) -> Result<Option<Entry>, Error> {
         let new_chunks = new_chunks(upload, &own.value, contents).await?;
-        let counting = GetOptions::new().with_prefix().with_count_only();
-        if self.etcd.range(&growth_key(upload), counting).await?.count() >= LENGTHS_MAX {
+        if self.count_lengths(upload).await? >= LENGTHS_MAX {
             return Err(Error::BadManifest(format!("a run has at most {LENGTHS_MAX} lengths")));
         }
         self.check_writable(upload).await?;
@@ -62,7 +61,9 @@ impl Catalog {
         if RecordingId::of(&longest) == length.id {
             return Ok(Some(longest));
         }
-        Ok(Contents::parse(longest).await?.manifest.truncated(prefix).map(Bytes::from))
+        // A manifest that lost a race for the folder leaves a length that the run does not continue.
+        let earlier = Contents::parse(longest).await?.manifest.truncated(prefix);
+        Ok(earlier.filter(|earlier| RecordingId::of(earlier) == length.id).map(Bytes::from))
     }
 
     pub(crate) async fn longest_manifest(&self, folder: UploadId) -> Result<Option<Bytes>, Error> {
@@ -76,6 +77,11 @@ impl Catalog {
             }
         }
         Err(Error::Contended)
+    }
+
+    pub(crate) async fn count_lengths(&self, folder: UploadId) -> Result<u64, Error> {
+        let counting = GetOptions::new().with_prefix().with_count_only();
+        Ok(self.etcd.range(&growth_key(folder), counting).await?.count() as u64)
     }
 
     /// The lengths that etcd knows a continuous recorder to have saved in a folder.

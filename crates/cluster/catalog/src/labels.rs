@@ -87,6 +87,7 @@ impl Catalog {
                 return Err(Error::NameTaken(label.name));
             }
             label.version += 1;
+            self.check_room_for_labels(user, &[(&entry.label, &label)]).await?;
             self.replace_label(entry.folder, folder, label).await?;
         }
         Err(Error::Contended)
@@ -122,10 +123,15 @@ impl Catalog {
                 }
                 return Ok(claims.into_iter().map(|(entry, _)| entry).collect());
             }
-            for (entry, folder) in claims {
-                let version = entry.label.version + 1;
-                let label = Label { readers: readers.clone(), version, ..entry.label };
-                self.replace_label(entry.folder, &folder, label).await?;
+            let labels = Vec::from_iter(claims.iter().map(|(Entry { label, .. }, _)| Label {
+                readers: readers.clone(),
+                version: label.version + 1,
+                ..label.clone()
+            }));
+            let changes = Vec::from_iter(claims.iter().map(|(entry, _)| &entry.label).zip(&labels));
+            self.check_room_for_labels(user, &changes).await?;
+            for ((entry, folder), label) in claims.iter().zip(labels) {
+                self.replace_label(entry.folder, folder, label).await?;
             }
         }
         Err(Error::Contended)
@@ -145,10 +151,14 @@ impl Catalog {
         Ok(label)
     }
 
-    /// Call it once etcd has the label, so that a version has only one content.
+    /// Call it once etcd has the label, so that a version has only one content. Older versions go.
     pub(crate) async fn store_label(&self, folder: UploadId, label: &Label) -> Result<(), Error> {
         if label.version > 0 {
-            self.store.put(&folder.later_label(label.version), encode(label).into()).await?;
+            let path = folder.later_label(label.version);
+            self.store.put(&path, encode(label).into()).await?;
+            let mut older = self.paths_under(&folder.later_labels()).await?;
+            older.retain(|other| *other < path);
+            self.remove(older).await?;
         }
         Ok(())
     }
@@ -179,6 +189,7 @@ impl Catalog {
             return self.store_label(name, own).await;
         }
         let stored = self.read_json::<Label>(&name.later_label(stored_version)).await?;
+        // If it is gone, etcd has a newer one.
         let Some(mut label) = stored else { return Ok(()) };
         if folder.value.stage == Stage::Saved && label.name != own.name {
             label = self.with_free_name(name, &label).await?;

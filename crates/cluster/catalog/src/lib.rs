@@ -40,6 +40,7 @@ mod error;
 mod growing;
 mod labels;
 mod layout;
+mod quota;
 mod reading;
 mod retention;
 mod space;
@@ -51,12 +52,13 @@ use std::sync::Arc;
 
 use contrail_etcd::{Compare, CompareOp, Etcd, TxnOp};
 use contrail_recording::RecordingId;
-use contrail_settings::Durability;
+use contrail_settings::{Durability, Limits};
 use object_store::ObjectStore;
 
 pub use crate::cleaning::Findings;
 pub use crate::error::Error;
 pub use crate::labels::LabelChange;
+pub use crate::quota::Quota;
 pub use crate::reading::Shelf;
 pub use crate::space::Space;
 use crate::space::SpaceTracker;
@@ -73,6 +75,7 @@ pub struct Catalog {
     etcd: Etcd,
     store: Arc<dyn ObjectStore>,
     durability: Durability,
+    quota: Quota,
     space: Arc<SpaceTracker>,
 }
 
@@ -93,7 +96,12 @@ pub fn unpin(recording: RecordingId, query: impl Display) -> TxnOp {
 
 impl Catalog {
     pub fn new(etcd: Etcd, store: Arc<dyn ObjectStore>, durability: Durability) -> Catalog {
-        Catalog { etcd, store, durability, space: Arc::new(SpaceTracker::new()) }
+        let (quota, space) = (Quota::of(&Limits::default()), Arc::new(SpaceTracker::new()));
+        Catalog { etcd, store, durability, quota, space }
+    }
+
+    pub fn with_quota(self, quota: Quota) -> Catalog {
+        Catalog { quota, ..self }
     }
 
     /// Every claim with its newest length, the oldest first.

@@ -1,6 +1,7 @@
 //! Reading saved recordings: for a client from the store itself, and for a worker through caches.
 
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -206,7 +207,9 @@ impl WholeObjects for Cached {
         let hash = path.filename().and_then(|name| name.parse::<ChunkHash>().ok());
         let hash = hash.unwrap_or(ChunkHash(self.id.0));
         let line = hints.get().map_or(&self.turns.others, |InBulk| &self.turns.bulk);
-        let fetch = async {
+        let has_fetched = AtomicBool::new(false);
+        let fetch = || async {
+            has_fetched.store(true, Ordering::Relaxed);
             let _turn = line.acquire().await.expect("the lines are never closed");
             let guess = self.folder.lock().ok().and_then(|folder| *folder);
             let (found_in, bytes) = self.catalog.find(self.id, guess, hash).await?;
@@ -217,15 +220,27 @@ impl WholeObjects for Cached {
         };
         // A recording's reader checks the hash too, and it takes damage and absence as final,
         // but any other failure as one that may pass.
-        self.chunks.get(hash.0.into(), fetch).await.or_else(|error| match &*error {
-            CacheError::Damaged(bytes) => Ok(bytes.clone()),
-            CacheError::Fetch(Error::UnknownChunk { .. } | Error::UnknownRecording(_)) => {
-                Err(object_store::Error::NotFound { path: path.to_string(), source: error.into() })
+        loop {
+            let error = match self.chunks.get(hash.0.into(), fetch()).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(error) => error,
+            };
+            let verdict = match &*error {
+                CacheError::Damaged(bytes) => Ok(bytes.clone()),
+                CacheError::Fetch(Error::UnknownChunk { .. } | Error::UnknownRecording(_)) => {
+                    let (path, source) = (path.to_string(), error.into());
+                    Err(object_store::Error::NotFound { path, source })
+                }
+                CacheError::Fetch(_) => {
+                    let source = error.into();
+                    return Err(object_store::Error::Generic { store: "cluster", source });
+                }
+            };
+            // Readers of one chunk share one fetch, which may have been from another recording.
+            if has_fetched.load(Ordering::Relaxed) {
+                return verdict;
             }
-            CacheError::Fetch(_) => {
-                Err(object_store::Error::Generic { store: "cluster", source: error.into() })
-            }
-        })
+        }
     }
 }
 

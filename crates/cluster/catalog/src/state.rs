@@ -27,6 +27,8 @@ pub(crate) const CLEANER_KEY: &str = "/contrail/catalog/cleaner";
 pub(crate) const CLOCK_KEY: &str = "/contrail/catalog/clock";
 pub(crate) const EVICTOR_KEY: &str = "/contrail/catalog/evictor";
 pub(crate) const RECLAIMING_KEY: &str = "/contrail/catalog/reclaiming";
+/// With the longest labels and readers a folder takes 35 KB, so a page fits one reply of etcd.
+const FOLDERS_PER_PAGE: i64 = 1500;
 
 /// Names an upload, and its folder in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -179,7 +181,8 @@ impl Catalog {
             let name = found.key_str().ok()?.strip_prefix(FOLDERS)?.parse().ok()?;
             Some(Seen::decode(found).map(|folder| (name, folder)))
         };
-        self.etcd.list(FOLDERS).await?.iter().filter_map(named).collect()
+        let found = self.etcd.list_in_pages(FOLDERS, FOLDERS_PER_PAGE).await?;
+        found.iter().filter_map(named).collect()
     }
 
     /// Does nothing if the folder is known already.

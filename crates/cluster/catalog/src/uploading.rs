@@ -11,6 +11,7 @@ use object_store::ObjectStoreExt;
 use tokio::sync::Semaphore;
 
 use crate::growing::{enter_length, new_chunks};
+use crate::quota::weight;
 use crate::space::Purpose;
 use crate::state::{Folder, Seen, Stage, absent, encode, length_key, name_key, put};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, UploadId};
@@ -60,22 +61,21 @@ impl Catalog {
             self.change_label(id, Some(&entry.label.name), user, &tags).await?;
             return Ok(entry.folder);
         }
-        let mut own = self.folders().await?;
-        own.retain(|(_, folder)| {
-            folder.value.stage.is_open() && folder.value.label.owner == user.name
-        });
+        let own = self.folders_of_user(user).await?;
+        let open = Vec::from_iter(own.iter().filter(|(_, folder)| folder.value.stage.is_open()));
         let resumes = |folder: &Folder| {
             recording.is_some()
                 && folder.recording == recording
                 && folder.label.name == label.name
                 && folder.label.tags == label.tags
         };
-        if let Some((upload, _)) = own.iter().find(|(_, folder)| resumes(&folder.value)) {
+        if let Some((upload, _)) = open.iter().find(|(_, folder)| resumes(&folder.value)) {
             return Ok(*upload);
         }
-        if own.len() >= OPEN_UPLOADS_PER_USER_MAX {
-            return Err(Error::TooManyUploads(own.len()));
+        if open.len() >= OPEN_UPLOADS_PER_USER_MAX {
+            return Err(Error::TooManyUploads(open.len()));
         }
+        self.check_weight(user, &own, weight(&label))?;
         let upload = UploadId::random();
         self.register(upload, &Folder::new(recording, label)).await?;
         Ok(upload)
@@ -130,6 +130,7 @@ impl Catalog {
         let contents = Contents::parse(manifest).await?;
         match self.admit(upload, user).await {
             Ok(folder) => {
+                self.check_room_for_manifest(user, (upload, &folder), &contents).await?;
                 if folder.stage != Stage::Saved || folder.can_grow() {
                     let purpose = Purpose::Upload { owner: folder.label.owner };
                     self.admit_write(&purpose, contents.bytes.len() as u64).await?;

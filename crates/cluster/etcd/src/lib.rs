@@ -101,6 +101,27 @@ impl Etcd {
         Ok(self.range(prefix, GetOptions::new().with_prefix()).await?.take_kvs())
     }
 
+    /// Like [`Etcd::list`], for more than one reply can hold. All pages are of one revision, and
+    /// `prefix` must end with a slash.
+    pub async fn list_in_pages(
+        &self,
+        prefix: &str,
+        keys_per_page: i64,
+    ) -> Result<Vec<KeyValue>, Error> {
+        let end = format!("{}0", prefix.strip_suffix('/').expect("the prefix ends with a slash"));
+        let (mut found, mut start, mut revision) = (Vec::new(), prefix.to_owned(), 0);
+        loop {
+            let options = GetOptions::new().with_range(&*end).with_limit(keys_per_page);
+            let mut page = self.range(&start, options.with_revision(revision)).await?;
+            if revision == 0 {
+                revision = page.header().map_or(0, |header| header.revision());
+            }
+            found.extend(page.take_kvs());
+            let Some(last) = found.last().filter(|_| page.more()) else { return Ok(found) };
+            start = format!("{}\0", String::from_utf8_lossy(last.key()));
+        }
+    }
+
     pub async fn range(&self, key: &str, options: GetOptions) -> Result<GetResponse, Error> {
         let options = &options;
         self.members

@@ -201,6 +201,10 @@ impl Service for LocalService {
         self.open(id).await.map(drop)
     }
 
+    async fn has_every_claim(&self, _: &str, id: RecordingId) -> Result<bool, ApiError> {
+        self.check_exists(id).await.map(|()| true)
+    }
+
     async fn open(&self, id: RecordingId) -> Result<Recording, ApiError> {
         (id == self.recording.id()).then(|| self.recording.clone()).ok_or_else(|| {
             let reason = format!("this server has only {}, and not {id}", self.entry.name);

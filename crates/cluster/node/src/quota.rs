@@ -45,6 +45,8 @@ pub(crate) struct Quotas {
     pub(crate) requests: FairPool,
     pub(crate) views: FairPool,
     pub(crate) explanations: FairPool,
+    /// The bytes of the guests that views replay.
+    pub(crate) guests: FairPool,
     /// The bytes of large requests and responses.
     pub(crate) bodies: FairPool,
     /// The bytes of entries that are not in the store yet.
@@ -101,6 +103,7 @@ impl Quotas {
             requests: FairPool::new("requests", (part(16) / REQUEST_BYTES).clamp(256, 8192)),
             views: FairPool::new("views", VIEWS),
             explanations: FairPool::new("explanations", EXPLANATIONS),
+            guests: FairPool::new("replays", part(4)),
             bodies: FairPool::new("transfers", part(32)),
             audit_entries: FairPool::new("requests that await the audit log", POOL_BYTES_MIN),
             streams: FairPool::new("streams", part(16)),
@@ -126,6 +129,10 @@ impl FairPool {
     fn new(name: &'static str, capacity: u64) -> FairPool {
         let (usage, released) = Default::default();
         FairPool(Arc::new(PoolState { name, capacity, usage, released }))
+    }
+
+    pub(crate) fn capacity(&self) -> u64 {
+        self.0.capacity
     }
 
     pub(crate) fn empty_permit(&self, user: &str) -> Permit {

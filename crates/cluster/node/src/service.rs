@@ -34,6 +34,7 @@ pub(crate) trait Service: Send + Sync {
     async fn recordings(&self, token: &Token) -> Result<Vec<SavedRecording>, ApiError>;
     async fn describe(&self, token: &Token, id: RecordingId) -> Result<SavedRecording, ApiError>;
     async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError>;
+    async fn has_every_claim(&self, user: &str, id: RecordingId) -> Result<bool, ApiError>;
     async fn open(&self, id: RecordingId) -> Result<Recording, ApiError>;
     async fn explain(
         &self,
@@ -129,6 +130,11 @@ impl Service for Node {
 
     async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError> {
         self.storage.catalog.describe(id).await.map(drop).map_err(refusal)
+    }
+
+    async fn has_every_claim(&self, user: &str, id: RecordingId) -> Result<bool, ApiError> {
+        let claims = self.storage.catalog.claims_on(id).await.map_err(refusal)?;
+        Ok(claims.iter().all(|claim| claim.label.owner == user))
     }
 
     async fn open(&self, id: RecordingId) -> Result<Recording, ApiError> {

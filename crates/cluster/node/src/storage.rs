@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use contrail_catalog::{Catalog, Shelf};
+use contrail_catalog::{Catalog, Quota, Shelf};
 use contrail_etcd::Etcd;
 use contrail_settings::NodeSettings;
 use contrail_store::{ChunkCache, Gateways};
@@ -21,7 +21,8 @@ pub(crate) struct Storage {
 impl Storage {
     pub(crate) fn open(settings: &NodeSettings, etcd: Etcd) -> anyhow::Result<Storage> {
         let gateways = Gateways::connect(&settings.store).context("the store's settings")?;
-        let catalog = Catalog::new(etcd, Arc::new(gateways.clone()), settings.store.durability);
+        let catalog = Catalog::new(etcd, Arc::new(gateways.clone()), settings.store.durability)
+            .with_quota(Quota::of(&settings.limits));
         let chunks = ChunkCache::open(
             settings.data.join("chunks"),
             settings.chunk_cache.as_u64(),

@@ -120,6 +120,11 @@ pub struct Limits {
     /// How many of those that a user has may be over 16 KiB as JSON. All users together may have
     /// eight times as many. Administrators have no such limit.
     pub large_queries_per_user: u64,
+    /// How many recordings a user may have. One with many labels or readers counts once for each
+    /// KiB of them. Administrators have no such limit.
+    pub recordings_per_user: u64,
+    /// How many lengths of continuous runs a user may have. Administrators have no such limit.
+    pub lengths_per_user: u64,
     /// How long a client may take to show a token, to begin a body, or to read more of a response.
     pub client_timeout_seconds: u64,
     /// A node that makes no progress for this long exits, to be started again.
@@ -151,6 +156,8 @@ impl Default for Limits {
             query_retention_seconds: 7 * 86_400,
             queries_kept: 20_000,
             large_queries_per_user: 200,
+            recordings_per_user: 5000,
+            lengths_per_user: 250_000,
             client_timeout_seconds: 30,
             stall_timeout_seconds: 20,
             abandoned_upload_seconds: 86_400,

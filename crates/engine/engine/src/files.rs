@@ -20,6 +20,7 @@ use bytes::Bytes;
 use contrail_disk::{Disk, Reserve};
 use contrail_machine::Span;
 use contrail_query::Policy;
+use contrail_recording::RecordingId;
 use contrail_scheduler::{BlobId, NodeId, Series, Stored};
 use object_store::{ObjectStore, local::LocalFileSystem, prefix::PrefixStore};
 use rustix::fs::{AtFlags, CWD};
@@ -50,6 +51,7 @@ enum Place {
 
 /// The most that one read of another node's file gives.
 pub(crate) const PIECE_BYTES: u64 = 2 << 20;
+const DERIVED: &str = "derived";
 const SUMMARY_EXTENSION: &str = "summary";
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
@@ -60,10 +62,29 @@ pub fn temporary_folder() -> PathBuf {
     if is_in_memory(&usual) && is_better() { other.to_owned() } else { usual }
 }
 
-/// Where the linked graphs of the recording in `folder` are kept: inside it, in `derived`.
-pub fn graph_folder(folder: &Path) -> Option<Arc<dyn ObjectStore>> {
+/// Where the linked graphs of the recording in `folder` are kept: inside it, in `derived/ID`. A run
+/// that grows gets another ID, and so never meets the graph of an earlier length.
+///
+/// `None` if there is a symbolic link on the way or within. A recording may come from anybody, and
+/// linking deletes all that it finds beside the new graph.
+pub fn graph_folder(folder: &Path, id: RecordingId) -> Option<Arc<dyn ObjectStore>> {
+    let own = format!("{DERIVED}/{id}");
+    if folder.join(DERIVED).is_symlink() || holds_special_file(&folder.join(&own)) {
+        tracing::warn!("ignoring the graphs in {own}, which holds a link or a special file");
+        return None;
+    }
     let store = LocalFileSystem::new_with_prefix(folder).ok()?.with_automatic_cleanup(true);
-    Some(Arc::new(PrefixStore::new(store, "derived")))
+    Some(Arc::new(PrefixStore::new(store, own)))
+}
+
+/// Whether `path` is, or has below it, anything but plain files and folders.
+fn holds_special_file(path: &Path) -> bool {
+    match path.symlink_metadata() {
+        Ok(found) if found.is_dir() => (fs::read_dir(path).into_iter().flatten().flatten())
+            .any(|entry| holds_special_file(&entry.path())),
+        Ok(found) => !found.is_file(),
+        Err(_) => false,
+    }
 }
 
 fn is_in_memory(folder: &Path) -> bool {

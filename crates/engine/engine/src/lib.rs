@@ -14,6 +14,8 @@ mod protocol;
 mod run;
 mod statistics;
 mod task;
+#[cfg(test)]
+mod task_tests;
 mod trace;
 
 use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};

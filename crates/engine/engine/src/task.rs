@@ -7,7 +7,7 @@ use std::{collections::HashMap, fs::File, io, os::unix::fs::FileExt, sync::Arc, 
 
 use bytes::Bytes;
 use contrail_executor::{Executor, Exit, Frame};
-use contrail_machine::InstructionCount;
+use contrail_machine::{InstructionCount, Span};
 use contrail_recording::{InBulk, Recording, RecordingId};
 use contrail_scheduler::{Blob, Failure, Grant, Output, Phase, Position, Stored, TICK, TaskError};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -50,6 +50,10 @@ struct Session {
     ticks_stalled: u32,
     /// Under which name the CPU time is counted now.
     activity: &'static str,
+    /// For a replay, the part of its span that has no summary yet.
+    unsealed: Option<Span>,
+    /// Whether the executor has said what no honest one would.
+    has_lied: bool,
 }
 
 const STALLED_AFTER_TICKS: u32 = 30;
@@ -83,6 +87,7 @@ impl Session {
         lock(&driver.statistics).tasks.entry(activity).or_default().count += 1;
         let (recording, fetched, created, calls) = Default::default();
         let (cpu, nonce) = ([executor.usage().cpu; 2], rand::random());
+        let unsealed = grant.task.work.span().filter(|_| grant.task.work.is_replay());
         Session {
             driver,
             grant,
@@ -96,6 +101,8 @@ impl Session {
             is_suspended: false,
             ticks_stalled: 0,
             activity,
+            unsealed,
+            has_lied: false,
         }
     }
 
@@ -121,6 +128,7 @@ impl Session {
             return (Err(Failure::Unavailable("an executor has stalled".into()).into()), None);
         }
         let error = match self.executor.exit().await {
+            _ if self.has_lied => Failure::Crashed("its executor broke the protocol".into()).into(),
             Exit::OutOfMemory => TaskError::OutOfMemory,
             Exit::Crashed(reason) => Failure::Crashed(reason).into(),
             // By the scheduler, which then ignores the outcome, or else through no fault of the task.
@@ -181,8 +189,13 @@ impl Session {
                 }
                 received = self.executor.receive() => match parse(&received?.bytes) {
                     Some((FromExecutor::Done(outcome), _)) => return Some(self.check(outcome)),
-                    Some((message, payload)) => self.handle(message, payload),
-                    None => return None,
+                    Some((message, payload)) if self.is_possible(&message) => {
+                        self.handle(message, payload);
+                    }
+                    _ => {
+                        self.has_lied = true;
+                        return None;
+                    }
                 },
                 Some(_) = self.calls.join_next() => {}
             }
@@ -222,6 +235,31 @@ impl Session {
         }
     }
 
+    /// The scheduler relies on these without checking them again.
+    fn is_possible(&self, message: &FromExecutor) -> bool {
+        let work = &self.grant.task.work;
+        match *message {
+            FromExecutor::Verified(id) => {
+                work.files().iter().any(|file| (file.node, file.id) == (self.driver.id, id))
+            }
+            FromExecutor::Position(nonce, Position { at, end, .. }) if nonce == self.nonce => {
+                (self.unsealed).is_some_and(|rest| at.max(rest.start) <= end && end <= rest.end)
+            }
+            FromExecutor::Inline(_) => !work.is_replay(),
+            FromExecutor::Written { content, bytes, .. } => {
+                let file = self.created.as_ref().and_then(|file| file.metadata().ok());
+                file.is_some_and(|file| file.len() == bytes)
+                    && match content {
+                        Content::Summary(span) => self.unsealed.is_some_and(|rest| {
+                            span.start == rest.start && !span.is_empty() && rest.includes(span)
+                        }),
+                        Content::Other(_) => !work.is_replay(),
+                    }
+            }
+            FromExecutor::Call(..) | FromExecutor::Position(..) | FromExecutor::Done(_) => true,
+        }
+    }
+
     fn handle(&mut self, message: FromExecutor, payload: Bytes) {
         let (kind, blob) = match message {
             FromExecutor::Call(number, call) => return self.answer(number, call, payload),
@@ -237,7 +275,8 @@ impl Session {
                     Content::Other(kind) => {
                         (kind, Blob::Stored(self.driver.files.keep(file, bytes, hash, None)))
                     }
-                    Content::Summary(span) if self.grant.task.work.is_replay() => {
+                    Content::Summary(span) => {
+                        self.unsealed.iter_mut().for_each(|rest| rest.start = span.end);
                         let file = self.driver.files.keep(
                             file,
                             bytes,
@@ -250,7 +289,6 @@ impl Session {
                         drop(statistics);
                         return self.emit(Output::Summary(span, file));
                     }
-                    Content::Summary(_) => return,
                 }
             }
         };
@@ -395,12 +433,16 @@ async fn read_recording(
     name: &str,
     in_bulk: bool,
 ) -> Result<Option<Bytes>, String> {
-    let store = recording.ok_or("only a replay may read the recording")?.store();
+    let recording = recording.ok_or("only a replay may read the recording")?;
+    // A node's cache of chunks is shared by all recordings, and gives whatever is asked of it.
+    if !recording.manifest().names(name) {
+        return Ok(None);
+    }
     let mut options = GetOptions::default();
     if in_bulk {
         options.extensions.insert(InBulk);
     }
-    match store.get_opts(&name.into(), options).await {
+    match recording.store().get_opts(&name.into(), options).await {
         Ok(object) if object.meta.size > OBJECT_BYTES_MAX => Ok(None),
         Ok(object) => object.bytes().await.map(Some).map_err(|error| with_causes(&error)),
         Err(object_store::Error::NotFound { .. }) => Ok(None),

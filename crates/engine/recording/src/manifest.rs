@@ -7,7 +7,7 @@ use contrail_query::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Chunk, Error, RecordingId, Side,
+    Chunk, ChunkHash, Error, RecordingId, Side,
     checkpoint::{Checkpoint, chain_allowance, possible_sizes},
     index::{Block, MAX_BLOCK_EVENTS, Summary},
     state_hash::StateHash,
@@ -138,6 +138,15 @@ impl Manifest {
         chunks.sort_unstable();
         chunks.dedup();
         chunks
+    }
+
+    /// Whether this is the name of the manifest itself, or of one of its chunks.
+    pub fn names(&self, object: &str) -> bool {
+        let hash = object.rsplit('/').next().and_then(|hash| hash.parse::<ChunkHash>().ok());
+        match hash.filter(|hash| hash.name() == object) {
+            Some(hash) => self.contents.pieces().any(|piece| piece.chunk.hash == hash),
+            None => object == MANIFEST_NAME,
+        }
     }
 
     /// The size of all chunks together.

@@ -76,7 +76,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut output = named(&recording, Side::Outputs, arguments.output, arguments.output_position)?;
     let venue = match target.on_cluster().await? {
         Some((client, _)) => Venue::Cluster(client),
-        None => Venue::here(&recording, target.graph_store(), resources)?,
+        None => Venue::here(&recording, target.graph_store(&recording), resources)?,
     };
     let explanation = match venue.choose(&recording, [&mut input, &mut output], policy).await? {
         Some(request) => venue.explain(&recording, request).await?,

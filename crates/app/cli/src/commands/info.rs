@@ -74,7 +74,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn local_graphs(target: &Target) -> anyhow::Result<Vec<Graph>> {
     let mut graphs = Vec::new();
-    if let Some(store) = target.graph_store() {
+    if let Some(store) = target.graph_store(&target.open().await?) {
         for policy in Policy::ALL {
             let state = contrail_engine::GraphState::read(&*store, policy).await?;
             graphs.push(describe_link(policy, state.map(LinkState::Finished)));

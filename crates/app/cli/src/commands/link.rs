@@ -54,8 +54,10 @@ async fn link_here(
     resources: &Resources,
 ) -> anyhow::Result<Graph> {
     let recording = target.open().await?;
-    let (id, engine) =
-        (recording.id(), resources.start(resources.config(), &recording, target.graph_store())?);
+    let (id, engine) = (
+        recording.id(),
+        resources.start(resources.config(), &recording, target.graph_store(&recording))?,
+    );
     if again {
         engine.unlink(id, policy).await?;
     }

@@ -22,8 +22,8 @@ pub(crate) async fn run(Arguments { target, port, resources }: Arguments) -> any
         bail!(contrail_web::NOT_BUILT_IN);
     }
     let config = contrail_engine::Config { links_after_queries: true, ..resources.config() };
-    let machine =
-        Machine { recording, name: target.name(), config, graph_store: target.graph_store() };
+    let graph_store = target.graph_store(&recording);
+    let machine = Machine { recording, name: target.name(), config, graph_store };
     let server = LocalServer::listen(machine, port.unwrap_or(0)).await?;
     let stop = super::node::stop_signal().context("cannot watch for signals")?;
     eprintln!("Open this link, which holds the page's token. Ctrl-C stops the server.");

@@ -6,6 +6,7 @@ use contrail_api::{ErrorCode, NewToken, NewUpload, QueryState};
 use contrail_client::{Client, Error, Method};
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Time};
+use contrail_query::Policy;
 use contrail_recording::{ChunkHash, Message, Messages, Options, RecordingId, record};
 use contrail_testkit::{echo_elf, padded_echo_elf};
 use object_store::{ObjectStoreExt, memory::InMemory};
@@ -100,6 +101,42 @@ async fn nobody_takes_or_spoils_the_recording_of_another() {
         upload(&eve, &echo_of_noise(seed, 3), name).await.unwrap();
         assert!(site.ok(&format!("info {name}"), "").await.contains(&id.to_string()), "{name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nobody_unlinks_the_graph_of_another_or_fills_a_node_with_a_view() {
+    const GUEST_BYTES: u32 = 160 << 20;
+    let site = Site::with_settings(1, |settings| {
+        settings.memory = bytesize::ByteSize::mib(600);
+        settings.limits.recordings_per_user = 2;
+    })
+    .await;
+    let (eve, bob) = (user(&site, "eve").await, user(&site, "bob").await);
+    let run = echo_of_noise(1, 3);
+    let id = upload(&eve, &run, "hers").await.unwrap();
+    eve.unlink(id, Policy::Data).await.unwrap();
+    upload(&bob, &run, "his").await.unwrap();
+    let unlinked = eve.unlink(id, Policy::Data).await.err().map(|error| error.to_string());
+    site.client.unlink(id, Policy::Data).await.unwrap();
+
+    let (store, bytes) = (Arc::new(InMemory::new()), vec![1; GUEST_BYTES as usize / 2]);
+    let message = Message { time: Time(0), channel: Channel(1), bytes };
+    let (elf, mut traffic) = (echo_elf(GUEST_BYTES), Messages::new([message].into_iter()));
+    let go_on = &mut |_| ControlFlow::Continue(());
+    block_in_place(|| record(store.clone(), &elf, &mut traffic, &Options::default(), go_on))
+        .unwrap();
+    let large = upload(&eve, &store, "large").await.unwrap();
+    let view = async |id| {
+        let route = format!("/v1/recordings/{id}/variable?name=none");
+        code(eve.json::<()>(|node| node.request(Method::GET, &route)).await)
+    };
+    assert_eq!(
+        (unlinked.is_some(), view(large).await, view(id).await),
+        (true, ErrorCode::OverBudget, ErrorCode::InvalidQuery)
+    );
+
+    assert_eq!(code(upload(&eve, &echo_of_noise(2, 3), "third").await), ErrorCode::StoreFull);
+    upload(&bob, &echo_of_noise(2, 3), "second").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

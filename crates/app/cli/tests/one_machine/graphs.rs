@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use contrail_testkit::Guest;
+
 use crate::harness::Folder;
 
 const WIDE: &str = r#"{"grain": "event"}"#;
@@ -53,4 +55,38 @@ fn a_graph_spares_the_replay_and_a_damaged_one_costs_only_time() {
             assert!(!replays(""), "{} was not made again", path.display());
         }
     }
+}
+
+/// Holds the recordings `rec-1` and `rec-2`, of two guests, and the query `all.json`.
+fn two_recordings() -> Folder {
+    let folder = Folder::new();
+    for seed in [1, 2] {
+        let guest = Guest::random(seed, 20_000);
+        folder.write("guest.elf", &guest.elf);
+        folder.write("traffic.bin", &guest.traffic);
+        folder.ok(&format!("contrail record guest.elf --traffic traffic.bin --out rec-{seed}"));
+    }
+    folder.write("all.json", "{}");
+    folder
+}
+
+/// The same happens when a run grows in its folder after it was linked.
+#[test]
+fn the_graph_of_another_recording_changes_no_answer() {
+    let folder = two_recordings();
+    folder.ok("contrail link rec-1 && cp -r rec-1/derived rec-2/");
+    let expected = folder.ok("contrail query rec-2 --spec all.json --sequential");
+    assert!(!expected.is_empty());
+    assert!(folder.ok("contrail query rec-2 --spec all.json") == expected);
+}
+
+#[test]
+fn linking_follows_no_symbolic_link_out_of_the_recording() {
+    let folder = two_recordings();
+    folder.ok("contrail link rec-1 && mkdir home && echo precious > home/file");
+    folder.ok("ln -s $PWD/home $(dirname $(find rec-1/derived -name state))/trap");
+    let linking = folder.run("contrail link rec-1 --again");
+    assert_eq!(folder.ok("cat home/file"), "precious\n");
+    assert!(String::from_utf8_lossy(&linking.stderr).contains("no place for a graph"));
+    folder.ok("contrail query rec-1 --spec all.json");
 }

@@ -5,6 +5,7 @@ mod claims;
 mod fixture;
 mod growing;
 mod hesitant;
+mod quota;
 mod races;
 mod space;
 

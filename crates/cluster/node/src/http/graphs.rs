@@ -49,7 +49,8 @@ async fn link(
     Ok(Json(describe_link(policy, Some(unless_deleted(&*service, id, state).await?))))
 }
 
-/// Deletes a graph, or the verdict that it is too large. For the recording's owner and administrators.
+/// Deletes a graph, or the verdict that it is too large. All claims on a recording share its graphs,
+/// so this is for administrators, and for a user who has every claim.
 #[utoipa::path(delete, path = "/v1/recordings/{id}/graphs/{policy}", tag = "recordings",
     params(("id" = String, Path), ("policy" = String, Path)),
     responses((status = OK, body = Graph), (status = "default", body = ApiError)))]
@@ -59,9 +60,8 @@ async fn unlink(
     Path((id, policy)): Path<(String, String)>,
 ) -> Result<Json<Graph>, ApiError> {
     let (id, policy) = (parse("recording ID", &id)?, parse_policy(&policy)?);
-    let owner = service.describe(&token, id).await?.owner;
-    if owner != token.user && !token.administrator {
-        let refusal = format!("only {owner} or an administrator may delete its graphs");
+    if !service.has_every_claim(&token.user, id).await? && !token.administrator {
+        let refusal = "only an administrator, or the owner of every claim, may delete a graph";
         return Err(ApiError::new(ErrorCode::Forbidden, refusal));
     }
     service.engine().unlink(id, policy).await.map_err(api_error)?;

@@ -42,8 +42,9 @@ async fn crash(
     caller: Caller,
     Path(id): Path<String>,
 ) -> Result<Json<Crash>, ApiError> {
-    let recording = service.open(parse("recording ID", &id)?).await?;
     let turn = Turn::wait(&*service, caller).await?;
+    let recording = service.open(parse("recording ID", &id)?).await?;
+    turn.cover_replay(&*service, &recording).await?;
     turn.make(&*service, recording.id(), move || {
         let no_fault = || ApiError::new(ErrorCode::UnknownEvent, "the run did not end in a fault");
         contrail_views::crash(&recording).map_err(unreadable)?.ok_or_else(no_fault)
@@ -61,9 +62,10 @@ async fn variable(
     Path(id): Path<String>,
     Parameters(VariableRequest { name, time }): Parameters<VariableRequest>,
 ) -> Result<Json<Variable>, ApiError> {
+    let turn = Turn::wait(&*service, caller).await?;
     let (recording, time) =
         (service.open(parse("recording ID", &id)?).await?, time.map(|time| Time(time.0)));
-    let turn = Turn::wait(&*service, caller).await?;
+    turn.cover_replay(&*service, &recording).await?;
     turn.make(&*service, recording.id(), move || {
         contrail_views::variable(&recording, &name, time).map_err(|error| match error {
             VariableError::Name(error) => ApiError::new(ErrorCode::InvalidQuery, error),
@@ -82,8 +84,8 @@ async fn request_of_reply(
     caller: Caller,
     Path((id, number)): Path<(String, u64)>,
 ) -> Result<Json<RequestOfReply>, ApiError> {
-    let recording = service.open(parse("recording ID", &id)?).await?;
     let turn = Turn::wait(&*service, caller).await?;
+    let recording = service.open(parse("recording ID", &id)?).await?;
     turn.make(&*service, recording.id(), move || {
         let missing =
             || ApiError::new(ErrorCode::UnknownEvent, format!("there is no output {number}"));
@@ -140,6 +142,7 @@ async fn answer_decisions(
     else {
         return Err(malformed("this query is not about `branches` at the grain of events"));
     };
+    turn.cover_replay(&*service, &reading.recording).await?;
     turn.make(&*service, reading.recording.id(), move || {
         let mut reader =
             DecisionReader::new(&reading.recording, span, LISTED_MAX).map_err(unreadable)?;

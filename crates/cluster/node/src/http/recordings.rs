@@ -245,7 +245,7 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         | Error::ForeignChunk { .. }
         | Error::Damaged { .. } => ErrorCode::BadRecording,
         Error::Incomplete { .. } => ErrorCode::IncompleteUpload,
-        Error::Full(_) => ErrorCode::StoreFull,
+        Error::Full(_) | Error::OverQuota(_) => ErrorCode::StoreFull,
         Error::NotOwner(_) | Error::NoClaim { .. } => ErrorCode::Forbidden,
         Error::InUse { .. } | Error::Held(_) => ErrorCode::RecordingInUse,
         Error::NameTaken(_) => ErrorCode::NameTaken,

@@ -23,9 +23,11 @@ use crate::service::{Pieces, Service, unless_deleted, unreadable};
 
 const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
 
-/// The right to make one view.
+/// The right to make one view. Take it before opening the recording, so that requests which are only
+/// waiting hold none.
 pub(super) struct Turn {
     slot: Permit,
+    guest: Permit,
     user: String,
 }
 
@@ -56,10 +58,10 @@ async fn timeline(
     Path(id): Path<String>,
     Parameters(TimelineRequest { from, to }): Parameters<TimelineRequest>,
 ) -> Result<Json<Timeline>, ApiError> {
+    let turn = Turn::wait(&*service, caller).await?;
     let recording = service.open(parse("recording ID", &id)?).await?;
     let (first, last) = recording.times().map_or((0, 0), |(first, last)| (first.0, last.0));
     let times = range("time", from.map_or(first, |from| from.0), to.map_or(last, |to| to.0))?;
-    let turn = Turn::wait(&*service, caller).await?;
     turn.make(&*service, recording.id(), move || {
         contrail_views::timeline(&recording, times).map_err(unreadable)
     })
@@ -87,8 +89,8 @@ async fn search_events(
         text,
         start: start.unwrap_or_default().0,
     };
-    let recording = service.open(parse("recording ID", &id)?).await?;
     let turn = Turn::wait(&*service, caller).await?;
+    let recording = service.open(parse("recording ID", &id)?).await?;
     turn.make(&*service, recording.id(), move || {
         contrail_views::search(&recording, &search).map_err(unreadable)
     })
@@ -105,8 +107,8 @@ async fn read_event(
     Path((id, side, number)): Path<(String, EventSide, u64)>,
     Parameters(ExcerptRequest { offset }): Parameters<ExcerptRequest>,
 ) -> Result<Json<Excerpt>, ApiError> {
-    let (recording, side) = (service.open(parse("recording ID", &id)?).await?, side_of(side));
     let turn = Turn::wait(&*service, caller).await?;
+    let (recording, side) = (service.open(parse("recording ID", &id)?).await?, side_of(side));
     turn.make(&*service, recording.id(), move || {
         let found =
             contrail_views::event(&recording, side, EventNumber(number), offset.unwrap_or(0));
@@ -219,7 +221,26 @@ impl Turn {
     ) -> Result<Turn, ApiError> {
         let slot = service.quotas().views.empty_permit(&token.user);
         slot.resize(1).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
-        Ok(Turn { slot, user: token.user })
+        let guest = service.quotas().guests.empty_permit(&token.user);
+        Ok(Turn { slot, guest, user: token.user })
+    }
+
+    /// For a view that replays the recording's guest in this process.
+    pub(super) async fn cover_replay(
+        &self,
+        service: &dyn Service,
+        recording: &Recording,
+    ) -> Result<(), ApiError> {
+        let (needed, most) = (recording.memory_needed(), service.quotas().guests.capacity());
+        if needed > most {
+            let [needed, most] = [needed >> 20, most >> 20];
+            let reason = format!(
+                "replaying this guest takes {needed} MiB, and this node allows a view {most} MiB; \
+                 the command line replays it on your own machine"
+            );
+            return Err(ApiError::new(ErrorCode::OverBudget, reason));
+        }
+        self.guest.resize(needed).await.map_err(|refusal| ApiError::busy(refusal, 1))
     }
 
     /// The thread keeps the turn even if the client goes away.
@@ -229,7 +250,8 @@ impl Turn {
         recording: RecordingId,
         view: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<Json<T>, ApiError> {
-        let made = tokio::task::spawn_blocking(move || (view(), drop(self.slot)).0).await;
+        let made =
+            tokio::task::spawn_blocking(move || (view(), drop((self.slot, self.guest))).0).await;
         let made = made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
         unless_deleted(service, recording, made).await.map(Json)
     }

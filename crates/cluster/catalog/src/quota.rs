@@ -1,0 +1,122 @@
+//! How much of etcd one user's recordings may take.
+//!
+//! Only a user's own requests are refused, so a rebuild restores whatever was acknowledged. The
+//! checks take no lock: requests that are under way together can each pass the limit by their own size.
+
+use contrail_settings::Limits;
+
+use crate::state::{Folder, Seen, Stage, encode};
+use crate::uploading::Contents;
+use crate::{Catalog, Error, Label, UploadId, User};
+
+const LABEL_BYTES_PER_RECORDING: usize = 1 << 10;
+/// Every request about a recording reads all the claims on it, whoever made them.
+const COPIES_PER_USER_MAX: usize = 16;
+
+/// What each user who is no administrator may have.
+#[derive(Clone, Copy, Debug)]
+pub struct Quota {
+    /// Claims and open uploads. Each counts once for every KiB of its label.
+    pub recordings: u64,
+    /// Of continuous runs.
+    pub lengths: u64,
+}
+
+impl Quota {
+    pub fn of(limits: &Limits) -> Quota {
+        Quota { recordings: limits.recordings_per_user, lengths: limits.lengths_per_user }
+    }
+}
+
+impl Catalog {
+    /// For labels of the user's own that are to change, each from the first of a pair to the second.
+    pub(crate) async fn check_room_for_labels(
+        &self,
+        user: &User,
+        changes: &[(&Label, &Label)],
+    ) -> Result<(), Error> {
+        match changes.iter().map(|(old, new)| weight(new).saturating_sub(weight(old))).sum() {
+            0 => Ok(()),
+            added => self.check_weight(user, &self.folders_of_user(user).await?, added),
+        }
+    }
+
+    /// For a manifest that is to be saved in a folder. A repeat, and the end of a run, always fit.
+    pub(crate) async fn check_room_for_manifest(
+        &self,
+        user: &User,
+        (upload, folder): (UploadId, &Folder),
+        contents: &Contents,
+    ) -> Result<(), Error> {
+        let is_length = folder.can_grow() && contents.manifest.prefix().is_some();
+        if user.administrator || !(is_length || folder.stage.is_open()) {
+            return Ok(());
+        }
+        let claims = self.claims(contents.id).await?;
+        if claims.iter().any(|(entry, _)| entry.folder == upload) {
+            return Ok(());
+        }
+        let copies = claims.iter().filter(|(entry, _)| entry.label.owner == user.name).count();
+        if copies >= COPIES_PER_USER_MAX {
+            let reason = format!("{} has {copies} copies of this recording already", user.name);
+            return Err(Error::OverQuota(reason));
+        }
+        if is_length { self.check_room_for_length(user, upload).await } else { Ok(()) }
+    }
+
+    /// Those that are not doomed.
+    pub(crate) async fn folders_of_user(
+        &self,
+        user: &User,
+    ) -> Result<Vec<(UploadId, Seen<Folder>)>, Error> {
+        let mut own = self.folders().await?;
+        own.retain(|(_, Seen { value: folder, .. })| {
+            folder.stage != Stage::Doomed && folder.label.owner == user.name
+        });
+        Ok(own)
+    }
+
+    /// Counting them all reads the whole catalog, so a run does that only at every so many of its
+    /// lengths. All of a user's runs together can thereby reach twice the quota.
+    async fn check_room_for_length(&self, user: &User, upload: UploadId) -> Result<(), Error> {
+        let stride = (self.quota.lengths / self.quota.recordings.max(1)).max(1);
+        if !self.count_lengths(upload).await?.is_multiple_of(stride) {
+            return Ok(());
+        }
+        let mut lengths = 0;
+        for (name, folder) in self.folders_of_user(user).await? {
+            if folder.value.has_grown {
+                lengths += self.count_lengths(name).await?;
+            }
+        }
+        if lengths >= self.quota.lengths {
+            return Err(Error::OverQuota(format!(
+                "the continuous runs of {} have {lengths} lengths, and `lengths_per_user` is {}",
+                user.name, self.quota.lengths
+            )));
+        }
+        Ok(())
+    }
+
+    /// `own` is all the user's folders, and `added` is a [`weight`].
+    pub(crate) fn check_weight(
+        &self,
+        user: &User,
+        own: &[(UploadId, Seen<Folder>)],
+        added: u64,
+    ) -> Result<(), Error> {
+        let held: u64 = own.iter().map(|(_, folder)| weight(&folder.value.label)).sum();
+        if user.administrator || held + added <= self.quota.recordings {
+            return Ok(());
+        }
+        Err(Error::OverQuota(format!(
+            "the recordings of {} count as {held}, and `recordings_per_user` is {}",
+            user.name, self.quota.recordings
+        )))
+    }
+}
+
+/// As how many recordings a claim with this label counts.
+pub(crate) fn weight(label: &Label) -> u64 {
+    encode(label).len().div_ceil(LABEL_BYTES_PER_RECORDING) as u64
+}

@@ -1,0 +1,106 @@
+//! What the front does with an executor that a guest has taken over.
+
+use std::time::Duration;
+
+use contrail_executor::{Channel, Frame};
+use contrail_machine::{InstructionCount, Span};
+use contrail_query::Query;
+use contrail_recording::{Options, TrafficReader, record_in_memory};
+use contrail_scheduler::{BlobId, Failure, OutputKind, Phase, Position};
+use contrail_testkit::Guest;
+use object_store::ObjectStoreExt;
+
+use crate::{
+    Config, Engine, Launcher, QueryId, Source,
+    protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
+};
+
+/// A chunk of another recording, such as a node's cache holds.
+const FOREIGN_CHUNK: &str =
+    "chunks/0000000000000000000000000000000000000000000000000000000000000000";
+
+/// Makes the attack on each task, and then fails it with what the attack returns.
+fn serve(channel: &Channel, attack: fn(&Channel, Order) -> Option<String>) {
+    while let Some(received) = channel.receive() {
+        if let Some((ToExecutor::Run(order), _)) = parse(&received.bytes) {
+            let report = attack(channel, order).unwrap_or("the attack is over".into());
+            tell(channel, &FromExecutor::Done(Err(Failure::Recording(report).into())));
+        }
+    }
+}
+
+fn tell(channel: &Channel, message: &FromExecutor) -> Option<String> {
+    _ = channel.send(frame(message, &[], None));
+    None
+}
+
+fn call(channel: &Channel, call: Call) -> Option<Reply> {
+    tell(channel, &FromExecutor::Call(0, call));
+    loop {
+        if let (ToExecutor::Reply(_, reply), _) = parse(&channel.receive()?.bytes)? {
+            return Some(reply);
+        }
+    }
+}
+
+fn write_empty_summary(channel: &Channel, span: Span, bytes: u64) -> Option<String> {
+    call(channel, Call::Create)?;
+    tell(channel, &FromExecutor::Written { content: Content::Summary(span), bytes, hash: 0 })
+}
+
+async fn failure_under(executor: fn(Channel)) -> Failure {
+    let guest = Guest::random(1, 20_000);
+    let mut traffic = TrafficReader::new(&guest.traffic[..]).unwrap();
+    let messages = std::iter::from_fn(|| traffic.read_message().unwrap());
+    let recording = record_in_memory(&guest.elf, messages, &Options::default()).unwrap();
+    recording.store().put(&FOREIGN_CHUNK.into(), "secret".into()).await.unwrap();
+    let config = Config {
+        cores: 1,
+        memory_bytes: 1 << 40,
+        cache: None,
+        cache_bytes: 0,
+        cores_per_query: 1,
+        epoch_instructions: None,
+        links_after_queries: false,
+        launcher: Launcher::Thread(executor),
+    };
+    let (id, engine) = (recording.id(), Engine::local(config, recording, None).unwrap());
+    let ask = async {
+        engine.admit(QueryId(0), id, Query::default(), Source::Replay).await?.next().await
+    };
+    // The limit only turns a hang into a failure.
+    tokio::time::timeout(Duration::from_secs(60), ask).await.unwrap().unwrap_err()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_executor_reads_no_chunk_that_its_recording_does_not_name() {
+    let executor = |channel| {
+        serve(&channel, |channel, _| {
+            let read = Call::ReadRecording { name: FOREIGN_CHUNK.into(), in_bulk: false };
+            Some(format!("{:?}", call(channel, read)?))
+        })
+    };
+    assert_eq!(failure_under(executor).await, Failure::Recording("NotFound".into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_executor_that_lies_fails_its_own_query_and_nothing_else() {
+    let liars: [fn(Channel); 6] = [
+        |it| serve(&it, |channel, _| tell(channel, &FromExecutor::Verified(BlobId(0)))),
+        |it| serve(&it, |channel, _| tell(channel, &FromExecutor::Inline(OutputKind::Text))),
+        |it| serve(&it, |channel, _| write_empty_summary(channel, Span::new(9, 3), 0)),
+        |it| serve(&it, |it, order| write_empty_summary(it, order.task.work.span()?, u64::MAX)),
+        |it| {
+            serve(&it, |channel, order| {
+                let [at, end] = [InstructionCount(u64::MAX); 2];
+                let position = Position { phase: Phase::Replaying, at, end };
+                tell(channel, &FromExecutor::Position(order.nonce, position))
+            })
+        },
+        |it| serve(&it, |channel, _| channel.send(Frame::default()).ok().and(None)),
+    ];
+    for (number, liar) in liars.into_iter().enumerate() {
+        let failure = failure_under(liar).await;
+        assert!(matches!(failure, Failure::Crashed(_)), "liar {number}: {failure}");
+    }
+}
