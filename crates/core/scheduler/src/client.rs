@@ -8,11 +8,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Class, Effect, EpochView, Event, Failure, Job, JobId, Member, Method, NodeId, Preference,
+    Blob, Class, Effect, EpochView, Event, Failure, Job, JobId, Member, NodeId, Preference,
     Progress, Series, TaskError, TraceEntry,
     message::{Body, JobState, Request, Scope, Status},
     peer::Context,
-    tuning::{PLANNERS_TRIED_MAX, SUSPECT_AFTER, SUSPICION_LASTS, TRACE_ENTRIES_MAX},
+    tuning::{
+        PLANNERS_TRIED_MAX, STANDBY_WORKERS, SUSPECT_AFTER, SUSPICION_LASTS, TRACE_ENTRIES_MAX,
+    },
     units::Tick,
 };
 
@@ -53,6 +55,8 @@ pub(crate) struct Client {
     /// The length of the answer, or why there is none.
     end: Option<Result<u64, Failure>>,
     pub(crate) progress: Progress,
+    /// As it was when the last planner was abandoned.
+    earlier: Progress,
     pub(crate) trace: Vec<TraceEntry>,
     epochs_wanted_until: Tick,
     must_send: bool,
@@ -99,6 +103,7 @@ impl Client {
             bytes_taken,
             end: None,
             progress: Progress::default(),
+            earlier: Progress::default(),
             trace: Vec::new(),
             epochs_wanted_until: Tick::default(),
             must_send: true,
@@ -131,6 +136,7 @@ impl Client {
         if node == self.connection.planner && node != context.id && !self.has_ended() {
             context.send(node, Body::Release(self.scope(), self.id));
             self.abandoned.push(node);
+            self.earlier = self.progress;
             self.connection =
                 Connection::new(self.id, &self.job, &self.members.0, &self.abandoned, context);
             self.must_send = true;
@@ -193,7 +199,12 @@ impl Client {
             }
             JobState::Failed(failure) => self.end = Some(Err(failure)),
         }
-        self.progress = status.progress;
+        let Progress { cpu, epochs_moved, .. } = status.progress;
+        self.progress = Progress {
+            cpu: cpu.saturating_add(self.earlier.cpu),
+            epochs_moved: epochs_moved.saturating_add(self.earlier.epochs_moved),
+            ..status.progress
+        };
         if before != (self.admission, self.answer()) || self.connection.epochs.is_some() {
             context.effects.push(Effect::Wake(self.id));
         }
@@ -302,10 +313,12 @@ impl Connection {
     }
 }
 
-/// A linked query of one part needs no other node.
+/// A linked query of one part runs on this node, and knows a few others in case this one is sick.
 fn choose_members(job: &Job, context: &Context) -> Vec<Member> {
-    match &job.method {
-        Method::Read { parts, .. } if parts.len() <= 1 => Vec::new(),
-        _ => Preference::new(job.series, context.limits.cores_per_query).choose(&context.members),
+    let mut members =
+        Preference::new(job.series, context.limits.cores_per_query).choose(&context.members);
+    if job.is_one_task() {
+        members.truncate(STANDBY_WORKERS);
     }
+    members
 }

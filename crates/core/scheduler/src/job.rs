@@ -173,6 +173,10 @@ impl Job {
         Span { start: self.sources.start, end: self.sinks.end }
     }
 
+    pub(crate) fn is_one_task(&self) -> bool {
+        matches!(&self.method, Method::Read { parts, .. } if parts.len() <= 1)
+    }
+
     pub fn is_link(&self) -> bool {
         matches!(self.method, Method::Link { .. })
     }

@@ -25,6 +25,8 @@ pub(crate) const FAILURE_BACKOFF: u64 = 10;
 pub(crate) const ATTEMPTS_MAX: usize = 3;
 /// A file goes missing for innocent reasons, such as an eviction, so that is forgiven more often.
 pub(crate) const MISSING_FILES_MAX: usize = 12;
+/// How many workers a job of one task may turn to.
+pub(crate) const STANDBY_WORKERS: usize = 3;
 /// A client plans its job itself after this many planners have let it down.
 pub(crate) const PLANNERS_TRIED_MAX: usize = 2;
 

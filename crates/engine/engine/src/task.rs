@@ -131,8 +131,10 @@ impl Session {
             _ if self.has_lied => Failure::Crashed("its executor broke the protocol".into()).into(),
             Exit::OutOfMemory => TaskError::OutOfMemory,
             Exit::Crashed(reason) => Failure::Crashed(reason).into(),
-            // By the scheduler, which then ignores the outcome, or else through no fault of the task.
-            Exit::Killed => return (Err(TaskError::Preempted), None),
+            // If it was by the scheduler, the outcome is ignored.
+            Exit::Killed => {
+                return (Err(Failure::Unavailable("an executor was killed".into()).into()), None);
+            }
         };
         lock(&self.driver.statistics).executors_lost += 1;
         (Err(error), None)

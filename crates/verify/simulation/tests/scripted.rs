@@ -270,9 +270,7 @@ fn an_onlooker_can_tell_stolen_work_from_retried() {
         let question = question(&Subject::with_checkpoints(&mut cluster.random, 1000, 50), seed);
         let is_crash = seed % 2 == 0;
         let query = admit(&mut cluster, nodes[0], &question);
-        // A planner's successor does not know what was lost with it.
-        let victim = *nodes.iter().rfind(|&&node| Some(node) != cluster.planner(query)).unwrap();
-        cluster.strike(if is_crash { Fault::Crash(victim) } else { Fault::Slow(victim, 10) });
+        cluster.strike(if is_crash { Fault::Crash(nodes[2]) } else { Fault::Slow(nodes[2], 10) });
         let (mut retries, mut thefts) = (0, 0);
         while (retries, thefts) == (0, 0) {
             assert!(cluster.now() < DEADLINE, "no work moves");
@@ -541,5 +539,18 @@ fn a_cheap_index_query_does_not_wait_for_an_endless_one() {
         );
         cluster.cancel(endless);
         finish_with_answers(cluster, &[cheap])
+    });
+}
+
+#[test]
+fn nor_does_it_fail_a_linked_query_that_was_sent_to_it() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        let question = question(&subject(&mut cluster, 8), seed);
+        cluster.link(nodes[0], &question, u64::MAX);
+        assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+        cluster.sicken(nodes[1]);
+        let query = cluster.submit(nodes[1], &question);
+        finish_with_answers(cluster, &[query])
     });
 }

@@ -132,13 +132,19 @@ impl Planner {
         for (id, assignment, replay) in replays.filter(|(.., replay)| !replay.span.is_empty()) {
             let capacity = self.workers.views[&assignment.worker].capacity;
             let stalled = replay.report.map_or(0, |report| report.ticks_stalled);
-            let is_due = context.now.since(assignment.assigned_at) >= CONFIRMATION_LASTS;
+            // Patience doubles with each restart, since the next worker may do no better.
+            let restarts = self.restarted.iter().filter(|span| span.overlaps(replay.span)).count();
+            let backoff = 1 << restarts.min(u32::BITS as usize);
+            let is_due = context.now.since(assignment.assigned_at) >= CONFIRMATION_LASTS * backoff;
             let is_stuck = match replay.phase() {
                 Phase::Waiting => is_due && capacity.idle_cores == 0,
                 _ if !capacity.reaches_store => {
                     stalled >= CONFIRMATION_LASTS && self.can_avoid_store_outage()
                 }
-                _ => has_evidence && stalled as f64 > patience + ticks_to_redo(replay),
+                _ => {
+                    has_evidence
+                        && stalled as f64 > patience * backoff as f64 + ticks_to_redo(replay)
+                }
             };
             if is_stuck {
                 stuck.push((assignment.rank, id));
@@ -159,6 +165,7 @@ impl Planner {
             (assignment.job, assignment.worker)
         };
         let span = self.withdraw_replay(task);
+        self.restarted.push(span);
         let view = self.workers.view(worker);
         view.rejected.insert(task);
         view.avoided_until = context.now.after(FAILURE_BACKOFF);

@@ -58,6 +58,8 @@ pub(crate) struct Planner {
     restores: Vec<u64>,
     replay_memory_bytes_min: u64,
     failed_replays: Vec<(Span, NodeId)>,
+    /// The spans that have been taken from a worker whole, until they are sealed.
+    restarted: Vec<Span>,
     moves: Vec<(Span, Move)>,
 }
 
@@ -69,6 +71,8 @@ struct JobEntry {
     class: Class,
     level: u32,
     is_cold: bool,
+    /// Another planner had it, and what that one lost has yet to be planned again.
+    is_inherited: bool,
     /// The planner's serial number when it came.
     arrival: u64,
     /// Zero until the workers have been surveyed.
@@ -130,6 +134,7 @@ impl Planner {
             restores: Vec::new(),
             replay_memory_bytes_min: 0,
             failed_replays: Vec::new(),
+            restarted: Vec::new(),
             moves: Vec::new(),
         };
         planner.workers.set_members(&[], context);
@@ -150,6 +155,7 @@ impl Planner {
             ticket: 0,
             level: 0,
             is_cold: false,
+            is_inherited: false,
             arrival: context.next_serial(),
             dataflow: Dataflow::new(id, job.clone()),
             clients: BTreeMap::new(),
@@ -196,6 +202,7 @@ impl Planner {
             && matches!(job.phase, Phase::Surveying(_) | Phase::Asking(_))
         {
             job.phase = Phase::Surveying(Admission::Granted);
+            job.is_inherited = !request.abandoned.is_empty();
         }
         job.dataflow.deliver(request.bytes_taken, &mut self.workers);
         (job.must_plan, job.must_report) = (true, true);
@@ -344,7 +351,8 @@ impl Planner {
     fn admit(&mut self, id: JobId, context: &mut Context) {
         let has_own_worker = self.workers.is_live(context.id);
         let is_warm = self.has_summaries() && self.unsealed_instructions(id) == 0;
-        if !has_own_worker || !(is_warm || self.is_surveyed(context)) {
+        let needs_survey = !is_warm && !self.jobs[&id].job.is_one_task();
+        if !has_own_worker || (needs_survey && !self.is_surveyed(context)) {
             return;
         }
         self.classify(id, context);
@@ -355,7 +363,8 @@ impl Planner {
             job.ticket = last_ticket.saturating_add(1);
         }
         let first = self.workers.live().map(|(worker, _)| worker).min().unwrap_or(context.id);
-        let judge = if job.class == Class::Lookup { context.id } else { first };
+        let judge =
+            if job.class == Class::Lookup || job.job.is_one_task() { context.id } else { first };
         let verdict = match job.phase {
             Phase::Surveying(Admission::Granted) => Some(true),
             Phase::Asking(asked) if self.workers.is_live(asked) => {

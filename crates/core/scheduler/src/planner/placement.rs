@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use contrail_machine::{InstructionCount, Span};
 
 use super::{
-    Planner,
+    Move, Planner,
     cutter::Cutter,
     tiling::{Tile, TileState},
 };
@@ -83,11 +83,14 @@ impl Planner {
             touches
         });
         let total: u64 = gaps.iter().map(|gap| gap.len()).sum();
+        if std::mem::take(&mut self.jobs.get_mut(&id).expect("it is listed").is_inherited) {
+            gaps.iter().for_each(|&gap| self.note_move(gap, Move::Retry));
+        }
         if total == 0 {
             return;
         }
         // Each core gets one epoch if it can, since every cut adds a restore and a summary.
-        let (cores, span) = (self.workers.cores(context), job.job.span());
+        let (cores, span) = (self.workers.cores(context), self.jobs[&id].job.span());
         let waves = span.len().div_ceil(cores * EPOCH_INSTRUCTIONS_MAX);
         let mut count =
             ((cores * waves) as f64 * total as f64 / span.len() as f64).round().max(1.0);

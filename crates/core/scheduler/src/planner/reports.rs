@@ -306,6 +306,7 @@ impl Planner {
         for (span, file) in unused.collect::<Vec<_>>() {
             if self.clear_way(span, span.len()) {
                 self.tiling.insert(span, TileState::Sealed(file, serial));
+                self.restarted.retain(|restarted| !span.overlaps(*restarted));
                 self.failed_replays.retain(|(failed, _)| !span.includes(*failed));
                 self.sealed = [
                     self.sealed[0].saturating_add(file.bytes),

@@ -139,7 +139,7 @@ impl Worker {
     }
 
     /// Whether the task's memory is there now. If not, takes it from tasks that come later in the
-    /// order, provided that they are of a worse class or are not running, and that they have enough.
+    /// order, provided that they belong to a later job or are not running, and that they have enough.
     fn find_memory(
         &mut self,
         bytes: u64,
@@ -153,17 +153,19 @@ impl Worker {
         let is_dying = |id: &TaskId| self.tasks[id].state == State::Dying;
         let mut leaving: Vec<TaskId> = self.tasks.keys().copied().filter(is_dying).collect();
         let already_leaving = leaving.len();
+        let is_queued_behind =
+            |other: &Priority| other.tier() == priority.tier() && other.arrival > priority.arrival;
         let mut victims: Vec<_> = (queue.iter().copied())
             .filter(|(other, id)| match self.tasks[id].state {
-                State::Running => other.tier() > priority.tier(),
+                State::Running => {
+                    other.tier() > priority.tier() || (*other > priority && is_queued_behind(other))
+                }
                 State::Suspended => *other > priority,
                 _ => false,
             })
             .collect();
         // Later jobs of the same class go first, or a queue of them would keep a worse class from ever
         // finishing a task.
-        let is_queued_behind =
-            |other: &Priority| other.tier() == priority.tier() && other.arrival > priority.arrival;
         victims.sort_by_key(|&(other, id)| (is_queued_behind(&other), other, id));
         while !self.pool.fits(bytes, priority.class, &leaving) {
             let Some((_, victim)) = victims.pop() else { return false };

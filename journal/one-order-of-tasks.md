@@ -1,0 +1,55 @@
+# One order of tasks
+
+## The problem
+
+On ten real machines a 0.1 s follow-up took 115 s beside one narrow query on a dense guest, and 18 s beside all-to-all. Under a wide query
+nodes lost etcd with nothing broken. Thirteen mechanisms shared out memory, the decisive ones outside the simulation, and all in the process
+that keeps the leases. Each had been added for one failure, and nobody could say what two of them did together.
+
+## What was chosen
+
+Everything that costs anything is a task in an [executor](executors.md). A worker sorts its tasks in one order, and that order decides
+cores, memory and disk. A planner derives the needed tasks from what the client lacks, as `make` does, so a failure only erases entries of a
+table. [The architecture](../docs/internals/architecture.md) describes the result; this entry has the roads not taken.
+
+| question | options | why |
+|---|---|---|
+| Who plans? | each query's coordinator, as before; or one planner for each series | Two coordinators cut one recording differently and evicted each other's summaries. One planner sees all wants, so eviction can be by next use. It costs one more role, and 1 s when a planner dies. |
+| What is reserved? | memory for each query at admission; or for each task | A query's need is not known until it has run, and differs a thousandfold. A task that outgrows its reservation runs again with four times as much. So an accepted query does not literally keep its memory: a better class takes it. |
+| How does a better class get a core? | cut the replay short and seal it; or stop the process | Sealing takes up to a second, and `SIGSTOP` none. |
+| How do passes cross epochs? | a chain; overlapped hops, as before; or a join by address | The graph was to make the chain rare, so the overlap was deleted with its fences and lanes. The join was not built. **This was the worst guess**: see below. |
+
+None of these pairs was built both ways, so the table has reasons and not measurements.
+
+## What the simulation found
+
+- **Simultaneous jobs all ended last.** Each worker ordered jobs by their arrival there, so three that came together shared the cores: all
+  took 19 s. A ticket from the planner, the same at every worker, gives 6.5, 13 and 19 s.
+- **Admission.** The figures are median waits at full load and at three times that, where 20% more is allowed.
+
+  | the window | full | triple |
+  |---|---|---|
+  | grows with each end, shrinks with each refusal | 6.9 s | 9.6 s |
+  | grows only if nothing was refused since the last end | 6.3 s | within 20%, but a burst on an idle cluster then waited longer than full load |
+  | the same, and forgives one refusal | 6.7 s | 8.5 s |
+  | shrinks only while a decaying count of refusals is high (chosen) | 7.2 s | within 20% |
+
+- **Two planners of one series evicted each other's summaries for ever.** A worker now deletes a summary only when all have given it up.
+- **Cuts piled up.** Each replay had to keep every earlier cut, and added its own. Cuts on which nothing rests are now forgotten.
+- **Eviction cascaded.** With summaries at 120% of the room, a small epoch evicted a large one, which evicted the next: 1.73 times the
+  replay. Sparing victims much larger than the newcomer gave 1.72. Sparing those needed less than twice as late passed the limit of 1.7.
+- **A replay was moved for ever** because its position changed less often than the patience allowed. Patience now doubles with each restart.
+
+## What only real machines and real load found
+
+The simulation's summaries are tiny and its passes cost the same at any size, so it showed none of these.
+
+- **Room for a suspended replay made seven times the epochs.** Each replay had two fifths of a core's memory, less the guest. At 3e11
+  instructions that gave 2,400 epochs where there had been 340. A warm query took 9 s in place of 0.3 s, and linking minutes, since a hop
+  costs by the size of the live state and not of the epoch. A replay now has four fifths unless another class or level wants the worker.
+- **Order of arrival is wrong for costs that differ a thousandfold.** In an overloaded mix of nine guests, 7 to 14 of 72 queries passed
+  50 s, against 2 or 3 at `b36f428`. Batch and Bulk jobs now sink a level as their cost grows, and links go last. The price is that a long
+  query is slowed by later short ones.
+- **A link kept its disk**, and the query beside it failed. A planner now evicts down to the room that it is offered.
+- **A task always ran where its inputs were**, even if that machine had lost the store, had a full disk or crashed every executor. An
+  independent fault check found all three.
