@@ -20,6 +20,9 @@ export const rough = (count: Count) =>
     maximumSignificantDigits: 3,
   });
 
+export const percentReplayed = (progress: { instructions: Count; instructions_done: Count }) =>
+  Math.floor((100 * Number(progress.instructions_done)) / (Number(progress.instructions) || 1));
+
 export const span = (first: Count, last: Count) =>
   first === last ? `${first}` : `${first}–${last}`;
 

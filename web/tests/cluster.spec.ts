@@ -1,5 +1,6 @@
 // The page as a cluster's nodes serve it.
 
+import { readFile } from "node:fs/promises";
 import { expect, type Page } from "@playwright/test";
 import {
   button,
@@ -9,6 +10,7 @@ import {
   PARCEL_BYTES,
   PARCELS,
   photograph,
+  recordEcho,
   region,
   search,
   test,
@@ -109,34 +111,6 @@ test("three million results stream, page and narrow", async ({ page, cluster, ec
   await expect(region(page, "Picture")).toContainText("30,000 inputs30,000 outputs");
   await expect(outputs).toContainText("parcel P0 ");
 
-  // An answer of this size cannot be finished while the store stalls, so the query stays running
-  // for as long as the test likes. All that it needs to read has just been cached.
-  await test.step("while it runs", async () => {
-    await cluster.signal("gateway", "SIGSTOP");
-    try {
-      await button(page, "Edit").click();
-      await button(page, "Ask").click();
-      const progress = region(page, "Progress");
-      for (const name of ["Replay", "Backward pass", "Forward pass"]) {
-        await expect(progress.getByRole("img", { name })).toContainText(/instructions on node-\d/);
-      }
-      await expect(progress).toContainText(/[1-9]\d* reused/);
-      await expect(outputs).toContainText("parcel P0 ");
-      for (const url of cluster.urls) {
-        const headers = { authorization: `Bearer ${cluster.token}` };
-        const reply = await page.request.get(`${url}/v1${page.url().split("#")[1]}/epochs`, {
-          headers,
-        });
-        expect((await reply.json()).epochs).not.toEqual([]);
-      }
-      await button(page, "Cancel").click();
-      await expect(page.getByRole("alert")).toContainText("cancelled by marta");
-    } finally {
-      await cluster.signal("gateway", "SIGCONT");
-    }
-    await page.goBack();
-  });
-
   const lane = region(page, "Picture").locator(".lane.output").first();
   await test.step("paging", async () => {
     await outputs.getByRole("link", { name: "Next outputs" }).click();
@@ -154,4 +128,93 @@ test("three million results stream, page and narrow", async ({ page, cluster, ec
   await drag(lane, 0.25, 0.5);
   await expect(page.getByRole("heading", { level: 1 })).toContainText("on channel 10 from 06:12");
   await expect(region(page, "Picture")).toContainText(/2,[45]\d\d outputs/);
+});
+
+test("a recording is linked, and running queries show their graph or their epochs", async ({
+  page,
+  cluster,
+  folder,
+}) => {
+  const recording = await cluster.contrail("upload", await recordEcho(folder, 200_000));
+  await page.goto(`${cluster.urls[0]}/#/recordings/${recording}?channel=10-12`);
+  await signIn(page, cluster.token);
+  const graph = region(page, "Graph for copy");
+
+  await test.step("linking", async () => {
+    // So small a recording may be linked within the first request, so that one is answered here.
+    const progress = { instructions: "1000", instructions_done: "400" };
+    await page.route("**/graphs/copy", (route) =>
+      route.fulfill({ json: { policy: "copy", state: "linking", progress } }),
+    );
+    await button(graph, "Link").click();
+    await expect(graph).toContainText("replayed 40%");
+    await page.unroute("**/graphs/copy");
+    await expect(graph).toContainText(/linked, [\d.]+ [KM]iB/);
+    await page.reload();
+    await expect(graph).toContainText("linked");
+    await expect(button(region(page, "Graph for index"), "Link")).toBeVisible();
+  });
+
+  await button(page, "copy").click();
+  await button(page, "Where did the outputs come from?").click();
+  await expect(page.getByText(/200,000 rows in .* · linked/)).toBeVisible();
+  await button(page, "byte").click();
+  await expect(page.getByText(/20,000,000 rows in .* · linked/)).toBeVisible();
+
+  await test.step("its trace", async () => {
+    await button(page, "Details").click();
+    await expect(region(page, "Details")).toContainText(/Class (batch|bulk) · holds nothing/);
+    const download = page.waitForEvent("download");
+    await button(page, "Download the trace").click();
+    const trace = JSON.parse(await readFile(await (await download).path(), "utf8"));
+    expect(trace.traceEvents).not.toEqual([]);
+  });
+
+  // The answer is larger than a coordinator will hold, so while the store stalls the query stays at
+  // work for as long as the test likes. All that it needs to read must have been cached.
+  const progress = region(page, "Progress");
+  const askAgain = async () => {
+    await button(page, "Edit").click();
+    await button(page, "Ask").click();
+  };
+  const whileItRuns = async (look: () => Promise<void>) => {
+    await cluster.signal("gateway", "SIGSTOP");
+    try {
+      await askAgain();
+      await look();
+      await button(page, "Cancel").click();
+      await expect(page.getByRole("alert")).toContainText("cancelled by marta");
+    } finally {
+      await cluster.signal("gateway", "SIGCONT");
+    }
+  };
+
+  await test.step("a linked query", () =>
+    whileItRuns(async () => {
+      await expect(progress).toContainText("Reading the linked graph");
+      await expect(progress).not.toContainText(/epoch|reused/);
+      await button(page, "Details").click();
+      await expect(region(page, "Details")).toContainText(/holds \d+ tasks?, .* of memory/);
+    }));
+
+  await page.route("**/v1/queries", (route) =>
+    route.continue({ postData: { ...route.request().postDataJSON(), cold: true } }),
+  );
+  await askAgain();
+  await expect(page.getByText(/20,000,000 rows in .* · (cold|mixed|warm)/)).toBeVisible();
+  await test.step("a query by its own passes", () =>
+    whileItRuns(async () => {
+      for (const name of ["Replay", "Backward pass", "Forward pass"]) {
+        await expect(progress.getByRole("img", { name })).toContainText(/instructions on node-\d/);
+      }
+      await expect(progress).toContainText(/[1-9]\d* reused/);
+      await expect(region(page, "outputs")).toContainText("parcel P0 ");
+      for (const url of cluster.urls) {
+        const headers = { authorization: `Bearer ${cluster.token}` };
+        const reply = await page.request.get(`${url}/v1${page.url().split("#")[1]}/epochs`, {
+          headers,
+        });
+        expect((await reply.json()).epochs).not.toEqual([]);
+      }
+    }));
 });

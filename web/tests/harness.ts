@@ -37,13 +37,17 @@ async function record(recording: string, source: string, messages: Buffer[]): Pr
   return recording;
 }
 
-/** A hostile message, one for the table, and then three million bytes of parcels. */
-function recordEcho(folder: string): Promise<string> {
+/** A hostile message, one for the table, and then the parcels. */
+export function recordEcho(folder: string, parcels = PARCELS): Promise<string> {
   const parcel = (_: unknown, index: number) =>
     message(index, 10 + (index % 3), `parcel P${index} `.padEnd(PARCEL_BYTES, "."));
   const first = [message(0, 1, HOSTILE), message(0, 2, "looked up")];
-  const messages = [...first, ...Array.from({ length: PARCELS }, parcel)];
-  return record(join(folder, "echo"), "tests/echo.c", messages);
+  const messages = [...first, ...Array.from({ length: parcels }, parcel)];
+  return record(
+    join(folder, parcels === PARCELS ? "echo" : `echo-${parcels}`),
+    "tests/echo.c",
+    messages,
+  );
 }
 
 /** Output 0 is a total that leaves out order 1, and output 1 says FRAUD. Then the shop crashes. */

@@ -10,15 +10,19 @@ type Format = keyof typeof FORMATS;
 /** Long enough for the browser to have begun saving. */
 const LINK_MILLISECONDS = 60_000;
 
+export function saveFile(file: Blob, name: string) {
+  const href = URL.createObjectURL(file);
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), LINK_MILLISECONDS);
+}
+
 export function Download({ status }: { status: QueryStatus }) {
   const [withEvents, setWithEvents] = useState(true);
   const save = useMutation({
     retry: false,
     async mutationFn(format: Format) {
-      const href = URL.createObjectURL(FORMATS[format][1](await tableOf(status, withEvents)));
-      const download = `answer-${status.id.slice(0, 8)}.${format}`;
-      Object.assign(document.createElement("a"), { href, download }).click();
-      setTimeout(() => URL.revokeObjectURL(href), LINK_MILLISECONDS);
+      const file = FORMATS[format][1](await tableOf(status, withEvents));
+      saveFile(file, `answer-${status.id.slice(0, 8)}.${format}`);
     },
   });
   return (

@@ -12,6 +12,7 @@ import { useRecording } from "../recording/RecordingView";
 import { counted, duration } from "../words";
 import { Answer } from "./Answer";
 import { Decisions } from "./Decisions";
+import { Details } from "./Details";
 import { Download } from "./Download";
 import { Editor } from "./Editor";
 import { Empty } from "./Empty";
@@ -50,6 +51,7 @@ function Heading({ status }: { status: QueryStatus }) {
   const [ask, question] = [useAsk(), questionOf(status)];
   const [isEditing, setEditing] = useState(false);
   const [isDownloading, setDownloading] = useState(false);
+  const [isDetailed, setDetailed] = useState(false);
   const name = useRecording(status.recording).data?.name || status.recording.slice(0, 12);
   const { about, list } = useAddress().settings;
   const title = about ?? sentence(question);
@@ -85,6 +87,9 @@ function Heading({ status }: { status: QueryStatus }) {
         <button type="button" aria-expanded={isEditing} onClick={() => setEditing(!isEditing)}>
           Edit
         </button>
+        <button type="button" aria-expanded={isDetailed} onClick={() => setDetailed(!isDetailed)}>
+          Details
+        </button>
         {answer && (
           <button
             type="button"
@@ -105,6 +110,7 @@ function Heading({ status }: { status: QueryStatus }) {
           />
         </div>
       )}
+      {isDetailed && <Details status={status} />}
       {isDownloading && answer && <Download status={status} />}
       {isEditing && <Editor status={status} />}
     </>

@@ -3,7 +3,7 @@
 import { useQuery } from "@tanstack/react-query";
 import { api, body, type QueryStatus, type Schemas } from "../api/client";
 import { secondsTaken } from "../lists/QueryTable";
-import { counted, digits, duration, rough } from "../words";
+import { counted, digits, duration, percentReplayed, rough } from "../words";
 
 type Epoch = Schemas["EpochProgress"];
 type Progress = Schemas["Progress"];
@@ -28,9 +28,13 @@ export function Running({ status, onCancel }: { status: QueryStatus; onCancel: (
           {!!progress?.workers && `${counted(progress.workers, "node")} · `}
           {duration(secondsTaken(status))} so far · coordinated by {status.coordinator}
         </span>
-        <span className="key reused">{count((epoch) => epoch.reused)} reused</span>
-        <span className="key stolen">{count((epoch) => epoch.thefts)} stolen</span>
-        <span className="key retried">{count((epoch) => epoch.retries)} retried</span>
+        {epochs.length > 0 && (
+          <>
+            <span className="key reused">{count((epoch) => epoch.reused)} reused</span>
+            <span className="key stolen">{count((epoch) => epoch.thefts)} stolen</span>
+            <span className="key retried">{count((epoch) => epoch.retries)} retried</span>
+          </>
+        )}
         <button type="button" onClick={onCancel}>
           Cancel
         </button>
@@ -69,14 +73,12 @@ export function Running({ status, onCancel }: { status: QueryStatus; onCancel: (
 
 function stage(progress?: Progress | null): string {
   if (!progress) return "Waiting for its coordinator. If that has failed, another takes over.";
+  if (progress.warmth === "linked") return "Reading the linked graph";
   if (!progress.epochs) return "Planning";
   if (progress.epochs_done === progress.epochs) return "Following the flows";
-  const done = Math.floor(
-    (100 * Number(progress.instructions_done)) / Number(progress.instructions),
-  );
   const left =
     progress.seconds_left && duration(Math.ceil(progress.seconds_left)).replace(".0", "");
-  return `Replayed ${done}%${left ? `, about ${left} left` : ""}`;
+  return `Replayed ${percentReplayed(progress)}%${left ? `, about ${left} left` : ""}`;
 }
 
 const replay = (epoch: Epoch) => ({

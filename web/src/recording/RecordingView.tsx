@@ -8,6 +8,7 @@ import { timesOf } from "../parts/time";
 import { counted, day, moment, rough } from "../words";
 import { EventList } from "./EventList";
 import { searchIn } from "./filter";
+import { Graphs } from "./Graphs";
 import { Inspector } from "./Inspector";
 import { SearchBar } from "./SearchBar";
 import { Timeline, useTimeline } from "./Timeline";
@@ -69,6 +70,7 @@ export function RecordingView({ id }: { id: string }) {
           {facts.end === "cut_short" && " · still being recorded, or cut short"}
         </p>
       </div>
+      <Graphs key={id} id={id} />
       <Timeline id={id} all={times} matches={settings.text ? search.events : []} chosen={chosen} />
       <SearchBar all={times} />
       <div className="split">
