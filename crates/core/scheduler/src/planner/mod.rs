@@ -83,6 +83,8 @@ struct JobEntry {
     answer: (Option<u64>, Option<u64>),
     is_complete: bool,
     replay_cpu: Duration,
+    /// Of all replays while it waited for some. Jobs that share replays so sink together, and stay in step.
+    shared_cpu: Duration,
     pass_cpu: Duration,
     moves_before: usize,
     trace: Vec<TraceEntry>,
@@ -162,6 +164,7 @@ impl Planner {
             answer: (None, None),
             is_complete: false,
             replay_cpu: Duration::ZERO,
+            shared_cpu: Duration::ZERO,
             pass_cpu: Duration::ZERO,
             moves_before: self.moves.len(),
             trace: Vec::new(),
@@ -413,7 +416,7 @@ impl Planner {
         if class != job.class && job.phase == Phase::Running {
             self.workers.events.push((id, Event::Demoted { class }));
         }
-        let cpu = job.pass_cpu.saturating_add(job.replay_cpu);
+        let cpu = job.pass_cpu.saturating_add(job.shared_cpu);
         let turns = cpu.div_duration_f64(FIRST_LEVEL_LASTS) as u64 / self.workers.cores(context);
         let level = match class {
             // Nobody waits for a link.
