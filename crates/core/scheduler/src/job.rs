@@ -173,7 +173,7 @@ impl Job {
         Span { start: self.sources.start, end: self.sinks.end }
     }
 
-    pub(crate) fn is_one_task(&self) -> bool {
+    pub fn is_one_task(&self) -> bool {
         matches!(&self.method, Method::Read { parts, .. } if parts.len() <= 1)
     }
 

@@ -42,8 +42,9 @@ pub(crate) struct Graphs {
     opened: Cache<Key, Arc<Graph>>,
     /// Small reads, by object, offset and length.
     blocks: Cache<(Key, String, u64, u32), Bytes>,
-    /// A sweep's reads queue here, so that the few reads of a lookup never wait behind them.
-    large_reads: Semaphore,
+    /// The reads of queries with several parts queue here and not at the store, so that a narrow query's
+    /// do not wait behind them.
+    sweep_reads: Semaphore,
     linking: Mutex<HashMap<Key, Linking>>,
 }
 
@@ -75,7 +76,7 @@ const STATE: &str = "state";
 /// A graph that was deleted is noticed at once by its missing blocks. This bounds only the memory.
 const OPENED_FOR: Duration = Duration::from_secs(600);
 const CACHED_READ_BYTES_MAX: u32 = 512 << 10;
-const LARGE_READS_AT_ONCE: usize = 24;
+const SWEEP_READS_AT_ONCE: usize = 24;
 /// No object of a graph is near this size.
 const READ_BYTES_MAX: u32 = 128 << 20;
 /// A caller that waits for linking hears of its end at once, and of its progress this often.
@@ -190,7 +191,7 @@ impl Graphs {
             library,
             opened: opened.weigher(|_, graph: &Arc<Graph>| graph.bytes.saturating_mul(4)).build(),
             blocks: blocks.weigher(|_, block: &Bytes| block.len() as u32 + 256).build(),
-            large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
+            sweep_reads: Semaphore::new(SWEEP_READS_AT_ONCE),
             linking: Mutex::default(),
         }
     }
@@ -206,7 +207,7 @@ impl Graphs {
             Ok(None) if self.store(id).is_ok() => return Lookup::Absent,
             _ => return Lookup::Unknown,
         };
-        let Ok(encoded) = self.read(id, policy, name.clone(), 0, bytes).await else {
+        let Ok(encoded) = self.read((id, policy), name.clone(), 0, bytes, true).await else {
             return Lookup::Unknown;
         };
         let Some(manifest) = encoded.and_then(|encoded| Manifest::decode(&encoded).ok()) else {
@@ -235,11 +236,11 @@ impl Graphs {
     /// `None` if the object is missing or too short.
     pub(crate) async fn read(
         &self,
-        id: RecordingId,
-        policy: Policy,
+        (id, policy): Key,
         name: String,
         offset: u64,
         len: u32,
+        is_urgent: bool,
     ) -> Result<Option<Bytes>, String> {
         if len == 0 || len > READ_BYTES_MAX {
             return Ok((len == 0).then(Bytes::new));
@@ -250,7 +251,7 @@ impl Graphs {
         if is_small && let Some(block) = self.blocks.get(&key).await {
             return Ok(Some(block));
         }
-        let _turn = if is_small { None } else { self.large_reads.acquire().await.ok() };
+        let _turn = if is_urgent { None } else { self.sweep_reads.acquire().await.ok() };
         match store.get_range(&path, offset..offset.saturating_add(len.into())).await {
             Ok(block) if block.len() != len as usize => Ok(None),
             Ok(block) => {

@@ -241,9 +241,7 @@ impl Session {
     fn is_possible(&self, message: &FromExecutor) -> bool {
         let work = &self.grant.task.work;
         match *message {
-            FromExecutor::Verified(id) => {
-                work.files().iter().any(|file| (file.node, file.id) == (self.driver.id, id))
-            }
+            FromExecutor::Verified(id) => work.files().iter().any(|file| file.id == id),
             FromExecutor::Position(nonce, Position { at, end, .. }) if nonce == self.nonce => {
                 (self.unsealed).is_some_and(|rest| at.max(rest.start) <= end && end <= rest.end)
             }
@@ -265,7 +263,13 @@ impl Session {
     fn handle(&mut self, message: FromExecutor, payload: Bytes) {
         let (kind, blob) = match message {
             FromExecutor::Call(number, call) => return self.answer(number, call, payload),
-            FromExecutor::Verified(id) => return self.driver.files.trust(id),
+            FromExecutor::Verified(id) => {
+                // A copy of another node's file says nothing of this node's file with the same ID.
+                if !self.fetched.keys().any(|&(_, fetched)| fetched == id.0) {
+                    self.driver.files.trust(id);
+                }
+                return;
+            }
             FromExecutor::Position(nonce, position) if nonce == self.nonce => {
                 return self.report(Some(position));
             }
@@ -351,8 +355,9 @@ impl Session {
                 );
             }
             Call::ReadGraph { name, offset, len } => {
+                let is_urgent = self.grant.job.is_one_task();
                 self.send(async move {
-                    with_bytes(driver.graphs.read(id, policy, name, offset, len).await)
+                    with_bytes(driver.graphs.read((id, policy), name, offset, len, is_urgent).await)
                 });
             }
             Call::WriteGraph { name } if may_write => self.send(async move {
