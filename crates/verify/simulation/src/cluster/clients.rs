@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 use bytes::Bytes;
 use contrail_scheduler::{
     Admission, Answer, Blob, EpochView, Failure, Job, JobId, Layout, Limits, Method, NodeId, Part,
-    Peer, Progress, QueryId, TICK, TaskError,
+    Peer, Progress, QueryId, Series, TICK, TaskError,
 };
 use rand::seq::IndexedRandom;
 
@@ -122,6 +122,15 @@ impl Cluster {
             contrail_scheduler::Event::PlannerChosen { node } if *own == query => Some(*node),
             _ => None,
         })
+    }
+
+    pub(super) fn series_planned_by(&self, id: NodeId) -> impl Iterator<Item = Series> {
+        let chosen = self.decisions.iter().filter(move |(.., event)| {
+            matches!(event, contrail_scheduler::Event::PlannerChosen { node } if *node == id)
+        });
+        let clients =
+            chosen.filter_map(|(_, query, _)| self.clients.get(usize::try_from(query.0).ok()?));
+        clients.map(|client| client.question.job.series)
     }
 
     pub fn await_endings(&mut self, limit: Duration) {

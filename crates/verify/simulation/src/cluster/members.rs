@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use contrail_scheduler::{Member, Message, NodeId, Preference, Series, TICK};
 
-use super::{Cluster, Event};
+use super::{Cluster, Event, Node};
 
 #[derive(Debug, Default)]
 pub(super) struct Acquaintance {
@@ -15,10 +15,16 @@ pub(super) struct Acquaintance {
 }
 
 impl Cluster {
-    /// How many others each living node has ever had the address of, in ascending order.
+    /// How many others each living node has ever had the address of, in ascending order. It is for each
+    /// series that the node has coordinated or planned, since chance gives a few nodes several.
     pub(crate) fn nodes_known(&self) -> Vec<usize> {
-        let mut known =
-            Vec::from_iter(self.nodes.values().map(|one| one.acquaintance.addresses.len()));
+        let known = |(&id, node): (&NodeId, &Node)| {
+            let Acquaintance { series, addresses } = &node.acquaintance;
+            let mut series = series.clone();
+            series.extend(self.series_planned_by(id));
+            addresses.len() / series.len().max(1)
+        };
+        let mut known = Vec::from_iter(self.nodes.iter().map(known));
         known.sort();
         known
     }
