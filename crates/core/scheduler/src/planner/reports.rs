@@ -227,7 +227,8 @@ impl Planner {
         }
         if let Err(error) = outcome {
             if matches!(error, TaskError::Failed(_)) {
-                self.workers.view(worker).avoided_until = context.now.after(FAILURE_BACKOFF);
+                let (view, until) = (self.workers.view(worker), context.now.after(FAILURE_BACKOFF));
+                (view.avoided_until, view.distrusted_until) = (until, until);
             }
             self.blame(&error, Some(worker), context);
         }

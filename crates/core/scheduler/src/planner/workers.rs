@@ -37,6 +37,8 @@ pub(super) struct View {
     exclusions: u32,
     /// It gets new work before then only if no other worker can.
     pub(super) avoided_until: Tick,
+    /// Until then, that holds even for the tasks whose inputs it has.
+    pub(super) distrusted_until: Tick,
     /// The median pace of its replays when it last had most, in ticks for each instruction. Those
     /// that end last or were stolen are the expensive ones, and say nothing of the machine.
     pub(super) pace: Option<f64>,

@@ -335,7 +335,7 @@ impl Dataflow {
         };
         let is_fit = |&(home, needs_store): &(NodeId, bool)| {
             let view = &workers.views[&home];
-            (context.now >= view.avoided_until && (view.capacity.reaches_store || !needs_store))
+            (context.now >= view.distrusted_until && (view.capacity.reaches_store || !needs_store))
                 || workers.usable(context.now).contains(&home)
         };
         let worker = home.filter(is_fit).map(|(home, _)| home).or_else(|| {
