@@ -48,8 +48,8 @@ The simulation's summaries are tiny and its passes cost the same at any size, so
   instructions that gave 2,400 epochs where there had been 340. A warm query took 9 s in place of 0.3 s, and linking minutes, since a hop
   costs by the size of the live state and not of the epoch. A replay now has four fifths unless another class or level wants the worker.
 - **Order of arrival is wrong for costs that differ a thousandfold.** In an overloaded mix of nine guests, 7 to 14 of 72 queries passed
-  50 s, against 2 or 3 at `b36f428`. Batch and Bulk jobs now sink a level as their cost grows, and links go last. The price is that a long
-  query is slowed by later short ones.
+  50 s, against 2 or 3 at `b36f428`. Batch and Bulk jobs now sink a level as their cost grows. The price is that a long query is slowed by later
+  short ones. Putting links last of all starved them under steady queries, and was undone.
 - **A link kept its disk**, and the query beside it failed. A planner now evicts down to the room that it is offered.
 - **A task always ran where its inputs were**, even if that machine had lost the store, had a full disk or crashed every executor. An
   independent fault check found all three.

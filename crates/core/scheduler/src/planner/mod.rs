@@ -419,8 +419,6 @@ impl Planner {
         let cpu = job.pass_cpu.saturating_add(job.shared_cpu);
         let turns = cpu.div_duration_f64(FIRST_LEVEL_LASTS) as u64 / self.workers.cores(context);
         let level = match class {
-            // Nobody waits for a link.
-            _ if job.job.is_link() => u32::MAX,
             Class::Lookup | Class::Interactive => 0,
             Class::Batch | Class::Bulk => turns.checked_ilog(LEVEL_FACTOR).map_or(0, |log| log + 1),
         };

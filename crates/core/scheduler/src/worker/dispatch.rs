@@ -74,7 +74,10 @@ impl Worker {
         let (mut free_cores, mut free_lookups) = (cores, cores * LOOKUPS_PER_CORE);
         // Once a task waits for memory, none behind it may take any.
         let mut memory_goes_before = None::<Priority>;
-        let mut tiers = queue.iter().map(|one| one.0.tier()).filter(|tier| tier.0 != Class::Lookup);
+        let mut tiers = queue
+            .iter()
+            .filter(|one| one.0.class != Class::Lookup || one.0.is_replay)
+            .map(|one| one.0.tier());
         let is_contested = tiers.next().is_some_and(|first| tiers.any(|tier| tier != first));
         for &(priority, id) in &queue {
             let is_lookup = priority.class == Class::Lookup && !priority.is_replay;

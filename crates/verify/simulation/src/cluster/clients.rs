@@ -45,7 +45,7 @@ struct Reader {
     is_waiting: bool,
 }
 
-/// A coordinator watches its claim in etcd. This outlasts every time limit in a peer.
+/// A coordinator watches its claim in etcd.
 const DEPOSITION_NOTICED_WITHIN: Duration = Duration::from_secs(15);
 /// A query may end in an error only after at least this many faults of a kind that explains it.
 const EXCUSES: u64 = 3;
@@ -72,7 +72,9 @@ impl Cluster {
         let client = self.client(query);
         assert!(client.is_acknowledged && client.ending.is_none(), "it is not running");
         self.tally.add("takeovers", 1);
-        if let Some((deposed, job)) = self.coordinator(query) {
+        // One that is out of touch with etcd never learns. Cramped nodes have no room for both for long.
+        let learns = self.room_bytes.is_some() || query.0 % 2 == 1;
+        if let Some((deposed, job)) = self.coordinator(query).filter(|_| learns) {
             self.schedule_within(DEPOSITION_NOTICED_WITHIN, deposed, Event::Deposed(job));
         }
         self.coordinate(node, query, Admission::Granted);

@@ -14,6 +14,9 @@ pub(super) struct Acquaintance {
     addresses: BTreeSet<NodeId>,
 }
 
+/// In a crowd, which has a series for every twenty nodes or more.
+const SERIES_BY_CHANCE_MAX: usize = 6;
+
 impl Cluster {
     /// How many others each living node has ever had the address of, in ascending order. It is for each
     /// series that the node has coordinated or planned, since chance gives a few nodes several.
@@ -22,6 +25,11 @@ impl Cluster {
             let Acquaintance { series, addresses } = &node.acquaintance;
             let mut series = series.clone();
             series.extend(self.series_planned_by(id));
+            assert!(
+                series.len() <= SERIES_BY_CHANCE_MAX,
+                "limit: {id} serves {} series",
+                series.len()
+            );
             addresses.len() / series.len().max(1)
         };
         let mut known = Vec::from_iter(self.nodes.iter().map(known));
