@@ -66,7 +66,8 @@ fn a_guest_has_what_the_guide_lists() {
 #[test]
 fn a_guest_is_the_same_wherever_it_is_built() {
     let script = r#"cp -R "$GUESTS" elsewhere; cd elsewhere
-        kit/build -Wall -Wextra -Werror -o a.elf chains/main.c common/text.c; cat a.elf"#;
+        kit/build -Wall -Wextra -Werror -o a.elf chains/main.c common/text.c
+        sh kit/embed-sources a.elf chains common kit/calls.c kit/heap.c; cat a.elf"#;
     let elf = shell(tempfile::tempdir().unwrap().path(), script);
     assert!(elf == Guest::Chains.elf());
 }
