@@ -18,6 +18,8 @@ pub struct Job {
     pub layout: Layout,
     pub query: Query,
     pub method: Method,
+    /// Grows with each coordinator that takes the query over. Workers serve only the latest.
+    pub attempt: u32,
     pub(crate) sources: Span,
     pub(crate) sinks: Span,
     /// The best class that it can have. Its cost may put it in a worse one.
@@ -131,6 +133,8 @@ pub enum Failure {
     OverBudget(String),
     #[error("the query keeps crashing its executors: {0}")]
     Crashed(String),
+    #[error("another coordinator has taken the query over")]
+    Superseded,
 }
 
 impl Job {
@@ -157,7 +161,7 @@ impl Job {
             Class::Batch
         };
         let (sources, sinks) = (sources.span, sinks.span);
-        let job = Job { series, layout, query, method, sources, sinks, best_class };
+        let job = Job { series, layout, query, method, attempt: 0, sources, sinks, best_class };
         (!span.is_empty()).then_some(job)
     }
 
@@ -165,7 +169,8 @@ impl Job {
         let run = Span { start: InstructionCount(0), end: layout.instructions };
         let query = Query { policy: series.policy, ..Query::default() };
         let method = Method::Link { bytes_max };
-        Job { series, layout, query, method, sources: run, sinks: run, best_class: Class::Bulk }
+        let best_class = Class::Bulk;
+        Job { series, layout, query, method, attempt: 0, sources: run, sinks: run, best_class }
     }
 
     /// The only part of the run that can matter.

@@ -138,6 +138,8 @@ pub(crate) struct Report {
     pub(crate) heeded: u64,
     /// The jobs that the worker knows, each with whether it has been admitted.
     pub(crate) jobs: Vec<(JobId, bool)>,
+    /// Those of them for whose query it has a later [`Job::attempt`], from any planner.
+    pub(crate) superseded: Vec<JobId>,
     /// This planner's tasks, and every replay of the series, whoever ordered it.
     pub(crate) tasks: Vec<TaskReport>,
     /// The version and the list of the series' summaries, unless the planner has that version.

@@ -122,7 +122,7 @@ impl Engine {
         source: Source,
     ) -> Result<Run, Failure> {
         let prepared = Prepared::query(&self.0, recording, query, source).await?;
-        Run::start(self.0.clone(), id, prepared, Admission::Ask).admitted().await
+        Run::start(self.0.clone(), (id, 0), prepared, Admission::Ask).admitted().await
     }
 
     /// Like [`Engine::admit`] for a query of one source and one sink, but each row is a [`Leg`].
@@ -134,20 +134,21 @@ impl Engine {
     ) -> Result<Run, Failure> {
         let mut prepared = Prepared::query(&self.0, recording, query, Source::Replay).await?;
         prepared.iter_mut().for_each(|prepared| prepared.own_passes.method = Method::Trail);
-        Run::start(self.0.clone(), id, prepared, Admission::Ask).admitted().await
+        Run::start(self.0.clone(), (id, 0), prepared, Admission::Ask).admitted().await
     }
 
     /// Takes over an acknowledged query, and gives its answer from the start. It is never refused,
-    /// and reuses the summaries that workers still hold.
+    /// and reuses the summaries that workers still hold. Runs of an earlier `attempt` fail as superseded.
     pub async fn resume(
         &self,
         id: QueryId,
+        attempt: u32,
         recording: RecordingId,
         query: Query,
         source: Source,
     ) -> Result<Run, Failure> {
         let prepared = Prepared::query(&self.0, recording, query, source).await?;
-        Ok(Run::start(self.0.clone(), id, prepared, Admission::Granted))
+        Ok(Run::start(self.0.clone(), (id, attempt), prepared, Admission::Granted))
     }
 
     /// What the store says of a recording's graph. `None` if it has not been linked.

@@ -21,6 +21,7 @@ use crate::{Source, driver::Driver, graphs, jobs::Prepared, lock, protocol::hash
 pub struct Run {
     driver: Arc<Driver>,
     query: QueryId,
+    attempt: u32,
     /// `None` once the answer is complete, or if it was known to be empty without any work.
     job: Option<JobId>,
     prepared: Option<Prepared>,
@@ -89,11 +90,12 @@ impl Run {
 
     pub(crate) fn start(
         driver: Arc<Driver>,
-        query: QueryId,
+        (query, attempt): (QueryId, u32),
         prepared: Option<Prepared>,
         admission: Admission,
     ) -> Run {
         let mut run = Run::idle(driver, query);
+        run.attempt = attempt;
         if let Some(prepared) = prepared {
             run.submit(prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone(), admission);
             run.prepared = Some(prepared);
@@ -126,11 +128,12 @@ impl Run {
     fn idle(driver: Arc<Driver>, query: QueryId) -> Run {
         let monitor = Monitor { driver: Arc::downgrade(&driver), watched: Arc::default() };
         let (job, prepared, wake, bytes_taken, fetches) = Default::default();
-        Run { driver, query, job, prepared, monitor, wake, bytes_taken, fetches }
+        Run { driver, query, attempt: 0, job, prepared, monitor, wake, bytes_taken, fetches }
     }
 
-    fn submit(&mut self, job: Job, admission: Admission) {
+    fn submit(&mut self, mut job: Job, admission: Admission) {
         self.release();
+        job.attempt = self.attempt;
         let reads_graph = matches!(job.method, Method::Read { .. });
         self.job = Some(self.driver.with_peer(|peer| {
             let id = peer.submit(self.query, Arc::new(job), admission, self.bytes_taken);

@@ -67,9 +67,9 @@ impl Crowd {
             let is_fine = matches!(ending, Some(Ending::Answered | Ending::Failed(Failure::Busy)));
             assert!(is_fine, "failure: query {} ends as {ending:?}", query.0);
         }
-        let known = cluster.nodes_known();
-        cluster.tally.add("nodes known to the median node", known[known.len() / 2]);
-        cluster.tally.add("nodes known to the node that knows most", known[known.len() - 1]);
+        cluster.tally.add("most nodes known for one series", cluster.most_known_for_a_series());
+        cluster.tally.add("most nodes known otherwise", cluster.most_known_otherwise());
+        cluster.tally.add("most series served by a node", cluster.most_series_served());
         cluster
             .tally
             .add("messages for each node", cluster.tally.count("messages") as usize / nodes);

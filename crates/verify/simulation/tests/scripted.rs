@@ -186,6 +186,7 @@ fn a_deposed_coordinator_does_not_disturb_its_successor() {
         finish_with_answers(cluster, &[query])
     });
     assert!(tally.count("epochs sealed") <= 30 * 12, "they must share their replays: {tally}");
+    assert!(tally.count("deposed coordinators stopped") >= 10, "{tally}");
 }
 
 #[test]

@@ -65,7 +65,12 @@ fn hundreds_of_nodes_answer_while_they_crash() {
 fn a_node_knows_and_says_no_more_in_a_cluster_of_ten_times_the_size() {
     let [small, large] =
         [200, 2000].map(|nodes| Crowd { nodes, cores_per_query: 160, later_rounds: 1 }.run(0));
-    for name in ["messages for each node", "nodes known to the node that knows most"] {
+    // A node knows the members of each series that it serves, and a few others. Chance gives some node
+    // several series, the more so among more nodes.
+    assert!(large.count("most series served by a node") <= 4, "{large}");
+    for name in
+        ["messages for each node", "most nodes known for one series", "most nodes known otherwise"]
+    {
         assert!(large.count(name) <= 2 * small.count(name), "{name} grows:\n{small}\n{large}");
     }
     let admission = |tally: &Tally| tally.percentile("from submission to acknowledgement", 50);

@@ -176,7 +176,8 @@ impl Coordinator {
             Some(run) => run,
             None => {
                 let (query, source) = (record.query.clone(), record.source());
-                self.queries.parts.engine.resume(*id, record.recording, query, source).await?
+                let engine = &self.queries.parts.engine;
+                engine.resume(*id, record.attempts, record.recording, query, source).await?
             }
         };
         self.attempt.attach(run.monitor());
@@ -322,6 +323,7 @@ impl From<Failure> for Stop {
     fn from(failure: Failure) -> Stop {
         match failure {
             Failure::Busy | Failure::Unavailable(_) => Stop::TransientFailure(explain(failure)),
+            Failure::Superseded => Stop::LetGo,
             _ => Stop::Failed(explain(failure)),
         }
     }
@@ -344,7 +346,9 @@ impl From<contrail_answers::Error> for Stop {
 
 pub(crate) fn explain(failure: Failure) -> ApiError {
     let code = match failure {
-        Failure::Busy | Failure::Graph(_) | Failure::Unavailable(_) => ErrorCode::Unavailable,
+        Failure::Busy | Failure::Graph(_) | Failure::Superseded | Failure::Unavailable(_) => {
+            ErrorCode::Unavailable
+        }
         Failure::Recording(_) => ErrorCode::BadRecording,
         Failure::OverBudget(_) => ErrorCode::OverBudget,
         Failure::Crashed(_) => ErrorCode::Crashed,

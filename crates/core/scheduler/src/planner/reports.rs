@@ -31,7 +31,7 @@ impl Planner {
         if context.now < view.excluded_until {
             return;
         }
-        let Report { heeded, jobs, tasks, inventory, capacity, .. } = report;
+        let Report { heeded, jobs, superseded, tasks, inventory, capacity, .. } = report;
         if view.state != State::Live && inventory.is_none() && has_summaries {
             // It answers orders from before it was lost, and leaves out what was forgotten then.
             return;
@@ -89,6 +89,11 @@ impl Planner {
         let foreign = tasks.into_iter().filter(is_foreign).collect();
         self.workers.view(from).foreign = foreign;
         self.adopt_replays(from, context);
+        for id in superseded {
+            if self.jobs.get(&id).is_some_and(|job| job.phase == super::Phase::Running) {
+                self.fail_job(id, Failure::Superseded, false);
+            }
+        }
         paces.sort_by(f64::total_cmp);
         let view = self.workers.view(from);
         if paces.len() >= view.replays_max.max(1) {

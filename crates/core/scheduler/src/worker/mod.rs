@@ -417,10 +417,22 @@ impl Worker {
             scope,
             heeded: session.last_orders,
             jobs: session.jobs.iter().map(|(&id, claim)| (id, claim.is_admitted)).collect(),
+            superseded: self.superseded(session),
             tasks: tasks.collect(),
             inventory,
             capacity,
         }
+    }
+
+    /// A deposed coordinator may never hear of it from etcd, and its job would compete with its successor's.
+    fn superseded(&self, session: &Session) -> Vec<JobId> {
+        let claims = self.sessions.values().flat_map(|other| &other.jobs);
+        let takeovers: Vec<_> = claims.filter(|(_, claim)| claim.job.attempt > 0).collect();
+        let is_superseded = |(id, claim): &(&JobId, &Claim)| {
+            let mut same_query = takeovers.iter().filter(|(other, _)| other.query == id.query);
+            same_query.any(|(_, other)| other.job.attempt > claim.job.attempt)
+        };
+        session.jobs.iter().filter(is_superseded).map(|(id, _)| *id).collect()
     }
 
     /// The disk goes by the same order as the cores, but every planner is sure of a part.

@@ -19,8 +19,9 @@ pub(super) struct Client {
     is_acknowledged: bool,
     /// The job of the rightful coordinator.
     job: Option<JobId>,
+    attempt: u32,
     layout: Layout,
-    /// Deposed coordinators run on for a while.
+    /// Deposed coordinators run on, until the workers stop them or the query ends.
     readers: BTreeMap<JobId, Reader>,
     ending: Option<Ending>,
     /// From submission to the answer.
@@ -45,8 +46,6 @@ struct Reader {
     is_waiting: bool,
 }
 
-/// A coordinator watches its claim in etcd.
-const DEPOSITION_NOTICED_WITHIN: Duration = Duration::from_secs(15);
 /// A query may end in an error only after at least this many faults of a kind that explains it.
 const EXCUSES: u64 = 3;
 
@@ -58,6 +57,7 @@ impl Cluster {
             submitted_at: self.now,
             is_acknowledged: false,
             job: None,
+            attempt: 0,
             layout: self.layout_of(question),
             readers: BTreeMap::new(),
             ending: None,
@@ -67,16 +67,12 @@ impl Cluster {
         query
     }
 
-    /// Hands an acknowledged query to `node`, which its coordinator learns only later.
+    /// Hands an acknowledged query to `node`, which its coordinator never learns from etcd.
     pub fn take_over(&mut self, query: QueryId, node: NodeId) {
         let client = self.client(query);
         assert!(client.is_acknowledged && client.ending.is_none(), "it is not running");
         self.tally.add("takeovers", 1);
-        // One that is out of touch with etcd never learns. Cramped nodes have no room for both for long.
-        let learns = self.room_bytes.is_some() || query.0 % 2 == 1;
-        if let Some((deposed, job)) = self.coordinator(query).filter(|_| learns) {
-            self.schedule_within(DEPOSITION_NOTICED_WITHIN, deposed, Event::Deposed(job));
-        }
+        self.client(query).attempt += 1;
         self.coordinate(node, query, Admission::Granted);
     }
 
@@ -256,7 +252,7 @@ impl Cluster {
     ) -> JobId {
         let reads_graph = matches!(job.method, Method::Read { .. });
         self.tally.add("queries that read a graph", usize::from(reads_graph));
-        job.layout = self.client(query).layout.clone();
+        (job.layout, job.attempt) = (self.client(query).layout.clone(), self.client(query).attempt);
         // A node that has just crashed is found out when its lease ends, like any other.
         let mut gone = Peer::new(node, Limits::new(1, 1, 0));
         let peer = self.nodes.get_mut(&node).map_or(&mut gone, |node| &mut node.peer);
@@ -307,6 +303,7 @@ impl Cluster {
         let is_excused = match failure {
             Failure::Busy => !is_acknowledged,
             Failure::Recording(_) => false,
+            Failure::Superseded => !is_rightful,
             // Two planners that link one series at once can also delete each other's objects.
             Failure::Graph(_) => {
                 reads_graph && count(&["fault: block lost", "graphs published"]) > 1
@@ -322,6 +319,7 @@ impl Cluster {
             }
         };
         assert!(is_excused, "failure: nothing excuses this end of {job:?}: {failure}");
+        self.tally.add("deposed coordinators stopped", usize::from(failure == Failure::Superseded));
         if is_rightful && !matches!(failure, Failure::Graph(_)) {
             return self.end(job.query, Ending::Failed(failure));
         }

@@ -14,27 +14,33 @@ pub(super) struct Acquaintance {
     addresses: BTreeSet<NodeId>,
 }
 
-/// In a crowd, which has a series for every twenty nodes or more.
-const SERIES_BY_CHANCE_MAX: usize = 6;
-
 impl Cluster {
-    /// How many others each living node has ever had the address of, in ascending order. It is for each
-    /// series that the node has coordinated or planned, since chance gives a few nodes several.
-    pub(crate) fn nodes_known(&self) -> Vec<usize> {
+    /// The most members that the coordinators of any one series have ever been told of.
+    pub(crate) fn most_known_for_a_series(&self) -> usize {
+        self.canvassed.values().map(BTreeSet::len).max().unwrap_or(0)
+    }
+
+    /// The most addresses that a living node has ever had, beyond the members that were preferred by
+    /// the series that it has coordinated or planned.
+    pub(crate) fn most_known_otherwise(&self) -> usize {
         let known = |(&id, node): (&NodeId, &Node)| {
             let Acquaintance { series, addresses } = &node.acquaintance;
-            let mut series = series.clone();
-            series.extend(self.series_planned_by(id));
-            assert!(
-                series.len() <= SERIES_BY_CHANCE_MAX,
-                "limit: {id} serves {} series",
-                series.len()
-            );
-            addresses.len() / series.len().max(1)
+            let mut rest = addresses.clone();
+            for series in series.iter().copied().chain(self.series_planned_by(id)) {
+                rest.retain(|other| !self.canvassed[&series].contains(other));
+            }
+            rest.len()
         };
-        let mut known = Vec::from_iter(self.nodes.iter().map(known));
-        known.sort();
-        known
+        self.nodes.iter().map(known).max().unwrap_or(0)
+    }
+
+    /// The most series that a living node has coordinated or planned.
+    pub(crate) fn most_series_served(&self) -> usize {
+        let served = |(&id, node): (&NodeId, &Node)| {
+            let coordinated = node.acquaintance.series.iter().copied();
+            coordinated.chain(self.series_planned_by(id)).collect::<BTreeSet<_>>().len()
+        };
+        self.nodes.iter().map(served).max().unwrap_or(0)
     }
 
     pub(super) fn announce_members(&mut self) {
@@ -62,18 +68,22 @@ impl Cluster {
         if node.acquaintance.series.is_empty() {
             return;
         }
-        let mut buckets = BTreeSet::new();
+        let mut told = BTreeSet::new();
         for &series in &node.acquaintance.series {
             let preference = Preference::new(series, node.limits.cores_per_query);
-            let mut cores = 0;
+            let (mut buckets, mut cores) = (BTreeSet::new(), 0);
             for member in preference.rank(&self.roster) {
                 if cores < preference.cores {
                     buckets.insert(member.id.bucket());
                 }
                 cores += u64::from(member.cores);
             }
+            let ids = self.roster.iter().map(|member| member.id);
+            let preferred: Vec<NodeId> = ids.filter(|id| buckets.contains(&id.bucket())).collect();
+            self.canvassed.entry(series).or_default().extend(&preferred);
+            told.extend(preferred);
         }
-        let members = self.roster.iter().filter(|one| buckets.contains(&one.id.bucket()));
+        let members = self.roster.iter().filter(|one| told.contains(&one.id));
         self.tell_of_members(id, members.copied().collect());
     }
 

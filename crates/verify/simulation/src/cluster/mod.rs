@@ -58,6 +58,8 @@ pub struct Cluster {
     /// What etcd would list. A dead node lingers in it.
     roster: Vec<Member>,
     departed: Vec<Member>,
+    /// For each series, all the members that it has ever preferred.
+    canvassed: BTreeMap<Series, BTreeSet<NodeId>>,
     network: Network,
     clients: Vec<Client>,
     subjects: Vec<Rc<Subject>>,
@@ -138,7 +140,6 @@ enum Event {
     Task(TaskId, u64),
     Position(TaskId),
     Read(JobId),
-    Deposed(JobId),
     Fetched(JobId, Part, Result<Bytes, TaskError>),
     /// These two outlive the node.
     LeaseEnd,
@@ -196,6 +197,7 @@ impl Cluster {
             nodes: BTreeMap::new(),
             roster: Vec::new(),
             departed: Vec::new(),
+            canvassed: BTreeMap::new(),
             network: Network::default(),
             clients: Vec::new(),
             subjects: Vec::new(),
@@ -334,7 +336,6 @@ impl Cluster {
             Event::Members => self.refresh_members(id),
             Event::Task(task, generation) => self.continue_task(id, task, generation),
             Event::Position(task) => self.report_position(id, task),
-            Event::Deposed(job) => self.release(id, job),
             Event::Read(job) => self.read(id, job),
             Event::Fetched(job, part, text) => self.take_part(id, job, &part, text),
         }
