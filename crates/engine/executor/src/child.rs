@@ -6,7 +6,10 @@ use std::{
         fd::{AsFd, RawFd},
         unix::net::UnixStream,
     },
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use rustix::{net::sockopt::socket_peercred, process};
@@ -19,6 +22,8 @@ use crate::{
 
 /// Added to the front's niceness. An executor then weighs a third of what the front's threads do.
 const NICENESS: i32 = 5;
+
+static HAS_ENTERED: AtomicBool = AtomicBool::new(false);
 
 /// The blocking connection to the front. One thread may wait for a frame while others send.
 #[derive(Clone, Debug)]
@@ -40,7 +45,13 @@ pub fn enter() -> Channel {
     if let Err(reason) = sandbox::confine_process() {
         assert!(sandbox_status().is_err(), "the sandbox could not be entered: {reason}");
     }
+    HAS_ENTERED.store(true, Ordering::Relaxed);
     Channel::new(socket)
+}
+
+/// Whether this process has called [`enter`].
+pub(crate) fn is_executor_process() -> bool {
+    HAS_ENTERED.load(Ordering::Relaxed)
 }
 
 fn prepare() -> io::Result<UnixStream> {
