@@ -1,6 +1,6 @@
 //! The rules of `docs/users/api.md`.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, time::Instant};
 
 use bytesize::ByteSize;
 use contrail_api::{ApiError, ErrorCode, QueryFilter, QueryState, Warmth};
@@ -14,8 +14,9 @@ use contrail_workload::Guest;
 use futures::{TryStreamExt, future::join_all};
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use serde_json::{Value, json};
+use tokio::task::block_in_place;
 
-use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
+use crate::harness::{GATEWAYS, NodeTask, Site, assert_answer, echo, ended, eventually};
 
 /// The magic number and the version.
 const MANIFEST_HEADER_BYTES: usize = 12;
@@ -252,21 +253,47 @@ async fn the_node_describes_itself(site: &Site) {
     assert!(document.contains("/v1/queries/{id}/results"));
 }
 
+/// The retention is long until the test has seen what is stored, which may take it any time.
 #[tokio::test(flavor = "multi_thread")]
 async fn old_queries_expire_with_their_answers() {
-    let site =
-        Site::with_limits(1, Limits { query_retention_seconds: 3, ..Limits::default() }).await;
-    let store = Gateways::connect(&site.cluster.node_settings(0).unwrap().store).unwrap();
-    let parts = async || store.list(Some(&"answers".into())).try_collect::<Vec<_>>().await.unwrap();
+    const RETENTION_SECONDS: u64 = 3;
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+    let mut settings = cluster.node_settings(0).unwrap();
+    let mut node = NodeTask::start(settings.clone());
+    let site = Site::around(cluster, 1).await;
+    let store = Gateways::connect(&settings.store).unwrap();
+    let stored = async || -> HashSet<String> {
+        let objects = store.list(Some(&"answers".into()));
+        objects.map_ok(|object| object.location.to_string()).try_collect().await.unwrap()
+    };
+    let expires = async |id: &str| {
+        eventually("the query expires", async || site.client.status(id).await.is_err()).await;
+        assert_eq!(code(site.client.status(id).await), ErrorCode::UnknownQuery);
+    };
+
+    // The small answer lies in etcd, but its trace does not.
     let (recording, (query, _)) = (site.record_echo(10).await, echo(10));
-    let submitted_at = std::time::Instant::now();
-    let id = site.client.submit_once(&recording, &query, "key").await.unwrap().id;
-    eventually("the answer is stored", async || parts().await.len() == 1).await;
-    eventually("the query expires", async || site.client.status(&id).await.is_err()).await;
-    assert!(submitted_at.elapsed().as_secs() >= 3);
-    assert_eq!(code(site.client.status(&id).await), ErrorCode::UnknownQuery);
-    assert_eq!(parts().await, []);
-    assert_ne!(site.client.submit_once(&recording, &query, "key").await.unwrap().id, id);
+    let large = site.client.submit_once(&recording, &query, "key").await.unwrap().id;
+    let small = site.client.submit(&recording, &echo(1).0).await.unwrap().id;
+    let objects = [(&large, "000000"), (&large, "trace"), (&small, "trace")];
+    let objects = HashSet::from(objects.map(|(id, name)| format!("answers/{id}/{name}")));
+    eventually("the answer and the traces are stored", async || stored().await == objects).await;
+    for id in [&large, &small] {
+        assert_eq!(ended(&site.client, id).await.state, QueryState::Done);
+    }
+
+    node.stop().await;
+    settings.limits.query_retention_seconds = RETENTION_SECONDS;
+    let _node = NodeTask::start(settings);
+    expires(&large).await;
+    expires(&small).await;
+    assert_eq!(stored().await, HashSet::new());
+
+    let submitted_at = Instant::now();
+    let again = site.client.submit_once(&recording, &query, "key").await.unwrap().id;
+    assert_ne!(again, large);
+    expires(&again).await;
+    assert!(submitted_at.elapsed().as_secs() >= RETENTION_SECONDS);
 }
 
 pub(crate) async fn get(client: &Client, path: &str) -> Result<String, Error> {

@@ -1,6 +1,8 @@
 //! A cluster, recordings for it, and ways to ask it things.
 
-use std::{fmt::Write, ops::ControlFlow, process::Output, sync::Arc, time::Duration};
+use std::{
+    fmt::Write, net::SocketAddr, ops::ControlFlow, process::Output, sync::Arc, time::Duration,
+};
 
 use contrail_api::{IssuedToken, NewToken, QueryState, QueryStatus};
 use contrail_client::Client;
@@ -12,7 +14,8 @@ use contrail_recording::{Message, Messages, Options, Recording, Traffic};
 use contrail_settings::{ClientSettings, Limits, NodeSettings, Secret};
 use contrail_workload::{Generated, Guest, Workload};
 use object_store::{ObjectStore, memory::InMemory};
-use tokio::{io::AsyncWriteExt, task::block_in_place};
+use tokio::task::{JoinHandle, block_in_place};
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 use tokio_util::sync::CancellationToken;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_contrail");
@@ -42,9 +45,7 @@ impl Site {
         for index in 0..nodes {
             let mut settings = cluster.node_settings(index).unwrap();
             adjust(&mut settings);
-            tokio::spawn(async {
-                contrail_node::run(settings, executors(), CancellationToken::new()).await.unwrap()
-            });
+            NodeTask::start(settings);
         }
         Site::around(cluster, nodes).await
     }
@@ -194,8 +195,38 @@ pub(crate) async fn within_limit<T>(what: &str, work: impl Future<Output = T>) -
     tokio::time::timeout(LIMIT, work).await.unwrap_or_else(|_| panic!("timed out: {what}"))
 }
 
-/// For a node that runs in the test's own process.
-pub(crate) fn executors() -> contrail_engine::Launcher {
+/// A node that runs in the test's own process. Dropping this leaves it running.
+pub(crate) struct NodeTask {
+    leave: CancellationToken,
+    task: JoinHandle<()>,
+    addresses: [SocketAddr; 2],
+}
+
+impl NodeTask {
+    pub(crate) fn start(settings: NodeSettings) -> NodeTask {
+        let (leave, addresses) =
+            (CancellationToken::new(), [settings.api.listen, settings.peer.listen]);
+        let node = contrail_node::run(settings, executors(), leave.clone());
+        NodeTask { leave, task: tokio::spawn(async { node.await.unwrap() }), addresses }
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.task.is_finished()
+    }
+
+    /// Returns when another node can take its addresses.
+    pub(crate) async fn stop(&mut self) {
+        self.leave.cancel();
+        (&mut self.task).await.unwrap();
+        // A child that another test has forked holds our listeners open until it runs its program.
+        for address in self.addresses {
+            eventually("its port is free", async || TcpStream::connect(address).await.is_err())
+                .await;
+        }
+    }
+}
+
+fn executors() -> contrail_engine::Launcher {
     let program = env!("CARGO_BIN_EXE_contrail").into();
     let arguments = vec!["--as-executor".into(), contrail_engine::EDITION.into()];
     contrail_engine::Launcher::Process { program, arguments }

@@ -8,22 +8,16 @@ use contrail_launcher::testing::TestCluster;
 use contrail_settings::ClientSettings;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::{JoinHandle, block_in_place};
-use tokio_util::sync::CancellationToken;
+use tokio::task::block_in_place;
 
-use crate::harness::{Site, assert_answer, echo, ended, eventually, within_limit};
+use crate::harness::{NodeTask, Site, assert_answer, echo, ended, eventually, within_limit};
 
 const NODES: u8 = 3;
-
-struct Node {
-    leave: CancellationToken,
-    task: JoinHandle<anyhow::Result<()>>,
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
     let cluster = block_in_place(|| TestCluster::etcd_and_store(NODES)).unwrap();
-    let mut nodes = Vec::from_iter((0..NODES).map(|index| Node::start(&cluster, index, 0)));
+    let mut nodes = Vec::from_iter((0..NODES).map(|index| start(&cluster, index, 0)));
     let site = Site::around(cluster, NODES).await;
     let recording = site.record_echo(4000).await;
     let ask = async |node: u8, messages| {
@@ -34,7 +28,7 @@ async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
     };
 
     // The first upgraded node leaves new queries to the others, and is given no part in them.
-    nodes[0].upgrade(&site, 0).await;
+    upgrade(&site, &mut nodes, 0).await;
     let impatient = site.through(0).with_retry_timeout(Duration::ZERO);
     let refusal = impatient.submit(&recording, &echo(1).0).await.unwrap_err();
     assert!(refusal.to_string().contains("edition"), "{refusal}");
@@ -55,7 +49,7 @@ async fn nodes_of_two_editions_share_no_work_but_hand_queries_over() {
             Piece::End(_) => break,
         }
         if let Some(index) = old.next() {
-            nodes[usize::from(index)].upgrade(&site, index).await;
+            upgrade(&site, &mut nodes, index).await;
         }
     }
     assert!(text == expected.as_bytes() && old.is_empty());
@@ -82,36 +76,20 @@ async fn a_refused_client_comes_back_on_a_new_connection(site: &Site, recording:
     }
 }
 
-impl Node {
-    fn start(cluster: &TestCluster, index: u8, generation: u32) -> Node {
-        let mut settings = cluster.node_settings(index).unwrap();
-        settings.limits.generation = generation;
-        let leave = CancellationToken::new();
-        Node {
-            task: tokio::spawn(contrail_node::run(
-                settings,
-                crate::harness::executors(),
-                leave.clone(),
-            )),
-            leave,
-        }
-    }
+fn start(cluster: &TestCluster, index: u8, generation: u32) -> NodeTask {
+    let mut settings = cluster.node_settings(index).unwrap();
+    settings.limits.generation = generation;
+    NodeTask::start(settings)
+}
 
-    async fn upgrade(&mut self, site: &Site, index: u8) {
-        self.leave.cancel();
-        (&mut self.task).await.unwrap().unwrap();
-        // A child that another test has forked holds our listeners open until it runs its program.
-        let settings = site.cluster.node_settings(index).unwrap();
-        for address in [settings.api.listen, settings.peer.listen] {
-            eventually("its port is free", async || TcpStream::connect(address).await.is_err())
-                .await;
-        }
-        *self = Node::start(&site.cluster, index, 1);
-        let is_back = async || {
-            assert!(!self.task.is_finished(), "node {index} has ended");
-            let nodes = site.client.cluster().await.unwrap().nodes;
-            nodes.get(usize::from(index)).is_some_and(|node| node.edition.ends_with(".1"))
-        };
-        eventually("the node is back", is_back).await;
-    }
+async fn upgrade(site: &Site, nodes: &mut [NodeTask], index: u8) {
+    let node = &mut nodes[usize::from(index)];
+    node.stop().await;
+    *node = start(&site.cluster, index, 1);
+    let is_back = async || {
+        assert!(!node.has_ended(), "node {index} has ended");
+        let nodes = site.client.cluster().await.unwrap().nodes;
+        nodes.get(usize::from(index)).is_some_and(|node| node.edition.ends_with(".1"))
+    };
+    eventually("the node is back", is_back).await;
 }

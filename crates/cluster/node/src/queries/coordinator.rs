@@ -157,17 +157,20 @@ impl Coordinator {
         }
         let Coordinator { queries, attempt, claim, suspect_slot, .. } = self;
         drop((claim.lease, suspect_slot));
-        queries.parts.leave.run_until_cancelled(queries.save_trace(claim.id, &attempt)).await;
-        if let Ok(_room) = queries.lingering_room.try_acquire_many(attempt.bytes_in_memory() as u32)
-        {
-            let linger = timeout(LINGER_FOR, attempt.abandoned());
-            queries.parts.leave.run_until_cancelled(linger).await;
-        }
-        let mut attempts = queries.attempts.lock().unwrap();
-        if attempts.get(&claim.id).is_some_and(|listed| Arc::ptr_eq(listed, &attempt)) {
-            attempts.remove(&claim.id);
-        }
-        drop(writer);
+        let leave = &queries.parts.leave;
+        let linger = async {
+            let bytes = attempt.bytes_in_memory() as u32;
+            if let Ok(_room) = queries.lingering_room.try_acquire_many(bytes) {
+                leave.run_until_cancelled(timeout(LINGER_FOR, attempt.abandoned())).await;
+            }
+            let mut attempts = queries.attempts.lock().unwrap();
+            if attempts.get(&claim.id).is_some_and(|listed| Arc::ptr_eq(listed, &attempt)) {
+                attempts.remove(&claim.id);
+            }
+            drop(writer);
+        };
+        // Side by side, so that a slow store neither loses the trace nor keeps the answer in memory.
+        tokio::join!(linger, leave.run_until_cancelled(queries.save_trace(claim.id, &attempt)));
     }
 
     async fn produce(&self, run: Option<Run>, writer: &mut Writer) -> Result<Stop, Stop> {

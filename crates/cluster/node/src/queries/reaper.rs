@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use contrail_answers::INLINE_BYTES_MAX;
 use contrail_api::ApiError;
 use contrail_engine::QueryId;
 use contrail_etcd::{Compare, CompareOp, Txn, TxnOp};
@@ -89,13 +88,11 @@ impl Queries {
     /// The parts go first: if we stop halfway, the entries are there for the next round to find.
     async fn forget(&self, id: QueryId) -> Result<(), ApiError> {
         let snapshot = self.query_store.read(id).await?;
-        let Some(ending) = snapshot.record.ending.as_ref().filter(|_| !snapshot.record.repairing)
-        else {
+        if snapshot.record.ending.is_none() || snapshot.record.repairing {
             return Ok(());
-        };
-        if !ending.outcome.as_ref().is_ok_and(|answer| answer.bytes.0 <= INLINE_BYTES_MAX as u64) {
-            self.part_store(id).delete().await.map_err(unavailable)?;
         }
+        // Even a query whose answer lies in etcd has a trace in the store.
+        self.part_store(id).delete().await.map_err(unavailable)?;
         self.query_store.forget(&snapshot).await
     }
 

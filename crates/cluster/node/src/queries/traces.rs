@@ -5,15 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use contrail_api::ApiError;
 use contrail_engine::QueryId;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Queries;
 use super::attempt::Attempt;
 use crate::stored::unavailable;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
-/// A trace is not worth holding a node for.
-const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A query is done a moment before its trace is stored.
 const READ_PAUSES: [u64; 4] = [50, 100, 200, 400];
 const NO_EVENTS: &str = r#"{"traceEvents":[]}"#;
@@ -45,7 +43,7 @@ impl Queries {
         let Some(monitor) = attempt.monitor().cloned() else { return };
         let names = self.node_names();
         if let Ok(trace) = tokio::task::spawn_blocking(move || monitor.trace(&names)).await {
-            _ = timeout(SAVE_TIMEOUT, self.part_store(id).write_trace(trace)).await;
+            _ = self.part_store(id).write_trace(trace).await;
         }
     }
 }
