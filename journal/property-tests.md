@@ -8,7 +8,7 @@ jumps into straight code, returns one instruction late. Accesses crowd into 16 t
 registers are often sent straight out, before a union can hide a wrong lane. Each program draws its own mix of statements.
 Tests hold that every operation and every kind of fault occurs, and that over 60% of random queries have an answer.
 
-**Proof.** `scripts/mutate` breaks the engine in one way at a time, and runs the four tests in `crates/engine/engine/tests/exactness.rs`.
+**Proof.** `scripts/mutate` breaks the engine in one way at a time, and runs the four tests in `crates/engine/engine/tests/exactness/`.
 Its first run caught all seven:
 
 | what was broken | tests that failed |

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use contrail_etcd::{GetOptions, TxnOp};
-use contrail_recording::{Chunk, RecordingId};
+use contrail_recording::{Chunk, Lineage, RecordingId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 
@@ -41,13 +41,47 @@ impl Catalog {
         let manifest = upload.growing_manifest(&length);
         self.store.put(&upload.length(length.id), encode(&length).into()).await?;
         self.store.put(&manifest, contents.bytes.clone().into()).await?;
-        let entry = self.commit(upload, own, length).await?;
+        let entry = self.commit(upload, own, contents).await?;
         if entry.is_some() {
             let mut shorter = self.paths_under(&upload.growing_manifests()).await?;
             shorter.retain(|path| *path < manifest);
             self.remove(shorter).await?;
         }
         Ok(entry)
+    }
+
+    /// `None` unless a continuous recorder saved the recording. Whose run is chosen bears only on costs.
+    pub async fn lineage(&self, id: RecordingId) -> Result<Option<Lineage>, Error> {
+        let folders = self.folders_of(id).await?;
+        match folders.first() {
+            Some(&(folder, _)) => self.lineage_in(folder, id).await,
+            None => Err(Error::UnknownRecording(id)),
+        }
+    }
+
+    async fn lineage_in(
+        &self,
+        folder: UploadId,
+        id: RecordingId,
+    ) -> Result<Option<Lineage>, Error> {
+        let found = self.etcd.get(&lineage_key(folder, id)).await?;
+        Ok(found.and_then(|found| serde_json::from_slice(found.value()).ok()))
+    }
+
+    /// Enters the lineage of `contents`, which [`new_chunks`] has found to continue the folder.
+    pub(crate) async fn enter_lineage(
+        &self,
+        upload: UploadId,
+        folder: &Folder,
+        contents: &Contents,
+    ) -> Result<TxnOp, Error> {
+        let mut lineage = Lineage::first(rand::random(), &contents.manifest);
+        if let Some(newest) = &folder.newest
+            && let Some(earlier) = self.lineage_in(upload, newest.id).await?
+        {
+            lineage = earlier.next(newest.facts.instructions, &contents.manifest);
+        }
+        Ok(put(lineage_key(upload, contents.id), &lineage))
     }
 
     /// The manifest of any length that a folder holds.
@@ -138,7 +172,7 @@ impl Catalog {
                 }
                 conditions.push(condition?);
                 changes.push(TxnOp::delete(length_key(id, folder), None));
-                changes.push(TxnOp::delete(format!("{}{id}", growth_key(folder)), None));
+                changes.push(TxnOp::delete(lineage_key(folder, id), None));
             }
             is_done &= self.change(conditions, changes).await?;
         }
@@ -153,9 +187,14 @@ impl Folder {
     }
 }
 
-pub(crate) fn enter_length(folder: UploadId, length: &Length) -> [TxnOp; 2] {
-    let growth = TxnOp::put(format!("{}{}", growth_key(folder), length.id), "", None);
+/// A length that only the store knew may have lost a race for the folder, so it gets no lineage.
+fn enter_length(folder: UploadId, length: &Length) -> [TxnOp; 2] {
+    let growth = TxnOp::put(lineage_key(folder, length.id), "", None);
     [put(length_key(length.id, folder), length), growth]
+}
+
+fn lineage_key(folder: UploadId, id: RecordingId) -> String {
+    format!("{}{id}", growth_key(folder))
 }
 
 /// The chunks that `contents` adds to the folder's newest length, or an error if it does not
@@ -167,13 +206,14 @@ pub(crate) async fn new_chunks(
 ) -> Result<Vec<Chunk>, Error> {
     let mut chunks = contents.chunks.clone();
     let Some(newest) = &folder.newest else { return Ok(chunks) };
-    let earlier = newest.prefix.as_ref().and_then(|prefix| contents.manifest.truncated(prefix));
+    let prefix =
+        newest.prefix.as_ref().filter(|prefix| contents.manifest.continues(newest.id, prefix));
     let is_longer = match contents.manifest.prefix() {
         Some(_) => contents.manifest.facts().instructions > newest.facts.instructions,
         None => contents.manifest.facts().instructions >= newest.facts.instructions,
     };
     let Some(earlier) =
-        earlier.filter(|earlier| is_longer && RecordingId::of(earlier) == newest.id)
+        prefix.filter(|_| is_longer).and_then(|prefix| contents.manifest.truncated(prefix))
     else {
         return Err(Error::NoContinuation { upload, newest: newest.id });
     };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_etcd::{GetOptions, Txn, TxnOp};
-use contrail_recording::{ChunkHash, InBulk, Recording, RecordingId, WholeObjects};
+use contrail_recording::{ChunkHash, InBulk, Lineage, Recording, RecordingId, WholeObjects};
 use contrail_store::{CacheError, ChunkCache};
 use moka::policy::EvictionPolicy;
 use object_store::Extensions;
@@ -26,6 +26,8 @@ const HEAVIEST_MEMORY_DIVISOR: u64 = 8;
 const HEAVIEST_BYTES_MIN: u64 = 128 << 20;
 /// However light they are, so that one request to etcd can ask about them all.
 const OPEN_RECORDINGS_MAX: u64 = 64;
+const LINEAGES_MAX: u64 = 4096;
+const LINEAGE_KEPT_FOR: Duration = Duration::from_secs(600);
 const DELETION_CHECK_PERIOD: Duration = Duration::from_secs(10);
 /// How many fetches a node has under way for each core: for restores, and for all else. Sixteen at
 /// once filled the link of a machine of eight cores. More would only wait in the store, where a
@@ -42,6 +44,7 @@ pub struct Shelf {
     chunks: ChunkCache,
     turns: Arc<Turns>,
     open: moka::future::Cache<RecordingId, Recording>,
+    lineages: moka::future::Cache<RecordingId, Option<Lineage>>,
     heaviest_bytes: u64,
 }
 
@@ -130,7 +133,14 @@ impl Shelf {
             .eviction_policy(EvictionPolicy::lru())
             .build();
         let heaviest_bytes = (memory_bytes / HEAVIEST_MEMORY_DIVISOR).max(HEAVIEST_BYTES_MIN);
-        Shelf { catalog, chunks, turns: turns.into(), open, heaviest_bytes }
+        let lineages = moka::future::Cache::builder().max_capacity(LINEAGES_MAX);
+        let lineages = lineages.time_to_idle(LINEAGE_KEPT_FOR).build();
+        Shelf { catalog, chunks, turns: turns.into(), open, lineages, heaviest_bytes }
+    }
+
+    /// See [`Catalog::lineage`]. One that is out of date, or missing because etcd is, costs only time.
+    pub async fn lineage(&self, id: RecordingId) -> Option<Lineage> {
+        self.lineages.try_get_with(id, self.catalog.lineage(id)).await.ok()?
     }
 
     /// A recording that is cached may open even after its deletion: it is [`exists`](crate::exists)
@@ -178,6 +188,7 @@ impl Shelf {
         for (id, found) in ids.iter().zip(contrail_etcd::reads(&response)) {
             if found.is_empty() {
                 self.open.invalidate(id).await;
+                self.lineages.invalidate(id).await;
             }
         }
         self.open.run_pending_tasks().await;

@@ -17,7 +17,8 @@ use crate::{Catalog, Error};
 const FOLDERS: &str = "/contrail/catalog/uploads/";
 /// `RECORDING/UPLOAD`: a [`Length`], for each folder from which the recording can be read.
 const LENGTHS: &str = "/contrail/catalog/lengths/";
-/// `UPLOAD/RECORDING`: nothing, for each length at which a continuous recorder saved its run.
+/// `UPLOAD/RECORDING`: a [`Lineage`](contrail_recording::Lineage), for each length at which a continuous
+/// recorder saved its run. It is empty for a length that was entered again from the store.
 const GROWTH: &str = "/contrail/catalog/growth/";
 /// `NAME`: the upload that has it.
 const NAMES: &str = "/contrail/catalog/names/";

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use tokio::sync::Semaphore;
 
-use crate::growing::{enter_length, new_chunks};
+use crate::growing::new_chunks;
 use crate::quota::weight;
 use crate::space::Purpose;
 use crate::state::{Folder, Seen, Stage, absent, encode, length_key, name_key, put};
@@ -202,7 +202,7 @@ impl Catalog {
         self.seal(upload, contents).await?;
         let entry = match own.value.entry(upload) {
             Some(entry) if entry.length.id == contents.id => Some(entry),
-            _ => self.commit(upload, own, contents.length()).await?,
+            _ => self.commit(upload, own, contents).await?,
         };
         if entry.is_some() && own.value.has_grown {
             self.remove_under(&upload.growing_manifests()).await?;
@@ -294,7 +294,7 @@ impl Catalog {
         &self,
         upload: UploadId,
         before: &Seen<Folder>,
-        length: Length,
+        contents: &Contents,
     ) -> Result<Option<Entry>, Error> {
         let own = self.folder(upload).await?.filter(|own| {
             own.created == before.created
@@ -310,12 +310,12 @@ impl Catalog {
             conditions.push(absent(&name_key(&saved.label.name)));
             changes.push(put(name_key(&saved.label.name), &upload));
         }
-        if saved.can_grow() {
-            saved.has_grown = true;
-            changes.extend(enter_length(upload, &length));
-        } else {
-            changes.push(put(length_key(length.id, upload), &length));
+        saved.has_grown |= saved.can_grow();
+        if saved.has_grown {
+            changes.push(self.enter_lineage(upload, &own.value, contents).await?);
         }
+        let length = contents.length();
+        changes.push(put(length_key(length.id, upload), &length));
         saved.newest = Some(length);
         changes.push(own.replace(&saved));
         let is_saved = self.change(conditions, changes).await?;

@@ -9,7 +9,7 @@ use contrail_engine::{
     BlobId, Config, EDITION, Engine, Launcher, Library, Member, NodeId, Transport,
 };
 use contrail_peers::{Dialer, Links, PeerId, Roster};
-use contrail_recording::{Recording, RecordingId};
+use contrail_recording::{Lineage, Recording, RecordingId};
 use contrail_settings::NodeSettings;
 
 use object_store::ObjectStore;
@@ -76,6 +76,10 @@ pub(crate) fn avoid_the_dead(engine: &Engine, roster: &Roster) {
 impl Library for Recordings {
     async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
         self.health.consulting_catalog(self.shelf.open(id)).await
+    }
+
+    async fn lineage(&self, id: RecordingId) -> Option<Lineage> {
+        self.shelf.lineage(id).await
     }
 
     fn graph_store(&self, id: RecordingId) -> Option<Arc<dyn ObjectStore>> {

@@ -29,8 +29,9 @@ pub struct Job {
 /// The summaries that a set of jobs can share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Series {
-    /// The hash that names the recording.
-    pub recording: [u8; 32],
+    /// Names the run. The lengths of a run that grows are different recordings with one `run`, since
+    /// a summary depends only on its own span.
+    pub run: [u8; 32],
     pub policy: Policy,
     /// Zero if the sinks are the run's outputs, and otherwise a hash of what they are.
     pub sinks: u128,
@@ -39,6 +40,8 @@ pub struct Series {
 /// What the scheduler needs to know of a recording.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
+    /// The hash that names the recording.
+    pub recording: [u8; 32],
     pub instructions: InstructionCount,
     /// Ascending.
     pub checkpoints: Vec<InstructionCount>,
@@ -73,6 +76,9 @@ pub enum Method {
     Read { manifest: String, manifest_bytes: u32, parts: Vec<contrail_graph::read::Part> },
     /// Makes the linked graph, or gives up if its pruned epochs would pass `bytes_max`.
     Link { bytes_max: u64 },
+    /// Only has the newest part of a growing run replayed, so that later jobs find its summaries.
+    /// Nobody waits for it, so it uses as few cores, and makes as few epochs, as it can.
+    Follow,
 }
 
 /// Decides whose task gets a core or memory first. The earlier variant wins.
@@ -101,6 +107,8 @@ pub enum Stage {
     Rows,
     /// Finds the epoch's own sources for every row.
     Sources,
+    /// Has no task: it is done once the epoch has a summary.
+    Summarize,
     /// The remaining five are the stages of `contrail_graph::link`.
     Extract,
     MarkLive,
@@ -173,6 +181,12 @@ impl Job {
         Job { series, layout, query, method, attempt: 0, sources: run, sinks: run, best_class }
     }
 
+    /// Replays from `start` to the end of the recording, wherever summaries are missing.
+    pub fn follow(series: Series, layout: Layout, start: InstructionCount) -> Job {
+        let tail = Span { start, end: layout.instructions };
+        Job { method: Method::Follow, sources: tail, sinks: tail, ..Job::link(series, layout, 0) }
+    }
+
     /// The only part of the run that can matter.
     pub fn span(&self) -> Span {
         Span { start: self.sources.start, end: self.sinks.end }
@@ -184,6 +198,11 @@ impl Job {
 
     pub fn is_link(&self) -> bool {
         matches!(self.method, Method::Link { .. })
+    }
+
+    /// Whether it is nobody's query, and so belongs to no user's share.
+    pub(crate) fn is_background(&self) -> bool {
+        self.is_link() || self.method == Method::Follow
     }
 
     /// In the order in which they are done at one epoch.
@@ -201,6 +220,7 @@ impl Job {
                 Rows,
             ],
             Method::Link { .. } => &[Extract, MarkLive, DropDead, Name, WriteSegment],
+            Method::Follow => &[Summarize],
             Method::Read { .. } => &[],
         }
     }
@@ -209,7 +229,7 @@ impl Job {
     pub(crate) fn inputs_of(&self, stage: Stage) -> impl Iterator<Item = usize> + use<> {
         use Stage::*;
         let inputs: &[Stage] = match stage {
-            Extract | Launch(Pass::Prune | Pass::Backward) => &[],
+            Summarize | Extract | Launch(Pass::Prune | Pass::Backward) => &[],
             Launch(Pass::Forward) => &[Prune],
             Carry(Pass::Prune) => &[Launch(Pass::Prune)],
             Carry(Pass::Backward) => &[Launch(Pass::Backward)],
@@ -294,6 +314,7 @@ impl Stage {
             Stage::Prune => "prune",
             Stage::Rows => "rows",
             Stage::Sources => "sources",
+            Stage::Summarize => "summarize",
             Stage::Extract => "extract",
             Stage::MarkLive => "mark live",
             Stage::DropDead => "drop dead",

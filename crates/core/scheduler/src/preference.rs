@@ -60,7 +60,7 @@ impl Preference {
 }
 
 fn hasher(series: Series) -> blake3::Hasher {
-    let mut hasher = blake3::Hasher::new_keyed(&series.recording);
+    let mut hasher = blake3::Hasher::new_keyed(&series.run);
     hasher.update(&[series.policy as u8]);
     hasher
 }

@@ -28,6 +28,9 @@ pub enum Work {
     /// Seals summaries one after another, ending one at each of `cuts`. It stops early once they
     /// take `bytes_max` together.
     Replay {
+        /// A length of the series' run that includes `span`. It need not be that of the task's job,
+        /// since a replay can pass from one job to another.
+        recording: [u8; 32],
         span: Span,
         cuts: Vec<InstructionCount>,
         bytes_max: u64,

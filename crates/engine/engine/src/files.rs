@@ -231,23 +231,16 @@ fn modified(file: &File) -> Option<SystemTime> {
     file.metadata().ok()?.modified().ok()
 }
 
-fn name(
-    Series { recording, policy, sinks }: Series,
-    Span { start, end }: Span,
-    hash: u128,
-) -> String {
-    let recording = hex::encode(recording);
-    format!(
-        "{EDITION}-{recording}-{policy}-{sinks:x}-{}-{}-{hash:x}.{SUMMARY_EXTENSION}",
-        start.0, end.0
-    )
+fn name(Series { run, policy, sinks }: Series, Span { start, end }: Span, hash: u128) -> String {
+    let run = hex::encode(run);
+    format!("{EDITION}-{run}-{policy}-{sinks:x}-{}-{}-{hash:x}.{SUMMARY_EXTENSION}", start.0, end.0)
 }
 
 fn parse_name(name: &str) -> Option<(Series, Span, u128)> {
     let fields: Vec<&str> = name.split('-').collect();
-    let [EDITION, recording, policy, sinks, start, end, hash] = fields[..] else { return None };
+    let [EDITION, run, policy, sinks, start, end, hash] = fields[..] else { return None };
     let series = Series {
-        recording: hex::decode(recording).ok()?.try_into().ok()?,
+        run: hex::decode(run).ok()?.try_into().ok()?,
         policy: Policy::ALL.into_iter().find(|known| known.name() == policy)?,
         sinks: u128::from_str_radix(sinks, 16).ok()?,
     };

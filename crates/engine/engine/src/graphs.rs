@@ -13,15 +13,15 @@ use std::{
 use bytes::Bytes;
 use contrail_graph::Manifest;
 use contrail_query::Policy;
-use contrail_recording::{Recording, RecordingId};
-use contrail_scheduler::{Admission, Failure, LinkOutcome, Progress, QueryId};
+use contrail_recording::RecordingId;
+use contrail_scheduler::{Admission, Failure, Job, LinkOutcome, Progress, QueryId};
 use futures::{StreamExt, TryStreamExt, future::ready};
 use moka::future::Cache;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
-use crate::{Library, Monitor, Run, driver::Driver, failure, jobs, lock, with_causes};
+use crate::{Library, Monitor, Run, driver::Driver, jobs, lock, with_causes};
 
 /// What became of linking a recording under one policy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +94,7 @@ pub(crate) async fn link(
     let mut linking = match known {
         Some(linking) => linking,
         None => {
-            let recording = driver.library.open(id).await.map_err(failure)?;
+            let job = jobs::link(driver, id, policy).await?;
             // This also deletes a graph that is outdated.
             graphs.look_up(id, policy).await;
             match graphs.read_state(id, policy).await? {
@@ -104,7 +104,7 @@ pub(crate) async fn link(
                         "this recording has no place for a graph".into(),
                     ));
                 }
-                None => start_linking(driver, &recording, policy, None),
+                None => start_linking(driver, job, None),
             }
         }
     };
@@ -123,29 +123,26 @@ pub(crate) async fn link(
 
 /// Links a recording whose first query has just been answered. That query is kept until linking is
 /// admitted, so that the replays which it has begun go on.
-pub(crate) fn link_after(driver: &Arc<Driver>, recording: &Recording, policy: Policy, query: Run) {
-    let (owner, recording) = (driver.clone(), recording.clone());
+pub(crate) fn link_after(driver: &Arc<Driver>, id: RecordingId, policy: Policy, query: Run) {
+    let owner = driver.clone();
     driver.runtime.spawn(async move {
         // Another query may have had it linked since this one began.
-        if let Ok(None) = owner.graphs.read_state(recording.id(), policy).await {
-            start_linking(&owner, &recording, policy, Some(query));
+        if let Ok(None) = owner.graphs.read_state(id, policy).await
+            && let Ok(job) = jobs::link(&owner, id, policy).await
+        {
+            start_linking(&owner, job, Some(query));
         }
     });
 }
 
-fn start_linking(
-    driver: &Arc<Driver>,
-    recording: &Recording,
-    policy: Policy,
-    query: Option<Run>,
-) -> Linking {
-    let (key, job) = ((recording.id(), policy), jobs::link(recording, policy, &driver.config));
+fn start_linking(driver: &Arc<Driver>, job: Job, query: Option<Run>) -> Linking {
+    let key @ (recording, policy) = (RecordingId(job.layout.recording), job.series.policy);
     let mut all = lock(&driver.graphs.linking);
     if let Some(linking) = all.get(&key).filter(|linking| linking.outcome.borrow().is_none()) {
         return linking.clone();
     }
     // Every node that wants this graph names the job alike, and so they share it.
-    let name = blake3::keyed_hash(&recording.id().0, policy.name().as_bytes());
+    let name = blake3::keyed_hash(&recording.0, policy.name().as_bytes());
     let id = QueryId(u128::from_le_bytes(*name.as_bytes().first_chunk().expect("it is longer")));
     let run = Run::of_job(driver.clone(), id, job, Admission::Ask);
     let (report, outcome) = watch::channel(None);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use contrail_graph::read;
 use contrail_machine::InstructionCount;
 use contrail_query::{Observed, Policy, Query};
-use contrail_recording::{Recording, RecordingId, Side};
+use contrail_recording::{Lineage, Recording, RecordingId, Side};
 use contrail_scheduler::{Extent, Failure, Job, Layout, Method, Series};
 
 use crate::{Config, Source, driver::Driver, failure, graphs::Lookup};
@@ -13,12 +13,12 @@ use crate::{Config, Source, driver::Driver, failure, graphs::Lookup};
 /// The ways to answer one query.
 #[derive(Debug)]
 pub(crate) struct Prepared {
-    pub(crate) recording: Recording,
     pub(crate) own_passes: Job,
     /// If the recording is linked. Should the graph turn out to be damaged, the passes take over.
     pub(crate) linked: Option<Job>,
-    /// Whether the store has neither a graph for it nor a verdict against one.
-    pub(crate) is_unlinked: bool,
+    /// What to link once the query is answered, if the store has neither a graph of that nor a verdict
+    /// against one. It is the query's recording, or a milestone of its run.
+    pub(crate) unlinked: Option<RecordingId>,
 }
 
 /// What logging and sealing an instruction of the routing server costs (`docs/internals/benchmarks.md`).
@@ -29,12 +29,18 @@ const TERMS_MAX: usize = 20_000;
 /// are a little larger than the graph, which `index` can make larger than the recording.
 const LINK_BUDGET_PER_RECORDED_BYTE: u64 = 4;
 const LINK_BUDGET_MIN: u64 = 128 << 20;
+/// A growing run is followed each time that it passes a multiple of this, so that a quiet one does not
+/// leave a tiny summary for every length. A query replays the rest, in 3.5 core-seconds at most.
+const FOLLOW_STRIDE: u64 = 1 << 30;
 
 impl Prepared {
-    /// Of the graph that the query reads.
-    pub(crate) fn manifest(&self) -> Option<&str> {
-        match &self.linked.as_ref()?.method {
-            Method::Read { manifest, .. } => Some(manifest),
+    /// The recording whose graph the query reads, and that graph's manifest.
+    pub(crate) fn graph(&self) -> Option<(RecordingId, String)> {
+        let job = self.linked.as_ref()?;
+        match &job.method {
+            Method::Read { manifest, .. } => {
+                Some((RecordingId(job.layout.recording), manifest.clone()))
+            }
             _ => None,
         }
     }
@@ -49,20 +55,39 @@ impl Prepared {
         if query.sources.terms.len() + query.sinks.terms.len() > TERMS_MAX {
             return Err(Failure::OverBudget(format!("it has more than {TERMS_MAX} terms")));
         }
-        let recording = driver.library.open(id).await.map_err(failure)?;
+        let (recording, lineage) =
+            tokio::join!(driver.library.open(id), driver.library.lineage(id));
+        let (recording, mut series) =
+            (recording.map_err(failure)?, series(id, lineage, query.policy));
         let has_outputs = query.observed == Observed::Outputs;
-        let graph = async {
+        let look_up = async |id| {
             tokio::select! {
-                graph = driver.graphs.look_up(id, query.policy), if has_outputs => graph,
-                () = driver.prefers_summaries(series(id, query.policy)), if has_outputs => Lookup::Unknown,
+                graph = driver.graphs.look_up(id, series.policy), if has_outputs => graph,
+                () = driver.prefers_summaries(series), if has_outputs => Lookup::Unknown,
                 else => Lookup::Unknown,
             }
         };
-        let (ends, graph) = tokio::join!(find_ends(&recording, &query), graph);
+        let (ends, mut graph) = tokio::join!(find_ends(&recording, &query), look_up(id));
         let Some((observed, ends)) = ends? else { return Ok(None) };
+        let mut unlinked = matches!(graph, Lookup::Absent).then_some(id);
+        let mut graph_of = id;
+        if let Some(lineage @ Lineage { milestone, .. }) = lineage
+            && milestone.id != id
+            && unlinked.is_some()
+        {
+            let earlier = look_up(milestone.id).await;
+            // No output has a source that came after it, so the milestone has the whole answer.
+            let is_within = ends[1].span.end <= milestone.instructions;
+            // A recent length is not linked, since the next query will be about a longer one.
+            if is_within || lineage.is_recent() {
+                unlinked = matches!(earlier, Lookup::Absent).then_some(milestone.id);
+            }
+            if is_within {
+                (graph, graph_of) = (earlier, milestone.id);
+            }
+        }
 
-        let (mut series, mut layout) =
-            (series(id, query.policy), layout(&recording, &driver.config));
+        let mut layout = layout(&recording, &driver.config);
         if !has_outputs {
             observed.check_size().map_err(|error| Failure::Recording(error.to_string()))?;
             let encoded = postcard::to_stdvec(&observed).expect("it has only plain fields");
@@ -74,7 +99,6 @@ impl Prepared {
         }
         query.observed = observed;
         let Some(own_passes) = Job::query(series, layout, query, ends) else { return Ok(None) };
-        let is_unlinked = matches!(graph, Lookup::Absent);
         let linked = match (graph, source) {
             (Lookup::Linked(graph), Source::GraphIfLinked) => {
                 let [sources, sinks] =
@@ -89,26 +113,40 @@ impl Prepared {
                 let (manifest, manifest_bytes) = (graph.name.clone(), graph.bytes);
                 let mut job = own_passes.clone();
                 job.method = Method::Read { manifest, manifest_bytes, parts };
+                job.layout.recording = graph_of.0;
                 job.layout.checkpoints.clear();
                 Some(job)
             }
             _ => None,
         };
-        Ok(Some(Prepared { recording, own_passes, linked, is_unlinked }))
+        Ok(Some(Prepared { own_passes, linked, unlinked }))
     }
 }
 
-pub(crate) fn link(recording: &Recording, policy: Policy, config: &Config) -> Job {
+pub(crate) async fn link(driver: &Driver, id: RecordingId, policy: Policy) -> Result<Job, Failure> {
+    let recording = driver.library.open(id).await.map_err(failure)?;
+    let series = series(id, driver.library.lineage(id).await, policy);
     let budget = recording.manifest().stored_bytes().saturating_mul(LINK_BUDGET_PER_RECORDED_BYTE);
-    Job::link(
-        series(recording.id(), policy),
-        layout(recording, config),
-        budget.max(LINK_BUDGET_MIN),
-    )
+    Ok(Job::link(series, layout(&recording, &driver.config), budget.max(LINK_BUDGET_MIN)))
 }
 
-pub(crate) fn series(recording: RecordingId, policy: Policy) -> Series {
-    Series { recording: recording.0, policy, sinks: 0 }
+/// `None` if the recording is no length of a growing run, or adds too little to the one before.
+pub(crate) async fn follow(
+    driver: &Driver,
+    id: RecordingId,
+    policy: Policy,
+) -> Result<Option<Job>, Failure> {
+    let Some(lineage) = driver.library.lineage(id).await else { return Ok(None) };
+    let recording = driver.library.open(id).await.map_err(failure)?;
+    let layout = layout(&recording, &driver.config);
+    let stride = driver.config.epoch_instructions.unwrap_or(FOLLOW_STRIDE).max(1);
+    let start = InstructionCount(lineage.previous.0 / stride * stride);
+    let is_due = layout.instructions.0 - start.0 >= stride;
+    Ok(is_due.then(|| Job::follow(series(id, Some(lineage), policy), layout, start)))
+}
+
+pub(crate) fn series(recording: RecordingId, lineage: Option<Lineage>, policy: Policy) -> Series {
+    Series { run: lineage.map_or(recording.0, |lineage| lineage.run), policy, sinks: 0 }
 }
 
 /// What the query observes in this run, and where its sources and sinks lie.
@@ -135,6 +173,7 @@ async fn find_ends(
 fn layout(recording: &Recording, config: &Config) -> Layout {
     let instructions = recording.facts().instructions;
     Layout {
+        recording: recording.id().0,
         instructions,
         checkpoints: recording.checkpoints(),
         fixed_stride: config.epoch_instructions,

@@ -24,7 +24,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use contrail_executor::Launcher;
 use contrail_query::{Policy, Query};
-use contrail_recording::{Recording, RecordingId};
+use contrail_recording::{Lineage, Recording, RecordingId};
 use contrail_scheduler::{Admission, Message, Method};
 pub use contrail_scheduler::{
     BlobId, Class, EpochView, Failure, Leg, Load, Member, NodeId, Preference, Progress, QueryId,
@@ -75,6 +75,8 @@ pub enum Source {
 #[async_trait]
 pub trait Library: Send + Sync {
     async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error>;
+    /// `None` unless the recording is known to be a length of a growing run.
+    async fn lineage(&self, id: RecordingId) -> Option<Lineage>;
     /// Where the recording's linked graphs are kept. `None` if it has no such place.
     fn graph_store(&self, id: RecordingId) -> Option<Arc<dyn ObjectStore>>;
 }
@@ -176,6 +178,14 @@ impl Engine {
         graphs::link(&self.0, id, policy, watch).await
     }
 
+    /// Replays what a length adds to its growing run, so that queries on the run find the summaries.
+    /// It may be refused as busy.
+    pub async fn follow(&self, id: RecordingId, policy: Policy) -> Result<(), Failure> {
+        let Some(job) = jobs::follow(&self.0, id, policy).await? else { return Ok(()) };
+        let run = Run::of_job(self.0.clone(), QueryId(rand::random()), job, Admission::Ask);
+        run.admitted().await?.next().await.map(drop)
+    }
+
     /// `None` unless this node is waiting for the recording to be linked.
     pub fn link_monitor(&self, id: RecordingId, policy: Policy) -> Option<Monitor> {
         self.0.graphs.monitor(id, policy)
@@ -191,18 +201,22 @@ impl Engine {
     }
 
     /// The members that [`Engine::set_members`] must include, for such a query to run.
-    pub fn preference(&self, recording: RecordingId, policy: Policy) -> Preference {
-        Preference::new(jobs::series(recording, policy), self.0.config.cores_per_query)
+    pub async fn preference(&self, recording: RecordingId, policy: Policy) -> Preference {
+        let series = jobs::series(recording, self.0.library.lineage(recording).await, policy);
+        Preference::new(series, self.0.config.cores_per_query)
     }
 
     pub fn set_members(&self, members: Vec<Member>) {
         self.0.with_peer(|peer| peer.set_members(members));
     }
 
-    /// What this node's queries and links are about. It must keep knowing the members they prefer.
-    pub fn active_recordings(&self) -> BTreeSet<(RecordingId, Policy)> {
+    /// The members that this node's jobs prefer, and that it must therefore keep knowing.
+    pub fn active_preferences(&self) -> Vec<Preference> {
         let series = self.0.with_peer(|peer| peer.active_series());
-        series.into_iter().map(|series| (RecordingId(series.recording), series.policy)).collect()
+        series
+            .into_iter()
+            .map(|series| Preference::new(series, self.0.config.cores_per_query))
+            .collect()
     }
 
     /// For a node that is dead or has just been found silent. No query will wait for it.
@@ -277,6 +291,10 @@ impl Library for Local {
     async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
         let is_known = id == self.recording.id();
         is_known.then(|| self.recording.clone()).ok_or(contrail_recording::Error::Missing)
+    }
+
+    async fn lineage(&self, _: RecordingId) -> Option<Lineage> {
+        None
     }
 
     fn graph_store(&self, _: RecordingId) -> Option<Arc<dyn ObjectStore>> {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use contrail_recording::RecordingId;
 use contrail_scheduler::{
     Admission, Answer, Blob, Class, EpochView, Failure, Job, JobId, Method, Part, Progress,
     QueryId, Stored, TICK, TaskError, TraceEntry,
@@ -164,18 +165,18 @@ impl Run {
     async fn fall_back(&mut self, failure: Failure) -> Result<(), Failure> {
         let prepared = self.prepared.as_mut().filter(|_| matches!(failure, Failure::Graph(_)));
         let Some(prepared) = prepared else { return Err(failure) };
-        let Some(damaged) = prepared.manifest().map(str::to_owned) else { return Err(failure) };
-        let (driver, id) = (self.driver.clone(), prepared.recording.id());
+        let Some(damaged) = prepared.graph() else { return Err(failure) };
+        let (driver, id) = (self.driver.clone(), RecordingId(prepared.own_passes.layout.recording));
         let query = prepared.own_passes.query.clone();
         let policy = query.policy;
-        driver.graphs.close(id, policy).await;
+        driver.graphs.close(damaged.0, policy).await;
         let again = Prepared::query(&driver, id, query, Source::GraphIfLinked).await?;
-        let is_new = |again: &Prepared| again.manifest().is_some_and(|name| name != damaged);
+        let is_new = |again: &Prepared| again.graph().is_some_and(|graph| graph != damaged);
         prepared.linked = again.filter(is_new).and_then(|again| again.linked);
         if prepared.linked.is_none() {
             tracing::warn!(query = %self.query, %failure, "answering by the query's own passes");
-            prepared.is_unlinked = true;
-            let discard = async move { driver.graphs.discard(id, policy, &damaged).await };
+            prepared.unlinked = Some(damaged.0);
+            let discard = async move { driver.graphs.discard(damaged.0, policy, &damaged.1).await };
             self.driver.runtime.spawn(discard);
         }
         let job = prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone();
@@ -187,10 +188,10 @@ impl Run {
         self.monitor.freeze();
         let mut finished = Run::idle(self.driver.clone(), self.query);
         finished.job = self.job.take();
-        let unlinked = self.prepared.take().filter(|prepared| prepared.is_unlinked);
-        if let Some(prepared) = unlinked.filter(|_| self.driver.config.links_after_queries) {
-            let policy = prepared.own_passes.series.policy;
-            graphs::link_after(&self.driver, &prepared.recording, policy, finished);
+        if let Some(Prepared { unlinked: Some(id), own_passes, .. }) = self.prepared.take()
+            && self.driver.config.links_after_queries
+        {
+            graphs::link_after(&self.driver, id, own_passes.series.policy, finished);
         }
     }
 

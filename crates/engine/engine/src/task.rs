@@ -9,7 +9,9 @@ use bytes::Bytes;
 use contrail_executor::{Executor, Exit, Frame};
 use contrail_machine::{InstructionCount, Span};
 use contrail_recording::{InBulk, Recording, RecordingId};
-use contrail_scheduler::{Blob, Failure, Grant, Output, Phase, Position, Stored, TICK, TaskError};
+use contrail_scheduler::{
+    Blob, Failure, Grant, Output, Phase, Position, Stored, TICK, TaskError, Work,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::GetOptions;
 use tokio::{sync::mpsc, task::JoinSet};
@@ -342,7 +344,7 @@ impl Session {
         };
         let (driver, series) = (self.driver.clone(), self.grant.job.series);
         let (id, policy, may_write) =
-            (RecordingId(series.recording), series.policy, self.grant.job.is_link());
+            (RecordingId(self.grant.job.layout.recording), series.policy, self.grant.job.is_link());
         match call {
             Call::Open(_) | Call::Create => {
                 let (verdict, file) = self.open_or_create(&call);
@@ -414,8 +416,8 @@ async fn gather_inputs(
     driver: &Arc<Driver>,
     grant: &Grant,
 ) -> Result<(Option<Recording>, HashMap<(u64, u64), File>), TaskError> {
-    if grant.task.work.is_replay() {
-        let recording = driver.library.open(RecordingId(grant.job.series.recording)).await;
+    if let Work::Replay { recording, .. } = grant.task.work {
+        let recording = driver.library.open(RecordingId(recording)).await;
         return Ok((Some(recording.map_err(failure)?), HashMap::new()));
     }
     let remote = grant.task.work.files().into_iter().filter(|file| file.node != driver.id);

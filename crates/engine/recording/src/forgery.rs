@@ -12,8 +12,8 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Chunk, Error, MANIFEST_NAME, Message, Options, Recording, Replay, Side, TrafficReader,
-    TrafficWriter,
+    Chunk, Error, MANIFEST_NAME, Manifest, Message, Options, Recording, RecordingId, Replay, Side,
+    TrafficReader, TrafficWriter,
     index::{Block, IndexWriter, Summary},
     manifest::{Contents, FORMAT_VERSION, Log, seal},
     record,
@@ -322,4 +322,29 @@ fn no_mutation_of_any_part_makes_a_reader_panic() {
         refused += u32::from(outcome.is_err());
     }
     assert!(refused > 2700, "only {refused} were refused");
+}
+
+/// Summaries of the longer length serve the shorter, so it must not change how that one replays.
+#[test]
+fn a_length_that_adds_anything_before_the_end_of_the_last_does_not_continue_it() {
+    let parse = |contents: &Contents| Manifest::parse(&contents.encode()).unwrap();
+    let mut honest = Forger::new(&echo()).contents;
+    (honest.end, honest.instructions.0) = (End::Fault(Fault::CutShort), 5000);
+    honest.checkpoints.iter_mut().for_each(|checkpoint| checkpoint.input_position = Position(0));
+    let longer = parse(&Contents { instructions: InstructionCount(6000), ..honest.clone() });
+    let continues = |cut: fn(&mut Contents)| {
+        let mut earlier = honest.clone();
+        cut(&mut earlier);
+        let earlier = parse(&earlier);
+        let prefix = earlier.prefix().unwrap();
+        assert_eq!(RecordingId::of(&longer.truncated(&prefix).unwrap()), earlier.id());
+        longer.continues(earlier.id(), &prefix)
+    };
+    fn empty() -> Log {
+        Log { index: Arc::new([]), bytes: Vec::new().into() }
+    }
+    assert!(continues(|_| ()));
+    assert!(!continues(|earlier| earlier.outputs = empty()));
+    assert!(!continues(|earlier| _ = earlier.checkpoints.pop()));
+    assert!(!continues(|earlier| earlier.inputs = empty()));
 }

@@ -18,6 +18,7 @@ mod extent;
 #[cfg(test)]
 mod forgery;
 mod index;
+mod lineage;
 mod manifest;
 mod prefix;
 mod recorder;
@@ -38,6 +39,7 @@ pub use error::Error;
 pub use events::{EventBytes, Events, Outline, identities};
 pub use extent::Extent;
 pub use index::Side;
+pub use lineage::{Lineage, Milestone};
 pub use manifest::{Ending, Facts, MANIFEST_NAME, MAX_MANIFEST_BYTES, Manifest, Sizes};
 pub use prefix::Prefix;
 pub use recorder::{

@@ -7,7 +7,7 @@ use contrail_machine::{End, Fault, InstructionCount};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Manifest,
+    Manifest, RecordingId,
     manifest::{Contents, Log},
     state_hash::StateHash,
     stream::Stream,
@@ -42,6 +42,19 @@ impl Manifest {
             checkpoints: contents.checkpoints.len(),
             logs: [&contents.inputs, &contents.outputs].map(counts),
         })
+    }
+
+    /// Whether this manifest has all of the length `id`, and adds nothing before that length's end.
+    /// If so, no part of that length replays differently in this one, even if this one is forged.
+    pub fn continues(&self, id: RecordingId, prefix: &Prefix) -> bool {
+        let Contents { checkpoints, inputs, outputs, .. } = &self.contents;
+        let first_new_event = |(log, [blocks, _]): (&Log, [usize; 2])| {
+            log.index.get(blocks).map(|block| InstructionCount(block.summary.instructions.first))
+        };
+        let events = [inputs, outputs].into_iter().zip(prefix.logs).filter_map(first_new_event);
+        let checkpoint = checkpoints.get(prefix.checkpoints).map(|new| new.instructions);
+        events.chain(checkpoint).all(|moment| moment >= prefix.instructions)
+            && self.truncated(prefix).is_some_and(|earlier| RecordingId::of(&earlier) == id)
     }
 
     /// The stored manifest that `prefix` was taken from, if this one continues the same run. Only

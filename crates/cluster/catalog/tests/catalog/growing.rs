@@ -59,6 +59,35 @@ async fn a_run_grows_only_by_whole_continuations_from_its_owner() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn lengths_are_kin_only_if_the_catalog_saw_one_continue_the_other() {
+    let fixture = Fixture::start().await;
+    let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 7));
+    let (upload, mut lineages) = (begin(catalog).await, Vec::new());
+    for length in &lengths[..6] {
+        length.send(catalog, upload).await.unwrap();
+        lineages.push(catalog.lineage(length.id).await.unwrap().unwrap());
+    }
+    assert!(lineages.iter().all(|lineage| lineage.run == lineages[0].run));
+    let milestones = Vec::from_iter(lineages.iter().map(|lineage| lineage.milestone.id));
+    assert_eq!(milestones, [0, 1, 1, 3, 3, 3].map(|place| lengths[place].id));
+
+    // Whoever has a copy can go on from it, but not in the same run.
+    let copy = begin(catalog).await;
+    for length in &lengths[5..7] {
+        length.send(catalog, copy).await.unwrap();
+    }
+    assert_eq!(catalog.lineage(lengths[5].id).await.unwrap(), Some(lineages[5]));
+    assert_ne!(catalog.lineage(lengths[6].id).await.unwrap().unwrap().run, lineages[5].run);
+
+    fixture.restore(Vec::new()).await;
+    catalog.clean(0).await.unwrap();
+    assert_eq!(catalog.lineage(lengths[3].id).await.unwrap(), None);
+    lengths[7].send(catalog, upload).await.unwrap();
+    let last = catalog.lineage(lengths[7].id).await.unwrap().unwrap();
+    assert!(last.run != lineages[0].run && last.milestone.id == lengths[7].id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_run_is_deleted_with_all_its_lengths_but_not_under_a_query_on_any() {
     let fixture = Fixture::start().await;
     let (catalog, lengths, ada) = (&fixture.catalog, Sample::lengths(0, 70), user("ada"));

@@ -23,7 +23,8 @@ impl Queries {
         recording: RecordingId,
         policy: Policy,
     ) -> Result<bool, ApiError> {
-        let Turnout { usable, largest } = self.canvass(recording, policy, Instant::now()).await?;
+        let preference = self.parts.engine.preference(recording, policy).await;
+        let Turnout { usable, largest } = self.canvass(preference, Instant::now()).await?;
         Ok(usable >= largest.min(self.parts.limits.cores_per_query.into()))
     }
 
@@ -32,21 +33,19 @@ impl Queries {
         loop {
             let since = Instant::now();
             sleep(CANVASS_INTERVAL).await;
-            for (recording, policy) in self.parts.engine.active_recordings() {
+            for preference in self.parts.engine.active_preferences() {
                 // Without etcd, the last list serves.
-                _ = self.canvass(recording, policy, since).await;
+                _ = self.canvass(preference, since).await;
             }
         }
     }
 
     async fn canvass(
         &self,
-        recording: RecordingId,
-        policy: Policy,
+        Preference { buckets, cores, .. }: Preference,
         since: Instant,
     ) -> Result<Turnout, ApiError> {
         let (engine, roster) = (&self.parts.engine, &self.parts.roster);
-        let Preference { buckets, cores, .. } = engine.preference(recording, policy);
         let turnout = roster.canvass(&buckets, cores, since).await.map_err(unavailable)?;
         crate::engine::set_members(engine, roster);
         Ok(turnout)

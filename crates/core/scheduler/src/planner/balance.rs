@@ -12,7 +12,7 @@ use super::{
     workers::{Assignment, Replay, Split},
 };
 use crate::{
-    Event, NodeId, Phase, TaskId,
+    Event, Method, NodeId, Phase, TaskId,
     peer::Context,
     tuning::{
         CONFIRMATION_LASTS, FAILURE_BACKOFF, FIRST_RESTORE_ESTIMATE, PLAIN_SPEEDUP,
@@ -183,7 +183,9 @@ impl Planner {
         };
         let overhead =
             Overhead { restore: self.restore_ticks(0.5), plain_pace: usual_pace / PLAIN_SPEEDUP };
-        let runners = self.runners(usual_pace);
+        let mut runners = self.runners(usual_pace);
+        let job_of = |task| &self.jobs[&self.workers.assignments[&task].job].job;
+        runners.retain(|runner| job_of(runner.task).method != Method::Follow);
         let gain_min = SPLIT_GAIN_MIN.max(overhead.restore / 2.0);
         let plan = |deadline| self.share_tails(&runners, idle, [deadline, gain_min], overhead);
         let mut possible = runners.iter().map(Runner::ticks_left).fold(0.0, f64::max);

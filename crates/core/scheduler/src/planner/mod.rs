@@ -39,6 +39,7 @@ use crate::{
 pub(crate) struct Planner {
     scope: Scope,
     series: Series,
+    /// Of the longest recording that a job has been about. Those of other jobs are its beginnings.
     layout: Layout,
     started_at: Tick,
     /// Reports that answer an earlier sequence number were meant for a predecessor on this node.
@@ -149,8 +150,20 @@ impl Planner {
 
     /// Does nothing if the job is known.
     pub(crate) fn add_job(&mut self, id: JobId, job: &Arc<Job>, context: &mut Context) {
-        let is_tiny = self.has_summaries() && self.layout.usual_replay_time < LOOKUP_COST_MAX;
-        let entry = || JobEntry {
+        if self.jobs.contains_key(&id) {
+            return;
+        }
+        if job.layout.instructions > self.layout.instructions {
+            self.layout = job.layout.clone();
+        }
+        // Such a summary was made for a longer length of the run, and is of no use to this job.
+        let end = job.layout.instructions;
+        let tile = self.tiling.tiles().find(|tile| tile.span.start < end && end < tile.span.end);
+        if let Some((span, file)) = tile.and_then(|tile| Some((tile.span, tile.summary()?))) {
+            self.evict(span, file);
+        }
+        let is_tiny = self.has_summaries() && job.layout.usual_replay_time < LOOKUP_COST_MAX;
+        let entry = JobEntry {
             job: job.clone(),
             phase: Phase::Surveying(Admission::Ask),
             class: if is_tiny { Class::Lookup } else { job.best_class },
@@ -172,7 +185,7 @@ impl Planner {
             must_plan: true,
             must_report: true,
         };
-        self.jobs.entry(id).or_insert_with(entry);
+        self.jobs.insert(id, entry);
     }
 
     /// Returns false if the job is not known.

@@ -15,12 +15,12 @@ use super::{
     tiling::{Tile, TileState},
 };
 use crate::{
-    Blob, Class, Event, JobId, NodeId, Stored, Task, Work,
+    Blob, Class, Event, JobId, Layout, Method, NodeId, Stored, Task, Work,
     job::Direction,
     peer::Context,
     tuning::{
-        EPOCH_INSTRUCTIONS_MAX, EPOCHS_PER_LOST_EPOCH_MAX, PLANNED_EPOCHS_MAX, RESERVATION_MIN,
-        SUMMARY_SIZE_MARGIN,
+        EPOCH_INSTRUCTIONS_MAX, EPOCHS_PER_LOST_EPOCH_MAX, FOLLOWED_BLOCK_INSTRUCTIONS,
+        PLANNED_EPOCHS_MAX, RESERVATION_MIN, SUMMARY_SIZE_MARGIN,
     },
 };
 
@@ -94,7 +94,9 @@ impl Planner {
         let waves = span.len().div_ceil(cores * EPOCH_INSTRUCTIONS_MAX);
         let mut count =
             ((cores * waves) as f64 * total as f64 / span.len() as f64).round().max(1.0);
-        if !self.tiling.tiles().any(|tile| tile.state == TileState::Planned) {
+        if self.jobs[&id].job.method == Method::Follow {
+            count = total.div_ceil(EPOCH_INSTRUCTIONS_MAX) as f64;
+        } else if !self.tiling.tiles().any(|tile| tile.state == TileState::Planned) {
             let idle = self.cores_idle_within(total / cores, context);
             count =
                 (idle.min(cores as usize) as f64).clamp(count, count * EPOCHS_PER_LOST_EPOCH_MAX);
@@ -131,7 +133,11 @@ impl Planner {
                 if direction == Direction::Backward {
                     tiles.reverse();
                 }
-                for Tile { span, state } in tiles {
+                for Tile { mut span, state } in tiles {
+                    if state == TileState::Planned {
+                        // It may have been planned for a longer length of the run.
+                        span.end = span.end.min(self.jobs[&job].job.layout.instructions);
+                    }
                     is_usable_now &= matches!(state, TileState::Sealed(..));
                     let is_next = std::mem::take(&mut is_first);
                     let is_blocking = is_next && !is_usable_now && !has_blocker;
@@ -176,7 +182,7 @@ impl Planner {
         ranks: &Ranks,
         context: &mut Context,
     ) {
-        let Some(class) = queue.front().map(|want| want.class) else { return };
+        let Some(&Want { class, job, span, .. }) = queue.front() else { return };
         let replays_at = |worker: NodeId| {
             let replays = self.workers.assignments_at(worker).filter(|one| one.replay.is_some());
             replays.filter(|one| self.jobs[&one.job].class <= class).count()
@@ -184,12 +190,17 @@ impl Planner {
         let cores = self.workers.cores(context) as usize;
         let able = self.workers.live().filter(|(_, view)| view.capacity.reaches_store);
         let in_use: usize = able.map(|(worker, _)| replays_at(worker)).sum();
-        let candidates = match idle_only {
+        let mut candidates = match idle_only {
             true => self.helpers(context),
             false => {
                 self.workers.usable(context.now).into_iter().map(|one| (one, usize::MAX)).collect()
             }
         };
+        if self.jobs[&job].job.method == Method::Follow && !candidates.is_empty() {
+            // One epoch at a time would always go to the first worker, and fill only its disk.
+            let turn = span.start.0 / FOLLOWED_BLOCK_INSTRUCTIONS % candidates.len() as u64;
+            candidates.rotate_left(turn as usize);
+        }
         let (mut offers, mut offered) = (Vec::new(), 0);
         for (worker, idle) in candidates {
             let worker_cores = self.workers.views[&worker].capacity.cores as usize;
@@ -243,9 +254,10 @@ impl Planner {
         let mut cuts: Vec<_> = self.cuts_within(span).collect();
         cuts.sort();
         cuts.dedup();
-        let work = Work::Replay { span, cuts, bytes_max: bytes.max(share) };
+        let Layout { recording, guest_bytes, .. } = self.jobs[&want.job].job.layout;
+        let work = Work::Replay { recording, span, cuts, bytes_max: bytes.max(share) };
         // With less for its graph than the guest's own size, a replay would seal too often.
-        let usual = self.layout.guest_bytes.saturating_mul(2).saturating_add(RESERVATION_MIN);
+        let usual = guest_bytes.saturating_mul(2).saturating_add(RESERVATION_MIN);
         let task = Task { work, memory_bytes_min: usual.max(self.replay_memory_bytes_min) };
         let id = self.workers.assign(worker, (want.job, want.direction.rank(span)), task, context);
         self.tiling.insert(span, TileState::Replaying(id));
@@ -317,7 +329,7 @@ impl Planner {
         }
     }
 
-    fn evict(&mut self, span: Span, file: Stored) {
+    pub(super) fn evict(&mut self, span: Span, file: Stored) {
         if self.tiling.summary(span) == Some(file) {
             self.tiling.remove(span);
         }

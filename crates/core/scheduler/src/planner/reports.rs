@@ -3,7 +3,7 @@
 use contrail_machine::Span;
 
 use super::{
-    Move, Planner,
+    JobEntry, Move, Planner,
     tiling::{Tile, TileState},
     workers::{Assignment, Replay, State},
 };
@@ -213,11 +213,11 @@ impl Planner {
         let problem = outcome.as_ref().err().map(|error| format!("{error:?}"));
         self.workers.events.push((job_id, Event::Ended { task: id, ran, cpu, problem }));
         let memory = [memory_bytes, self.workers.views[&worker].capacity.task_memory_bytes];
-        if let Some(Replay { span, .. }) = self.workers.remove(id).replay {
+        if let Some(Replay { recording, span, .. }) = self.workers.remove(id).replay {
             self.tiling.remove(span);
             self.must_place = true;
             if let Err(error) = &outcome {
-                self.fail_replay((span, worker), error, memory);
+                self.fail_replay((recording, span, worker), error, memory);
             }
         } else {
             let job = self.jobs.get_mut(&job_id).expect("its job exists");
@@ -275,7 +275,7 @@ impl Planner {
 
     fn fail_replay(
         &mut self,
-        (span, worker): (Span, NodeId),
+        (recording, span, worker): ([u8; 32], Span, NodeId),
         error: &TaskError,
         [memory_bytes, memory_bytes_max]: [u64; 2],
     ) {
@@ -300,7 +300,11 @@ impl Planner {
         if is_final || self.workers.are_convinced(&failed_on) {
             self.failed_replays.retain(|(earlier, _)| !earlier.overlaps(span));
             for id in self.jobs_in_order() {
-                if self.jobs[&id].dataflow.wants.iter().any(|(wanted, _)| wanted.overlaps(span)) {
+                // Another length of the run may be sound, and is replayed by itself to find out.
+                let JobEntry { job, dataflow, .. } = &self.jobs[&id];
+                if job.layout.recording == recording
+                    && dataflow.wants.iter().any(|(wanted, _)| wanted.overlaps(span))
+                {
                     self.fail_job(id, failure.clone(), *error == TaskError::OutOfMemory);
                 }
             }
@@ -338,7 +342,9 @@ impl Planner {
             if self.clear_way(span, report.logged()) {
                 let mut assignment = Assignment::new(worker, (job, 0), context.now);
                 (assignment.first_sent, assignment.cpu) = (Some(0), task.cpu);
-                assignment.replay = Some(Replay { span, report: Some(report), split: None });
+                let recording = self.jobs[&job].job.layout.recording;
+                assignment.replay =
+                    Some(Replay { recording, span, report: Some(report), split: None });
                 self.workers.insert(task.id, assignment);
                 self.tiling.insert(span, TileState::Replaying(task.id));
                 let (name, span) = ("replay".to_owned(), Some(span));
@@ -355,7 +361,6 @@ impl Planner {
     fn clear_way(&mut self, span: Span, logged: u64) -> bool {
         let tiles: Vec<Tile> = self.tiling.overlapping(span).collect();
         let is_possible = !span.is_empty()
-            && span.end <= self.layout.instructions
             && tiles.iter().all(|tile| tile.summary().is_none())
             && self.cuts_within(span).next().is_none();
         let rivals = tiles.iter().filter_map(|tile| match tile.state {

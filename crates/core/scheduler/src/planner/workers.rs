@@ -9,7 +9,7 @@ use std::{
 use contrail_machine::{InstructionCount, Span};
 
 use crate::{
-    Blob, BlobId, Event, JobId, Member, NodeId, Phase, Stored, Task, TaskId,
+    Blob, BlobId, Event, JobId, Member, NodeId, Phase, Stored, Task, TaskId, Work,
     message::{Body, Capacity, JobOrder, Orders, ReplayReport, Scope, TaskOrder, TaskReport},
     peer::Context,
     tuning::{ATTEMPTS_MAX, EXCLUSION_MAX, FIRST_EXCLUSION},
@@ -86,6 +86,8 @@ pub(super) struct Assignment {
 
 #[derive(Debug)]
 pub(super) struct Replay {
+    /// The length of the run that it reads.
+    pub(super) recording: [u8; 32],
     /// What it has yet to seal. This is its tile, unless it is empty.
     pub(super) span: Span,
     pub(super) report: Option<ReplayReport>,
@@ -177,8 +179,8 @@ impl Workers {
         let (name, span) = (task.work.name().to_owned(), task.work.span());
         self.events.push((job, Event::Assigned { task: id, name, span, worker }));
         let mut assignment = Assignment::new(worker, (job, rank), context.now);
-        if task.work.is_replay() {
-            assignment.replay = span.map(|span| Replay { span, report: None, split: None });
+        if let Work::Replay { recording, span, .. } = task.work {
+            assignment.replay = Some(Replay { recording, span, report: None, split: None });
         }
         assignment.uses_graph = task.work.uses_graph();
         assignment.unconfirmed = Some(Arc::new(task));

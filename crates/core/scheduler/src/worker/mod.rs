@@ -316,7 +316,7 @@ impl Worker {
                 let queries = self.queue_of(class, false);
                 self.gates[class as usize].observe(&queries, context.now);
                 let (queue, recording) =
-                    (self.queue_of(class, job.is_link()), job.series.recording);
+                    (self.queue_of(class, job.is_background()), job.series.run);
                 self.gates[class as usize].admits(&queue, is_cold.then_some(recording), context.now)
             };
             // A job that has changed planner keeps its place.
@@ -483,13 +483,16 @@ impl Worker {
         self.sessions.keys().filter_map(series_of).collect()
     }
 
-    /// Links belong to no user's share, so they may keep out only other links.
-    fn queue_of(&self, class: Class, has_links: bool) -> Queue {
+    /// Background jobs belong to no user's share, so they may keep out only each other.
+    fn queue_of(&self, class: Class, has_background: bool) -> Queue {
         let mut queue = Queue::default();
         for claim in self.sessions.values().flat_map(|session| session.jobs.values()) {
-            if claim.is_admitted && claim.class == class && (has_links || !claim.job.is_link()) {
+            if claim.is_admitted
+                && claim.class == class
+                && (has_background || !claim.job.is_background())
+            {
                 queue.jobs += 1;
-                queue.cold_recordings.extend(claim.is_cold.then_some(claim.job.series.recording));
+                queue.cold_recordings.extend(claim.is_cold.then_some(claim.job.series.run));
             }
         }
         queue

@@ -22,8 +22,8 @@ pub fn serve(channel: Channel) {
     for order in orders {
         tune_allocator(order.memory_bytes);
         let host = TaskHost::new(&front, &order);
-        let outcome = if let Work::Replay { span, cuts, bytes_max } = &order.task.work {
-            Replayer::reuse(&mut replayer, &front, &order)
+        let outcome = if let Work::Replay { recording, span, cuts, bytes_max } = &order.task.work {
+            Replayer::reuse(&mut replayer, &front, &order, *recording)
                 .and_then(|replayer| replayer.replay(&host, &order, *span, cuts, *bytes_max))
         } else {
             if replayer.take().is_some() {

@@ -52,8 +52,9 @@ impl Replayer {
         earlier: &'a mut Option<Replayer>,
         front: &Arc<Front>,
         order: &Order,
+        recording: [u8; 32],
     ) -> Result<&'a mut Replayer, TaskError> {
-        let wanted = (order.job.series.recording, order.memory_bytes);
+        let wanted = (recording, order.memory_bytes);
         if earlier.take_if(|one| (one.recording.id().0, one.memory_bytes) != wanted).is_some() {
             release_memory();
         }

@@ -37,7 +37,7 @@ impl Cluster {
         let series = question.job.series;
         self.introduce(node, question);
         let query = QueryId(
-            u128::from_le_bytes(*series.recording.first_chunk().expect("it is longer"))
+            u128::from_le_bytes(*series.run.first_chunk().expect("it is longer"))
                 ^ series.policy as u128,
         );
         let job = Arc::new(Job::link(series, self.layout_of(question), bytes_max));

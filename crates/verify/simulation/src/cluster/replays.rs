@@ -91,7 +91,7 @@ impl Cluster {
         replay.position.at = at;
         let logged = Span { start: replay.span.start, end: at };
         if self.poison.is_some_and(|(recording, at)| {
-            recording == series.recording && logged.includes(Span::new(at, at + 1))
+            recording == series.run && logged.includes(Span::new(at, at + 1))
         }) {
             self.tally.add("fault: a task fails", 1);
             return (State::Ending(Err(Failure::Crashed("poison".into()).into())), Duration::ZERO);
@@ -193,7 +193,7 @@ impl Cluster {
         cuts.dedup();
         self.trace(format_args!("{id} seals {cuts:?}"));
         self.tally.add("epochs sealed in several parts", usize::from(cuts.len() > 2));
-        let subject = self.subjects.iter().find(|subject| subject.recording == series.recording);
+        let subject = self.subjects.iter().find(|subject| subject.recording == series.run);
         let disk = &mut self.nodes.get_mut(&id).expect("it is running").disk;
         outputs.extend(disk.seal(
             subject.expect("it has been asked about"),
@@ -213,7 +213,7 @@ impl Cluster {
         read: fn(&mut Store, Reader, f64) -> bool,
     ) -> bool {
         let place = self.subject(series).place_of(at);
-        let reader = Reader { node, recording: series.recording, now: self.now };
+        let reader = Reader { node, recording: series.run, now: self.now };
         !self.storeless.contains(&node)
             && self.store.as_mut().is_none_or(|store| read(store, reader, place))
     }
@@ -239,7 +239,7 @@ impl Cluster {
     }
 
     fn subject(&self, series: Series) -> &Subject {
-        let subject = self.subjects.iter().find(|subject| subject.recording == series.recording);
+        let subject = self.subjects.iter().find(|subject| subject.recording == series.run);
         subject.expect("limit: a replay of a recording that nobody asked about")
     }
 }

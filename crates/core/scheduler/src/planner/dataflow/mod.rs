@@ -106,7 +106,9 @@ impl Dataflow {
     pub(super) fn cuts_within(&self, span: Span) -> impl Iterator<Item = InstructionCount> {
         let first = self.cells.partition_point(|cell| cell.span.start <= span.start).max(1);
         let starts = self.cells.iter().skip(first).map(|cell| cell.span.start);
-        starts.take_while(move |&start| start < span.end)
+        // A longer length of the run has events that are no part of this job's recording.
+        let end = Some(self.job.layout.instructions).filter(|&end| span.start < end);
+        starts.chain(end).take_while(move |&cut| cut < span.end)
     }
 
     /// Whether the job's pass in this direction has crossed `span`. `None` if it has no such pass.
@@ -182,6 +184,7 @@ impl Dataflow {
             !has_seeds() && carried.is_done && carried.blobs.iter().all(Blob::is_empty)
         };
         match stage {
+            Stage::Summarize => cell.summary.is_some(),
             Stage::Launch(_) => !has_seeds(),
             Stage::Prune => nothing_arrives(),
             Stage::Sources => !cell.span.overlaps(job.sources) || nothing_arrives(),

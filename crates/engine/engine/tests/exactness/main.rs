@@ -1,5 +1,7 @@
 //! The engine equals the oracle on random programs, queries and cuts.
 
+mod growing;
+
 use std::{sync::Arc, time::Duration};
 
 use contrail_engine::{Config, Engine, GraphState, Launcher, LinkState, QueryId, Source};
