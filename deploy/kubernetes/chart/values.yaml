@@ -10,7 +10,7 @@ workers:
   # For each pod. It requests these, and is limited to the memory.
   cores: 8
   memoryGiB: 32
-  # For its caches. This should exceed the cluster file's `summary_cache` and `chunk_cache` together.
+  # For its caches. This should exceed the cluster file's `summary_cache`, `chunk_cache` and `graph_cache` together.
   diskGiB: 100
   # These are always there, since only workers serve the API.
   standing: 3

@@ -144,6 +144,7 @@ impl Resources {
             memory_bytes: self.memory_bytes(),
             cache,
             cache_bytes: self.cache_size.as_u64(),
+            graph_cache_bytes: 0,
             epoch_instructions: self.epoch_instructions,
             links_after_queries: false,
             launcher: executor::launcher(),

@@ -78,6 +78,7 @@ pub(crate) struct Resources {
     pub memory: Option<ByteSize>,
     pub summary_cache: Option<ByteSize>,
     pub chunk_cache: Option<ByteSize>,
+    pub graph_cache: Option<ByteSize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -328,6 +329,7 @@ impl Resources {
             memory: self.memory.or(defaults.memory),
             summary_cache: self.summary_cache.or(defaults.summary_cache),
             chunk_cache: self.chunk_cache.or(defaults.chunk_cache),
+            graph_cache: self.graph_cache.or(defaults.graph_cache),
         }
     }
 }

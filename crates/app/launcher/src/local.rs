@@ -90,6 +90,7 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
         // It bounds all of a node's summaries, so a smaller one would leave memory unused.
         summary_cache: Some(CACHE.max(ByteSize(memory.0 / 2))),
         chunk_cache: Some(CACHE),
+        graph_cache: Some(CACHE),
     };
     let access = Access { default_readers: shape.default_readers.clone(), sign_on: None };
     let cluster =

@@ -18,6 +18,7 @@ use crate::{ceph, tls};
 pub(crate) const SETTINGS_FILE: &str = "node.toml";
 const DEFAULT_SUMMARY_CACHE: ByteSize = ByteSize::gib(8);
 const DEFAULT_CHUNK_CACHE: ByteSize = ByteSize::gib(4);
+const DEFAULT_GRAPH_CACHE: ByteSize = ByteSize::gib(16);
 const READY_PROBE_LIMIT: Duration = Duration::from_secs(3);
 const HEALTH_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -75,6 +76,7 @@ pub(crate) fn settings(process: &Process) -> NodeSettings {
         memory: resources.memory.unwrap_or(ByteSize(machine_memory().0 / 4 * quarters)),
         summary_cache: resources.summary_cache.unwrap_or(DEFAULT_SUMMARY_CACHE),
         chunk_cache: resources.chunk_cache.unwrap_or(DEFAULT_CHUNK_CACHE),
+        graph_cache: resources.graph_cache.unwrap_or(DEFAULT_GRAPH_CACHE),
         administrator_token_hash: config.identity.administrator_token_hash.clone(),
         api: endpoint(Port::Api),
         peer: endpoint(Port::Peer),

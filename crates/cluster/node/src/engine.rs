@@ -43,6 +43,7 @@ pub(crate) fn start(
         memory_bytes: memory - memory / RESERVED_MEMORY_DIVISOR,
         cache: Some(settings.data.join("summaries")),
         cache_bytes: settings.summary_cache.as_u64(),
+        graph_cache_bytes: settings.graph_cache.as_u64(),
         cores_per_query: settings.limits.cores_per_query,
         epoch_instructions: settings.limits.epoch_instructions,
         links_after_queries: settings.limits.link_after_queries,

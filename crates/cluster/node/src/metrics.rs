@@ -134,6 +134,10 @@ pub(crate) async fn render(node: &Node) -> String {
     let fetching = ConstCounter::new(chunks.fetch_milliseconds as f64 / 1000.0);
     sheet.0.register("contrail_chunk_fetch_seconds", "Of all fetches", fetching);
     sheet.gauge("chunk_cache_bytes", "On disk", chunks.disk_bytes);
+    let graphs = node.engine.statistics().graphs;
+    sheet.counter("graph_fetches", "Requests to the store", graphs.requests);
+    sheet.counter("graph_fetched_bytes", "From the store", graphs.fetched_bytes);
+    sheet.gauge("graph_cache_bytes", "On disk", graphs.cache_bytes);
     sheet.counter("gateway_failovers", "Failed or overtaken", node.storage.gateways.failovers());
     let (open, open_bytes) = node.storage.shelf.load();
     sheet.gauge("open_recordings", "Kept open here", open);

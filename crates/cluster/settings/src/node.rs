@@ -34,6 +34,8 @@ pub struct NodeSettings {
     /// Disk for chunks of recordings.
     #[serde(serialize_with = "exact_size")]
     pub chunk_cache: ByteSize,
+    /// For pages of linked graphs.
+    pub graph_cache: ByteSize,
     /// [`Secret::hash`] of the first administrator's token.
     pub administrator_token_hash: String,
     /// HTTPS, for clients.
@@ -247,6 +249,7 @@ mod tests {
         memory = "24 GiB"
         summary_cache = "8 GiB"
         chunk_cache = "4 GiB"
+        graph_cache = "16 GiB"
         administrator_token_hash = "af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262"
         api = { listen = "0.0.0.0:7400", advertise = "alpha:7400" }
         peer = { listen = "0.0.0.0:7401", advertise = "alpha:7401" }

@@ -64,6 +64,16 @@ struct Gateway {
     suspect_until: Mutex<Option<Instant>>,
     last_answer: Mutex<Option<Instant>>,
     last_hedge: Mutex<Option<Instant>>,
+    /// Each attempt that is under way here holds a clone.
+    attempts: Arc<()>,
+}
+
+/// Which gateway is asked first, among those that are not suspected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Choice {
+    Nearest,
+    /// The one with the fewest of this node's requests. A gateway's CPU is what limits a sweep.
+    LeastBusy,
 }
 
 /// How long one kind of request may be silent before another gateway is asked too.
@@ -101,6 +111,7 @@ impl Failover {
             suspect_until: Mutex::new(None),
             last_answer: Mutex::new(None),
             last_hedge: Mutex::new(None),
+            attempts: Arc::new(()),
         };
         Failover {
             gateways: gateways.into_iter().map(gateway).collect(),
@@ -132,9 +143,18 @@ impl Failover {
         hedge_delay: &HedgeDelay,
         request: impl Fn(Arc<dyn ObjectStore>, Pulse) -> F,
     ) -> Result<T> {
+        self.run_with(Choice::Nearest, hedge_delay, request).await
+    }
+
+    pub(crate) async fn run_with<T, F: Future<Output = Result<T>>>(
+        &self,
+        choice: Choice,
+        hedge_delay: &HedgeDelay,
+        request: impl Fn(Arc<dyn ObjectStore>, Pulse) -> F,
+    ) -> Result<T> {
         let start = Instant::now();
         let waiting = Waiting::begin(&self.silence, start);
-        let line = self.line(start);
+        let line = self.line(choice, start);
         let mut attempts: Vec<Attempt> = line.iter().map(|_| Attempt::DueAt(start)).collect();
         let mut running = FuturesUnordered::new();
         let (mut problem, mut is_hedge) = (None, false);
@@ -170,7 +190,11 @@ impl Failover {
             if let Some((_, place)) = next.filter(|(due, _)| *due <= now) {
                 let pulse = Pulse { beats: Arc::default(), silence: Arc::clone(&self.silence) };
                 let answer = request(Arc::clone(&line[place].store), pulse.clone());
-                running.push(async move { (place, answer.await) });
+                let counted = Arc::clone(&line[place].attempts);
+                running.push(async move {
+                    let _counted = counted;
+                    (place, answer.await)
+                });
                 attempts[place] = Attempt::Running { since: now, pulse };
                 continue;
             }
@@ -195,11 +219,15 @@ impl Failover {
         }
     }
 
-    /// The order in which to ask: the nearest first, and suspects last.
-    fn line(&self, now: Instant) -> Vec<&Gateway> {
+    /// The order in which to ask: suspects last.
+    fn line(&self, choice: Choice, now: Instant) -> Vec<&Gateway> {
         let mut line = Vec::with_capacity(self.gateways.len());
         let mut suspects = Vec::new();
-        for gateway in &self.gateways {
+        let mut gateways = Vec::from_iter(&self.gateways);
+        if choice == Choice::LeastBusy {
+            gateways.sort_by_cached_key(|gateway| Arc::strong_count(&gateway.attempts));
+        }
+        for gateway in gateways {
             match &mut *lock(&gateway.suspect_until) {
                 Some(until) if now < *until || !line.is_empty() => suspects.push(gateway),
                 Some(until) => {
@@ -372,6 +400,14 @@ mod tests {
 
     /// One read, on the test's own clock: who answered, the milliseconds taken, who was asked.
     async fn read(failover: &Failover, health: &[Health]) -> (Option<usize>, u128, Vec<usize>) {
+        read_with(Choice::Nearest, failover, health).await
+    }
+
+    async fn read_with(
+        choice: Choice,
+        failover: &Failover,
+        health: &[Health],
+    ) -> (Option<usize>, u128, Vec<usize>) {
         let (start, asked) = (Instant::now(), Mutex::new(Vec::new()));
         let request = |store, pulse: Pulse| {
             let is_asked = |gateway: &Gateway| Arc::ptr_eq(&gateway.store, &store);
@@ -392,7 +428,7 @@ mod tests {
                 Ok(index)
             }
         };
-        let answer = failover.run(&failover.reads, request).await;
+        let answer = failover.run_with(choice, &failover.reads, request).await;
         (answer.ok(), start.elapsed().as_millis(), asked.into_inner().unwrap())
     }
 
@@ -408,6 +444,17 @@ mod tests {
             assert_eq!((trial.2, other.2), (vec![0], vec![1]));
             assert_eq!(read(&failover, &mended).await, (Some(0), 10, vec![0]));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn simultaneous_reads_are_spread_over_the_gateways_that_answer() {
+        let (failover, health) = (gateways(3), [AnswersIn(10), Paused, AnswersIn(10)]);
+        let burst = async || {
+            let reads = join_all((0..6).map(|_| read_with(Choice::LeastBusy, &failover, &health)));
+            Vec::from_iter(reads.await.into_iter().map(|(.., asked)| asked[0]))
+        };
+        assert_eq!(burst().await, [0, 1, 2, 0, 1, 2]);
+        assert_eq!(burst().await, [0, 2, 0, 2, 0, 2]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,7 +18,7 @@ use object_store::{
 };
 use reqwest::Url;
 
-use crate::failover::{Failover, Pulse};
+use crate::failover::{Choice, Failover, Pulse};
 use crate::full;
 use crate::reach::{self, Watched};
 
@@ -135,7 +135,9 @@ impl ObjectStore for Gateways {
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         let get = |store, pulse| get_whole(store, location, options.clone(), pulse);
-        self.failover.run(&self.failover.reads, get).await
+        // Ranges are read of linked graphs, and by the thousand.
+        let choice = if options.range.is_some() { Choice::LeastBusy } else { Choice::Nearest };
+        self.failover.run_with(choice, &self.failover.reads, get).await
     }
 
     fn delete_stream(

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::{Error, error::damaged};
 
@@ -18,11 +19,13 @@ pub trait Objects: Sync {
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error>;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
     pub name: String,
     pub offset: u64,
     pub len: u32,
+    /// Whether other tasks are likely to want these bytes too, so that they are worth caching.
+    pub is_shared: bool,
 }
 
 /// A store for tests and simulations.
@@ -39,7 +42,7 @@ impl InMemory {
 impl Objects for InMemory {
     fn get(&self, reads: &[Read]) -> Result<Vec<Bytes>, Error> {
         let contents = self.contents();
-        let read = |Read { name, offset, len }: &Read| {
+        let read = |Read { name, offset, len, .. }: &Read| {
             let range = *offset as usize..*offset as usize + *len as usize;
             let object = contents.get(name).filter(|object| range.end <= object.len());
             Ok(object.ok_or_else(|| damaged(format!("{name} is missing or short")))?.slice(range))

@@ -28,6 +28,7 @@ use tokio_util::task::TaskTracker;
 use crate::{
     Config, Library, Statistics, Transport,
     files::{Files, PIECE_BYTES},
+    graph_cache::PageCache,
     graphs::Graphs,
     lock,
     task::{self, Control},
@@ -94,10 +95,12 @@ impl Driver {
             .into_iter()
             .for_each(|(series, span, file)| peer.adopt(series, span, file));
 
+        let graph_cache_bytes = if files.is_in_memory() { 0 } else { config.graph_cache_bytes };
+        let pages = PageCache::new(files.folder().to_owned(), graph_cache_bytes);
         let (statistics, idle, running, wakers, chores) = Default::default();
         let driver = Arc::new(Driver {
             id,
-            graphs: Graphs::new(library.clone(), front_bytes / 4),
+            graphs: Graphs::new(library.clone(), front_bytes / 8, pages),
             store_is_down: watch::Sender::new(false),
             config,
             library,

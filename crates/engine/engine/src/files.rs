@@ -106,6 +106,10 @@ impl Files {
         Ok(Files { node, disk, keeps_summaries: cache.is_some(), entries, next_id })
     }
 
+    pub(crate) fn folder(&self) -> &Path {
+        self.disk.folder()
+    }
+
     /// Whether the files count against the memory.
     pub(crate) fn is_in_memory(&self) -> bool {
         is_in_memory(self.disk.folder())

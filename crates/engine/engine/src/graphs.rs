@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use contrail_graph::Manifest;
+use contrail_graph::{Manifest, Read};
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use contrail_scheduler::{Admission, Failure, Job, LinkOutcome, Progress, QueryId};
@@ -19,9 +19,15 @@ use futures::{StreamExt, TryStreamExt, future::ready};
 use moka::future::Cache;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
-use crate::{Library, Monitor, Run, driver::Driver, jobs, lock, with_causes};
+use crate::{
+    Library, Monitor, Run,
+    driver::Driver,
+    graph_cache::PageCache,
+    graph_reads::{GraphReads, Queue, ReadError, Wanted},
+    jobs, lock, with_causes,
+};
 
 /// What became of linking a recording under one policy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,11 +46,7 @@ pub enum LinkState {
 pub(crate) struct Graphs {
     library: Arc<dyn Library>,
     opened: Cache<Key, Arc<Graph>>,
-    /// Small reads, by object, offset and length.
-    blocks: Cache<(Key, String, u64, u32), Bytes>,
-    /// The reads of queries with several parts queue here and not at the store, so that a narrow query's
-    /// do not wait behind them.
-    sweep_reads: Semaphore,
+    pub(crate) reads: Arc<GraphReads>,
     linking: Mutex<HashMap<Key, Linking>>,
 }
 
@@ -75,10 +77,8 @@ type Key = (RecordingId, Policy);
 const STATE: &str = "state";
 /// A graph that was deleted is noticed at once by its missing blocks. This bounds only the memory.
 const OPENED_FOR: Duration = Duration::from_secs(600);
-const CACHED_READ_BYTES_MAX: u32 = 512 << 10;
-const SWEEP_READS_AT_ONCE: usize = 24;
-/// No object of a graph is near this size.
-const READ_BYTES_MAX: u32 = 128 << 20;
+/// No object of a graph is near this size, and an executor asks for far less at once.
+const READ_BYTES_MAX: u64 = 128 << 20;
 /// A caller that waits for linking hears of its end at once, and of its progress this often.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -180,15 +180,13 @@ impl GraphState {
 }
 
 impl Graphs {
-    pub(crate) fn new(library: Arc<dyn Library>, memory_bytes: u64) -> Graphs {
+    pub(crate) fn new(library: Arc<dyn Library>, memory_bytes: u64, cache: PageCache) -> Graphs {
         // A decoded manifest is a few times the size of its bytes.
-        let opened = Cache::builder().max_capacity(memory_bytes / 2).time_to_idle(OPENED_FOR);
-        let blocks = Cache::builder().max_capacity(memory_bytes / 2);
+        let opened = Cache::builder().max_capacity(memory_bytes).time_to_idle(OPENED_FOR);
         Graphs {
             library,
             opened: opened.weigher(|_, graph: &Arc<Graph>| graph.bytes.saturating_mul(4)).build(),
-            blocks: blocks.weigher(|_, block: &Bytes| block.len() as u32 + 256).build(),
-            sweep_reads: Semaphore::new(SWEEP_READS_AT_ONCE),
+            reads: Arc::new(GraphReads::new(cache)),
             linking: Mutex::default(),
         }
     }
@@ -204,7 +202,8 @@ impl Graphs {
             Ok(None) if self.store(id).is_ok() => return Lookup::Absent,
             _ => return Lookup::Unknown,
         };
-        let Ok(encoded) = self.read((id, policy), name.clone(), 0, bytes, true).await else {
+        let whole = Read { name: name.clone(), offset: 0, len: bytes, is_shared: true };
+        let Ok(encoded) = self.read((id, policy), &[whole], Queue::Narrow).await else {
             return Lookup::Unknown;
         };
         let Some(manifest) = encoded.and_then(|encoded| Manifest::decode(&encoded).ok()) else {
@@ -230,39 +229,26 @@ impl Graphs {
         linking.outcome.borrow().is_none().then(|| linking.monitor.clone())
     }
 
-    /// `None` if the object is missing or too short.
+    /// The bytes of the reads, one after another. `None` if an object is missing or too short.
     pub(crate) async fn read(
         &self,
         (id, policy): Key,
-        name: String,
-        offset: u64,
-        len: u32,
-        is_urgent: bool,
+        reads: &[Read],
+        queue: Queue,
     ) -> Result<Option<Bytes>, String> {
-        if len == 0 || len > READ_BYTES_MAX {
-            return Ok((len == 0).then(Bytes::new));
+        let bytes: u64 = reads.iter().map(|read| u64::from(read.len)).sum();
+        if bytes > READ_BYTES_MAX || reads.iter().any(|read| read.offset > u32::MAX.into()) {
+            return Ok(None);
         }
-        let (store, path, key) =
-            (self.store(id)?, path(policy, &name), ((id, policy), name, offset, len));
-        let is_small = len <= CACHED_READ_BYTES_MAX;
-        if is_small && let Some(block) = self.blocks.get(&key).await {
-            return Ok(Some(block));
-        }
-        let _turn = if is_urgent { None } else { self.sweep_reads.acquire().await.ok() };
-        match store.get_range(&path, offset..offset.saturating_add(len.into())).await {
-            Ok(block) if block.len() != len as usize => Ok(None),
-            Ok(block) => {
-                if is_small {
-                    self.blocks.insert(key, block.clone()).await;
-                }
-                Ok(Some(block))
-            }
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            // A range past the end of an object has no error of its own.
-            Err(error) => match store.head(&path).await {
-                Ok(object) if object.size <= offset => Ok(None),
-                _ => Err(with_causes(&error)),
-            },
+        let wanted = reads.iter().map(|Read { name, offset, len, is_shared }| Wanted {
+            object: Arc::new((id, path(policy, name))),
+            bytes: *offset..offset + u64::from(*len),
+            is_shared: *is_shared,
+        });
+        match self.reads.read(&self.store(id)?, &Vec::from_iter(wanted), queue).await {
+            Ok(bytes) => Ok(Some(bytes.into())),
+            Err(ReadError::Missing) => Ok(None),
+            Err(ReadError::Unavailable(reason)) => Err(reason),
         }
     }
 
@@ -326,7 +312,7 @@ impl Graphs {
 
     pub(crate) fn forget_cached(&self) {
         self.opened.invalidate_all();
-        self.blocks.invalidate_all();
+        self.reads.cache.clear();
     }
 
     async fn delete_all_but(

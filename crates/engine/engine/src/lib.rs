@@ -8,6 +8,10 @@
 mod child;
 mod driver;
 mod files;
+mod graph_cache;
+mod graph_reads;
+#[cfg(test)]
+mod graph_reads_tests;
 mod graphs;
 mod jobs;
 mod protocol;
@@ -34,6 +38,7 @@ use object_store::ObjectStore;
 pub use crate::{
     child::serve,
     files::{graph_folder, temporary_folder},
+    graph_reads::GraphStatistics,
     graphs::{GraphState, LinkState},
     run::{Monitor, Run},
     statistics::{Statistics, TaskStatistics},
@@ -53,6 +58,8 @@ pub struct Config {
     pub cache: Option<PathBuf>,
     /// What summaries may take once no query is using them.
     pub cache_bytes: u64,
+    /// What pages of linked graphs may take of the same disk. None are needed if the store is local.
+    pub graph_cache_bytes: u64,
     pub cores_per_query: u32,
     /// Cuts epochs at every multiple of this, in place of the planner's choice. No answer depends
     /// on it, which is what it is for checking.
@@ -251,7 +258,7 @@ impl Engine {
     }
 
     pub fn statistics(&self) -> Statistics {
-        self.0.statistics()
+        Statistics { graphs: self.0.graphs.reads.statistics(), ..self.0.statistics() }
     }
 
     /// Keeps only the summaries that running queries may need, and nothing of any graph.

@@ -6,6 +6,7 @@ use std::{fs::File, sync::Arc};
 
 use bytes::Bytes;
 use contrail_executor::Frame;
+use contrail_graph::Read;
 use contrail_machine::{InstructionCount, Span};
 use contrail_scheduler::{BlobId, Job, LinkOutcome, OutputKind, Position, Stored, Task, TaskError};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -63,11 +64,8 @@ pub(crate) enum Call {
         name: String,
         in_bulk: bool,
     },
-    ReadGraph {
-        name: String,
-        offset: u64,
-        len: u32,
-    },
+    /// The reply has their bytes, one after another.
+    ReadGraph(Vec<Read>),
     /// The payload is the object.
     WriteGraph {
         name: String,

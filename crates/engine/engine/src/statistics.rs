@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use contrail_scheduler::{ExecutorId, Load};
 
+use crate::GraphStatistics;
+
 #[derive(Clone, Debug, Default)]
 pub struct Statistics {
     pub load: Load,
@@ -18,6 +20,7 @@ pub struct Statistics {
     pub summary_bytes_sealed: u64,
     /// Executors that crashed, or were killed for passing their memory.
     pub executors_lost: u64,
+    pub graphs: GraphStatistics,
     /// By the name of the work. A replay counts under `restore`, `log` and `seal`.
     pub tasks: BTreeMap<&'static str, TaskStatistics>,
 }

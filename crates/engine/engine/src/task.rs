@@ -20,6 +20,7 @@ use crate::{
     driver::Driver,
     failure,
     files::reopen,
+    graph_reads::Queue,
     lock,
     protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
     with_causes,
@@ -356,10 +357,10 @@ impl Session {
                     async move { with_bytes(read_recording(recording, &name, in_bulk).await) },
                 );
             }
-            Call::ReadGraph { name, offset, len } => {
-                let is_urgent = self.grant.job.is_one_task();
+            Call::ReadGraph(reads) => {
+                let queue = if self.grant.job.is_one_task() { Queue::Narrow } else { Queue::Wide };
                 self.send(async move {
-                    with_bytes(driver.graphs.read((id, policy), name, offset, len, is_urgent).await)
+                    with_bytes(driver.graphs.read((id, policy), &reads, queue).await)
                 });
             }
             Call::WriteGraph { name } if may_write => self.send(async move {
@@ -384,6 +385,7 @@ impl Session {
 
     fn open_or_create(&mut self, call: &Call) -> (Reply, Option<File>) {
         let Call::Open(file) = call else {
+            self.driver.graphs.reads.cache.give_way();
             let created = self.driver.files.create().and_then(|file| Ok((file.try_clone()?, file)));
             return match created {
                 Ok((theirs, ours)) => {
@@ -426,6 +428,7 @@ async fn gather_inputs(
 }
 
 async fn copy(driver: Arc<Driver>, file: Stored) -> Result<((u64, u64), File), TaskError> {
+    driver.graphs.reads.cache.give_way();
     let (mut copy, mut offset) = (driver.files.create()?, 0);
     let mut pieces = std::pin::pin!(driver.read_file(file));
     while let Some(piece) = pieces.try_next().await? {

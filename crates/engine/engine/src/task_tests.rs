@@ -59,6 +59,7 @@ async fn failure_under(executor: fn(Channel)) -> Failure {
         memory_bytes: 1 << 40,
         cache: None,
         cache_bytes: 0,
+        graph_cache_bytes: 0,
         cores_per_query: 1,
         epoch_instructions: None,
         links_after_queries: false,

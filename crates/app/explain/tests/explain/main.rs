@@ -39,6 +39,7 @@ impl Bench {
             memory_bytes: 1 << 40,
             cache: None,
             cache_bytes: 0,
+            graph_cache_bytes: 0,
             cores_per_query: 3,
             epoch_instructions: Some(stride),
             links_after_queries: false,

@@ -170,6 +170,7 @@ fn fetch(objects: &dyn Objects, wanted: &[(&Folder, Stored, u64)]) -> Result<Vec
             name: folder.name(object),
             offset: offset.into(),
             len,
+            is_shared: false,
         });
         fetched.extend(objects.get(&Vec::from_iter(reads))?);
     }

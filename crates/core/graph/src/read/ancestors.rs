@@ -168,15 +168,16 @@ impl<'r, 'a> Sweep<'r, 'a> {
 
     fn sort_by_block(&mut self, stream: usize) -> Result<(), Error> {
         let table = self.table(stream);
-        let (blocks, folder) =
-            (self.reader.store.record_table(table)?, self.reader.store.folder_of(table));
+        let (blocks, manifest) =
+            (self.reader.store.record_table(table)?, self.reader.store.manifest);
         let (keys, mut last) = (std::mem::take(&mut self.loose[stream]), Run::default());
         self.loose_count -= keys.len();
         for key in keys {
             if !last.contains(key) {
                 let index = blocks.partition_point(|block| block.heads.end <= key);
                 let block = blocks.get(index).ok_or_else(|| damaged("a node is missing"))?;
-                self.pending.insert((stream, index), Place { folder, stored: block.stored });
+                self.pending
+                    .insert((stream, index), Place::of_block(manifest, table, block.stored));
                 last = block.heads;
             }
         }
@@ -238,11 +239,15 @@ impl<'r, 'a> Sweep<'r, 'a> {
                 let tables = Vec::from_iter(self.streams_ahead(earlier).map(|it| self.table(it)));
                 self.reader.store.prefetch_tables(tables.into_iter())?;
             }
-            let (blocks, folder) =
-                (self.reader.store.record_table(table)?, self.reader.store.folder_of(table));
+            let (blocks, manifest) =
+                (self.reader.store.record_table(table)?, self.reader.store.manifest);
             let blocks = &blocks[..if earlier == stream { block } else { blocks.len() }];
             places.extend(
-                blocks.iter().rev().take(room).map(|it| Place { folder, stored: it.stored }),
+                blocks
+                    .iter()
+                    .rev()
+                    .take(room)
+                    .map(|it| Place::of_block(manifest, table, it.stored)),
             );
         }
         if !places.is_empty() {

@@ -97,11 +97,13 @@ impl Reader<'_> {
         let streams = Vec::from_iter(streams);
         let tables =
             Vec::from_iter(streams.iter().map(|&(kind, segment)| Table::Records { kind, segment }));
-        let mut found = (Vec::new(), Vec::new());
+        let (manifest, mut found) = (self.store.manifest, (Vec::new(), Vec::new()));
         self.store.blocks_of(&tables, |index, blocks| {
-            let folder = streams[index].1;
             found.extend(
-                blocks.iter().rev().map(|it| (it.heads, Place { folder, stored: it.stored })),
+                blocks
+                    .iter()
+                    .rev()
+                    .map(|it| (it.heads, Place::of_block(manifest, tables[index], it.stored))),
             );
         })?;
         Ok(found)

@@ -150,11 +150,12 @@ impl Reader<'_> {
         let groups =
             Vec::from_iter(blocks.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)));
         let table = |group: &&[Block]| Table::Records { kind: group[0].0, segment: group[0].1 };
+        let (manifest, tables) = (self.store.manifest, Vec::from_iter(groups.iter().map(table)));
         let mut places = Vec::new();
-        self.store.blocks_of(&Vec::from_iter(groups.iter().map(table)), |group, table| {
-            for &(_, folder, index) in groups[group] {
+        self.store.blocks_of(&tables, |group, table| {
+            for &(.., index) in groups[group] {
                 if heads.is_none_or(|heads| heads.overlaps(table[index].heads)) {
-                    places.push(Place { folder, stored: table[index].stored });
+                    places.push(Place::of_block(manifest, tables[group], table[index].stored));
                 }
             }
         })?;
@@ -171,12 +172,11 @@ impl Reader<'_> {
         let tables = Vec::from_iter(buckets.iter().map(|&bucket| Table::Index { bucket }));
         let mut wanted = Vec::new();
         self.store.blocks_of(&tables, |index, table| {
-            let (folder, cells) =
-                (manifest.segments.len() + buckets[index], &cells[buckets[index]]);
+            let cells = &cells[buckets[index]];
             for block in table {
                 let own = &cells[block.heads.among(cells, |run| *run)];
                 if !own.is_empty() {
-                    places.push(Place { folder, stored: block.stored });
+                    places.push(Place::of_block(manifest, tables[index], block.stored));
                     wanted.push(own);
                 }
             }

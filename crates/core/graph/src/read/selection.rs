@@ -271,7 +271,7 @@ impl<'a> Selection<'a> {
         Ok(Identified { keys, more })
     }
 
-    /// Visits the selected parts of `run` in order./// Visits the selected parts of `run` in order. At the event grain each lies within one event,
+    /// Visits the selected parts of `run` in order. At the event grain each lies within one event,
     /// and comes with that event's number.
     #[inline]
     pub(super) fn visit(
@@ -404,12 +404,15 @@ impl<'a> Selection<'a> {
 
     fn columns(
         &self,
-        folder: usize,
+        segment: usize,
         block: &EventBlock,
         terms: &Terms,
     ) -> impl Iterator<Item = (usize, Place)> {
         let needed = (0..3).filter(|&column| terms.need_column(column, &block.outline, self.grain));
-        needed.map(move |column| (column, Place { folder, stored: block.columns[column] }))
+        let table = Table::Events { side: self.side, segment };
+        needed.map(move |column| {
+            (column, Place::of_block(self.manifest, table, block.columns[column]))
+        })
     }
 
     fn load(

@@ -19,11 +19,15 @@ const MOST_BATCH_BLOCKS: usize = 4096;
 /// Neighbouring blocks are read as one, up to this size.
 const MOST_READ_BYTES: u32 = 2 << 20;
 
-/// Some stored bytes. The folders of the segments are numbered first, and then those of the buckets.
+/// A table, or one of its blocks.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Place {
-    pub(super) folder: usize,
+    /// The folders of the segments are numbered first, and then those of the buckets.
+    folder: usize,
     pub(super) stored: Stored,
+    /// Rows, and the unions that only they reach, are read by one part of a query. All else is
+    /// history, which every later part and query may need.
+    is_shared: bool,
 }
 
 /// One of a graph's tables.
@@ -51,6 +55,11 @@ pub(super) struct Store<'a> {
 }
 
 impl Place {
+    pub(super) fn of_block(manifest: &Manifest, table: Table, stored: Stored) -> Place {
+        let is_shared = !matches!(table, Table::Records { kind: Kind::Transient | Kind::Rows, .. });
+        Place { folder: stream(manifest, table).0, stored, is_shared }
+    }
+
     fn address(&self) -> Address {
         (self.folder, self.stored.object, self.stored.offset)
     }
@@ -123,6 +132,7 @@ impl<'a> Store<'a> {
             name: self.folder(group[0].folder).name(group[0].stored.object),
             offset: group[0].stored.offset.into(),
             len: group.iter().map(|place| place.stored.len).sum(),
+            is_shared: group.iter().any(|place| place.is_shared),
         }));
         let fetched = self.objects.get(&reads)?;
         let lengths = fetched.iter().map(Bytes::len);
@@ -193,29 +203,25 @@ impl<'a> Store<'a> {
         Ok(())
     }
 
-    pub(super) fn folder_of(&self, table: Table) -> usize {
-        self.stream(table).0
-    }
-
     /// Where a table is, unless it is empty or has been parsed.
     fn unparsed(&self, table: Table) -> Option<Place> {
-        let (folder, stream) = self.stream(table);
+        let (folder, stream) = stream(self.manifest, table);
         let is_parsed =
             self.record_tables.contains_key(&table) || self.event_tables.contains_key(&table);
-        stream.table.filter(|_| !is_parsed).map(|stored| Place { folder, stored })
-    }
-
-    fn stream(&self, table: Table) -> (usize, &'a Stream) {
-        let Manifest { segments, buckets } = self.manifest;
-        match table {
-            Table::Records { kind, segment } => (segment, segments[segment].stream(kind)),
-            Table::Events { side, segment } => (segment, &segments[segment].events[side].1),
-            Table::Index { bucket } => (segments.len() + bucket, &buckets[bucket].stream),
-        }
+        stream.table.filter(|_| !is_parsed).map(|stored| Place { folder, stored, is_shared: true })
     }
 
     fn folder(&self, index: usize) -> &'a Folder {
         let Manifest { segments, buckets } = self.manifest;
         segments.get(index).map_or_else(|| &buckets[index - segments.len()].folder, |it| &it.folder)
+    }
+}
+
+/// The folder of a table, and the stream that the table lists.
+fn stream(Manifest { segments, buckets }: &Manifest, table: Table) -> (usize, &Stream) {
+    match table {
+        Table::Records { kind, segment } => (segment, segments[segment].stream(kind)),
+        Table::Events { side, segment } => (segment, &segments[segment].events[side].1),
+        Table::Index { bucket } => (segments.len() + bucket, &buckets[bucket].stream),
     }
 }

@@ -40,7 +40,9 @@ struct FileWriter {
 /// Outputs up to these sizes travel in messages. There is a result for every epoch, and few others.
 const INLINE_RESULT_BYTES_MAX: usize = 1 << 10;
 const INLINE_OTHER_BYTES_MAX: usize = 32 << 10;
-const GRAPH_READS_AT_ONCE: usize = 32;
+/// Reads of a graph go to the front in calls of about this size, which bounds what the front holds.
+const GRAPH_CALL_BYTES: u64 = 4 << 20;
+const GRAPH_CALLS_AT_ONCE: usize = 4;
 /// Work on fewer runs than this is not worth starting threads for.
 const SHARED_RUNS_MIN: usize = 1 << 15;
 
@@ -156,12 +158,24 @@ impl Helpers for TaskHost<'_> {
 
 impl Objects for TaskHost<'_> {
     fn get(&self, reads: &[Read]) -> Result<Vec<Bytes>, contrail_graph::Error> {
-        let call = |Read { name, offset, len }: &Read| {
-            self.front.call(Call::ReadGraph { name: name.clone(), offset: *offset, len: *len }, &[])
+        let mut total = 0;
+        let ends = Vec::from_iter(reads.iter().map(|read| {
+            total += u64::from(read.len);
+            (total / GRAPH_CALL_BYTES, read)
+        }));
+        let call = |batch: &[(u64, &Read)]| {
+            let batch = Vec::from_iter(batch.iter().map(|&(_, read)| read.clone()));
+            let response = self.front.call(Call::ReadGraph(batch.clone()), &[]);
+            async move { (batch, response.await) }
         };
-        let responses = stream::iter(reads).map(call).buffered(GRAPH_READS_AT_ONCE);
-        let responses: Vec<Response> = block_on(responses.collect());
-        reads.iter().zip(responses).map(|(read, response)| payload(&read.name, response)).collect()
+        let batches = stream::iter(ends.chunk_by(|left, right| left.0 == right.0));
+        let responses: Vec<_> = block_on(batches.map(call).buffered(GRAPH_CALLS_AT_ONCE).collect());
+        let mut found = Vec::with_capacity(reads.len());
+        for (batch, response) in responses {
+            let mut bytes = payload(&format!("{} or a neighbour", batch[0].name), response)?;
+            found.extend(batch.iter().map(|read| bytes.split_to(read.len as usize)));
+        }
+        Ok(found)
     }
 
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), contrail_graph::Error> {

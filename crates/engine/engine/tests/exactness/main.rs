@@ -23,6 +23,7 @@ fn config(cores: u32, epoch_instructions: Option<u64>) -> Config {
         memory_bytes,
         cache: None,
         cache_bytes: 0,
+        graph_cache_bytes: 1 << 20,
         cores_per_query: 800,
         epoch_instructions,
         links_after_queries: false,

@@ -85,7 +85,8 @@ impl Lab {
             Lab { contrail, folder, network: Network::new(shape.isolated)?, machines: Vec::new() };
         let mut text = format!(
             "[defaults]\nfirst_port = {}\ncores = {}\nmemory = '{}MiB'\nstorage_size = '6GiB'\n\
-             summary_cache = '{}MiB'\nchunk_cache = '64MiB'\nlogs = {:?}\n\
+             summary_cache = '{}MiB'\nchunk_cache = '64MiB'\ngraph_cache = '64MiB'\n\
+             logs = {:?}\n\
              [limits]\nqueries_kept = 1000000\n[access]\ndefault_readers = ['everyone']\n",
             lab.network.first_port,
             shape.cores_per_node,

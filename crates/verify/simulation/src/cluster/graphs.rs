@@ -75,8 +75,12 @@ impl Cluster {
         let Some(LinkOutcome::Linked { manifest, manifest_bytes, .. }) = graph.state.clone() else {
             return None;
         };
-        let bytes =
-            graph.objects.get(&[Read { name: manifest.clone(), offset: 0, len: manifest_bytes }]);
+        let bytes = graph.objects.get(&[Read {
+            name: manifest.clone(),
+            offset: 0,
+            len: manifest_bytes,
+            is_shared: true,
+        }]);
         let Ok(decoded) = bytes.and_then(|bytes| Manifest::decode(&bytes[0])) else {
             graph.state = None;
             return None;
