@@ -5,11 +5,14 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// Relative to `crates/`.
-const SOURCES: [&str; 11] = [
+const SOURCES: [&str; 14] = [
     "../Cargo.lock",
     "engine/engine/src",
     "core/summary/src",
     "app/explain/src",
+    "app/symbols/src",
+    "app/views/src",
+    "cluster/node/src/inspections.rs",
     "core/graph/src",
     "core/jit/src",
     "core/machine/src",

@@ -2,9 +2,10 @@
 
 use anyhow::anyhow;
 use contrail_api::{DecisionLine, Decisions, Suspect};
+use contrail_machine::InstructionCount;
 use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector};
 use contrail_recording::Recording;
-use contrail_views::DecisionReader;
+use contrail_views::{DecisionReader, Locator};
 
 use crate::{
     exit::bad_input,
@@ -32,7 +33,13 @@ impl Question<'_> {
         let span = observed.span().expect("a range is never empty");
         let query = Query { sources, observed, policy, grain: Grain::Event, ..Query::default() };
         let mut reader = DecisionReader::new(recording, span, style.limit())?;
-        let mut add = |rows: &[Row]| Ok(rows.iter().try_for_each(|row| reader.add(row))?);
+        let mut locator = Locator::new(recording);
+        let mut add = |rows: &[Row]| {
+            for row in rows {
+                reader.add(row, locator.pc_at(InstructionCount(row.sink))?);
+            }
+            Ok(())
+        };
         target.answer(&query, local, &mut add).await?;
         Ok(reader.finish(false)?)
     }

@@ -3,13 +3,14 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use contrail_api::{Big, Place, Repeats, Step, StepKind};
+use contrail_engine::{AsJson, Inspection, InspectionError, Site};
 use contrail_machine::{Address, Instruction, Time};
 use contrail_query::Policy;
-use contrail_recording::Recording;
+use contrail_recording::{Error, Recording};
 use contrail_symbols::{REGISTER_NAMES, Symbols, assembly};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error,
     path::{Fold, Move, Role},
     rules::operands,
     symbols::{after, of_path},
@@ -17,7 +18,20 @@ use crate::{
 
 const MOST_FUNCTIONS_IN_A_LOOP: usize = 8;
 
-pub(crate) fn steps(recording: &Recording, folds: &[Fold]) -> Result<Vec<Step>, Error> {
+/// It runs no guest, but reads the guest's debug information, which is no more to be trusted.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DescribePath(pub(crate) Vec<Fold>);
+
+impl Inspection for DescribePath {
+    const NAME: &str = "describe a path";
+    type Finding = AsJson<Vec<Step>>;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        site.report(&AsJson(steps(site.recording, &self.0)?))
+    }
+}
+
+fn steps(recording: &Recording, folds: &[Fold]) -> Result<Vec<Step>, Error> {
     let program = recording.program();
     let moments: Vec<_> =
         folds.iter().flat_map(|fold| [fold.first.instruction, fold.last]).collect();

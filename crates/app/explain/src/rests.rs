@@ -11,15 +11,13 @@ use std::{
 };
 
 use contrail_engine::Leg;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use crate::{Error, shadow::Location, stage::Subject, tracer::Waypoint, workshop::Workshop};
+use crate::{Error, Inquiry, shadow::Location, stage::ReadContent, tracer::Waypoint};
 
 /// The legs of a trail that must be traced. Its last leg ends at the sink, and so never rests.
 pub(crate) async fn leave_out(
     mut legs: Vec<Leg>,
-    workshop: &Workshop,
-    subject: &Subject,
+    inquiry: &Inquiry<'_>,
 ) -> Result<Vec<Leg>, Error> {
     // By the index of a leg, the content of the location that it starts from.
     let mut contents = BTreeMap::<usize, u32>::new();
@@ -27,13 +25,14 @@ pub(crate) async fn leave_out(
     while !rests.is_empty() {
         let mut unread = BTreeSet::from_iter(rests.iter().flat_map(|rest| [rest.start, rest.end]));
         unread.retain(|index| !contents.contains_key(index));
-        let read = |index: usize| {
+        let read = |&index: &usize| {
             let location = Location(legs[index].from.expect("the leg before has left it there"));
-            let waypoint = Waypoint { at: legs[index].span.start, location };
-            workshop.read(subject, waypoint).map_ok(move |content| (index, content))
+            ReadContent(Waypoint { at: legs[index].span.start, location })
         };
-        let reads = stream::iter(unread).map(read).buffer_unordered(workshop.cores());
-        contents.extend(reads.try_collect::<Vec<_>>().await?);
+        let mut findings = inquiry.inspect(&Vec::from_iter(unread.iter().map(read))).await?;
+        for index in unread {
+            contents.insert(index, findings.expect_next().await?);
+        }
 
         rests.retain(|rest| contents[&rest.start] != contents[&rest.end]);
         for Range { start, end } in std::mem::take(&mut rests) {

@@ -1,16 +1,15 @@
 //! Replays one leg of a trail, and finds the instructions that carried the value through it.
 
-use contrail_engine::Leg;
-use contrail_machine::{Address, Event, InstructionCount, Memory, Register, Span};
+use contrail_engine::{Inspection, InspectionError, Leg, Site};
+use contrail_machine::{Address, Event, InstructionCount, Register, Span};
 use contrail_query::Policy;
-use contrail_recording::{Recording, Replay};
+use contrail_recording::{Error, Replay};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error,
     path::{Move, Path, Role},
     shadow::Location,
-    tracer::{BYTES_PER_ENTRY, Tracer, Way, Waypoint},
+    tracer::{Tracer, Way, Waypoint},
 };
 
 /// A byte of an event.
@@ -20,21 +19,26 @@ pub(crate) struct Byte {
     pub(crate) offset: u32,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Subject {
-    pub(crate) recording: Recording,
     pub(crate) policy: Policy,
     pub(crate) source: Byte,
     pub(crate) sink: Byte,
 }
 
-/// What one leg's replay may use.
-#[derive(Clone, Copy)]
-pub(crate) struct Allowance<'a> {
-    pub(crate) bytes: u64,
-    pub(crate) most_moves: usize,
-    pub(crate) is_abandoned: &'a dyn Fn() -> bool,
+/// Finds the path through one leg, or `None` if the value does not get through.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TraceLeg {
+    pub(crate) subject: Subject,
+    pub(crate) leg: Leg,
+    /// How many moves one replay logs before it cuts its leg into shorter stages. The path depends
+    /// on this, so it must not follow the memory of whichever executor is given the task.
+    pub(crate) moves_max: usize,
 }
+
+/// Finds the byte of memory, or the whole register, that is at a waypoint.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadContent(pub(crate) Waypoint);
 
 /// A part of a leg. `None` stands for the source, or the sink.
 #[derive(Clone, Copy)]
@@ -48,69 +52,48 @@ enum Part {
     Traced(Path),
 }
 
-struct Walk<'a> {
-    subject: &'a Subject,
-    allowance: Allowance<'a>,
-    shadow_bytes: u64,
+struct Walk {
+    subject: Subject,
     tracer: Tracer,
 }
 
-/// How far a plain replay goes before it looks whether it is still wanted.
-const PLAIN_STRIDE: u64 = 1 << 24;
+impl Inspection for TraceLeg {
+    const NAME: &str = "trace a leg";
+    type Finding = Option<Path>;
 
-impl Subject {
-    /// Returns the path, or `None` if the value does not get through, and the memory for reuse.
-    pub(crate) fn trace(
-        &self,
-        leg: Leg,
-        mut memory: Memory,
-        allowance: Allowance<'_>,
-    ) -> Result<(Option<Path>, Memory), Error> {
-        let spare = allowance.bytes.saturating_sub(self.recording.memory_needed());
-        let capacity = allowance.most_moves.min(spare as usize / 2 / BYTES_PER_ENTRY).max(1);
-        let mut walk = Walk {
-            subject: self,
-            allowance,
-            shadow_bytes: spare.saturating_sub((capacity * BYTES_PER_ENTRY) as u64),
-            tracer: Tracer::new(self.recording.program().clone(), self.policy, capacity),
-        };
-        let mut parts = vec![Part::Open(Stage::of(leg))];
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        let TraceLeg { subject, leg, moves_max } = self;
+        let tracer = Tracer::new(site.recording.program().clone(), subject.policy, moves_max);
+        let (mut walk, mut parts) = (Walk { subject, tracer }, vec![Part::Open(Stage::of(leg))]);
         // Each round is one replay, which traces every open stage or cuts it into shorter ones.
         while let Some(first) = parts.iter().find_map(Part::open) {
-            let mut replay = self.replay_before(self.span(first).start, memory)?;
+            let mut replay = site.replay_to(subject.span(first).start)?;
             for part in std::mem::take(&mut parts) {
                 let found = match part {
                     Part::Open(stage) => walk.cross(&mut replay, stage)?,
                     traced => Some(vec![traced]),
                 };
-                let Some(found) = found else { return Ok((None, replay.into_memory())) };
+                let Some(found) = found else { return site.report(&None) };
                 found.into_iter().for_each(|part| part.append_to(&mut parts));
             }
-            memory = replay.into_memory();
         }
         let Some(Part::Traced(mut path)) = parts.pop() else { unreachable!("no part is open") };
         path.shorten();
-        Ok((Some(path), memory))
+        site.report(&Some(path))
     }
+}
 
-    /// Returns the byte of memory or the whole register that is at a waypoint, and the memory for reuse.
-    pub(crate) fn read(
-        &self,
-        Waypoint { at, location }: Waypoint,
-        memory: Memory,
-        allowance: Allowance<'_>,
-    ) -> Result<(u32, Memory), Error> {
-        let mut replay = self.replay_before(at, memory)?;
-        allowance.skip(&mut replay, at)?;
-        Ok((content(&replay, location), replay.into_memory()))
+impl Inspection for ReadContent {
+    const NAME: &str = "read a location";
+    type Finding = u32;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        let replay = site.replay_to(self.0.at)?;
+        site.report(&content(&replay, self.0.location))
     }
+}
 
-    /// It stands at the last checkpoint that is not after `start`.
-    fn replay_before(&self, start: InstructionCount, memory: Memory) -> Result<Replay, Error> {
-        let checkpoint = self.recording.checkpoints().into_iter().rfind(|&at| at <= start);
-        Ok(self.recording.replay_from(checkpoint.unwrap_or(start), memory)?)
-    }
-
+impl Subject {
     /// The instructions that tracing a leg replays, from the source's call or up to the sink's.
     pub(crate) fn span_of(&self, leg: Leg) -> Span {
         self.span(Stage::of(leg))
@@ -152,11 +135,11 @@ impl Part {
     }
 }
 
-impl Walk<'_> {
+impl Walk {
     /// The stage's path, or else shorter stages. `None` if the value does not get through.
     fn cross(&mut self, replay: &mut Replay, stage: Stage) -> Result<Option<Vec<Part>>, Error> {
         let Span { start, end } = self.subject.span(stage);
-        self.allowance.skip(replay, start)?;
+        replay.run_plainly(start, &mut ())?;
         let mut input =
             stage.from.is_none().then(|| call(replay, self.subject.source, Role::Input));
         if let Some(input) = &mut input {
@@ -166,12 +149,10 @@ impl Walk<'_> {
         let from = stage.from.map(|from| from.location).or(input.map(|input| input.from));
         let span = Span { start: replay.machine().cpu.instructions, end };
         self.tracer.begin(span, from.expect("a stage starts somewhere"));
-        while let Some(stop) = self.allowance.next_stop(replay, self.tracer.stride(), end)? {
+        while let Some(now) = Some(replay.machine().cpu.instructions).filter(|&now| now < end) {
             self.tracer.tidy();
-            replay.run(stop, &mut self.tracer)?;
-            if self.tracer.shadow_bytes() > self.shadow_bytes {
-                return Err(Error::OverBudget);
-            }
+            replay
+                .run(end.min(InstructionCount(now.0 + self.tracer.stride())), &mut self.tracer)?;
         }
         let output = stage.to.is_none().then(|| Move {
             caller: self.tracer.caller(),
@@ -195,29 +176,6 @@ impl Walk<'_> {
                 ends.map(|(from, to)| Part::Open(Stage { from, to })).collect()
             }
         }))
-    }
-}
-
-impl Allowance<'_> {
-    /// Replays up to `end`, following nothing.
-    fn skip(&self, replay: &mut Replay, end: InstructionCount) -> Result<(), Error> {
-        while let Some(stop) = self.next_stop(replay, PLAIN_STRIDE, end)? {
-            replay.run_plainly(stop, &mut ())?;
-        }
-        Ok(())
-    }
-
-    fn next_stop(
-        &self,
-        replay: &Replay,
-        stride: u64,
-        end: InstructionCount,
-    ) -> Result<Option<InstructionCount>, Error> {
-        if (self.is_abandoned)() {
-            return Err(Error::Abandoned);
-        }
-        let now = replay.machine().cpu.instructions;
-        Ok((now < end).then(|| end.min(InstructionCount(now.0 + stride))))
     }
 }
 

@@ -11,6 +11,7 @@ use contrail_machine::{
     Address, Event, Instruction, InstructionCount, Observer, Op, Program, Register, Span,
 };
 use contrail_query::Policy;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     path::{Move, Role},
@@ -39,7 +40,7 @@ pub(crate) struct Tracer {
 }
 
 /// Where a value is, at a moment.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Waypoint {
     pub(crate) at: InstructionCount,
     pub(crate) location: Location,
@@ -141,10 +142,6 @@ impl Tracer {
         self.shadow.for_each(|location, tag| *tag = location.0);
     }
 
-    pub(crate) fn shadow_bytes(&self) -> u64 {
-        (self.shadow.len() * size_of::<Tag>()) as u64
-    }
-
     /// `None` if what `location` now holds is not derived from the byte.
     pub(crate) fn way_to(&self, location: Location) -> Option<Way> {
         let mut tag = Some(self.shadow.get(location)).filter(|&tag| tag != CLEAN)?;
@@ -173,20 +170,12 @@ impl Tracer {
         self.log.get(tag.checked_sub(FIRST_ENTRY)? as usize)
     }
 
-    /// An observer is shown the program's own copy of an instruction, whose place gives its address.
-    fn pc(&self, instruction: &Instruction) -> Address {
-        let within = |(start, code): (Address, &[Instruction])| {
-            Some(Address(start.0 + 4 * code.element_offset(instruction)? as u32))
-        };
-        self.program.code().find_map(within).expect("the machine runs the program's code")
-    }
-
     #[inline(never)]
     fn jump(&mut self, instruction: &Instruction) {
         let frames = self.callers.len();
         if instruction.rd.index() == RETURN_ADDRESS {
             self.depth = self.depth.wrapping_add(1);
-            self.callers[self.depth % frames] = Some(self.pc(instruction));
+            self.callers[self.depth % frames] = Some(self.program.address_of(instruction));
         } else if instruction.rs1.index() == RETURN_ADDRESS {
             self.callers[self.depth % frames] = None;
             self.depth = self.depth.wrapping_sub(1);
@@ -255,7 +244,7 @@ impl Tracer {
             self.moves_since_mark += 1;
             return parent;
         }
-        let (pc, caller) = (self.pc(instruction), self.caller());
+        let (pc, caller) = (self.program.address_of(instruction), self.caller());
         let step = Move { instruction: self.now, pc, caller, from, value, role };
         let length = self.entry(parent).map_or(1, |entry| entry.length + 1);
         self.log.push(Entry { step, parent, length });

@@ -1,29 +1,23 @@
 //! Asks the engine where the value is at each cut.
 
-use contrail_engine::{Engine, Leg, QueryId};
+use contrail_engine::{Leg, QueryId};
 use contrail_query::{Grain, Query, Range, Selector, Term};
 
-use crate::{
-    Activity, Error,
-    stage::{Byte, Subject},
-};
+use crate::{Activity, Error, Inquiry, stage::Byte};
 
 /// A trail's legs fail to meet only if a worker was replaced while it was being found.
 const MOST_TRAILS: u32 = 3;
 const REPORT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// From the source's leg to the sink's, or `None` if there is no flow.
-pub(crate) async fn legs(
-    engine: &Engine,
-    subject: &Subject,
-    report: &(dyn Fn(Activity) + Sync),
-) -> Result<Option<Vec<Leg>>, Error> {
+pub(crate) async fn legs(inquiry: &Inquiry<'_>) -> Result<Option<Vec<Leg>>, Error> {
+    let subject = inquiry.subject;
     let (source, sink) = (subject.source.event.instruction, subject.sink.event.instruction);
     if sink < source {
         return Ok(None);
     }
     for _ in 0..MOST_TRAILS {
-        let mut legs = trail(engine, subject, report).await?;
+        let mut legs = trail(inquiry).await?;
         legs.retain(|leg| source < leg.span.end && leg.span.start <= sink);
         let (Some(first), Some(last)) = (legs.first(), legs.last()) else { continue };
         if first.to.is_none() && first.span.end <= sink {
@@ -39,11 +33,8 @@ pub(crate) async fn legs(
     Err(Error::Unsettled)
 }
 
-async fn trail(
-    engine: &Engine,
-    subject: &Subject,
-    report: &(dyn Fn(Activity) + Sync),
-) -> Result<Vec<Leg>, Error> {
+async fn trail(inquiry: &Inquiry<'_>) -> Result<Vec<Leg>, Error> {
+    let Inquiry { engine, recording, subject, report, .. } = inquiry;
     let [sources, sinks] = [subject.source, subject.sink].map(|Byte { event, offset }| {
         let (events, bytes) = (Range::only(event.number.0), Range::only(offset.into()));
         Selector { terms: vec![Term { events, bytes, ..Term::EVERYTHING }] }
@@ -51,7 +42,7 @@ async fn trail(
     let query =
         Query { sources, sinks, policy: subject.policy, grain: Grain::Byte, ..Query::default() };
     let id = QueryId(rand::random());
-    let mut run = engine.admit_trail(id, subject.recording.id(), query).await?;
+    let mut run = engine.admit_trail(id, recording.id(), query).await?;
     let (mut text, monitor) = (Vec::new(), run.monitor());
     loop {
         match tokio::time::timeout(REPORT_INTERVAL, run.next()).await {

@@ -1,6 +1,6 @@
 //! The answer to a query about `branches`, grouped by source line, with the likeliest inputs first.
 //!
-//! The rows say when each decision was made, and a plain replay beside them says where. The order
+//! The rows say when each decision was made, and the caller, from a replay, says where. The order
 //! of the inputs is a guess: a branch that seldom meets an earlier input, and then only a few, is
 //! more likely to matter than a search that passes hundreds. `journal/questions.md` has the trials.
 
@@ -14,7 +14,7 @@ use contrail_recording::{Error, Recording, Replay, Side};
 use contrail_symbols::Symbols;
 
 use crate::requests::last_before;
-use crate::{AnswerReader, RUNS_MAX, RowParser, TEXT_BYTES_MAX, excerpt, state};
+use crate::{RUNS_MAX, RowParser, TEXT_BYTES_MAX, excerpt, state};
 
 /// Takes the rows of a query about branches at the grain of events.
 #[derive(Debug)]
@@ -24,8 +24,6 @@ pub struct DecisionReader {
     reply: Option<Event>,
     /// For the suspects, and for the lines without any.
     limit: usize,
-    /// It stands at the latest row's decision.
-    replay: Option<Replay>,
     sites: HashMap<Address, Site>,
     inputs: RunSet,
     text: TextState,
@@ -36,7 +34,14 @@ pub struct DecisionReader {
 struct TextState {
     parser: RowParser,
     sources: Vec<Range>,
-    failure: Option<Error>,
+}
+
+/// Finds where decisions were made, by a plain replay in this process.
+#[derive(Debug)]
+pub struct Locator<'a> {
+    recording: &'a Recording,
+    /// It stands at the latest decision.
+    replay: Option<Replay>,
 }
 
 /// The decisions of one instruction.
@@ -81,22 +86,15 @@ impl DecisionReader {
             request: call_at(Side::Inputs, span.start)?,
             reply: call_at(Side::Outputs, InstructionCount(span.end.0.saturating_sub(1)))?,
             limit,
-            replay: None,
             sites: HashMap::new(),
             inputs: RunSet::default(),
             text: TextState::default(),
         })
     }
 
-    /// Rows must come in ascending order.
-    pub fn add(&mut self, row: &Row) -> Result<(), Error> {
+    /// Rows must come in ascending order. `pc` is where the row's decision was made.
+    pub fn add(&mut self, row: &Row, pc: Address) {
         let moment = InstructionCount(row.sink);
-        let replay = match &mut self.replay {
-            Some(replay) => replay,
-            None => self.replay.insert(state::replay_to(&self.recording, moment)?),
-        };
-        replay.run_plainly(moment, &mut ())?;
-        let pc = replay.machine().cpu.pc;
         let site =
             self.sites.entry(pc).or_insert_with(|| Site { first: moment, ..Site::default() });
         site.decisions += 1;
@@ -116,11 +114,23 @@ impl DecisionReader {
                 self.limit,
             );
         }
-        Ok(())
+    }
+
+    /// Takes a row as text, and says whether it wants another.
+    pub fn add_line<E>(
+        &mut self,
+        line: &str,
+        pc_at: impl FnOnce(InstructionCount) -> Result<Address, E>,
+    ) -> Result<bool, E> {
+        let (sink, sources) = self.text.parser.parse(line);
+        let sources = sources.unwrap_or_else(|| std::mem::take(&mut self.text.sources));
+        let row = Row { sink, sources };
+        self.add(&row, pc_at(InstructionCount(sink))?);
+        self.text.sources = row.sources;
+        Ok(self.inputs.runs_held() < RUNS_MAX && self.text.parser.bytes < TEXT_BYTES_MAX)
     }
 
     pub fn finish(mut self, cut_short: bool) -> Result<Decisions, Error> {
-        self.text.failure.take().map_or(Ok(()), Err)?;
         let symbols = Symbols::read_lines(self.recording.elf(), self.sites.keys().copied());
         let mut sites: Vec<(&Address, &Site)> = self.sites.iter().collect();
         sites.sort_by_key(|(_, site)| site.first);
@@ -224,18 +234,19 @@ impl Site {
     }
 }
 
-impl AnswerReader for DecisionReader {
-    fn take(&mut self, line: &str) -> bool {
-        let (sink, sources) = self.text.parser.parse(line);
-        let row = Row {
-            sink,
-            sources: sources.unwrap_or_else(|| std::mem::take(&mut self.text.sources)),
+impl Locator<'_> {
+    pub fn new(recording: &Recording) -> Locator<'_> {
+        Locator { recording, replay: None }
+    }
+
+    /// Moments must come in ascending order.
+    pub fn pc_at(&mut self, moment: InstructionCount) -> Result<Address, Error> {
+        let replay = match &mut self.replay {
+            Some(replay) => replay,
+            None => self.replay.insert(state::replay_to(self.recording, moment)?),
         };
-        self.text.failure = self.add(&row).err();
-        self.text.sources = row.sources;
-        self.text.failure.is_none()
-            && self.inputs.runs_held() < RUNS_MAX
-            && self.text.parser.bytes < TEXT_BYTES_MAX
+        replay.run_plainly(moment, &mut ())?;
+        Ok(replay.machine().cpu.pc)
     }
 }
 

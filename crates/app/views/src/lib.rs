@@ -18,7 +18,7 @@ mod state;
 mod testing;
 mod timeline;
 
-pub use decisions::DecisionReader;
+pub use decisions::{DecisionReader, Locator};
 pub use excerpt::event;
 pub use involved::{Ends, Involved, Marked, Sifting, is_backward};
 pub use page::PageReader;
@@ -32,6 +32,12 @@ pub use timeline::timeline;
 pub trait AnswerReader {
     /// Takes the next row, and says whether it wants another.
     fn take(&mut self, line: &str) -> bool;
+}
+
+impl<F: FnMut(&str) -> bool> AnswerReader for F {
+    fn take(&mut self, line: &str) -> bool {
+        self(line)
+    }
 }
 
 /// How reading an answer came to stop.

@@ -7,6 +7,7 @@ mod engine;
 mod graphs;
 mod health;
 mod http;
+mod inspections;
 mod local_server;
 mod metrics;
 mod queries;
@@ -28,7 +29,6 @@ use contrail_answers::SpareParts;
 use contrail_api::NodeView;
 use contrail_engine::{Engine, Launcher};
 use contrail_etcd::{Credentials, Etcd};
-use contrail_explain::{Explainer, Limits};
 use contrail_peers::{Dialer, Links, Member, Peer, PeerId, Roster};
 use contrail_settings::NodeSettings;
 use tokio::net::TcpListener;
@@ -39,6 +39,7 @@ use crate::audit::AuditLog;
 pub use crate::graphs::describe_link;
 use crate::health::Health;
 pub use crate::http::openapi;
+pub use crate::inspections::INSPECTORS;
 pub use crate::local_server::{LocalServer, Machine};
 use crate::queries::{Dependencies, Queries};
 use crate::quota::Quotas;
@@ -141,10 +142,8 @@ impl Node {
         let stall_timeout = Duration::from_secs(settings.limits.stall_timeout_seconds);
         let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
         let quotas = Arc::new(Quotas::new(settings.memory.as_u64(), &settings.limits));
-        let limits = Limits::beside_queries(settings.cores, settings.memory.as_u64());
         let parts = Dependencies {
             engine: engine.clone(),
-            explainer: Explainer::new(engine.clone(), limits),
             roster: roster.clone(),
             dialer: dialer.clone(),
             health: health.clone(),

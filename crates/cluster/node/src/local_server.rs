@@ -16,11 +16,10 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use bytes::Bytes;
 use contrail_api::{
-    ApiError, ClusterView, EpochList, ErrorCode, Explanation, ExplanationRequest, LoadPage,
-    LoadedNode, NodeView, QueryFilter, QueryPage, QueryStatus, SavedRecording, Token,
+    ApiError, ClusterView, EpochList, ErrorCode, LoadPage, LoadedNode, NodeView, QueryFilter,
+    QueryPage, QueryStatus, SavedRecording, Token,
 };
 use contrail_engine::{Config, Engine, QueryId};
-use contrail_explain::{Explainer, Limits};
 use contrail_query::{Policy, Query};
 use contrail_recording::{Recording, RecordingId};
 use contrail_settings::Secret;
@@ -58,7 +57,6 @@ pub struct LocalServer {
 
 struct LocalService {
     engine: Engine,
-    explainer: Explainer,
     recording: Recording,
     entry: SavedRecording,
     node: NodeView,
@@ -93,16 +91,13 @@ impl LocalServer {
             labels: Default::default(),
             held: false,
         };
-        let limits = Limits::beside_queries(config.cores, config.memory_bytes);
         let quotas = Quotas::new(config.memory_bytes, &Default::default());
         let engine = Engine::local(config, recording.clone(), graph_store)
             .context("cannot start the engine")?;
         let queries = LocalQueries::new(engine.clone(), NAME).context("cannot keep answers")?;
         let secret = Secret::generate();
-        let explainer = Explainer::new(engine.clone(), limits);
         let service = LocalService {
             engine,
-            explainer,
             recording,
             entry,
             node,
@@ -210,14 +205,6 @@ impl Service for LocalService {
             let reason = format!("this server has only {}, and not {id}", self.entry.name);
             ApiError::new(ErrorCode::UnknownRecording, reason)
         })
-    }
-
-    async fn explain(
-        &self,
-        id: RecordingId,
-        request: ExplanationRequest,
-    ) -> Result<Explanation, ApiError> {
-        Ok(self.explainer.explain(&self.open(id).await?, request, &[], &|_| ()).await?)
     }
 
     async fn submit(

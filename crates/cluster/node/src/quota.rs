@@ -18,8 +18,9 @@ use crate::stored::unavailable;
 
 const MIB: u64 = 1 << 20;
 const CONNECTIONS: u64 = 2048;
-/// Each view or explanation takes cores and memory that the admission of queries does not know of.
+/// Most views are made in this process, where the admission of queries does not see them.
 const VIEWS: u64 = 4;
+/// An explanation is not a saved query, and so counts in no share of a user's but this.
 const EXPLANATIONS: u64 = 4;
 /// What a request is reckoned to need while it is handled, which is the size of a large query.
 const REQUEST_BYTES: u64 = MIB / 2;
@@ -45,8 +46,6 @@ pub(crate) struct Quotas {
     pub(crate) requests: FairPool,
     pub(crate) views: FairPool,
     pub(crate) explanations: FairPool,
-    /// The bytes of the guests that views replay.
-    pub(crate) guests: FairPool,
     /// The bytes of large requests and responses.
     pub(crate) bodies: FairPool,
     /// The bytes of entries that are not in the store yet.
@@ -103,7 +102,6 @@ impl Quotas {
             requests: FairPool::new("requests", (part(16) / REQUEST_BYTES).clamp(256, 8192)),
             views: FairPool::new("views", VIEWS),
             explanations: FairPool::new("explanations", EXPLANATIONS),
-            guests: FairPool::new("replays", part(4)),
             bodies: FairPool::new("transfers", part(32)),
             audit_entries: FairPool::new("requests that await the audit log", POOL_BYTES_MIN),
             streams: FairPool::new("streams", part(16)),
@@ -129,10 +127,6 @@ impl FairPool {
     fn new(name: &'static str, capacity: u64) -> FairPool {
         let (usage, released) = Default::default();
         FairPool(Arc::new(PoolState { name, capacity, usage, released }))
-    }
-
-    pub(crate) fn capacity(&self) -> u64 {
-        self.0.capacity
     }
 
     pub(crate) fn empty_permit(&self, user: &str) -> Permit {

@@ -3,8 +3,8 @@
 
 use bytes::Bytes;
 use contrail_api::{
-    ApiError, ClusterView, EpochList, ErrorCode, Explanation, ExplanationRequest, LoadPage,
-    QueryFilter, QueryPage, QueryStatus, SavedRecording, Token,
+    ApiError, ClusterView, EpochList, ErrorCode, LoadPage, QueryFilter, QueryPage, QueryStatus,
+    SavedRecording, Token,
 };
 use contrail_engine::{Engine, QueryId};
 use contrail_peers::Piece;
@@ -36,15 +36,10 @@ pub(crate) trait Service: Send + Sync {
     async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError>;
     async fn has_every_claim(&self, user: &str, id: RecordingId) -> Result<bool, ApiError>;
     async fn open(&self, id: RecordingId) -> Result<Recording, ApiError>;
-    async fn explain(
-        &self,
-        id: RecordingId,
-        request: ExplanationRequest,
-    ) -> Result<Explanation, ApiError>;
 
-    /// For the graphs of recordings that have been [described](Service::describe).
+    /// For the graphs and the inspections of recordings that have been [described](Service::describe).
     fn engine(&self) -> &Engine;
-    /// Tells the engine which workers it may use for linking.
+    /// Tells the engine which workers it may use for work that is not a saved query.
     async fn find_workers(&self, id: RecordingId, policy: Policy) -> Result<(), ApiError>;
 
     /// All of a user's requests with one `key` make one query.
@@ -141,15 +136,6 @@ impl Service for Node {
         // The shelf alone would still give a recording that has been deleted.
         self.check_exists(id).await?;
         unless_deleted(self, id, self.storage.shelf.open(id).await.map_err(unreadable)).await
-    }
-
-    async fn explain(
-        &self,
-        id: RecordingId,
-        request: ExplanationRequest,
-    ) -> Result<Explanation, ApiError> {
-        let outcome = self.queries.explain(&self.open(id).await?, request).await;
-        unless_deleted(self, id, outcome).await
     }
 
     async fn submit(

@@ -106,12 +106,6 @@ impl Dialer {
         response.map_err(|status| self.failed(peer, status))?.into_inner().read()
     }
 
-    pub async fn trace(&self, peer: &Peer, content: Bytes) -> Result<Bytes, Error> {
-        let response =
-            self.reader(peer).await?.trace(addressed(peer, wire::Errand { content })).await;
-        Ok(response.map_err(|status| self.failed(peer, status))?.into_inner().content)
-    }
-
     /// Succeeds if this node can call the peer, and the peer can call this node.
     pub async fn echo(&self, peer: &Peer) -> Result<(), Error> {
         let response = self.reader(peer).await?.echo(self.signed(peer, wire::Nothing {})).await;

@@ -33,8 +33,6 @@ pub trait Host: Send + Sync + 'static {
     async fn read_blob(&self, blob: u64, offset: u64) -> Option<Bytes>;
     async fn epochs(&self, query: &str) -> EpochList;
     fn load(&self) -> NodeLoad;
-    /// `None` if this node cannot do it now.
-    async fn trace(&self, errand: Bytes) -> Option<Bytes>;
     /// Whether another node might well coordinate better.
     fn is_degraded(&self) -> bool;
 }
@@ -133,15 +131,6 @@ impl wire::peer_server::Peer for Service {
         request: Request<wire::InspectRequest>,
     ) -> Result<Response<wire::Json>, Status> {
         Ok(Response::new(wire::Json::of(&self.host.epochs(&request.get_ref().query).await)))
-    }
-
-    async fn trace(
-        &self,
-        request: Request<wire::Errand>,
-    ) -> Result<Response<wire::Errand>, Status> {
-        let content = self.host.trace(request.into_inner().content).await;
-        let refusal = || Status::not_found("this node cannot trace the leg now");
-        Ok(Response::new(wire::Errand { content: content.ok_or_else(refusal)? }))
     }
 
     async fn echo(

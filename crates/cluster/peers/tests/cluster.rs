@@ -150,10 +150,6 @@ impl Host for Inbox {
         None
     }
 
-    async fn trace(&self, _: Bytes) -> Option<Bytes> {
-        None
-    }
-
     async fn inspect(&self, _: &str) -> Option<Progress> {
         None
     }

@@ -138,6 +138,15 @@ impl Program {
         self.segments.iter().flat_map(|segment| &segment.parts)
     }
 
+    /// An [`Observer`](crate::Observer) is shown the program's own copy of an instruction, whose place
+    /// gives its address. Panics for any other copy.
+    pub fn address_of(&self, instruction: &Instruction) -> Address {
+        let within = |(start, code): (Address, &[Instruction])| {
+            Some(Address(start.0 + 4 * code.element_offset(instruction)? as u32))
+        };
+        self.code().find_map(within).expect("the machine runs the program's code")
+    }
+
     pub fn entry(&self) -> Address {
         self.entry
     }

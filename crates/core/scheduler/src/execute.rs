@@ -1,4 +1,4 @@
-//! What each task does, apart from a replay. Executors and the simulation both run this code.
+//! What each task does, unless it runs the guest. Executors and the simulation both run this code.
 
 use std::io::{self, Write};
 
@@ -72,13 +72,13 @@ struct TextWriter<'a> {
     part: Vec<u8>,
 }
 
-/// Panics if the work is a replay, which needs a recording and so is the caller's to do.
+/// Panics if the work runs the guest, which needs a recording and so is the caller's to do.
 pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError> {
     let mut text = TextWriter { host, part: Vec::new() };
     let open_all =
         |blobs: &[Blob]| blobs.iter().map(|one| open(one, host)).collect::<Result<Vec<_>, _>>();
     match work {
-        Work::Replay { .. } => unreachable!("the caller replays"),
+        Work::Replay { .. } | Work::Inspect { .. } => unreachable!("the caller runs the guest"),
         Work::Epochs { stage, epochs, carried: Some(carried) } => {
             scan(job, *stage, epochs, &open(carried, host)?, host)?;
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use contrail_machine::{InstructionCount, Span};
 use contrail_passes::Pass;
 use contrail_query::{Grain, Policy, Query};
@@ -11,7 +12,7 @@ use crate::tuning::{
     INTERACTIVE_EVENTS_MAX, NARROW_IDENTITIES_MAX, RECORDINGS_WINDOW, jobs_window,
 };
 
-/// A query with the way to answer it, or the linking of a series.
+/// A query with the way to answer it, the linking of a series, or some inspections.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Job {
     pub series: Series,
@@ -79,6 +80,8 @@ pub enum Method {
     /// Only has the newest part of a growing run replayed, so that later jobs find its summaries.
     /// Nobody waits for it, so it uses as few cores, and makes as few epochs, as it can.
     Follow,
+    /// One task for each request, which only executors understand. The answer is their texts in order.
+    Inspect { requests: Vec<Bytes> },
 }
 
 /// Decides whose task gets a core or memory first. The earlier variant wins.
@@ -187,13 +190,29 @@ impl Job {
         Job { method: Method::Follow, sources: tail, sinks: tail, ..Job::link(series, layout, 0) }
     }
 
+    /// Inspections are expected to cost about what replaying `span` does, and sink if they cost far more.
+    pub fn inspect(series: Series, layout: Layout, span: Span, requests: Vec<Bytes>) -> Job {
+        let query = Query { policy: series.policy, ..Query::default() };
+        let (method, best_class) = (Method::Inspect { requests }, Class::Lookup);
+        Job { series, layout, query, method, attempt: 0, sources: span, sinks: span, best_class }
+    }
+
     /// The only part of the run that can matter.
     pub fn span(&self) -> Span {
         Span { start: self.sources.start, end: self.sinks.end }
     }
 
     pub fn is_one_task(&self) -> bool {
-        matches!(&self.method, Method::Read { parts, .. } if parts.len() <= 1)
+        self.independent_tasks().is_some_and(|count| count <= 1)
+    }
+
+    /// How many tasks it has, if it needs no summaries.
+    pub(crate) fn independent_tasks(&self) -> Option<usize> {
+        match &self.method {
+            Method::Read { parts, .. } => Some(parts.len()),
+            Method::Inspect { requests } => Some(requests.len()),
+            _ => None,
+        }
     }
 
     pub fn is_link(&self) -> bool {
@@ -221,7 +240,7 @@ impl Job {
             ],
             Method::Link { .. } => &[Extract, MarkLive, DropDead, Name, WriteSegment],
             Method::Follow => &[Summarize],
-            Method::Read { .. } => &[],
+            Method::Read { .. } | Method::Inspect { .. } => &[],
         }
     }
 

@@ -265,7 +265,7 @@ impl Message {
 impl Scope {
     pub(crate) fn of(id: JobId, job: &Job) -> Scope {
         match job.method {
-            Method::Read { .. } => Scope::Job(id),
+            Method::Read { .. } | Method::Inspect { .. } => Scope::Job(id),
             _ => Scope::Series(job.series),
         }
     }

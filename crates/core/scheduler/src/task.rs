@@ -49,6 +49,10 @@ pub enum Work {
     Read {
         part: usize,
     },
+    /// Makes the text of one of the job's requests, from the recording or its linked graph.
+    Inspect {
+        request: usize,
+    },
     WriteBucket {
         index: usize,
         segments: Vec<Blob>,
@@ -159,7 +163,7 @@ impl Work {
         matches!(self, Work::Replay { .. })
     }
 
-    /// Whether it reads or writes a graph.
+    /// Whether it may read or write a graph.
     pub fn uses_graph(&self) -> bool {
         match self {
             Work::Epochs { stage, .. } => *stage == Stage::WriteSegment,
@@ -174,6 +178,7 @@ impl Work {
             Work::Epochs { stage, .. } => stage.name(),
             Work::Merge { .. } => "merge",
             Work::Read { .. } => "read graph",
+            Work::Inspect { .. } => "inspect",
             Work::WriteBucket { .. } => "write bucket",
             Work::Publish { .. } => "publish",
             Work::GiveUp { .. } => "give up",
@@ -208,7 +213,10 @@ impl Work {
                 stored(blobs)
             }
             Work::Publish { segments, buckets } => [stored(segments), stored(buckets)].concat(),
-            Work::Replay { .. } | Work::Read { .. } | Work::GiveUp { .. } => Vec::new(),
+            Work::Replay { .. }
+            | Work::Read { .. }
+            | Work::Inspect { .. }
+            | Work::GiveUp { .. } => Vec::new(),
         }
     }
 

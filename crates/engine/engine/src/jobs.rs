@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use contrail_graph::read;
-use contrail_machine::InstructionCount;
+use contrail_machine::{InstructionCount, Span};
 use contrail_query::{Observed, Policy, Query};
 use contrail_recording::{Lineage, Recording, RecordingId, Side};
 use contrail_scheduler::{Extent, Failure, Job, Layout, Method, Series};
@@ -128,6 +129,20 @@ pub(crate) async fn link(driver: &Driver, id: RecordingId, policy: Policy) -> Re
     let series = series(id, driver.library.lineage(id).await, policy);
     let budget = recording.manifest().stored_bytes().saturating_mul(LINK_BUDGET_PER_RECORDED_BYTE);
     Ok(Job::link(series, layout(&recording, &driver.config), budget.max(LINK_BUDGET_MIN)))
+}
+
+/// An inspection usually replays from one checkpoint to at most the next.
+pub(crate) async fn inspect(
+    driver: &Driver,
+    recording: &Recording,
+    policy: Policy,
+    requests: Vec<Bytes>,
+) -> Job {
+    let series = series(recording.id(), driver.library.lineage(recording.id()).await, policy);
+    let mut layout = layout(recording, &driver.config);
+    let checkpoints = std::mem::take(&mut layout.checkpoints).len().max(1) as u64;
+    let span = Span::new(0, layout.instructions.0 / checkpoints);
+    Job::inspect(series, layout, span, requests)
 }
 
 /// `None` if the recording is no length of a growing run, or adds too little to the one before.

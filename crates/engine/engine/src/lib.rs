@@ -13,6 +13,7 @@ mod graph_reads;
 #[cfg(test)]
 mod graph_reads_tests;
 mod graphs;
+mod inspection;
 mod jobs;
 mod protocol;
 mod run;
@@ -29,17 +30,19 @@ use bytes::Bytes;
 pub use contrail_executor::Launcher;
 use contrail_query::{Policy, Query};
 use contrail_recording::{Lineage, Recording, RecordingId};
-use contrail_scheduler::{Admission, Message, Method};
 pub use contrail_scheduler::{
-    BlobId, Class, EpochView, Failure, Leg, Load, Member, NodeId, Preference, Progress, QueryId,
+    Admission, BlobId, Class, EpochView, Failure, Leg, Load, Member, NodeId, Preference, Progress,
+    QueryId,
 };
+use contrail_scheduler::{Message, Method};
 use object_store::ObjectStore;
 
 pub use crate::{
-    child::serve,
+    child::{serve, serve_with},
     files::{graph_folder, temporary_folder},
     graph_reads::GraphStatistics,
     graphs::{GraphState, LinkState},
+    inspection::{AsJson, Findings, Inspection, InspectionError, Inspector, Site},
     run::{Monitor, Run},
     statistics::{Statistics, TaskStatistics},
 };
@@ -158,6 +161,25 @@ impl Engine {
     ) -> Result<Run, Failure> {
         let prepared = Prepared::query(&self.0, recording, query, source).await?;
         Ok(Run::start(self.0.clone(), (id, attempt), prepared, Admission::Granted))
+    }
+
+    /// Runs each inspection as a task of its own. Returns once they have been admitted together.
+    /// They may read the linked graph of `policy`.
+    pub async fn inspect<I: Inspection>(
+        &self,
+        recording: &Recording,
+        policy: Policy,
+        inspections: &[I],
+        admission: Admission,
+    ) -> Result<Findings<I>, Failure> {
+        let requests = inspections.iter().map(inspection::encode).collect();
+        let job = jobs::inspect(&self.0, recording, policy, requests).await;
+        let run = Run::of_job(self.0.clone(), QueryId(rand::random()), job, admission);
+        Ok(Findings::new(run.admitted().await?))
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.0.config
     }
 
     /// What the store says of a recording's graph. `None` if it has not been linked.

@@ -418,7 +418,12 @@ async fn gather_inputs(
     driver: &Arc<Driver>,
     grant: &Grant,
 ) -> Result<(Option<Recording>, HashMap<(u64, u64), File>), TaskError> {
-    if let Work::Replay { recording, .. } = grant.task.work {
+    let recording = match grant.task.work {
+        Work::Replay { recording, .. } => Some(recording),
+        Work::Inspect { .. } => Some(grant.job.layout.recording),
+        _ => None,
+    };
+    if let Some(recording) = recording {
         let recording = driver.library.open(RecordingId(recording)).await;
         return Ok((Some(recording.map_err(failure)?), HashMap::new()));
     }
@@ -445,7 +450,7 @@ async fn read_recording(
     name: &str,
     in_bulk: bool,
 ) -> Result<Option<Bytes>, String> {
-    let recording = recording.ok_or("only a replay may read the recording")?;
+    let recording = recording.ok_or("this task may not read the recording")?;
     // A node's cache of chunks is shared by all recordings, and gives whatever is asked of it.
     if !recording.manifest().names(name) {
         return Ok(None);

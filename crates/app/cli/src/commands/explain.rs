@@ -1,10 +1,9 @@
 //! `contrail explain`
 
-use anyhow::anyhow;
 use contrail_api::{Big, Explanation, ExplanationRequest};
 use contrail_client::Client;
 use contrail_engine::Engine;
-use contrail_explain::{Activity, Error, Explainer, Limits};
+use contrail_explain::{Activity, Error, Explainer};
 use contrail_machine::Position;
 use contrail_query::{Grain, Policy, Query, Range, Row, Selector, Term};
 use contrail_recording::{Recording, Side};
@@ -58,11 +57,9 @@ pub(crate) struct Arguments {
 /// Where the work is done.
 enum Venue {
     Cluster(Client),
-    Here(Engine, Explainer),
+    Here(Engine),
 }
 
-/// The part of `--memory` that is for tracing. The engine has the rest.
-const TRACING_PERCENT: u64 = 40;
 /// The API writes these as strings, for JavaScript's sake. Scripts get numbers.
 const COUNTS: [&str; 4] = ["instruction", "last_instruction", "count", "instructions_traced"];
 
@@ -76,13 +73,17 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut output = named(&recording, Side::Outputs, arguments.output, arguments.output_position)?;
     let venue = match target.on_cluster().await? {
         Some((client, _)) => Venue::Cluster(client),
-        None => Venue::here(&recording, target.graph_store(&recording), resources)?,
+        None => Venue::Here(resources.start(
+            resources.config(),
+            &recording,
+            target.graph_store(&recording),
+        )?),
     };
     let explanation = match venue.choose(&recording, [&mut input, &mut output], policy).await? {
         Some(request) => venue.explain(&recording, request).await?,
         None => Explanation { flows: false, steps: Vec::new(), instructions_traced: Big(0) },
     };
-    if let Venue::Here(engine, _) = &venue {
+    if let Venue::Here(engine) = &venue {
         engine.clone().shut_down().await;
     }
     if arguments.json {
@@ -131,18 +132,6 @@ fn named(
 }
 
 impl Venue {
-    fn here(
-        recording: &Recording,
-        graph_store: local::GraphStore,
-        resources: &Resources,
-    ) -> anyhow::Result<Venue> {
-        let mut config = resources.config();
-        let limits = Limits::new(config.cores, config.memory_bytes / 100 * TRACING_PERCENT);
-        config.memory_bytes -= limits.memory_bytes;
-        let engine = resources.start(config, recording, graph_store)?;
-        Ok(Venue::Here(engine.clone(), Explainer::new(engine, limits)))
-    }
-
     /// Marks a byte in each event that has none marked. `None` if no choice has a flow.
     async fn choose(
         &self,
@@ -174,7 +163,7 @@ impl Venue {
             Ok(())
         };
         match self {
-            Venue::Here(engine, _) => {
+            Venue::Here(engine) => {
                 let question = local::Question {
                     recording,
                     query,
@@ -196,7 +185,7 @@ impl Venue {
         request: ExplanationRequest,
     ) -> anyhow::Result<Explanation> {
         let explainer = match self {
-            Venue::Here(_, explainer) => explainer,
+            Venue::Here(engine) => Explainer::new(engine.clone()),
             Venue::Cluster(client) => {
                 let _spinner = progress::bar("explaining", None);
                 return Ok(client.explain(recording.id(), request).await?);
@@ -211,10 +200,9 @@ impl Venue {
                 bar.set_message("replaying where the value moved");
             }
         };
-        explainer.explain(recording, request, &[], &report).await.map_err(|error| match error {
+        explainer.explain(recording, request, &report).await.map_err(|error| match error {
             Error::Engine(failure) => local::explain(failure),
             Error::Recording(error) => error.into(),
-            Error::OverBudget => anyhow!("{error}; allow more with --memory"),
             _ => error.into(),
         })
     }

@@ -64,7 +64,7 @@ async fn upload(client: &Client, store: &InMemory, name: &str) -> Result<Recordi
     client.upload(store, name, &|_, _| ()).await
 }
 
-async fn metric(site: &Site, name: &str) -> Option<f64> {
+pub(crate) async fn metric(site: &Site, name: &str) -> Option<f64> {
     let text = site.through(0).metrics().await.unwrap();
     text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
 }
@@ -104,13 +104,8 @@ async fn nobody_takes_or_spoils_the_recording_of_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nobody_unlinks_the_graph_of_another_or_fills_a_node_with_a_view() {
-    const GUEST_BYTES: u32 = 160 << 20;
-    let site = Site::with_settings(1, |settings| {
-        settings.memory = bytesize::ByteSize::mib(600);
-        settings.limits.recordings_per_user = 2;
-    })
-    .await;
+async fn nobody_unlinks_the_graph_of_another_or_passes_their_count_of_recordings() {
+    let site = Site::with_settings(1, |settings| settings.limits.recordings_per_user = 2).await;
     let (eve, bob) = (user(&site, "eve").await, user(&site, "bob").await);
     let run = echo_of_noise(1, 3);
     let id = upload(&eve, &run, "hers").await.unwrap();
@@ -118,23 +113,9 @@ async fn nobody_unlinks_the_graph_of_another_or_fills_a_node_with_a_view() {
     upload(&bob, &run, "his").await.unwrap();
     let unlinked = eve.unlink(id, Policy::Data).await.err().map(|error| error.to_string());
     site.client.unlink(id, Policy::Data).await.unwrap();
+    assert!(unlinked.is_some());
 
-    let (store, bytes) = (Arc::new(InMemory::new()), vec![1; GUEST_BYTES as usize / 2]);
-    let message = Message { time: Time(0), channel: Channel(1), bytes };
-    let (elf, mut traffic) = (echo_elf(GUEST_BYTES), Messages::new([message].into_iter()));
-    let go_on = &mut |_| ControlFlow::Continue(());
-    block_in_place(|| record(store.clone(), &elf, &mut traffic, &Options::default(), go_on))
-        .unwrap();
-    let large = upload(&eve, &store, "large").await.unwrap();
-    let view = async |id| {
-        let route = format!("/v1/recordings/{id}/variable?name=none");
-        code(eve.json::<()>(|node| node.request(Method::GET, &route)).await)
-    };
-    assert_eq!(
-        (unlinked.is_some(), view(large).await, view(id).await),
-        (true, ErrorCode::OverBudget, ErrorCode::InvalidQuery)
-    );
-
+    upload(&eve, &echo_of_noise(3, 3), "second").await.unwrap();
     assert_eq!(code(upload(&eve, &echo_of_noise(2, 3), "third").await), ErrorCode::StoreFull);
     upload(&bob, &echo_of_noise(2, 3), "second").await.unwrap();
 }

@@ -18,3 +18,4 @@ mod rotation;
 mod stalls;
 mod strangers;
 mod upgrades;
+mod views;

@@ -1,12 +1,11 @@
 //! Explanations of random guests, under random cuts and policies: `flows` against the oracle, and
 //! each step against the rules.
 
-mod helpers;
 mod witness;
 
 use contrail_api::{Big, Explanation, ExplanationRequest, Place, StepKind};
 use contrail_engine::{Config, Engine};
-use contrail_explain::{Error, Explainer, Helper, Limits};
+use contrail_explain::{Error, Explainer};
 use contrail_machine::Event;
 use contrail_query::{Policy, Query, Row};
 use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
@@ -18,6 +17,7 @@ use tokio::runtime::Runtime;
 use crate::witness::{Byte, Executed};
 
 const PAIRS_PER_GUEST: usize = 12;
+const MOVES_MAX: usize = 1 << 22;
 const REGISTERS: &str = "zero ra sp gp tp t0 t1 t2 s0 s1 a0 a1 a2 a3 a4 a5 a6 a7 \
                          s2 s3 s4 s5 s6 s7 s8 s9 s10 s11 t3 t4 t5 t6";
 
@@ -25,11 +25,10 @@ struct Bench {
     runtime: Runtime,
     recording: Recording,
     explainer: Explainer,
-    helpers: Vec<Box<dyn Helper>>,
 }
 
 impl Bench {
-    fn new(guest: &Guest, stride: u64, limits: Limits) -> Bench {
+    fn new(guest: &Guest, stride: u64, moves_max: usize) -> Bench {
         let mut traffic = TrafficReader::new(&guest.traffic[..]).unwrap();
         let messages = std::iter::from_fn(|| traffic.read_message().unwrap());
         let options = Options::checkpoint_every(700.max(stride));
@@ -43,28 +42,21 @@ impl Bench {
             cores_per_query: 3,
             epoch_instructions: Some(stride),
             links_after_queries: false,
-            launcher: contrail_engine::Launcher::Thread(contrail_engine::serve),
+            launcher: contrail_engine::Launcher::Thread(|channel| {
+                contrail_engine::serve_with(channel, contrail_explain::INSPECTORS);
+            }),
         };
         let runtime = Runtime::new().unwrap();
         let engine =
             runtime.block_on(async { Engine::local(config, recording.clone(), None).unwrap() });
-        Bench { runtime, recording, explainer: Explainer::new(engine, limits), helpers: Vec::new() }
+        Bench { runtime, recording, explainer: Explainer::new(engine).with_moves_max(moves_max) }
     }
 
     fn explain(&self, source: u64, sink: u64, policy: Policy) -> Result<Explanation, Error> {
         let request =
             ExplanationRequest { input_position: Big(source), output_position: Big(sink), policy };
-        self.runtime.block_on(self.explainer.explain(
-            &self.recording,
-            request,
-            &self.helpers,
-            &|_| (),
-        ))
+        self.runtime.block_on(self.explainer.explain(&self.recording, request, &|_| ()))
     }
-}
-
-fn limits() -> Limits {
-    Limits::new(3, 4 << 30)
 }
 
 fn byte(place: &Option<Place>) -> Byte {
@@ -139,9 +131,9 @@ fn validate(
     assert!(instructions_traced.0 <= epochs.len() as u64 * stride);
 }
 
-fn check(seed: u64, instructions: u64, stride: u64, policy: Policy, limits: Limits) {
+fn check(seed: u64, instructions: u64, stride: u64, policy: Policy, moves_max: usize) {
     let (guest, random) = (Guest::random(seed, instructions), &mut StdRng::seed_from_u64(seed));
-    let (bench, history) = (Bench::new(&guest, stride, limits), guest.history());
+    let (bench, history) = (Bench::new(&guest, stride, moves_max), guest.history());
     let run = witness::run(&guest, policy);
     let rows =
         contrail_oracle::rows(&Query { policy, ..Query::default() }, |pass| _ = guest.run(pass));
@@ -170,24 +162,24 @@ proptest! {
 
     #[test]
     fn with_cuts_anywhere(seed: u64, stride in 30..8000_u64, policy in policy()) {
-        check(seed, 6000, stride, policy, limits());
+        check(seed, 6000, stride, policy, MOVES_MAX);
     }
 
     #[test]
     fn with_epochs_of_a_few_instructions(seed: u64, stride in 1..4_u64, policy in policy()) {
-        check(seed, 300, stride, policy, limits());
+        check(seed, 300, stride, policy, MOVES_MAX);
     }
 
     #[test]
-    fn with_a_log_that_keeps_filling(seed: u64, most_moves in 1..100_usize, policy in policy()) {
-        check(seed, 6000, 2500, policy, Limits { most_moves, ..limits() });
+    fn with_a_log_that_keeps_filling(seed: u64, moves_max in 1..100_usize, policy in policy()) {
+        check(seed, 6000, 2500, policy, moves_max);
     }
 }
 
 /// Native code puts the union of a register's lanes in all four, if nothing will tell them apart.
 #[test]
 fn a_trail_may_cross_a_cut_in_a_lane_that_does_not_hold_the_value() {
-    check(16_438_877_741_412_504_658, 300, 2, Policy::Data, limits());
+    check(16_438_877_741_412_504_658, 300, 2, Policy::Data, MOVES_MAX);
 }
 
 /// These guests look values up in their own code.
@@ -201,7 +193,7 @@ fn a_flow_that_only_table_finds_goes_through_a_look_up() {
             contrail_oracle::rows(&Query { policy, ..Query::default() }, |pass| _ = guest.run(pass))
         });
         let is_new = |row: &&Row| data.binary_search_by_key(&row.sink, |old| old.sink).is_err();
-        let (bench, run) = (Bench::new(guest, 500, limits()), witness::run(guest, Policy::Table));
+        let (bench, run) = (Bench::new(guest, 500, MOVES_MAX), witness::run(guest, Policy::Table));
         for row in table.iter().filter(is_new).take(3) {
             let ends = [row.sources[0].first, row.sink];
             let explanation = bench.explain(ends[0], ends[1], Policy::Table).unwrap();
@@ -215,12 +207,11 @@ fn a_flow_that_only_table_finds_goes_through_a_look_up() {
 }
 
 #[test]
-fn a_byte_that_is_not_there_and_too_little_memory_are_errors() {
+fn a_byte_that_is_not_there_is_an_error() {
     let guest = Guest::random(1, 6000);
     let rows = contrail_oracle::rows(&Query::default(), |pass| _ = guest.run(pass));
-    let (source, sink) = (rows[0].sources[0].first, rows[0].sink);
-    let bench = Bench::new(&guest, 1000, Limits::new(1, 1 << 20));
-    assert!(matches!(bench.explain(source, sink, Policy::Data), Err(Error::OverBudget)));
+    let source = rows[0].sources[0].first;
+    let bench = Bench::new(&guest, 1000, MOVES_MAX);
     let past_end = bench.recording.facts().output_bytes;
     assert!(matches!(bench.explain(source, past_end, Policy::Data), Err(Error::NoSuchByte { .. })));
 }

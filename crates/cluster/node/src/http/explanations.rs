@@ -3,11 +3,13 @@
 use axum::Json;
 use axum::extract::State;
 use contrail_api::{ApiError, Explanation, ExplanationRequest};
+use contrail_explain::Explainer;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path};
 use super::recordings::parse;
 use super::{Shared, SharedRoutes};
+use crate::service::unless_deleted;
 
 pub(super) fn routes() -> SharedRoutes {
     SharedRoutes::new().routes(routes!(explain))
@@ -26,5 +28,9 @@ async fn explain(
 ) -> Result<Json<Explanation>, ApiError> {
     let _turn = (service.quotas().explanations.try_take(&token.user, 1))
         .map_err(|refusal| ApiError::busy(refusal, 1))?;
-    Ok(Json(service.explain(parse("recording ID", &id)?, request).await?))
+    let recording = service.open(parse("recording ID", &id)?).await?;
+    service.find_workers(recording.id(), request.policy).await?;
+    let explainer = Explainer::new(service.engine().clone());
+    let outcome = explainer.explain(&recording, request, &|_| ()).await.map_err(ApiError::from);
+    unless_deleted(&*service, recording.id(), outcome).await.map(Json)
 }

@@ -11,13 +11,14 @@ use contrail_api::{
 use contrail_machine::{EventNumber, Time};
 use contrail_query::{Grain, Observed};
 use contrail_recording::Side;
-use contrail_views::{DecisionReader, Ends, Sifting, Stop, VariableError};
+use contrail_views::{DecisionReader, Ends, Sifting, Stop};
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path, malformed};
 use super::recordings::parse;
 use super::views::{Reading, Turn, searched_text, side_of};
 use super::{Shared, SharedRoutes};
+use crate::inspections::{DecisionSites, FindCrash, ReadVariable, inspect_once};
 use crate::service::unreadable;
 
 /// For events, groups, suspects and lines.
@@ -42,14 +43,11 @@ async fn crash(
     caller: Caller,
     Path(id): Path<String>,
 ) -> Result<Json<Crash>, ApiError> {
-    let turn = Turn::wait(&*service, caller).await?;
+    let _turn = Turn::wait(&*service, caller).await?;
     let recording = service.open(parse("recording ID", &id)?).await?;
-    turn.cover_replay(&*service, &recording).await?;
-    turn.make(&*service, recording.id(), move || {
-        let no_fault = || ApiError::new(ErrorCode::UnknownEvent, "the run did not end in a fault");
-        contrail_views::crash(&recording).map_err(unreadable)?.ok_or_else(no_fault)
-    })
-    .await
+    let crash = inspect_once(&*service, &recording, FindCrash).await?.0;
+    let no_fault = || ApiError::new(ErrorCode::UnknownEvent, "the run did not end in a fault");
+    crash.map(Json).ok_or_else(no_fault)
 }
 
 /// Where a global variable lies, and what it held at some time. It replays one epoch.
@@ -62,17 +60,11 @@ async fn variable(
     Path(id): Path<String>,
     Parameters(VariableRequest { name, time }): Parameters<VariableRequest>,
 ) -> Result<Json<Variable>, ApiError> {
-    let turn = Turn::wait(&*service, caller).await?;
-    let (recording, time) =
-        (service.open(parse("recording ID", &id)?).await?, time.map(|time| Time(time.0)));
-    turn.cover_replay(&*service, &recording).await?;
-    turn.make(&*service, recording.id(), move || {
-        contrail_views::variable(&recording, &name, time).map_err(|error| match error {
-            VariableError::Name(error) => ApiError::new(ErrorCode::InvalidQuery, error),
-            VariableError::Recording(error) => unreadable(error),
-        })
-    })
-    .await
+    let _turn = Turn::wait(&*service, caller).await?;
+    let recording = service.open(parse("recording ID", &id)?).await?;
+    let inspection = ReadVariable { name, time: time.map(|time| Time(time.0)) };
+    let variable = inspect_once(&*service, &recording, inspection).await?.0;
+    variable.map(Json).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))
 }
 
 /// An output, and the input that it is taken to answer.
@@ -142,11 +134,16 @@ async fn answer_decisions(
     else {
         return Err(malformed("this query is not about `branches` at the grain of events"));
     };
-    turn.cover_replay(&*service, &reading.recording).await?;
+    let mut sites = DecisionSites::find(&*service, &reading.recording, span).await?;
     turn.make(&*service, reading.recording.id(), move || {
         let mut reader =
             DecisionReader::new(&reading.recording, span, LISTED_MAX).map_err(unreadable)?;
-        let stop = reading.feed(&mut reader)?;
+        let mut wants_more = Ok(true);
+        let stop = reading.feed(&mut |line: &str| {
+            wants_more = reader.add_line(line, |moment| sites.pc_at(moment));
+            wants_more == Ok(true)
+        })?;
+        wants_more?;
         reader.finish(stop != Stop::End).map_err(unreadable)
     })
     .await

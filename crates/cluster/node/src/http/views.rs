@@ -27,7 +27,6 @@ const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
 /// waiting hold none.
 pub(super) struct Turn {
     slot: Permit,
-    guest: Permit,
     user: String,
 }
 
@@ -221,26 +220,7 @@ impl Turn {
     ) -> Result<Turn, ApiError> {
         let slot = service.quotas().views.empty_permit(&token.user);
         slot.resize(1).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
-        let guest = service.quotas().guests.empty_permit(&token.user);
-        Ok(Turn { slot, guest, user: token.user })
-    }
-
-    /// For a view that replays the recording's guest in this process.
-    pub(super) async fn cover_replay(
-        &self,
-        service: &dyn Service,
-        recording: &Recording,
-    ) -> Result<(), ApiError> {
-        let (needed, most) = (recording.memory_needed(), service.quotas().guests.capacity());
-        if needed > most {
-            let [needed, most] = [needed >> 20, most >> 20];
-            let reason = format!(
-                "replaying this guest takes {needed} MiB, and this node allows a view {most} MiB; \
-                 the command line replays it on your own machine"
-            );
-            return Err(ApiError::new(ErrorCode::OverBudget, reason));
-        }
-        self.guest.resize(needed).await.map_err(|refusal| ApiError::busy(refusal, 1))
+        Ok(Turn { slot, user: token.user })
     }
 
     /// The thread keeps the turn even if the client goes away.
@@ -250,8 +230,7 @@ impl Turn {
         recording: RecordingId,
         view: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<Json<T>, ApiError> {
-        let made =
-            tokio::task::spawn_blocking(move || (view(), drop((self.slot, self.guest))).0).await;
+        let made = tokio::task::spawn_blocking(move || (view(), drop(self.slot)).0).await;
         let made = made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
         unless_deleted(service, recording, made).await.map(Json)
     }

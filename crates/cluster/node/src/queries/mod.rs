@@ -6,7 +6,6 @@
 
 mod attempt;
 mod coordinator;
-mod explanations;
 mod leases;
 mod local;
 mod members;
@@ -34,7 +33,6 @@ use contrail_api::{
 };
 use contrail_engine::{BlobId, Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
-use contrail_explain::Explainer;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
 use contrail_recording::RecordingId;
 use contrail_settings::Limits;
@@ -87,7 +85,6 @@ pub(crate) struct Queries {
 /// The rest of the node, as far as queries need it.
 pub(crate) struct Dependencies {
     pub(crate) engine: Engine,
-    pub(crate) explainer: Explainer,
     pub(crate) roster: Arc<Roster>,
     pub(crate) dialer: Dialer,
     pub(crate) health: Arc<Health>,
@@ -229,10 +226,6 @@ impl Host for Queries {
         let feed = Feed::new(self.attempt(query.parse().ok()?)?, after, memory);
         let pieces = stream::unfold(feed, |mut feed| async { Some((feed.next().await?, feed)) });
         Some(pieces.boxed())
-    }
-
-    async fn trace(&self, errand: Bytes) -> Option<Bytes> {
-        self.parts.explainer.help(&errand).await.map(Bytes::from)
     }
 
     async fn inspect(&self, query: &str) -> Option<Progress> {

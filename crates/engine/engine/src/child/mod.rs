@@ -7,13 +7,22 @@ mod replay;
 use std::sync::{Arc, mpsc};
 
 use contrail_executor::{Channel, release_memory, tune_allocator};
-use contrail_scheduler::{Work, execute};
+use contrail_scheduler::{Method, Work, execute};
 
-use self::{front::Front, host::TaskHost, replay::Replayer};
-use crate::protocol::FromExecutor;
+use self::{
+    front::Front,
+    host::TaskHost,
+    replay::{Replayer, open_recording},
+};
+use crate::{Inspector, inspection, protocol::FromExecutor};
 
-/// Returns when the front has gone.
+/// Returns when the front has gone. It knows no inspections.
 pub fn serve(channel: Channel) {
+    serve_with(channel, &[]);
+}
+
+/// Like [`serve`], for an engine that is also given these kinds of inspection.
+pub fn serve_with(channel: Channel, inspectors: &[Inspector]) {
     let front = Arc::new(Front::new(channel));
     let (sender, orders) = mpsc::channel();
     let listener = front.clone();
@@ -29,7 +38,14 @@ pub fn serve(channel: Channel) {
             if replayer.take().is_some() {
                 release_memory();
             }
-            execute(&order.job, &order.task.work, &host)
+            match (&order.task.work, &order.job.method) {
+                (Work::Inspect { request }, Method::Inspect { requests }) => {
+                    open_recording(&front, &order).map_err(Into::into).and_then(|recording| {
+                        inspection::run(inspectors, &requests[*request], &recording, &host)
+                    })
+                }
+                (work, _) => execute(&order.job, work, &host),
+            }
         };
         drop(host);
         release_memory();

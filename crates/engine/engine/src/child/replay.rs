@@ -61,8 +61,7 @@ impl Replayer {
         if let Some(replayer) = earlier.take() {
             return Ok(earlier.insert(replayer));
         }
-        let store = RecordingObjects(front.clone()).into_store();
-        let recording = Recording::open_blocking(store, order.requests_at_once).map_err(failure)?;
+        let recording = open_recording(front, order)?;
         let (memory_bytes, logger) = (order.memory_bytes, Logger::new());
         Ok(earlier.insert(Replayer { recording, memory_bytes, memory: None, logger }))
     }
@@ -156,6 +155,11 @@ impl Stepper<'_> {
         }
         stop
     }
+}
+
+pub(super) fn open_recording(front: &Arc<Front>, order: &Order) -> Result<Recording, Failure> {
+    let store = RecordingObjects(front.clone()).into_store();
+    Recording::open_blocking(store, order.requests_at_once).map_err(failure)
 }
 
 /// One event cannot be cut in two, so it needs a larger reservation, if any will do.

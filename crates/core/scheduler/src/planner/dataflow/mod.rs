@@ -80,8 +80,7 @@ impl Dataflow {
         let (stages, span) = (job.stages(), job.span());
         let finals = match &job.method {
             Method::Backward => 1,
-            Method::Read { parts, .. } => parts.len(),
-            _ => 0,
+            _ => job.independent_tasks().unwrap_or(0),
         };
         let whole = (!stages.is_empty() && !span.is_empty()).then(|| Cell::new(span, stages));
         Dataflow {

@@ -8,7 +8,7 @@ use crate::{
     job::Direction,
     peer::Context,
     planner::{tiling::Tiling, workers::Workers},
-    tuning::{EPOCHS_PER_TASK_MAX, TASKS_PER_CORE},
+    tuning::{EPOCHS_PER_TASK_MAX, RESERVATION_MIN, TASKS_PER_CORE},
 };
 
 /// For one cell, a bit for each stage that must run there or is running.
@@ -306,6 +306,7 @@ impl Dataflow {
         Some(match (&self.job.method, &self.verdict) {
             (_, Some(reason)) => Work::GiveUp { reason: reason.clone() },
             (Method::Read { .. }, _) => Work::Read { part: index },
+            (Method::Inspect { .. }, _) => Work::Inspect { request: index },
             (Method::Link { .. }, _) if index + 1 < self.finals.len() => {
                 Work::WriteBucket { index, segments: outputs.to_vec() }
             }
@@ -354,7 +355,12 @@ impl Dataflow {
         workers: &mut Workers,
         context: &mut Context,
     ) {
-        let task = Task { work, memory_bytes_min: self.memory_bytes_min[self.column(target)] };
+        let mut memory_bytes_min = self.memory_bytes_min[self.column(target)];
+        if let Work::Inspect { .. } = work {
+            let guest_bytes = self.job.layout.guest_bytes.saturating_add(RESERVATION_MIN);
+            memory_bytes_min = memory_bytes_min.max(guest_bytes);
+        }
+        let task = Task { work, memory_bytes_min };
         let id = workers.assign(worker, (self.id, rank), task, context);
         self.tasks.insert(id, target);
         // A slot that is filled again keeps its old file until the job ends: a task may be reading it.

@@ -1,0 +1,160 @@
+//! The parts of views that run a guest, and therefore run in executors.
+
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use contrail_api::{ApiError, Crash, ErrorCode, Variable};
+use contrail_engine::{
+    Admission, AsJson, Failure, Findings, Inspection, InspectionError, Inspector, Site,
+};
+use contrail_machine::{
+    Address, Instruction, InstructionCount, Observer, Op, Program, Register, Span, Time,
+};
+use contrail_query::Policy;
+use contrail_recording::Recording;
+use contrail_views::VariableError;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+
+use crate::service::{Service, unless_deleted};
+
+/// A server's executors must know these, and those of explanations.
+pub const INSPECTORS: &[Inspector] = &[
+    Inspector::of::<FindCrash>(),
+    Inspector::of::<ReadVariable>(),
+    Inspector::of::<ListDecisions>(),
+];
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindCrash;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadVariable {
+    pub(crate) name: String,
+    pub(crate) time: Option<Time>,
+}
+
+/// Finds when and where each decision of a span was made, in batches.
+#[derive(Serialize, Deserialize)]
+struct ListDecisions(Span);
+
+/// The front's end of [`ListDecisions`].
+pub(crate) struct DecisionSites {
+    batches: Findings<ListDecisions>,
+    batch: Peekable<std::vec::IntoIter<(InstructionCount, Address)>>,
+}
+
+struct DecisionLog {
+    program: Arc<Program>,
+    now: InstructionCount,
+    decisions: Vec<(InstructionCount, Address)>,
+}
+
+/// A batch of decisions then takes at most 4 MiB.
+const INSTRUCTIONS_PER_BATCH: u64 = 1 << 18;
+/// No view follows taint, so this only decides which nodes stand by in case this one is sick.
+const POLICY: Policy = Policy::Table;
+
+impl Inspection for FindCrash {
+    const NAME: &str = "find a crash";
+    type Finding = AsJson<Option<Crash>>;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        site.report(&AsJson(contrail_views::crash(site.recording)?))
+    }
+}
+
+impl Inspection for ReadVariable {
+    const NAME: &str = "read a variable";
+    /// The error says what is wrong with the name.
+    type Finding = AsJson<Result<Variable, String>>;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        match contrail_views::variable(site.recording, &self.name, self.time) {
+            Err(VariableError::Recording(error)) => Err(error.into()),
+            found => site.report(&AsJson(found.map_err(|error| error.to_string()))),
+        }
+    }
+}
+
+impl Inspection for ListDecisions {
+    const NAME: &str = "list decisions";
+    type Finding = Vec<(InstructionCount, Address)>;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        let end = self.0.end.min(site.recording.facts().instructions);
+        let now = self.0.start.min(end);
+        let (mut replay, program) = (site.replay_to(now)?, site.recording.program().clone());
+        let mut log = DecisionLog { program, now, decisions: Vec::new() };
+        while log.now < end {
+            replay.run(end.min(InstructionCount(log.now.0 + INSTRUCTIONS_PER_BATCH)), &mut log)?;
+            log.now = replay.machine().cpu.instructions;
+            site.report(&log.decisions)?;
+            log.decisions.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Observer for DecisionLog {
+    #[inline(always)]
+    fn instruction(&mut self, op: Op, instruction: &Instruction, _address: Address) {
+        if op.is_decision() {
+            self.decisions.push((self.now, self.program.address_of(instruction)));
+        }
+        self.now.0 += 1;
+    }
+
+    fn call_result(&mut self, register: Register) {
+        // Every call that returns writes this register once.
+        self.now.0 += u64::from(register == Register::A0);
+    }
+}
+
+impl DecisionSites {
+    pub(crate) async fn find(
+        service: &dyn Service,
+        recording: &Recording,
+        span: Span,
+    ) -> Result<DecisionSites, ApiError> {
+        let batches = inspect(service, recording, ListDecisions(span)).await?;
+        Ok(DecisionSites { batches, batch: Vec::new().into_iter().peekable() })
+    }
+
+    /// Blocks. Moments must come in ascending order.
+    pub(crate) fn pc_at(&mut self, moment: InstructionCount) -> Result<Address, ApiError> {
+        while self.batch.peek().is_none_or(|&(at, _)| at < moment) {
+            if self.batch.next().is_none() {
+                let batch = Handle::current().block_on(self.batches.expect_next());
+                self.batch = batch.map_err(refusal)?.into_iter().peekable();
+            }
+        }
+        let decision = self.batch.next_if(|&(at, _)| at == moment);
+        let missing = || format!("the replay makes no decision at instruction {moment}");
+        decision.map(|(_, pc)| pc).ok_or_else(|| ApiError::new(ErrorCode::Internal, missing()))
+    }
+}
+
+/// For an inspection with one finding.
+pub(crate) async fn inspect_once<I: Inspection + Sync>(
+    service: &dyn Service,
+    recording: &Recording,
+    inspection: I,
+) -> Result<I::Finding, ApiError> {
+    let finding = inspect(service, recording, inspection).await?.expect_next().await;
+    unless_deleted(service, recording.id(), finding.map_err(refusal)).await
+}
+
+async fn inspect<I: Inspection + Sync>(
+    service: &dyn Service,
+    recording: &Recording,
+    inspection: I,
+) -> Result<Findings<I>, ApiError> {
+    service.find_workers(recording.id(), POLICY).await?;
+    let inspections = [inspection];
+    service.engine().inspect(recording, POLICY, &inspections, Admission::Ask).await.map_err(refusal)
+}
+
+fn refusal(failure: Failure) -> ApiError {
+    contrail_explain::Error::Engine(failure).into()
+}

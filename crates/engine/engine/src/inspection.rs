@@ -1,0 +1,165 @@
+//! Inspections: whatever must run a guest and is not a query, such as tracing one leg of an explanation.
+//!
+//! The engine does not know what they are. The front names one and encodes it, the scheduler runs it
+//! as a task, and the executor looks the name up among its [`Inspector`]s. So an inspection has a
+//! sandbox, a reservation and a place in the order of tasks, and is cancelled and retried like any task.
+//!
+//! The task's text is its findings, each in postcard after four bytes that give its length.
+
+use std::{fmt, io, marker::PhantomData};
+
+use bytes::{Buf, Bytes, BytesMut};
+use contrail_machine::{InstructionCount, Memory};
+use contrail_recording::{Recording, Replay};
+use contrail_scheduler::{Failure, Host, OutputKind, TaskError};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
+
+use crate::{Run, failure};
+
+/// Its findings must be a pure function of itself and the recording, since a second attempt goes on
+/// from the byte that the first had reached.
+pub trait Inspection: Serialize + DeserializeOwned {
+    /// No other kind of inspection has the same.
+    const NAME: &str;
+    type Finding: Serialize + DeserializeOwned;
+
+    /// Runs in an executor, which is killed if it passes its memory or is no longer wanted.
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError>;
+}
+
+/// How an executor runs one kind of inspection.
+#[derive(Clone, Copy, Debug)]
+pub struct Inspector {
+    name: &'static str,
+    run: fn(&[u8], &Recording, &dyn Host) -> Result<(), InspectionError>,
+}
+
+/// All that a running inspection can reach.
+pub struct Site<'a, I> {
+    pub recording: &'a Recording,
+    host: &'a dyn Host,
+    inspection: PhantomData<I>,
+}
+
+#[derive(Debug)]
+pub struct InspectionError(TaskError);
+
+/// The findings of some inspections, in order. Dropping it stops them.
+#[derive(Debug)]
+pub struct Findings<I> {
+    run: Run,
+    text: BytesMut,
+    inspection: PhantomData<fn() -> I>,
+}
+
+/// For a finding that needs a self-describing format, as the API's types do.
+#[derive(Debug)]
+pub struct AsJson<T>(pub T);
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+/// An executor is not trusted, and must not make the front hold more than this.
+const FINDING_BYTES_MAX: usize = 8 << 20;
+
+impl Inspector {
+    pub const fn of<I: Inspection>() -> Inspector {
+        let run = |request: &[u8], recording: &Recording, host: &dyn Host| {
+            let inspection: I = postcard::from_bytes(request).expect("the front is this program");
+            inspection.run(&mut Site { recording, host, inspection: PhantomData })
+        };
+        Inspector { name: I::NAME, run }
+    }
+}
+
+pub(crate) fn encode<I: Inspection>(inspection: &I) -> Bytes {
+    postcard::to_stdvec(&(I::NAME, inspection)).expect("it has only plain fields").into()
+}
+
+pub(crate) fn run(
+    inspectors: &[Inspector],
+    request: &[u8],
+    recording: &Recording,
+    host: &dyn Host,
+) -> Result<(), TaskError> {
+    let (name, request): (&str, _) =
+        postcard::take_from_bytes(request).expect("the front is this program");
+    let inspector = inspectors.iter().find(|inspector| inspector.name == name);
+    let unknown = || Failure::Crashed(format!("an executor cannot {name}"));
+    (inspector.ok_or_else(unknown)?.run)(request, recording, host).map_err(|error| error.0)
+}
+
+impl<I: Inspection> Site<'_, I> {
+    /// Restores the checkpoint before `moment`, and replays plainly up to it.
+    pub fn replay_to(&self, moment: InstructionCount) -> Result<Replay, InspectionError> {
+        let memory = Memory::new().map_err(|_| InspectionError(TaskError::OutOfMemory))?;
+        Ok(self.recording.replay_from(moment, memory)?)
+    }
+
+    pub fn report(&mut self, finding: &I::Finding) -> Result<(), InspectionError> {
+        let text = postcard::to_extend(finding, vec![0; LENGTH_BYTES]);
+        let mut text = text.expect("it has only plain fields");
+        let len = text.len() - LENGTH_BYTES;
+        if len > FINDING_BYTES_MAX {
+            let reason = format!("what it has found takes over {} MiB", FINDING_BYTES_MAX >> 20);
+            return Err(InspectionError(Failure::OverBudget(reason).into()));
+        }
+        text[..LENGTH_BYTES].copy_from_slice(&(len as u32).to_le_bytes());
+        let mut parts = text.chunks(self.host.part_bytes());
+        Ok(parts.try_for_each(|part| self.host.emit(OutputKind::Text, part))?)
+    }
+}
+
+impl<I: Inspection> Findings<I> {
+    pub(crate) fn new(run: Run) -> Findings<I> {
+        Findings { run, text: BytesMut::new(), inspection: PhantomData }
+    }
+
+    /// For a caller that knows that there is one more. It is safe to cancel.
+    pub async fn expect_next(&mut self) -> Result<I::Finding, Failure> {
+        let malformed = || Failure::Crashed("a finding is missing or malformed".into());
+        loop {
+            if let Some((len, rest)) = self.text.split_first_chunk() {
+                let len = u32::from_le_bytes(*len) as usize;
+                if len > FINDING_BYTES_MAX {
+                    return Err(malformed());
+                }
+                if let Some(finding) = rest.get(..len) {
+                    let finding = postcard::from_bytes(finding).map_err(|_| malformed());
+                    self.text.advance(LENGTH_BYTES + len);
+                    return finding;
+                }
+            }
+            self.text.extend_from_slice(&self.run.next().await?.ok_or_else(malformed)?);
+        }
+    }
+}
+
+impl From<contrail_recording::Error> for InspectionError {
+    fn from(error: contrail_recording::Error) -> InspectionError {
+        InspectionError(failure(error).into())
+    }
+}
+
+impl From<io::Error> for InspectionError {
+    fn from(error: io::Error) -> InspectionError {
+        InspectionError(error.into())
+    }
+}
+
+impl<T: Serialize> Serialize for AsJson<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(&self.0).map_err(serde::ser::Error::custom)?.serialize(serializer)
+    }
+}
+
+impl<'de, T: DeserializeOwned> Deserialize<'de> for AsJson<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<AsJson<T>, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        serde_json::from_str(&text).map(AsJson).map_err(serde::de::Error::custom)
+    }
+}
+
+impl<I> fmt::Debug for Site<'_, I> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Site({})", self.recording.id())
+    }
+}
