@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fmt, fs};
 
 use anyhow::Result;
@@ -30,6 +31,9 @@ const OVERCOMMITMENT: u64 = 2;
 /// Under `index` a pass gets slower with every source, so it serves only this many windows.
 const INDEX_WINDOWS_MAX: usize = 6;
 
+/// No cold pass is begun with less time left than this.
+const COLD_PASS_TIME_MIN: Duration = Duration::from_secs(1);
+
 /// Where a right answer comes from, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Authority {
@@ -43,6 +47,8 @@ pub(crate) struct Checker {
     reference: Program,
     measured: Program,
     oracle_instructions_max: u64,
+    /// How much longer cold passes may take, all together.
+    cold_time_left: Duration,
     /// The oracle's digests are also kept here, each in a file named by its question's key.
     folder: PathBuf,
     known: HashMap<String, (Digest, Authority)>,
@@ -56,6 +62,7 @@ impl Checker {
         reference: &Program,
         measured: &Program,
         oracle_instructions_max: u64,
+        cold_time_left: Duration,
         folder: PathBuf,
     ) -> Result<Checker> {
         fs::create_dir_all(&folder)?;
@@ -63,6 +70,7 @@ impl Checker {
             reference: reference.clone(),
             measured: measured.clone(),
             oracle_instructions_max,
+            cold_time_left,
             folder,
             known: HashMap::new(),
             right: BTreeMap::new(),
@@ -129,11 +137,17 @@ impl Checker {
             outcomes.into_iter().filter(|(_, timed)| timed.answer.is_ok()).collect();
         let questions: Vec<_> = answered.iter().map(|(question, _)| *question).collect();
         self.consult_oracle(&questions).await?;
-        for batch in batches(self.lacking(&questions, Authority::Cold)) {
+        let mut batches = batches(self.lacking(&questions, Authority::Cold));
+        batches.sort_by_key(|batch| (batch[0].policy() == INDEX, batch[0].class));
+        for batch in batches {
+            let (began, limit) = (Instant::now(), self.cold_time_left.min(self.measured.timeout));
+            if self.cold_time_left < COLD_PASS_TIME_MIN {
+                break;
+            }
             let recording = &batch[0].recording;
             let digests = match cluster {
                 Some(cluster) => {
-                    let call = cluster.cold_query(recording, union(&batch));
+                    let call = cluster.cold_query(recording, union(&batch)).timeout(limit);
                     let digests = pass(call, &batch, "a cold query").await;
                     if digests.is_empty() {
                         cluster.cancel_queries_on(recording).await?;
@@ -142,10 +156,11 @@ impl Checker {
                 }
                 None => {
                     let copy = recording.fresh_copy()?;
-                    let call = self.measured.local_query(copy.path(), union(&batch));
+                    let call = self.measured.local_query(copy.path(), union(&batch)).timeout(limit);
                     pass(call.args(self.measured.cold_options()), &batch, "a cold query").await
                 }
             };
+            self.cold_time_left = self.cold_time_left.saturating_sub(began.elapsed());
             digests
                 .into_iter()
                 .for_each(|(question, digest)| self.learn(question, digest, Authority::Cold));

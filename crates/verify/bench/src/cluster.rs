@@ -205,7 +205,13 @@ impl Cluster {
             Ok(id) => self.results(&id, due, limit).await,
             Err(failure) => {
                 let elapsed = due.elapsed().as_secs_f64();
-                Timed { answer: Err(failure), first_row: None, elapsed, core_seconds: 0.0 }
+                Timed {
+                    answer: Err(failure),
+                    first_row: None,
+                    elapsed,
+                    core_seconds: 0.0,
+                    id: None,
+                }
             }
         }
     }
@@ -221,7 +227,7 @@ impl Cluster {
         let status = self.request(method, &format!("/v1/queries/{id}{action}")).await;
         let core_seconds =
             status.ok().and_then(|status| status["progress"]["core_seconds"].as_f64());
-        Timed { core_seconds: core_seconds.unwrap_or_default(), ..timed }
+        Timed { core_seconds: core_seconds.unwrap_or_default(), id: Some(id.into()), ..timed }
     }
 
     /// For a `query` command that was stopped, and so never said what its query's ID is.

@@ -76,6 +76,9 @@ struct Options {
     /// Check longer recordings against `query --cold` and not the oracle. A dense guest counts 30 times
     #[arg(long, global = true, value_name = "N", default_value = "1e10", value_parser = positive)]
     oracle_up_to: f64,
+    /// The time for all checks against `query --cold`, the narrow queries first. What is left then counts as unchecked
+    #[arg(long, global = true, value_name = "SECONDS", default_value = "1e6", value_parser = seconds)]
+    cold_checks_for: Duration,
 }
 
 /// What every benchmark works with.
@@ -131,7 +134,13 @@ impl Bench {
         let seed = options.seed.unwrap_or_else(rand::random);
         let digests = options.keep.as_deref().unwrap_or(scratch).join("digests");
         Ok(Bench {
-            checker: Checker::new(&reference, &measured, options.oracle_up_to as u64, digests)?,
+            checker: Checker::new(
+                &reference,
+                &measured,
+                options.oracle_up_to as u64,
+                options.cold_checks_for,
+                digests,
+            )?,
             measured,
             reference,
             instructions: options.instructions.unwrap_or(benchmark.default_instructions()) as u64,

@@ -59,6 +59,8 @@ pub(crate) struct Timed {
     pub(crate) elapsed: f64,
     /// Of a local command, this is right only if no other command ended meanwhile.
     pub(crate) core_seconds: f64,
+    /// The query's ID on a cluster, by which its trace and the nodes' logs are found.
+    pub(crate) id: Option<String>,
 }
 
 /// How `contrail link` ended.
@@ -223,7 +225,7 @@ impl Call {
         let answer = outcome.await.map(|_| Digest::of(&hasher));
         let elapsed = start.elapsed().as_secs_f64();
         let core_seconds = processes::ended_children_cpu() - cpu_before;
-        Timed { answer, first_row, elapsed, core_seconds }
+        Timed { answer, first_row, elapsed, core_seconds, id: None }
     }
 
     /// Appends `link`, and runs it.
@@ -237,6 +239,7 @@ impl Call {
             first_row: None,
             elapsed: start.elapsed().as_secs_f64(),
             core_seconds: processes::ended_children_cpu() - cpu_before,
+            id: None,
         };
         Linked { timed, has_graph }
     }

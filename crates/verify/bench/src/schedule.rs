@@ -20,6 +20,7 @@ const CLASS_PERCENT: [(Class, usize); 5] = [
     (Class::Channel, 8),
     (Class::AllToAll, 2),
 ];
+pub(crate) const POLICIES: [&str; 3] = [DATA, COPY, INDEX];
 const POLICY_PERCENT: [(&str, usize); 3] = [(DATA, 65), (COPY, 15), (INDEX, 20)];
 /// A person asks this many queries about one recording, six on average.
 const SESSION_QUERIES: std::ops::RangeInclusive<usize> = 4..=8;
@@ -63,11 +64,18 @@ impl Class {
 
 /// In the order of their arrival. Each recording has a session if there are enough, and the
 /// popularity of the recordings is otherwise Zipf.
-pub(crate) fn slots(random: &mut StdRng, queries: usize, recordings: usize) -> Vec<Slot> {
+pub(crate) fn slots(
+    random: &mut StdRng,
+    queries: usize,
+    recordings: usize,
+    policies: &[&str],
+) -> Vec<Slot> {
+    let mut policy_percent = POLICY_PERCENT.to_vec();
+    policy_percent.retain(|(policy, _)| policies.contains(policy));
     let mut classes = deck(&CLASS_PERCENT, queries);
     classes.shuffle(random);
     // The policies are left in order, so that a session mostly keeps to one.
-    let mut cards = classes.into_iter().zip(deck(&POLICY_PERCENT, queries)).peekable();
+    let mut cards = classes.into_iter().zip(deck(&policy_percent, queries)).peekable();
     let mut sessions = Vec::new();
     while cards.peek().is_some() {
         let length = random.random_range(SESSION_QUERIES);
@@ -123,7 +131,7 @@ mod tests {
     #[test]
     fn the_mix_has_the_stated_shares_and_rate() {
         let random = &mut StdRng::seed_from_u64(1);
-        let slots = slots(random, 1000, 3);
+        let slots = slots(random, 1000, 3, &POLICIES);
         let count =
             |wanted: &dyn Fn(&Slot) -> bool| slots.iter().filter(|slot| wanted(slot)).count();
         for (class, percent) in CLASS_PERCENT {
@@ -138,10 +146,17 @@ mod tests {
     }
 
     #[test]
+    fn the_chosen_policies_keep_their_proportions() {
+        let slots = slots(&mut StdRng::seed_from_u64(1), 800, 3, &[DATA, COPY]);
+        let counts = POLICIES.map(|policy| slots.iter().filter(|it| it.policy == policy).count());
+        assert_eq!(counts, [650, 150, 0]);
+    }
+
+    #[test]
     fn a_mix_of_the_default_size_asks_about_every_guest() {
         let guests = crate::recordings::Guest::all().len();
         for seed in 0..100 {
-            let slots = slots(&mut StdRng::seed_from_u64(seed), 72, guests);
+            let slots = slots(&mut StdRng::seed_from_u64(seed), 72, guests, &POLICIES);
             assert!((0..guests).all(|rank| slots.iter().any(|slot| slot.recording == rank)));
         }
     }

@@ -16,7 +16,7 @@ use crate::processes::Paused;
 use crate::questions::{self, Question};
 use crate::recordings::{Guest, Recording};
 use crate::report::number;
-use crate::schedule::{self, Class};
+use crate::schedule::{self, Class, POLICIES};
 use crate::{Bench, count, positive, seconds};
 
 /// The headline holds only while no more than this share of the queries is refused.
@@ -38,6 +38,9 @@ pub(crate) struct Options {
     /// Generate none, and use these recordings of the cluster, the most popular first
     #[arg(long, value_name = "GUEST=ID", value_delimiter = ',', value_parser = uploaded, requires = "cluster", conflicts_with = "recordings")]
     uploaded: Vec<(&'static Guest, String)>,
+    /// Ask only under these policies, which keep their proportions
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', default_values = POLICIES, value_parser = POLICIES)]
+    policies: Vec<String>,
     /// Link each recording for the policies that are asked of it, before the clock starts
     #[arg(long)]
     linked: bool,
@@ -75,7 +78,8 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
         let guests: Vec<_> = bench.guests.iter().copied().cycle().take(count).collect();
         recordings = bench.generate_all(&guests).await?;
     }
-    let questions = prepare(bench, &cluster, &recordings, options.queries).await?;
+    let policies: Vec<_> = options.policies.iter().map(String::as_str).collect();
+    let questions = prepare(bench, &cluster, &recordings, options.queries, &policies).await?;
     let mut ahead = 0.0;
     if options.linked {
         (_, ahead) = cluster.metered(link_for(&cluster, &questions)).await?;
@@ -123,11 +127,12 @@ pub(super) async fn prepare(
     cluster: &Cluster,
     recordings: &[Arc<Recording>],
     queries: usize,
+    policies: &[&str],
 ) -> Result<Vec<Question>> {
     for recording in recordings {
         cluster.upload(recording).await?;
     }
-    let slots = schedule::slots(&mut bench.random, queries, recordings.len());
+    let slots = schedule::slots(&mut bench.random, queries, recordings.len(), policies);
     questions::of_slots(&mut bench.random, &slots, recordings).await
 }
 

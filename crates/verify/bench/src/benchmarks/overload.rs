@@ -34,7 +34,8 @@ pub(crate) struct Options {
 pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
     let recordings = bench.generate_all(&bench.guests.clone()).await?;
     let cluster = options.choice.open(bench).await?;
-    let questions = mix::prepare(bench, &cluster, &recordings, options.questions).await?;
+    let questions =
+        mix::prepare(bench, &cluster, &recordings, options.questions, &schedule::POLICIES).await?;
     if bench.measured.can_link {
         mix::link_for(&cluster, &questions).await;
     } else {
