@@ -48,7 +48,7 @@ The problems that they describe are still real.
 
 ## The server
 
-- [Who owns a query](query-ownership.md)
+- [Who owns a query](query-ownership.md), and [a link as a saved query](saved-links.md)
 - [From the engine's rows to the client's last byte](answer-delivery.md)
 - [Not waiting for a half-dead node](half-dead-nodes.md)
 - [Who needs to know the members](membership.md)

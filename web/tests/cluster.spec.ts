@@ -141,14 +141,18 @@ test("a recording is linked, and running queries show their graph or their epoch
   const graph = region(page, "Graph for copy");
 
   await test.step("linking", async () => {
-    // So small a recording may be linked within the first request, so that one is answered here.
+    // So small a recording may be linked within the first request, so the list is answered here.
     const progress = { instructions: "1000", instructions_done: "400" };
-    await page.route("**/graphs/copy", (route) =>
-      route.fulfill({ json: { policy: "copy", state: "linking", progress } }),
+    await expect(button(graph, "Link")).toBeVisible();
+    await page.route("**/graphs", (route) =>
+      route.fulfill({
+        json: { graphs: [{ policy: "copy", state: "linking", link: "1", progress }] },
+      }),
     );
     await button(graph, "Link").click();
     await expect(graph).toContainText("replayed 40%");
-    await page.unroute("**/graphs/copy");
+    await expect(button(graph, "Cancel")).toBeVisible();
+    await page.unroute("**/graphs");
     await expect(graph).toContainText(/linked, [\d.]+ [KM]iB/);
     await page.reload();
     await expect(graph).toContainText("linked");

@@ -1,6 +1,6 @@
 // Under which policies a recording is linked, and a way to link it under the others.
 
-import { useQuery } from "@tanstack/react-query";
+import { useMutation, useQuery } from "@tanstack/react-query";
 import { api, body, type Schemas } from "../api/client";
 import { Problem } from "../parts/Notice";
 import { percentReplayed, size } from "../words";
@@ -26,38 +26,55 @@ export function Graphs({ id }: { id: string }) {
         Linked graphs
       </span>
       {list.data?.graphs.map((graph) => (
-        <OfPolicy key={graph.policy} id={id} listed={graph} />
+        <OfPolicy key={graph.policy} id={id} graph={graph} onChange={() => list.refetch()} />
       ))}
       {list.error && <Problem thrown={list.error} />}
     </section>
   );
 }
 
-function OfPolicy({ id, listed }: { id: string; listed: Graph }) {
-  const { policy } = listed;
-  // The request that starts linking also tells how far it is, so it is repeated until the end.
-  const link = useQuery({
-    queryKey: ["link", id, policy],
-    queryFn: ({ signal }) => {
-      const params = { path: { id, policy } };
-      return body(api.PUT("/v1/recordings/{id}/graphs/{policy}", { params, signal }));
-    },
-    enabled: ({ state }) => state.data?.state === "linking" && !state.error,
-    refetchInterval: POLL_MILLISECONDS,
-    gcTime: 0,
+function OfPolicy({ id, graph, onChange }: { id: string; graph: Graph; onChange: () => unknown }) {
+  const { policy } = graph;
+  const start = useMutation({
+    mutationFn: () =>
+      body(api.PUT("/v1/recordings/{id}/graphs/{policy}", { params: { path: { id, policy } } })),
+    onSuccess: onChange,
   });
-  const graph = (!link.error && link.data) || listed;
-  const state = graph.state === "absent" && link.isFetching ? "linking" : graph.state;
+  const cancel = useMutation({
+    mutationFn: (link: string) =>
+      body(api.POST("/v1/queries/{id}/cancel", { params: { path: { id: link } } })),
+    onSuccess: onChange,
+  });
+  // A link that has left no graph says why.
+  const started = start.data?.link ?? "";
+  const ended = useQuery({
+    queryKey: ["link", started],
+    queryFn: ({ signal }) =>
+      body(api.GET("/v1/queries/{id}", { params: { path: { id: started } }, signal })),
+    enabled: !!started && graph.state === "absent",
+  });
+  const failure = ended.data?.state === "failed" && ended.data.error;
+  const problem = start.error ?? cancel.error ?? failure;
+  const state = graph.state === "absent" && start.isPending ? "linking" : graph.state;
   return (
     <>
       <fieldset aria-label={`Graph for ${policy}`}>
         {policy}{" "}
         {state === "absent" && (
-          <button type="button" onClick={() => link.refetch()}>
+          <button type="button" onClick={() => start.mutate()}>
             Link
           </button>
         )}
         {state === "linking" && <Linking progress={graph.progress} />}
+        {graph.link && (
+          <button
+            type="button"
+            title={`Started by ${graph.user}`}
+            onClick={() => cancel.mutate(graph.link ?? "")}
+          >
+            Cancel
+          </button>
+        )}
         {state === "linked" && (
           <span className="state done">linked, {size(graph.stored_bytes ?? 0)}</span>
         )}
@@ -67,7 +84,7 @@ function OfPolicy({ id, listed }: { id: string; listed: Graph }) {
           </span>
         )}
       </fieldset>
-      {link.error && <Problem thrown={link.error} />}
+      {problem && <Problem thrown={problem} />}
     </>
   );
 }

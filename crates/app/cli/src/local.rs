@@ -146,7 +146,6 @@ impl Resources {
             cache_bytes: self.cache_size.as_u64(),
             graph_cache_bytes: 0,
             epoch_instructions: self.epoch_instructions,
-            links_after_queries: false,
             launcher: executor::launcher(),
         }
     }

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use contrail_api::Progress;
-use contrail_client::{Client, Piece};
+use contrail_client::{Client, Piece, Results};
 use contrail_query::{Query, Row};
 use contrail_recording::RecordingId;
 
@@ -20,7 +20,7 @@ pub(crate) async fn answer(
     deliver: DeliverText<'_>,
 ) -> anyhow::Result<()> {
     let id = submit(client, recording, query, cold).await?;
-    let outcome = follow(client, &id, None, deliver).await;
+    let outcome = follow(client.results(&id, None), "tracing", deliver).await;
     if outcome.as_ref().is_err_and(|error| error.is::<ClosedPipe>()) {
         // Nobody has been told the ID, so nobody would read the rest.
         client.cancel(&id).await?;
@@ -44,19 +44,17 @@ pub(crate) async fn submit(
 }
 
 pub(crate) async fn follow(
-    client: &Client,
-    id: &str,
-    after: Option<u64>,
+    mut results: Results,
+    doing: &'static str,
     deliver: DeliverText<'_>,
 ) -> anyhow::Result<()> {
-    let mut results = client.results(id, after);
     // A query that ends before its first report of progress shows no bar at all.
     let mut bar = None;
     loop {
         match results.next().await? {
             Piece::Rows(text) => deliver(&text)?,
             Piece::Progress(progress) => {
-                let bar = bar.get_or_insert_with(|| progress::bar("tracing", Some(0)));
+                let bar = bar.get_or_insert_with(|| progress::bar(doing, Some(0)));
                 bar.set_length(progress.instructions.0.max(1));
                 bar.set_position(progress.instructions_done.0);
                 bar.set_message(describe(&progress));

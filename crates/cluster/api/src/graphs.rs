@@ -19,14 +19,18 @@ pub struct Graph {
     pub stored_bytes: Option<Big>,
     /// Present if it is too large.
     pub reason: Option<String>,
-    /// Present while it is being linked.
+    /// While it is being linked, the link's ID. The routes of a query follow it and cancel it.
+    pub link: Option<String>,
+    /// While it is being linked, who started that.
+    pub user: Option<String>,
+    /// While it is being linked, unless the link's coordinator cannot be reached.
     pub progress: Option<Progress>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum GraphState {
-    /// Queries replay the recording. A node that is not waiting for a link that is under way says this too.
+    /// Queries replay the recording.
     Absent,
     Linking,
     /// Queries read the graph, and replay nothing.

@@ -25,7 +25,7 @@ pub use investigation::{
 };
 pub use number::Big;
 pub use queries::{
-    AnswerSummary, COMPACT_ROWS, EpochList, EpochProgress, Held, IDEMPOTENCY_KEY, JsonRow,
+    AnswerSummary, COMPACT_ROWS, EpochList, EpochProgress, Held, IDEMPOTENCY_KEY, JobKind, JsonRow,
     NOTE_MARK, NewQuery, Note, Progress, QueryFilter, QueryPage, QueryState, QueryStatus,
     ResultsFormat, ResultsRequest, Warmth,
 };

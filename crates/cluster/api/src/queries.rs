@@ -27,6 +27,8 @@ pub struct NewQuery {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct QueryStatus {
     pub id: String,
+    #[serde(default)]
+    pub kind: JobKind,
     pub state: QueryState,
     pub user: String,
     pub recording: String,
@@ -43,6 +45,16 @@ pub struct QueryStatus {
     pub answer: Option<AnswerSummary>,
     /// Present once it has failed or been cancelled.
     pub error: Option<ApiError>,
+}
+
+/// A link is saved, watched and cancelled as a query is. Its `query` gives only its policy, and its
+/// answer is empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum JobKind {
+    #[default]
+    Query,
+    Link,
 }
 
 /// Only `running` ever changes.
@@ -187,6 +199,8 @@ pub enum ResultsFormat {
 pub struct QueryFilter {
     pub user: Option<String>,
     pub state: Option<QueryState>,
+    /// Queries are listed unless this asks for links.
+    pub kind: Option<JobKind>,
     /// The previous page's `next`.
     pub after: Option<String>,
 }
@@ -196,6 +210,16 @@ pub struct QueryFilter {
 pub struct QueryPage {
     pub queries: Vec<QueryStatus>,
     pub next: Option<String>,
+}
+
+impl JobKind {
+    /// As JSON spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            JobKind::Query => "query",
+            JobKind::Link => "link",
+        }
+    }
 }
 
 impl QueryState {

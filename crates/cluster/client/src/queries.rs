@@ -78,7 +78,7 @@ impl Client {
             .await
     }
 
-    /// Starts linking if need be, and says how far it is. Call it again while it is under way.
+    /// Starts a link if need be. While one is under way, its ID serves as a query's does.
     pub async fn link(&self, recording: RecordingId, policy: Policy) -> Result<Graph, Error> {
         let path = format!("/v1/recordings/{recording}/graphs/{policy}");
         self.json(|node| node.request(Method::PUT, &path)).await

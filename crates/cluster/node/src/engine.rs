@@ -46,7 +46,6 @@ pub(crate) fn start(
         graph_cache_bytes: settings.graph_cache.as_u64(),
         cores_per_query: settings.limits.cores_per_query,
         epoch_instructions: settings.limits.epoch_instructions,
-        links_after_queries: settings.limits.link_after_queries,
         launcher,
     };
     let recordings =

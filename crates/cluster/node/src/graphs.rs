@@ -1,26 +1,32 @@
-//! The engine's linked graphs, as the API describes them.
+//! A recording's linked graphs, as the API describes them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use contrail_api::{Graph, GraphList, GraphState};
-use contrail_engine::{Engine, Failure, LinkState};
+use contrail_api::{
+    ApiError, ErrorCode, Graph, GraphList, GraphState, QueryState, QueryStatus, Token,
+};
+use contrail_engine::{Failure, GraphState as Stored};
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use tokio::time::sleep;
 
 use crate::Node;
-use crate::queries::describe_progress;
+use crate::queries::api_error;
+use crate::service::Service;
+use crate::stored::unavailable;
 
+/// Before each look at a link that has been asked for, in milliseconds. A short link ends within them.
+const LINK_PAUSES: [u64; 4] = [20, 40, 80, 110];
 /// How long linking that was refused waits before it asks again.
-pub(crate) const BUSY_WAIT_SECONDS: u32 = 5;
+const BUSY_PAUSE: Duration = Duration::from_secs(5);
 /// New lengths keep coming, so on a cluster that stays busy their waits must not pile up.
 const FOLLOW_ATTEMPTS_MAX: usize = 12;
 
 /// Under the policies that the settings name. If this fails, the first query links the recording.
 /// A growing run is followed at every length, and linked only at its milestones.
-pub(crate) async fn link_uploaded(node: Arc<Node>, id: RecordingId) {
+pub(crate) async fn link_uploaded(node: Arc<Node>, token: Token, id: RecordingId) {
     if node.link_on_upload.is_empty() {
         return;
     }
@@ -31,13 +37,11 @@ pub(crate) async fn link_uploaded(node: Arc<Node>, id: RecordingId) {
     if lineage.is_some_and(|lineage| lineage.milestone.id != id) {
         return;
     }
+    let is_worth_repeating =
+        |error: ApiError| matches!(error.code, ErrorCode::Busy | ErrorCode::Unavailable);
     for &policy in &node.link_on_upload {
-        while node.queries.find_workers(id, policy).await.is_ok() {
-            match node.engine.link(id, policy).await {
-                Ok(LinkState::Linking(_)) => {}
-                Err(Failure::Busy) => sleep(Duration::from_secs(BUSY_WAIT_SECONDS.into())).await,
-                Ok(LinkState::Finished(_)) | Err(_) => break,
-            }
+        while node.queries.link(&token, id, policy).await.is_err_and(is_worth_repeating) {
+            sleep(BUSY_PAUSE).await;
         }
     }
 }
@@ -54,34 +58,68 @@ async fn follow(node: &Node, id: RecordingId, policy: Policy) {
                 }
             }
         }
-        sleep(Duration::from_secs(BUSY_WAIT_SECONDS.into())).await;
+        sleep(BUSY_PAUSE).await;
     }
 }
 
-pub(crate) async fn list_graphs(engine: &Engine, id: RecordingId) -> Result<GraphList, Failure> {
+pub(crate) async fn list_graphs(
+    service: &dyn Service,
+    id: RecordingId,
+) -> Result<GraphList, ApiError> {
     let describe = async |policy| {
-        let linking =
-            engine.link_monitor(id, policy).map(|monitor| LinkState::Linking(monitor.progress()));
-        let finished = engine.graph(id, policy).await?.map(LinkState::Finished);
-        Ok::<_, Failure>(describe_link(policy, finished.or(linking)))
+        // A link stores its graph before it ends, so in this order one of the two is seen.
+        let link = service.running_link(id, policy).await?;
+        let link = OptionFuture::from(link.map(|link| service.status(link))).await.transpose()?;
+        let stored = service.engine().graph(id, policy).await.map_err(api_error)?;
+        Ok::<_, ApiError>(match link {
+            Some(link) if stored.is_none() && link.state == QueryState::Running => {
+                describe_link(policy, link)
+            }
+            _ => describe_graph(policy, stored),
+        })
     };
     Ok(GraphList { graphs: try_join_all(Policy::ALL.map(describe)).await? })
 }
 
-pub fn describe_link(policy: Policy, link: Option<LinkState>) -> Graph {
-    let (policy, state) = (policy.name().into(), GraphState::Absent);
-    let graph = Graph { policy, state, stored_bytes: None, reason: None, progress: None };
-    match link {
-        None => graph,
-        Some(LinkState::Linking(progress)) => {
-            let progress = Some(describe_progress(&progress, Duration::ZERO));
-            Graph { state: GraphState::Linking, progress, ..graph }
+/// Starts a link if one is needed, and watches it for a moment.
+pub(crate) async fn link_graph(
+    service: &dyn Service,
+    token: &Token,
+    id: RecordingId,
+    policy: Policy,
+) -> Result<Graph, ApiError> {
+    if let Some(mut link) = service.link(token, id, policy).await? {
+        let (link_id, mut pauses) = (link.id.parse().expect("it was an ID"), LINK_PAUSES.iter());
+        while link.state == QueryState::Running {
+            let Some(&pause) = pauses.next() else { return Ok(describe_link(policy, link)) };
+            sleep(Duration::from_millis(pause)).await;
+            link = service.status(link_id).await?;
         }
-        Some(LinkState::Finished(contrail_engine::GraphState::Linked { stored_bytes, .. })) => {
-            Graph { state: GraphState::Linked, stored_bytes: Some(stored_bytes.into()), ..graph }
-        }
-        Some(LinkState::Finished(contrail_engine::GraphState::TooLarge { reason })) => {
-            Graph { state: GraphState::TooLarge, reason: Some(reason), ..graph }
+        if let Some(error) = link.error {
+            service.check_exists(id).await?;
+            return Err(error);
         }
     }
+    match service.engine().graph(id, policy).await.map_err(api_error)? {
+        None => Err(unavailable("the graph has just been deleted")),
+        stored => Ok(describe_graph(policy, stored)),
+    }
+}
+
+/// For a graph that is not being linked.
+pub fn describe_graph(policy: Policy, stored: Option<Stored>) -> Graph {
+    let (state, stored_bytes, reason) = match stored {
+        None => (GraphState::Absent, None, None),
+        Some(Stored::Linked { stored_bytes, .. }) => {
+            (GraphState::Linked, Some(stored_bytes.into()), None)
+        }
+        Some(Stored::TooLarge { reason }) => (GraphState::TooLarge, None, Some(reason)),
+    };
+    let policy = policy.name().into();
+    Graph { policy, state, stored_bytes, reason, link: None, user: None, progress: None }
+}
+
+fn describe_link(policy: Policy, QueryStatus { id, user, progress, .. }: QueryStatus) -> Graph {
+    let (link, user) = (Some(id), Some(user));
+    Graph { state: GraphState::Linking, link, user, progress, ..describe_graph(policy, None) }
 }

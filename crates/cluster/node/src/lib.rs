@@ -36,7 +36,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::AccessControl;
 use crate::audit::AuditLog;
-pub use crate::graphs::describe_link;
+pub use crate::graphs::describe_graph;
 use crate::health::Health;
 pub use crate::http::openapi;
 pub use crate::inspections::INSPECTORS;

@@ -61,7 +61,7 @@ struct LocalService {
     entry: SavedRecording,
     node: NodeView,
     secret_hash: String,
-    queries: LocalQueries,
+    queries: Arc<LocalQueries>,
     quotas: Quotas,
 }
 
@@ -94,7 +94,8 @@ impl LocalServer {
         let quotas = Quotas::new(config.memory_bytes, &Default::default());
         let engine = Engine::local(config, recording.clone(), graph_store)
             .context("cannot start the engine")?;
-        let queries = LocalQueries::new(engine.clone(), NAME).context("cannot keep answers")?;
+        let queries =
+            Arc::new(LocalQueries::new(engine.clone(), NAME).context("cannot keep answers")?);
         let secret = Secret::generate();
         let service = LocalService {
             engine,
@@ -221,6 +222,23 @@ impl Service for LocalService {
 
     fn engine(&self) -> &Engine {
         &self.engine
+    }
+
+    async fn link(
+        &self,
+        _: &Token,
+        id: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryStatus>, ApiError> {
+        self.queries.link(id, policy).await
+    }
+
+    async fn running_link(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryId>, ApiError> {
+        Ok(self.queries.running_link(id, policy))
     }
 
     async fn find_workers(&self, _: RecordingId, _: Policy) -> Result<(), ApiError> {

@@ -41,6 +41,18 @@ pub(crate) trait Service: Send + Sync {
     fn engine(&self) -> &Engine;
     /// Tells the engine which workers it may use for work that is not a saved query.
     async fn find_workers(&self, id: RecordingId, policy: Policy) -> Result<(), ApiError>;
+    /// Starts a link, or finds the one that is under way. `None` if there is nothing to link.
+    async fn link(
+        &self,
+        token: &Token,
+        id: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryStatus>, ApiError>;
+    async fn running_link(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryId>, ApiError>;
 
     /// All of a user's requests with one `key` make one query.
     async fn submit(
@@ -162,6 +174,23 @@ impl Service for Node {
 
     fn engine(&self) -> &Engine {
         &self.engine
+    }
+
+    async fn link(
+        &self,
+        token: &Token,
+        id: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryStatus>, ApiError> {
+        self.queries.link(token, id, policy).await
+    }
+
+    async fn running_link(
+        &self,
+        id: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryId>, ApiError> {
+        self.queries.running_link(id, policy).await
     }
 
     async fn find_workers(&self, id: RecordingId, policy: Policy) -> Result<(), ApiError> {

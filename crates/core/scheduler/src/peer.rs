@@ -292,7 +292,7 @@ impl Peer {
         id
     }
 
-    /// Cancels a query that has not ended. Linking goes on without its client.
+    /// Cancels a job that has not ended, unless it is a link that another node wants too.
     pub fn release(&mut self, id: JobId) {
         if let Some(client) = self.clients.remove(&id) {
             client.release(&mut self.context);

@@ -1,32 +1,25 @@
-//! The linked graphs in the store, and the linking that this node waits for.
+//! The linked graphs in the store.
 //!
 //! Each policy of a recording has a folder. Its object `state` is written last, and names the
 //! manifest or says that the graph would be too large. All else in the folder is immutable.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    fmt,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use contrail_graph::{Manifest, Read};
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
-use contrail_scheduler::{Admission, Failure, Job, LinkOutcome, Progress, QueryId};
+use contrail_scheduler::{Failure, LinkOutcome};
 use futures::{StreamExt, TryStreamExt, future::ready};
 use moka::future::Cache;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 use crate::{
-    Library, Monitor, Run,
-    driver::Driver,
+    Library,
     graph_cache::PageCache,
     graph_reads::{GraphReads, Queue, ReadError, Wanted},
-    jobs, lock, with_causes,
+    with_causes,
 };
 
 /// What became of linking a recording under one policy.
@@ -37,17 +30,10 @@ pub enum GraphState {
     TooLarge { reason: String },
 }
 
-#[derive(Clone, Debug, PartialEq)]
-pub enum LinkState {
-    Linking(Progress),
-    Finished(GraphState),
-}
-
 pub(crate) struct Graphs {
     library: Arc<dyn Library>,
     opened: Cache<Key, Arc<Graph>>,
     pub(crate) reads: Arc<GraphReads>,
-    linking: Mutex<HashMap<Key, Linking>>,
 }
 
 /// A graph whose manifest has been read.
@@ -66,12 +52,6 @@ pub(crate) enum Lookup {
     Unknown,
 }
 
-#[derive(Clone, Debug)]
-struct Linking {
-    monitor: Monitor,
-    outcome: watch::Receiver<Option<Result<(), Failure>>>,
-}
-
 type Key = (RecordingId, Policy);
 
 const STATE: &str = "state";
@@ -79,91 +59,6 @@ const STATE: &str = "state";
 const OPENED_FOR: Duration = Duration::from_secs(600);
 /// No object of a graph is near this size, and an executor asks for far less at once.
 const READ_BYTES_MAX: u64 = 128 << 20;
-/// A caller that waits for linking hears of its end at once, and of its progress this often.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
-
-/// See [`Engine::link`](crate::Engine::link).
-pub(crate) async fn link(
-    driver: &Arc<Driver>,
-    id: RecordingId,
-    policy: Policy,
-    watch: impl FnOnce(&Monitor),
-) -> Result<LinkState, Failure> {
-    let graphs = &driver.graphs;
-    let known = lock(&graphs.linking).get(&(id, policy)).cloned();
-    let mut linking = match known {
-        Some(linking) => linking,
-        None => {
-            let job = jobs::link(driver, id, policy).await?;
-            // This also deletes a graph that is outdated.
-            graphs.look_up(id, policy).await;
-            match graphs.read_state(id, policy).await? {
-                Some(state) => return Ok(LinkState::Finished(state)),
-                None if graphs.store(id).is_err() => {
-                    return Err(Failure::Recording(
-                        "this recording has no place for a graph".into(),
-                    ));
-                }
-                None => start_linking(driver, job, None),
-            }
-        }
-    };
-    watch(&linking.monitor);
-    let ended =
-        tokio::time::timeout(PROGRESS_INTERVAL, linking.outcome.wait_for(Option::is_some)).await;
-    let Some(outcome) = ended.ok().and_then(|outcome| outcome.ok()?.clone()) else {
-        return Ok(LinkState::Linking(linking.monitor.progress()));
-    };
-    lock(&graphs.linking).remove(&(id, policy));
-    match graphs.read_state(id, policy).await? {
-        Some(state) => Ok(LinkState::Finished(state)),
-        None => Err(outcome.err().unwrap_or(Failure::Unavailable("the new graph is gone".into()))),
-    }
-}
-
-/// Links a recording whose first query has just been answered. That query is kept until linking is
-/// admitted, so that the replays which it has begun go on.
-pub(crate) fn link_after(driver: &Arc<Driver>, id: RecordingId, policy: Policy, query: Run) {
-    let owner = driver.clone();
-    driver.runtime.spawn(async move {
-        // Another query may have had it linked since this one began.
-        if let Ok(None) = owner.graphs.read_state(id, policy).await
-            && let Ok(job) = jobs::link(&owner, id, policy).await
-        {
-            start_linking(&owner, job, Some(query));
-        }
-    });
-}
-
-fn start_linking(driver: &Arc<Driver>, job: Job, query: Option<Run>) -> Linking {
-    let key @ (recording, policy) = (RecordingId(job.layout.recording), job.series.policy);
-    let mut all = lock(&driver.graphs.linking);
-    if let Some(linking) = all.get(&key).filter(|linking| linking.outcome.borrow().is_none()) {
-        return linking.clone();
-    }
-    // Every node that wants this graph names the job alike, and so they share it.
-    let name = blake3::keyed_hash(&recording.0, policy.name().as_bytes());
-    let id = QueryId(u128::from_le_bytes(*name.as_bytes().first_chunk().expect("it is longer")));
-    let run = Run::of_job(driver.clone(), id, job, Admission::Ask);
-    let (report, outcome) = watch::channel(None);
-    let linking = Linking { monitor: run.monitor(), outcome };
-    all.insert(key, linking.clone());
-    let (weak, is_awaited) = (Arc::downgrade(driver), query.is_none());
-    driver.runtime.spawn(async move {
-        let admitted = run.admitted().await;
-        drop(query);
-        let outcome = async { admitted?.next().await.map(drop) }.await;
-        if let Err(failure) = &outcome {
-            tracing::info!(recording = %key.0, %policy, %failure, "linking has stopped");
-        }
-        // Only a failure that somebody waits for is worth keeping.
-        if let Some(driver) = weak.upgrade().filter(|_| outcome.is_ok() || !is_awaited) {
-            lock(&driver.graphs.linking).remove(&key);
-        }
-        report.send_replace(Some(outcome));
-    });
-    linking
-}
 
 impl GraphState {
     /// A state that cannot be understood counts as none, and is overwritten by the next linking.
@@ -187,7 +82,6 @@ impl Graphs {
             library,
             opened: opened.weigher(|_, graph: &Arc<Graph>| graph.bytes.saturating_mul(4)).build(),
             reads: Arc::new(GraphReads::new(cache)),
-            linking: Mutex::default(),
         }
     }
 
@@ -222,11 +116,6 @@ impl Graphs {
     ) -> Result<Option<GraphState>, Failure> {
         let Ok(store) = self.store(id) else { return Ok(None) };
         GraphState::read(&*store, policy).await
-    }
-
-    pub(crate) fn monitor(&self, id: RecordingId, policy: Policy) -> Option<Monitor> {
-        let linking = lock(&self.linking).get(&(id, policy))?.clone();
-        linking.outcome.borrow().is_none().then(|| linking.monitor.clone())
     }
 
     /// The bytes of the reads, one after another. `None` if an object is missing or too short.

@@ -41,7 +41,7 @@ pub use crate::{
     child::{serve, serve_with},
     files::{graph_folder, temporary_folder},
     graph_reads::GraphStatistics,
-    graphs::{GraphState, LinkState},
+    graphs::GraphState,
     inspection::{AsJson, Findings, Inspection, InspectionError, Inspector, Site},
     run::{Monitor, Run},
     statistics::{Statistics, TaskStatistics},
@@ -67,8 +67,6 @@ pub struct Config {
     /// Cuts epochs at every multiple of this, in place of the planner's choice. No answer depends
     /// on it, which is what it is for checking.
     pub epoch_instructions: Option<u64>,
-    /// Whether a recording is linked once a query has been answered without a graph.
-    pub links_after_queries: bool,
     /// Must start a process, or a thread, that calls [`serve`].
     pub launcher: Launcher,
 }
@@ -191,20 +189,24 @@ impl Engine {
         self.0.graphs.read_state(id, policy).await
     }
 
-    /// Starts linking unless that is done or under way, and says how far it is. Call it until it is
-    /// finished. A failure is reported once, and the next call starts again.
-    pub async fn link(&self, id: RecordingId, policy: Policy) -> Result<LinkState, Failure> {
-        self.link_watched(id, policy, |_| {}).await
+    /// Whether linking has anything to do. A graph that is outdated is deleted on the way.
+    pub async fn needs_link(&self, id: RecordingId, policy: Policy) -> Result<bool, Failure> {
+        if self.0.library.graph_store(id).is_none() {
+            return Err(Failure::Recording("this recording has no place for a graph".into()));
+        }
+        self.0.graphs.look_up(id, policy).await;
+        Ok(self.graph(id, policy).await?.is_none())
     }
 
-    /// The same. If there is linking to do, `watch` is given its monitor, however soon it ends.
-    pub async fn link_watched(
+    /// Starts linking, and returns once that has been admitted. The run has no text, and ends when
+    /// the store has the graph or the verdict that it is too large.
+    pub async fn admit_link(
         &self,
-        id: RecordingId,
+        id: QueryId,
+        recording: RecordingId,
         policy: Policy,
-        watch: impl FnOnce(&Monitor),
-    ) -> Result<LinkState, Failure> {
-        graphs::link(&self.0, id, policy, watch).await
+    ) -> Result<Run, Failure> {
+        self.start_link(id, recording, policy, Admission::Ask).await?.admitted().await
     }
 
     /// Replays what a length adds to its growing run, so that queries on the run find the summaries.
@@ -215,9 +217,29 @@ impl Engine {
         run.admitted().await?.next().await.map(drop)
     }
 
-    /// `None` unless this node is waiting for the recording to be linked.
-    pub fn link_monitor(&self, id: RecordingId, policy: Policy) -> Option<Monitor> {
-        self.0.graphs.monitor(id, policy)
+    /// Takes over a link. Its planner keeps the work for a few seconds after the last node that
+    /// wanted it has fallen silent, so a prompt successor loses nothing.
+    pub async fn resume_link(
+        &self,
+        id: QueryId,
+        recording: RecordingId,
+        policy: Policy,
+    ) -> Result<Run, Failure> {
+        self.start_link(id, recording, policy, Admission::Granted).await
+    }
+
+    async fn start_link(
+        &self,
+        id: QueryId,
+        recording: RecordingId,
+        policy: Policy,
+        admission: Admission,
+    ) -> Result<Run, Failure> {
+        let job = jobs::link(&self.0, recording, policy).await?;
+        if !self.needs_link(recording, policy).await? {
+            return Ok(Run::idle(self.0.clone(), id));
+        }
+        Run::of_link(self.0.clone(), id, job, admission)
     }
 
     /// Deletes a graph, or the verdict that it is too large.

@@ -15,7 +15,7 @@ use futures::TryStreamExt;
 use tokio::{sync::Notify, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Source, driver::Driver, graphs, jobs::Prepared, lock, protocol::hash, trace};
+use crate::{Source, driver::Driver, jobs::Prepared, lock, protocol::hash, trace};
 
 /// Dropping it cancels the work and releases the workers.
 #[derive(Debug)]
@@ -23,8 +23,9 @@ pub struct Run {
     driver: Arc<Driver>,
     query: QueryId,
     attempt: u32,
-    /// `None` once the answer is complete, or if it was known to be empty without any work.
+    /// `None` once it is released, or if the answer was known to be empty without any work.
     job: Option<JobId>,
+    is_complete: bool,
     prepared: Option<Prepared>,
     monitor: Monitor,
     wake: Arc<Notify>,
@@ -59,7 +60,7 @@ impl Run {
     /// The next bytes of the canonical text, cut anywhere, or `None` once the answer is complete.
     /// It is safe to cancel. Workers wait while nobody calls it.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Failure> {
-        while let Some(job) = self.job {
+        while let Some(job) = self.job.filter(|_| !self.is_complete) {
             match self.driver.with_peer(|peer| peer.answer(job)) {
                 Ok(Answer::Pending) => self.wait().await,
                 Ok(Answer::Parts(parts)) => match self.fetch(&parts).await {
@@ -80,6 +81,12 @@ impl Run {
 
     pub fn monitor(&self) -> Monitor {
         self.monitor.clone()
+    }
+
+    /// The recording to link for this query's sake: its own, or a milestone of its run. If there is one,
+    /// the run keeps its replays going until it is dropped, so that a link can inherit them.
+    pub fn missing_graph(&self) -> Option<RecordingId> {
+        self.prepared.as_ref()?.unlinked
     }
 
     /// The part of the cluster's room for queries that this one took, from 0 to 1.
@@ -115,6 +122,27 @@ impl Run {
         run
     }
 
+    /// All attempts at a link are one job, and a node can be only one client of that.
+    pub(crate) fn of_link(
+        driver: Arc<Driver>,
+        link: QueryId,
+        job: Job,
+        admission: Admission,
+    ) -> Result<Run, Failure> {
+        let mut run = Run::idle(driver.clone(), link);
+        run.job = Some(driver.with_peer(|peer| {
+            let mut wakers = lock(&driver.wakers);
+            if wakers.keys().any(|job| job.query == link) {
+                return Err(Failure::Unavailable("an earlier attempt has yet to stop".into()));
+            }
+            let id = peer.submit(link, Arc::new(job), admission, 0);
+            wakers.insert(id, run.wake.clone());
+            Ok(id)
+        })?);
+        lock(&run.monitor.watched).job = run.job;
+        Ok(run)
+    }
+
     pub(crate) async fn admitted(mut self) -> Result<Run, Failure> {
         while let Some(job) = self.job {
             match self.driver.with_peer(|peer| peer.admission(job)) {
@@ -126,10 +154,21 @@ impl Run {
         Ok(self)
     }
 
-    fn idle(driver: Arc<Driver>, query: QueryId) -> Run {
+    pub(crate) fn idle(driver: Arc<Driver>, query: QueryId) -> Run {
         let monitor = Monitor { driver: Arc::downgrade(&driver), watched: Arc::default() };
-        let (job, prepared, wake, bytes_taken, fetches) = Default::default();
-        Run { driver, query, attempt: 0, job, prepared, monitor, wake, bytes_taken, fetches }
+        let (job, is_complete, prepared, wake, bytes_taken, fetches) = Default::default();
+        Run {
+            driver,
+            query,
+            attempt: 0,
+            job,
+            is_complete,
+            prepared,
+            monitor,
+            wake,
+            bytes_taken,
+            fetches,
+        }
     }
 
     fn submit(&mut self, mut job: Job, admission: Admission) {
@@ -186,12 +225,9 @@ impl Run {
 
     fn complete(&mut self) {
         self.monitor.freeze();
-        let mut finished = Run::idle(self.driver.clone(), self.query);
-        finished.job = self.job.take();
-        if let Some(Prepared { unlinked: Some(id), own_passes, .. }) = self.prepared.take()
-            && self.driver.config.links_after_queries
-        {
-            graphs::link_after(&self.driver, id, own_passes.series.policy, finished);
+        self.is_complete = true;
+        if self.missing_graph().is_none() {
+            self.release();
         }
     }
 

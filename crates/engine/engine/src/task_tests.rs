@@ -62,7 +62,6 @@ async fn failure_under(executor: fn(Channel)) -> Failure {
         graph_cache_bytes: 0,
         cores_per_query: 1,
         epoch_instructions: None,
-        links_after_queries: false,
         launcher: Launcher::Thread(executor),
     };
     let (id, engine) = (recording.id(), Engine::local(config, recording, None).unwrap());

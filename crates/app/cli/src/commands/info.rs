@@ -2,9 +2,8 @@
 
 use bytesize::ByteSize;
 use contrail_api::{Big, Crash, Graph, GraphState};
-use contrail_engine::LinkState;
 use contrail_machine::{End, Fault, RANDOM_CHANNEL, Time};
-use contrail_node::describe_link;
+use contrail_node::describe_graph;
 use contrail_query::{Policy, Range, Selector, Term};
 use contrail_recording::{Facts, Recording, Side};
 use indicatif::HumanCount;
@@ -77,7 +76,7 @@ async fn local_graphs(target: &Target) -> anyhow::Result<Vec<Graph>> {
     if let Some(store) = target.graph_store(&target.open().await?) {
         for policy in Policy::ALL {
             let state = contrail_engine::GraphState::read(&*store, policy).await?;
-            graphs.push(describe_link(policy, state.map(LinkState::Finished)));
+            graphs.push(describe_graph(policy, state));
         }
     }
     Ok(graphs)

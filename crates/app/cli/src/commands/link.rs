@@ -1,9 +1,16 @@
 //! `contrail link`
 
+use std::time::Duration;
+
+use anyhow::Context;
 use bytesize::ByteSize;
 use contrail_api::{Graph, GraphState};
-use contrail_node::describe_link;
+use contrail_client::Client;
+use contrail_engine::{Engine, QueryId};
+use contrail_node::describe_graph;
 use contrail_query::Policy;
+use contrail_recording::RecordingId;
+use tokio::time::timeout;
 
 use crate::{
     local::{self, Resources},
@@ -11,6 +18,8 @@ use crate::{
     target::Target,
     values,
 };
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -36,7 +45,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             if again {
                 client.unlink(id, policy).await?;
             }
-            follow(async || Ok(client.link(id, policy).await?)).await?
+            link_on_cluster(&client, id, policy).await?
         }
         None => link_here(&target, policy, again, &resources).await?,
     };
@@ -61,34 +70,56 @@ async fn link_here(
     if again {
         engine.unlink(id, policy).await?;
     }
-    let mut monitor = None;
-    let outcome = follow(async || {
-        let state = engine.link_watched(id, policy, |one| monitor = Some(one.clone()));
-        let state = state.await.map_err(local::explain)?;
-        Ok(describe_link(policy, Some(state)))
-    });
-    let outcome = outcome.await;
+    let outcome = link_on(&engine, id, policy, resources).await;
     engine.shut_down().await;
-    monitor.iter().try_for_each(|monitor| resources.write_trace(monitor))?;
     outcome
 }
 
-/// Each call of `ask` takes a moment, unless linking ends in it.
-async fn follow(mut ask: impl AsyncFnMut() -> anyhow::Result<Graph>) -> anyhow::Result<Graph> {
-    let bar = progress::bar("linking", Some(1));
+async fn link_on(
+    engine: &Engine,
+    id: RecordingId,
+    policy: Policy,
+    resources: &Resources,
+) -> anyhow::Result<Graph> {
+    let mut run = engine.admit_link(QueryId(0), id, policy).await.map_err(local::explain)?;
+    let (bar, monitor) = (progress::bar("linking", Some(1)), run.monitor());
+    let outcome = loop {
+        match timeout(PROGRESS_INTERVAL, run.next()).await {
+            Ok(outcome) => break outcome,
+            Err(_) => local::show(&bar, &monitor.progress()),
+        }
+    };
+    resources.write_trace(&monitor)?;
+    outcome.map_err(local::explain)?;
+    let stored = engine.graph(id, policy).await?.context("the new graph is gone")?;
+    Ok(describe_graph(policy, Some(stored)))
+}
+
+/// The link goes on if this command is stopped.
+async fn link_on_cluster(
+    client: &Client,
+    id: RecordingId,
+    policy: Policy,
+) -> anyhow::Result<Graph> {
     loop {
-        let graph = ask().await?;
-        let Some(progress) = &graph.progress else { return Ok(graph) };
-        bar.set_length(progress.instructions.0.max(1));
-        bar.set_position(progress.instructions_done.0);
-        bar.set_message(remote::describe(progress));
+        let graph = client.link(id, policy).await?;
+        let Some(link) = &graph.link else { return Ok(graph) };
+        eprintln!("The link is saved. `contrail cancel {link}` stops it.");
+        let outcome = remote::follow(client.results(link, None), "linking", &mut |_| Ok(())).await;
+        outcome.with_context(|| format!("link {link}"))?;
     }
 }
 
 pub(super) fn describe(graph: &Graph) -> String {
     match graph.state {
         GraphState::Absent => "not linked".into(),
-        GraphState::Linking => "being linked".into(),
+        GraphState::Linking => {
+            let [link, user] =
+                [&graph.link, &graph.user].map(|text| text.as_deref().unwrap_or("?"));
+            let progress = graph.progress.as_ref().map(remote::describe);
+            let progress = progress.map_or(String::new(), |progress| format!(": {progress}"));
+            format!("being linked for {user}, as {link}{progress}")
+        }
         GraphState::Linked => {
             format!("linked, in {}", ByteSize(graph.stored_bytes.unwrap_or_default().0))
         }

@@ -1,7 +1,7 @@
 //! `contrail submit`, `status`, `results`, `trace`, `cancel` and `queries`
 
 use bytesize::ByteSize;
-use contrail_api::{Big, Held, QueryFilter, QueryPage, QueryState, QueryStatus};
+use contrail_api::{Big, Held, JobKind, QueryFilter, QueryPage, QueryState, QueryStatus};
 use contrail_machine::Time;
 use contrail_recording::Recording;
 
@@ -29,7 +29,7 @@ pub(crate) struct Submit {
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct OneQuery {
-    /// The query's ID
+    /// The ID of the query, or of a link
     query: String,
     /// Print one JSON object
     #[arg(long)]
@@ -59,6 +59,9 @@ pub(crate) struct List {
     /// Only those that are still running
     #[arg(long)]
     running: bool,
+    /// List links in place of queries
+    #[arg(long)]
+    links: bool,
     /// How many to list at most
     #[arg(long, value_name = "N", default_value_t = 20)]
     limit: usize,
@@ -103,15 +106,19 @@ pub(crate) async fn results(
         events = Some(Events::new(recording, &status.query.parse()?));
     }
     let mut printer = form.printer(events)?;
-    let outcome =
-        remote::follow(&client, &query, after, &mut |text| printer.print_text(text)).await;
+    let outcome = remote::follow(client.results(&query, after), "tracing", &mut |text| {
+        printer.print_text(text)
+    })
+    .await;
     printer.finish(outcome)
 }
 
-pub(crate) async fn list(List { user, running, limit, json, cluster }: List) -> anyhow::Result<()> {
+pub(crate) async fn list(
+    List { user, running, links, limit, json, cluster }: List,
+) -> anyhow::Result<()> {
     let client = cluster.client()?;
-    let mut filter =
-        QueryFilter { user, state: running.then_some(QueryState::Running), after: None };
+    let (state, kind) = (running.then_some(QueryState::Running), links.then_some(JobKind::Link));
+    let mut filter = QueryFilter { user, state, kind, after: None };
     let mut queries = Vec::new();
     loop {
         let page = client.queries(&filter).await?;
@@ -143,7 +150,7 @@ fn print(status: &QueryStatus, json: bool) -> anyhow::Result<()> {
     let progress = status.progress.as_ref();
     let seconds_left = progress.and_then(|progress| progress.seconds_left);
     let took = |ended: Big| ended.0.saturating_sub(submitted.0) as f64 / 1000.0;
-    let answer = status.answer.as_ref().map(|answer| {
+    let answer = status.answer.as_ref().filter(|_| status.kind == JobKind::Query).map(|answer| {
         let (rows, size) = (words::counted(answer.rows.0, "row"), ByteSize(answer.bytes.0));
         format!("{rows}, {size}, SHA-256 {}", answer.sha256)
     });

@@ -21,7 +21,7 @@ pub(crate) async fn run(Arguments { target, port, resources }: Arguments) -> any
     if !contrail_web::IS_BUILT_IN {
         bail!(contrail_web::NOT_BUILT_IN);
     }
-    let config = contrail_engine::Config { links_after_queries: true, ..resources.config() };
+    let config = resources.config();
     let graph_store = target.graph_store(&recording);
     let machine = Machine { recording, name: target.name(), config, graph_store };
     let server = LocalServer::listen(machine, port.unwrap_or(0)).await?;

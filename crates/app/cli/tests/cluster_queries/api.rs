@@ -259,6 +259,8 @@ async fn old_queries_expire_with_their_answers() {
     const RETENTION_SECONDS: u64 = 3;
     let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
     let mut settings = cluster.node_settings(0).unwrap();
+    // A link would store a trace too.
+    settings.limits.link_after_queries = false;
     let mut node = NodeTask::start(settings.clone());
     let site = Site::around(cluster, 1).await;
     let store = Gateways::connect(&settings.store).unwrap();

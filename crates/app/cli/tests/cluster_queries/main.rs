@@ -14,6 +14,7 @@ mod graphs;
 mod greedy_users;
 mod half_alive;
 mod harness;
+mod links;
 mod rotation;
 mod stalls;
 mod strangers;

@@ -41,7 +41,6 @@ impl Bench {
             graph_cache_bytes: 0,
             cores_per_query: 3,
             epoch_instructions: Some(stride),
-            links_after_queries: false,
             launcher: contrail_engine::Launcher::Thread(|channel| {
                 contrail_engine::serve_with(channel, contrail_explain::INSPECTORS);
             }),

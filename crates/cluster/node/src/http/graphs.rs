@@ -3,14 +3,13 @@
 use axum::Json;
 use axum::extract::State;
 use contrail_api::{ApiError, ErrorCode, Graph, GraphList};
-use contrail_engine::Failure;
 use contrail_query::Policy;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Path, malformed};
 use super::recordings::parse;
 use super::{Shared, SharedRoutes};
-use crate::graphs::{BUSY_WAIT_SECONDS, describe_link, list_graphs};
+use crate::graphs::{describe_graph, link_graph, list_graphs};
 use crate::queries::api_error;
 use crate::service::unless_deleted;
 
@@ -28,25 +27,23 @@ async fn graphs(
 ) -> Result<Json<GraphList>, ApiError> {
     let id = parse("recording ID", &id)?;
     service.check_exists(id).await?;
-    Ok(Json(list_graphs(service.engine(), id).await.map_err(api_error)?))
+    Ok(Json(list_graphs(&*service, id).await?))
 }
 
-/// Starts linking, unless that is done or under way, and answers within a second with how far it is.
-/// Repeat it, on any node, until the state is no longer `linking`. It may be refused as `busy`.
+/// Starts a link in the caller's share, unless the recording is linked or a link is under way. While
+/// the state is `linking`, follow `link` as you would a query. It may be refused as `busy`.
 #[utoipa::path(put, path = "/v1/recordings/{id}/graphs/{policy}", tag = "recordings",
     params(("id" = String, Path), ("policy" = String, Path)),
     responses((status = OK, body = Graph), (status = "default", body = ApiError)))]
 async fn link(
     State(service): Shared,
+    Caller(token): Caller,
     Path((id, policy)): Path<(String, String)>,
 ) -> Result<Json<Graph>, ApiError> {
     let (id, policy) = (parse("recording ID", &id)?, parse_policy(&policy)?);
-    tokio::try_join!(service.check_exists(id), service.find_workers(id, policy))?;
-    let state = service.engine().link(id, policy).await.map_err(|failure| match failure {
-        Failure::Busy => ApiError::busy("there is no room for linking now", BUSY_WAIT_SECONDS),
-        other => api_error(other),
-    });
-    Ok(Json(describe_link(policy, Some(unless_deleted(&*service, id, state).await?))))
+    service.check_exists(id).await?;
+    let graph = link_graph(&*service, &token, id, policy).await;
+    unless_deleted(&*service, id, graph).await.map(Json)
 }
 
 /// Deletes a graph, or the verdict that it is too large. All claims on a recording share its graphs,
@@ -65,7 +62,7 @@ async fn unlink(
         return Err(ApiError::new(ErrorCode::Forbidden, refusal));
     }
     service.engine().unlink(id, policy).await.map_err(api_error)?;
-    Ok(Json(describe_link(policy, None)))
+    Ok(Json(describe_graph(policy, None)))
 }
 
 fn parse_policy(name: &str) -> Result<Policy, ApiError> {

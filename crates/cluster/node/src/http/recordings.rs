@@ -88,10 +88,10 @@ async fn put_manifest(
     Path(id): Path<String>,
     RawBody(manifest): RawBody<MAX_MANIFEST_BYTES>,
 ) -> Result<Json<SavedRecording>, ApiError> {
-    let (upload, user) = (parse("upload ID", &id)?, user(caller));
+    let (upload, token, user) = (parse("upload ID", &id)?, caller.0.clone(), user(caller));
     let entry = node.storage.catalog.finish(upload, &user, manifest).await.map_err(refusal)?;
     tracing::info!(recording = %entry.length.id, %upload, user = user.name, "saved a recording");
-    tokio::spawn(crate::graphs::link_uploaded(node.clone(), entry.length.id));
+    tokio::spawn(crate::graphs::link_uploaded(node.clone(), token, entry.length.id));
     audit.amend(|action| action.recording = Some(entry.length.id.to_string()));
     Ok(Json(node.access.show(entry)))
 }

@@ -113,13 +113,17 @@ impl Attempt {
         !matches!(*self.phase.borrow(), Phase::Ended(_) | Phase::Abandoned)
     }
 
+    pub(super) fn age(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
     pub(super) fn bytes_in_memory(&self) -> usize {
         self.answer.bytes_in_memory()
     }
 
     pub(super) fn progress(&self) -> Progress {
         let engine = self.monitor().map(Monitor::progress).unwrap_or_default();
-        let progress = describe_progress(&engine, self.started_at.elapsed());
+        let progress = describe_progress(&engine, self.age());
         let is_linked = self.monitor().is_some_and(Monitor::reads_graph);
         let warmth = if is_linked { Warmth::Linked } else { progress.warmth };
         Progress { answer_bytes: self.answer.bytes().into(), warmth, ..progress }
@@ -220,7 +224,7 @@ impl Feed {
     }
 }
 
-pub(crate) fn describe_progress(engine: &contrail_engine::Progress, elapsed: Duration) -> Progress {
+fn describe_progress(engine: &contrail_engine::Progress, elapsed: Duration) -> Progress {
     let warmth = match engine.epochs_reused {
         0 => Warmth::Cold,
         reused if reused < engine.epochs => Warmth::Mixed,

@@ -95,7 +95,7 @@ impl Queries {
             let record = snapshot.record.clone().ended(Err(error.clone()), None);
             if self.query_store.end(&snapshot, &record).await? {
                 tracing::error!(query = %id, "{error}");
-                self.metrics.count_ending(record.state());
+                self.count_ending(&record);
             }
             return Ok(());
         }
@@ -143,6 +143,7 @@ impl Coordinator {
             },
             () = self.watch_claim() => Stop::LetGo,
             () = self.queries.keep_saving_trace(self.claim.id, &self.attempt) => Stop::LetGo,
+            error = self.queries.deletion_under(&self.claim.record) => Stop::Failed(error),
             () = self.is_cut_off() => Stop::LetGo,
             () = self.attempt.abandoned() => Stop::LetGo,
             () = leave.cancelled() => Stop::LetGo,
@@ -151,7 +152,11 @@ impl Coordinator {
             Stop::Answered { summary, index } => self.finish(Ok(summary), Some(&index)).await,
             // Its user has been promised an answer, so other nodes get a try.
             Stop::Failed(error) if self.record().is_owed_another_try() => self.suffer(error).await,
-            Stop::Failed(error) => self.finish(Err(error), None).await,
+            Stop::Failed(error) => {
+                // A recording that has just been deleted looks damaged to the engine.
+                let deletion = self.queries.find_deletion(&self.claim.record).await;
+                self.finish(Err(deletion.unwrap_or(error)), None).await;
+            }
             Stop::TransientFailure(error) => self.suffer(error).await,
             Stop::LetGo => self.let_go().await,
         }
@@ -177,18 +182,14 @@ impl Coordinator {
         let Claim { id, record, .. } = &self.claim;
         let mut run = match run {
             Some(run) => run,
-            None => {
-                let (query, source) = (record.query.clone(), record.source());
-                let engine = &self.queries.parts.engine;
-                engine.resume(*id, record.attempts, record.recording, query, source).await?
-            }
+            None => record.resume(&self.queries.parts.engine, *id).await?,
         };
         self.attempt.attach(run.monitor());
         while let Some(text) = run.next().await? {
             writer.append(&text).await?;
         }
         // The workers are free from here on, however long the store takes.
-        drop(run);
+        self.queries.link_after(record, run);
         let summary = writer.close();
         if record.ending.as_ref().is_some_and(|first| first.outcome.as_ref() != Ok(&summary))
             || record.committed_digest.as_ref().is_some_and(|first| *first != summary)
@@ -287,7 +288,7 @@ impl Coordinator {
             answer_bytes = progress.answer_bytes.0,
             "ended"
         );
-        if !self.claim.record.repairing {
+        if !self.claim.record.repairing && !record.is_link() {
             metrics.count_ending(record.state());
             metrics.measure(&progress, Duration::from_millis(milliseconds));
         }
@@ -296,9 +297,11 @@ impl Coordinator {
 
     async fn suffer(&self, error: ApiError) {
         tracing::warn!(%error, "the attempt failed");
+        // Each attempt at a link may run for minutes before it finds the store full.
+        let seconds = if self.claim.record.is_link() { self.attempt.age().as_secs() } else { 0 };
         let transient_failures = {
             let failures = &mut self.record.lock().unwrap().failures;
-            failures.transient_failures += 1;
+            failures.transient_failures += 1 + seconds as u32;
             failures.transient_failures
         };
         if transient_failures >= TRANSIENT_FAILURES_MAX {

@@ -1,4 +1,4 @@
-//! Queries on one machine. Nothing takes over here, so they are kept in memory, and their answers in
+//! Queries and links on one machine. Nothing takes over here, so they are kept in memory, and their answers in
 //! a temporary folder, for as long as the process lives.
 
 use std::collections::BTreeMap;
@@ -7,12 +7,11 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use contrail_answers::{Cursor, PartStore, SpareParts, Writer};
 use contrail_api::{
-    AnswerSummary, ApiError, EpochList, ErrorCode, Note, QueryFilter, QueryPage, QueryState,
-    QueryStatus,
+    AnswerSummary, ApiError, EpochList, ErrorCode, Note, QueryFilter, QueryPage, QueryStatus,
 };
 use contrail_engine::{Engine, Failure, QueryId, Run};
 use contrail_peers::Piece;
-use contrail_query::Query;
+use contrail_query::{Policy, Query};
 use contrail_recording::RecordingId;
 use contrail_settings::Limits;
 use object_store::ObjectStore;
@@ -22,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::attempt::{Attempt, Feed, Phase};
 use super::coordinator::explain;
-use super::query_store::idempotency_key;
+use super::query_store::{idempotency_key, link_key};
 use super::record::{Record, new_id};
 use super::status_view::epochs_of;
 use super::submit::{busy, repeated};
@@ -70,29 +69,46 @@ impl LocalQueries {
     }
 
     pub(crate) async fn submit(
-        &self,
+        self: &Arc<Self>,
         key: &[u8],
         recording: RecordingId,
         query: Query,
         cold: bool,
     ) -> Result<QueryStatus, ApiError> {
         let key = idempotency_key(self.name, key);
-        let mut record = Record::new(self.name.into(), key, recording, query);
-        (record.coordinator, record.attempts, record.cold) = (self.name.into(), 1, cold);
+        self.start(Record { cold, ..Record::new(self.name.into(), key, recording, query) }).await
+    }
+
+    /// `None` if there is nothing to link.
+    pub(crate) async fn link(
+        self: &Arc<Self>,
+        recording: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryStatus>, ApiError> {
+        if !self.engine.needs_link(recording, policy).await.map_err(explain)? {
+            return Ok(None);
+        }
+        self.start(Record::link(self.name.into(), recording, policy)).await.map(Some)
+    }
+
+    pub(crate) fn running_link(&self, recording: RecordingId, policy: Policy) -> Option<QueryId> {
+        Some(holder_of(&link_key(recording, policy), &self.records())?.0)
+    }
+
+    async fn start(self: &Arc<Self>, mut record: Record) -> Result<QueryStatus, ApiError> {
+        (record.coordinator, record.attempts) = (self.name.into(), 1);
         let _admission = self.admission.lock().await;
         let records = self.records();
-        let same_key = |(_, saved): &&(_, Record)| saved.idempotency_key == record.idempotency_key;
-        if let Some((earlier, saved)) = records.iter().find(same_key) {
+        if let Some((earlier, saved)) = holder_of(&record.idempotency_key, &records) {
             return repeated(*earlier, saved.clone(), &record);
         }
         self.forget_old(&records).await?;
 
         let id = new_id();
-        let run =
-            match self.engine.admit(id, recording, record.query.clone(), record.source()).await {
-                Err(Failure::Busy) => return Err(busy("this machine is busy")),
-                other => other.map_err(explain)?,
-            };
+        let run = match record.admit(&self.engine, id).await {
+            Err(Failure::Busy) => return Err(busy("this machine is busy")),
+            other => other.map_err(explain)?,
+        };
         let limit = Limits::default().answer_size.as_u64();
         let writer = Writer::new(PartStore::new(self.store.clone(), id), limit, SpareParts::new(0));
         let attempt = Arc::new(Attempt::new(writer.answer()));
@@ -100,7 +116,7 @@ impl LocalQueries {
         let cancellation = CancellationToken::new();
         let entry = Arc::new(Entry { record: record.clone().into(), attempt, cancellation });
         self.entries.lock().unwrap().insert(id, entry.clone());
-        tokio::spawn(entry.answer(run, writer));
+        tokio::spawn(entry.answer(self.clone(), run, writer));
         Ok(record.status(id))
     }
 
@@ -112,8 +128,7 @@ impl LocalQueries {
     }
 
     pub(crate) fn running(&self) -> u32 {
-        let filter = QueryFilter { state: Some(QueryState::Running), ..QueryFilter::default() };
-        self.list(&filter).queries.len() as u32
+        self.records().iter().filter(|(_, record)| record.ending.is_none()).count() as u32
     }
 
     pub(crate) fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
@@ -134,7 +149,8 @@ impl LocalQueries {
 
     pub(crate) fn cancel(&self, id: QueryId) -> Result<QueryStatus, ApiError> {
         let entry = self.entry(id)?;
-        entry.end(Err(ApiError::new(ErrorCode::Cancelled, "the query was cancelled")));
+        let reason = format!("the {} was cancelled", entry.record.lock().unwrap().kind.name());
+        entry.end(Err(ApiError::new(ErrorCode::Cancelled, reason)));
         entry.cancellation.cancel();
         self.status(id)
     }
@@ -147,6 +163,14 @@ impl LocalQueries {
     ) -> Result<Pieces, ApiError> {
         let feed = Feed::new(self.entry(id)?.attempt.clone(), after, memory.parts.clone());
         Ok(Box::new(LocalResults { feed, cursor: Cursor::after(after), memory }))
+    }
+
+    /// See [`Queries::link_after`](super::Queries::link_after).
+    fn link_after(self: Arc<Self>, query: &Record, run: Run) {
+        let policy = query.query.policy;
+        if let Some(recording) = run.missing_graph() {
+            tokio::spawn(async move { (self.link(recording, policy).await, run) });
+        }
     }
 
     async fn forget_old(&self, records: &[(QueryId, Record)]) -> Result<(), ApiError> {
@@ -173,7 +197,7 @@ impl LocalQueries {
 }
 
 impl Entry {
-    async fn answer(self: Arc<Self>, mut run: Run, mut writer: Writer) {
+    async fn answer(self: Arc<Self>, queries: Arc<LocalQueries>, mut run: Run, mut writer: Writer) {
         let unwritable = |error| match error {
             contrail_answers::Error::TooLarge(_) => ApiError::new(ErrorCode::AnswerTooLarge, error),
             _ => ApiError::new(ErrorCode::StoreFailed, error),
@@ -182,6 +206,7 @@ impl Entry {
             while let Some(text) = run.next().await.map_err(explain)? {
                 writer.append(&text).await.map_err(unwritable)?;
             }
+            queries.link_after(&self.record.lock().unwrap(), run);
             let summary = writer.close();
             writer.store().await.map(|_| summary).map_err(unwritable)
         };
@@ -198,6 +223,12 @@ impl Entry {
             self.attempt.enter(Phase::Ended(outcome));
         }
     }
+}
+
+/// A link gives up its key when it ends.
+fn holder_of<'a>(key: &str, records: &'a [(QueryId, Record)]) -> Option<&'a (QueryId, Record)> {
+    let holds_key = |saved: &Record| !saved.is_link() || saved.ending.is_none();
+    records.iter().find(|(_, saved)| saved.idempotency_key == key && holds_key(saved))
 }
 
 #[async_trait::async_trait]

@@ -7,6 +7,7 @@
 mod attempt;
 mod coordinator;
 mod leases;
+mod links;
 mod local;
 mod members;
 mod quarantine;
@@ -44,7 +45,6 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-pub(crate) use self::attempt::describe_progress;
 use self::attempt::{Attempt, Feed};
 pub(crate) use self::coordinator::explain as api_error;
 use self::leases::Leases;
@@ -136,7 +136,7 @@ impl Queries {
             if record.ending.is_some() {
                 return Ok(record.status(id));
             }
-            let reason = format!("the query was cancelled by {}", token.user);
+            let reason = format!("the {} was cancelled by {}", record.kind.name(), token.user);
             let record = record.ended(Err(ApiError::new(ErrorCode::Cancelled, reason)), progress);
             let is_saved = match record.state() {
                 // Its answer's digest was committed and is not stored yet, so the recording is still needed.
@@ -148,7 +148,7 @@ impl Queries {
             };
             if is_saved {
                 tracing::info!(query = %id, user = token.user, "cancelled");
-                self.metrics.count_ending(record.state());
+                self.count_ending(&record);
                 // A coordinator elsewhere finds out when it next checks its claim.
                 self.attempt(id).inspect(|attempt| attempt.abandon());
                 return Ok(record.status(id));
@@ -203,6 +203,13 @@ impl Queries {
         };
         let progress = timeout(INSPECTION_TIMEOUT, inspection).await.ok().flatten();
         Ok((self.query_store.read(id).await?, progress))
+    }
+
+    /// The metrics of queries leave links out.
+    fn count_ending(&self, record: &Record) {
+        if !record.is_link() {
+            self.metrics.count_ending(record.state());
+        }
     }
 
     fn attempt(&self, id: QueryId) -> Option<Arc<Attempt>> {

@@ -4,9 +4,11 @@
 //! |---|---|---|
 //! | `queries/ID` | until the query expires | its [`Record`] |
 //! | `keys/HASH` | likewise | the ID that a user's idempotency key made |
+//! | `links/RECORDING/POLICY` | while that is being linked | the link's ID, so there is one at a time |
 //! | `running/USER/ID` | while it needs a coordinator | its [`Share`] |
 //! | `owners/ID` | while it has one, under a lease | the [`Owner`] |
 //! | `ended/ID` | while it needs none | its user; the revision orders expiry |
+//! | `ended-links/ID` | the same for a link, so that links displace no query | likewise |
 //! | `large/USER/ID` | until a large query expires | nothing; they are counted |
 //! | `answers/ID` | once it is done | the answer's index, or a small answer itself |
 //!
@@ -23,6 +25,8 @@ use contrail_etcd::{
     TxnOp, TxnResponse, reads,
 };
 use contrail_peers::Peer;
+use contrail_query::Policy;
+use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Record, Share};
@@ -33,6 +37,7 @@ const QUERIES: &str = "/contrail/queries/";
 const RUNNING: &str = "/contrail/running/";
 const OWNERS: &str = "/contrail/owners/";
 const ENDED: &str = "/contrail/ended/";
+const ENDED_LINKS: &str = "/contrail/ended-links/";
 const ANSWERS: &str = "/contrail/answers/";
 const LARGE: &str = "/contrail/large/";
 
@@ -120,6 +125,19 @@ impl QueryStore {
         entry.as_ref().map(read_owner).transpose()
     }
 
+    pub(super) async fn running_link(
+        &self,
+        recording: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryId>, ApiError> {
+        let entry = self.etcd.get(&link_key(recording, policy)).await.map_err(unavailable)?;
+        entry.map(|entry| decode(&entry).and_then(id_from)).transpose()
+    }
+
+    pub(super) async fn recording_exists(&self, recording: RecordingId) -> Result<bool, ApiError> {
+        Ok(self.txn(Txn::new().when([contrail_catalog::exists(recording)])).await?.succeeded())
+    }
+
     /// Some records, the newest first, and whether there are more.
     pub(super) async fn page(
         &self,
@@ -180,6 +198,8 @@ impl QueryStore {
         let idempotency_key = record.idempotency_key.as_str();
         let mut conditions = vec![
             Compare::create_revision(idempotency_key, CompareOp::Equal, 0),
+            // A link's key is free again once it has ended, and a late copy must not revive it.
+            Compare::create_revision(key(QUERIES, id), CompareOp::Equal, 0),
             contrail_catalog::exists(record.recording),
         ];
         conditions.extend(shares_seen.map(|preconditions| {
@@ -338,9 +358,19 @@ impl QueryStore {
     /// The queries that ended before the revision `horizon`, and as many more as leave `kept`.
     /// Those are the oldest of whoever has the most, so one user's flood expires nobody else's.
     pub(super) async fn expired(&self, horizon: i64, kept: u64) -> Result<Vec<QueryId>, ApiError> {
+        let queries = self.expired_under(ENDED, horizon, kept).await?;
+        Ok([queries, self.expired_under(ENDED_LINKS, horizon, kept).await?].concat())
+    }
+
+    async fn expired_under(
+        &self,
+        prefix: &str,
+        horizon: i64,
+        kept: u64,
+    ) -> Result<Vec<QueryId>, ApiError> {
         let oldest = (GetOptions::new().with_prefix().with_limit(ENDED_READ_MAX))
             .with_sort(SortTarget::Mod, SortOrder::Ascend);
-        let response = self.etcd.range(ENDED, oldest).await.map_err(unavailable)?;
+        let response = self.etcd.range(prefix, oldest).await.map_err(unavailable)?;
         let (mut expired, mut by_user) = (Vec::new(), HashMap::<_, VecDeque<_>>::new());
         for entry in response.kvs() {
             match entry.mod_revision() < horizon {
@@ -360,8 +390,11 @@ impl QueryStore {
     /// Removes every trace of a query that has ended, if nothing has changed since `snapshot`.
     pub(super) async fn forget(&self, snapshot: &QuerySnapshot) -> Result<(), ApiError> {
         let large = large_prefix(&snapshot.record);
-        let keys = [QUERIES, ENDED, ANSWERS, &large].map(|prefix| key(prefix, snapshot.id));
-        let keys = keys.into_iter().chain([snapshot.record.idempotency_key.clone()]);
+        let keys = [QUERIES, ended_prefix(&snapshot.record), ANSWERS, &large]
+            .map(|prefix| key(prefix, snapshot.id));
+        let Record { idempotency_key, .. } = &snapshot.record;
+        let own_key = (!snapshot.record.is_link()).then(|| idempotency_key.clone());
+        let keys = keys.into_iter().chain(own_key);
         let deletes: Vec<TxnOp> = keys.map(|key| TxnOp::delete(key, None)).collect();
         self.txn(Txn::new().when(snapshot.unchanged()).and_then(deletes)).await.map(drop)
     }
@@ -388,16 +421,22 @@ pub(super) fn idempotency_key(user: &str, key: &[u8]) -> String {
     format!("/contrail/keys/{}", blake3::hash(&[user.as_bytes(), b"/", key].concat()))
 }
 
+pub(super) fn link_key(recording: RecordingId, policy: Policy) -> String {
+    format!("/contrail/links/{recording}/{policy}")
+}
+
 pub(crate) fn unknown_query(id: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::UnknownQuery, format!("there is no query {id}, or it has expired"))
 }
 
+/// A link does not keep its recording from being deleted.
 fn start(id: QueryId, record: &Record) -> Vec<TxnOp> {
-    vec![
+    let mut changes = vec![
         TxnOp::put(key(&running_prefix(record), id), encode(&record.share), None),
-        TxnOp::delete(key(ENDED, id), None),
-        contrail_catalog::pin(record.recording, id),
-    ]
+        TxnOp::delete(key(ended_prefix(record), id), None),
+    ];
+    changes.extend((!record.is_link()).then(|| contrail_catalog::pin(record.recording, id)));
+    changes
 }
 
 fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
@@ -405,8 +444,11 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
         TxnOp::put(key(QUERIES, id), encode(record), None),
         TxnOp::delete(key(&running_prefix(record), id), None),
         TxnOp::delete(key(OWNERS, id), None),
-        TxnOp::put(key(ENDED, id), record.user.as_str(), None),
-        contrail_catalog::unpin(record.recording, id),
+        TxnOp::put(key(ended_prefix(record), id), record.user.as_str(), None),
+        match record.is_link() {
+            true => TxnOp::delete(record.idempotency_key.as_str(), None),
+            false => contrail_catalog::unpin(record.recording, id),
+        },
     ]
 }
 
@@ -416,6 +458,10 @@ fn key(prefix: &str, name: impl std::fmt::Display) -> String {
 
 fn running_prefix(record: &Record) -> String {
     format!("{RUNNING}{}/", record.user)
+}
+
+fn ended_prefix(record: &Record) -> &'static str {
+    if record.is_link() { ENDED_LINKS } else { ENDED }
 }
 
 fn large_prefix(record: &Record) -> String {

@@ -1,15 +1,18 @@
-//! A saved query, and the rules by which it changes hands.
+//! A saved query or link, and the rules by which it changes hands.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use contrail_api::{
-    AnswerSummary, ApiError, ErrorCode, Progress, QueryFilter, QueryState, QueryStatus, Spec,
+    AnswerSummary, ApiError, ErrorCode, JobKind, Progress, QueryFilter, QueryState, QueryStatus,
+    Spec,
 };
-use contrail_engine::{QueryId, Source};
+use contrail_engine::{Engine, Failure, QueryId, Run, Source};
 use contrail_peers::{Member, PeerId};
-use contrail_query::Query;
+use contrail_query::{Policy, Query, Selector};
 use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
+
+use super::query_store::link_key;
 
 /// From this many deaths on, a query gets a coordinator that has no other suspect, so that a
 /// guilty one cannot take an innocent one down with it to the end.
@@ -21,8 +24,13 @@ const SECOND_TRIES_MAX: u32 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Record {
+    #[serde(default)]
+    pub(super) kind: JobKind,
     pub(super) user: String,
-    /// The etcd key, which is a hash of what the user sent.
+    /// An administrator could issue tokens for any number of users, and so is held to no share.
+    #[serde(default)]
+    pub(super) by_administrator: bool,
+    /// The etcd key: for a query a hash of what the user sent, and for a link its [`link_key`].
     pub(super) idempotency_key: String,
     pub(super) recording: RecordingId,
     #[serde(with = "contrail_query::json")]
@@ -87,7 +95,9 @@ impl Record {
         query: Query,
     ) -> Record {
         Record {
+            kind: JobKind::Query,
             user,
+            by_administrator: false,
             idempotency_key,
             recording,
             query,
@@ -100,6 +110,35 @@ impl Record {
             committed_digest: None,
             ending: None,
             repairing: false,
+        }
+    }
+
+    /// Its query has no sinks, so a node of a release that knows no saved links only ends it.
+    pub(super) fn link(user: String, recording: RecordingId, policy: Policy) -> Record {
+        let query = Query { policy, sinks: Selector { terms: Vec::new() }, ..Query::default() };
+        let key = link_key(recording, policy);
+        Record { kind: JobKind::Link, ..Record::new(user, key, recording, query) }
+    }
+
+    pub(super) fn is_link(&self) -> bool {
+        self.kind == JobKind::Link
+    }
+
+    pub(super) async fn admit(&self, engine: &Engine, id: QueryId) -> Result<Run, Failure> {
+        let (recording, query) = (self.recording, self.query.clone());
+        match self.kind {
+            JobKind::Query => engine.admit(id, recording, query, self.source()).await,
+            JobKind::Link => engine.admit_link(id, recording, query.policy).await,
+        }
+    }
+
+    pub(super) async fn resume(&self, engine: &Engine, id: QueryId) -> Result<Run, Failure> {
+        let (recording, query) = (self.recording, self.query.clone());
+        match self.kind {
+            JobKind::Query => {
+                engine.resume(id, self.attempts, recording, query, self.source()).await
+            }
+            JobKind::Link => engine.resume_link(id, recording, query.policy).await,
         }
     }
 
@@ -156,7 +195,8 @@ impl Record {
     }
 
     pub(super) fn fits(&self, filter: &QueryFilter) -> bool {
-        filter.user.as_ref().is_none_or(|user| *user == self.user)
+        filter.kind.unwrap_or_default() == self.kind
+            && filter.user.as_ref().is_none_or(|user| *user == self.user)
             && filter.state.is_none_or(|state| state == self.state())
     }
 
@@ -164,6 +204,7 @@ impl Record {
         let ending = self.ending.as_ref();
         QueryStatus {
             id: id.to_string(),
+            kind: self.kind,
             state: self.state(),
             recording: self.recording.to_string(),
             query: Spec::new(&self.query),

@@ -229,7 +229,7 @@ impl Results {
 
     async fn adopt(&self, snapshot: QuerySnapshot) -> Result<(), ApiError> {
         if !snapshot.record.needs_coordinator()
-            && !self.queries.query_store.preconditions(&snapshot.record).await?.recording_exists
+            && !self.queries.query_store.recording_exists(snapshot.record.recording).await?
         {
             let reason = "the stored answer is lost, and its recording has been deleted";
             return Err(ApiError::new(ErrorCode::AnswerLost, reason));

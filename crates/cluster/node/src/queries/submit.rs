@@ -39,14 +39,19 @@ impl Queries {
     ) -> Result<QueryStatus, ApiError> {
         let key = idempotency_key(&token.user, key);
         let record = Record { cold, ..Record::new(token.user.clone(), key, recording, query) };
+        self.start(Record { by_administrator: token.administrator, ..record }).await
+    }
+
+    /// Returns the status of the new job, or of the one that has the record's key already.
+    pub(super) async fn start(self: &Arc<Self>, record: Record) -> Result<QueryStatus, ApiError> {
         let (id, record) = (new_id(), record.taken_by(self.parts.roster.me()));
         let span = tracing::info_span!("query", query = %id);
-        let mut outcome = self.admit_and_save(id, token, record.clone()).instrument(span).await;
+        let mut outcome = self.admit_and_save(id, record.clone()).instrument(span).await;
         if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Busy) {
             // What filled the cluster may be this very query, saved meanwhile by an earlier try.
             match self.query_store.preconditions(&record).await?.earlier {
                 Some(earlier) => outcome = self.repeat(earlier, &record).await,
-                None => _ = self.metrics.refused.inc(),
+                None => _ = self.metrics.refused.inc_by((!record.is_link()).into()),
             }
         }
         outcome
@@ -71,14 +76,13 @@ impl Queries {
     async fn admit_and_save(
         self: &Arc<Self>,
         id: QueryId,
-        token: &Token,
         mut record: Record,
     ) -> Result<QueryStatus, ApiError> {
         let (mut preconditions, has_workers) = tokio::try_join!(
             self.query_store.preconditions(&record),
             self.find_workers(record.recording, record.query.policy)
         )?;
-        if let Some(earlier) = self.judge(&preconditions, token, &record)? {
+        if let Some(earlier) = self.judge(&preconditions, &record)? {
             return self.repeat(earlier, &record).await;
         }
         if self.coordinated() >= COORDINATED_MAX || self.parts.leave.is_cancelled() {
@@ -87,11 +91,9 @@ impl Queries {
         if !has_workers {
             return Err(unavailable("too few nodes run this node's edition; ask another"));
         }
-        let admission =
-            self.parts.engine.admit(id, record.recording, record.query.clone(), record.source());
         self.parts.health.rely_on_peers();
         let admission = tokio::select! {
-            admission = admission => admission,
+            admission = record.admit(&self.parts.engine, id) => admission,
             () = self.parts.health.persists(&[HealthCondition::NoStore], STORE_TIMEOUT) => {
                 return Err(unavailable("this node cannot reach the store"));
             }
@@ -102,25 +104,26 @@ impl Queries {
             // A recording that was deleted meanwhile looks damaged to the engine.
             Err(failure) => {
                 let earlier =
-                    self.judge(&self.query_store.preconditions(&record).await?, token, &record)?;
+                    self.judge(&self.query_store.preconditions(&record).await?, &record)?;
                 return self.repeat(earlier.ok_or_else(|| explain(failure))?, &record).await;
             }
         };
         record.share = Share(run.share() * self.parts.roster.coverage());
         let lease = self.leases.take().await?;
         for _ in 0..CONFLICTS_MAX {
-            if let Some(earlier) = self.judge(&preconditions, token, &record)? {
+            if let Some(earlier) = self.judge(&preconditions, &record)? {
                 drop(run);
                 return self.repeat(earlier, &record).await;
             }
             // If the outcome is unknown the run and the lease are dropped. Should the query have
             // been saved after all, it is then an orphan, and the client's retry finds its key.
             let owner = (&self.parts.roster.me().peer, &lease);
-            let shares_seen = (!token.administrator).then_some(&preconditions);
+            let shares_seen = (!record.by_administrator).then_some(&preconditions);
             if let Some(revision) = self.query_store.create(id, &record, owner, shares_seen).await?
             {
-                tracing::info!(user = record.user, recording = %record.recording, "accepted");
-                self.metrics.accepted.inc();
+                let Record { user, recording, kind, .. } = &record;
+                tracing::info!(user, %recording, ?kind, "accepted");
+                self.metrics.accepted.inc_by((!record.is_link()).into());
                 let status = record.clone().status(id);
                 self.coordinate(Claim { id, record, revision, lease }, Start::Admitted(run));
                 return Ok(status);
@@ -134,7 +137,6 @@ impl Queries {
     fn judge(
         &self,
         preconditions: &Preconditions,
-        token: &Token,
         record: &Record,
     ) -> Result<Option<QueryId>, ApiError> {
         if preconditions.earlier.is_some() {
@@ -144,12 +146,13 @@ impl Queries {
             let unknown = contrail_catalog::Error::UnknownRecording(record.recording);
             return Err(crate::http::recordings::refusal(unknown));
         }
-        // An administrator could issue tokens for any number of users, so a share would be idle.
-        if !token.administrator && !fits(&self.parts.limits, &preconditions.shares, record.share) {
-            return Err(busy("your running queries fill your share of the cluster"));
+        if !record.by_administrator
+            && !fits(&self.parts.limits, &preconditions.shares, record.share)
+        {
+            return Err(busy("your running queries and links fill your share of the cluster"));
         }
         let most = self.parts.limits.large_queries_per_user;
-        if !token.administrator
+        if !record.by_administrator
             && let Some(LargeQueries { of_user, of_everyone }) = preconditions.large_queries
             && (of_user >= most || of_everyone >= most.saturating_mul(USERS_WITH_LARGE_QUERIES))
         {

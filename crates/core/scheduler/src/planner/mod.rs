@@ -512,14 +512,10 @@ impl Planner {
         self.pass_on_replays(id);
     }
 
-    /// A job lasts while it has a client. A link also lasts until it has ended.
+    /// A job lasts while it has a client.
     fn drop_finished_jobs(&mut self) {
-        let is_over = |job: &JobEntry| {
-            let goes_on = job.job.is_link() && job.phase == Phase::Running && !job.is_complete;
-            job.clients.is_empty() && !goes_on
-        };
-        let over: Vec<JobId> =
-            self.jobs.iter().filter(|(_, job)| is_over(job)).map(|one| *one.0).collect();
+        let over = self.jobs.iter().filter(|(_, job)| job.clients.is_empty());
+        let over: Vec<JobId> = over.map(|one| *one.0).collect();
         for id in over {
             self.jobs.remove(&id).expect("it is listed").dataflow.stop(&mut self.workers);
             self.pass_on_replays(id);

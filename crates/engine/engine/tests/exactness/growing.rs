@@ -10,7 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use contrail_engine::{BlobId, Config, Engine, Library, NodeId, Transport};
+use contrail_engine::{BlobId, Config, Engine, Library, NodeId, QueryId, Source, Transport};
 use contrail_oracle::Plan;
 use contrail_query::{Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::{
@@ -172,14 +172,16 @@ async fn queries_link_only_milestones_and_read_their_graphs_where_those_suffice(
     let (length, lineage) = run.lengths.iter().find(|one| is_past_milestone(&run, one)).unwrap();
     let milestone = &run.find(lineage.milestone.id).0;
     let outputs = milestone.facts().outputs;
-    let engine = run.start(Config { links_after_queries: true, ..config(2, None) });
+    let engine = run.start(config(2, None));
 
     assert!(!check(&engine, length, &Query::default()).await);
-    while engine.graph(milestone.id(), Policy::Data).await.unwrap().is_none() {
-        assert_eq!(engine.graph(length.id(), Policy::Data).await.unwrap(), None);
-        tokio::time::sleep(Duration::from_millis(2)).await;
-    }
+    let missing_graph = async || {
+        let run = engine.admit(QueryId(0), length.id(), Query::default(), Source::GraphIfLinked);
+        run.await.unwrap().missing_graph()
+    };
+    assert_eq!(missing_graph().await, Some(milestone.id()));
+    crate::link(&engine, milestone, Policy::Data).await;
     assert!(check(&engine, length, &first_outputs(outputs)).await);
     assert!(!check(&engine, length, &first_outputs(outputs + 1)).await);
-    assert_eq!(engine.graph(length.id(), Policy::Data).await.unwrap(), None);
+    assert_eq!(missing_graph().await, None);
 }

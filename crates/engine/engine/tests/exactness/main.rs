@@ -2,9 +2,9 @@
 
 mod growing;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use contrail_engine::{Config, Engine, GraphState, Launcher, LinkState, QueryId, Source};
+use contrail_engine::{Config, Engine, GraphState, Launcher, QueryId, Source};
 use contrail_query::{Policy, Query, canonical_text};
 use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
 use contrail_testkit::{FUNNEL_HALF, Guest, funnel_elf, random_query};
@@ -26,7 +26,6 @@ fn config(cores: u32, epoch_instructions: Option<u64>) -> Config {
         graph_cache_bytes: 1 << 20,
         cores_per_query: 800,
         epoch_instructions,
-        links_after_queries: false,
         launcher: Launcher::Thread(contrail_engine::serve),
     }
 }
@@ -53,12 +52,9 @@ async fn answer(engine: &Engine, id: u64, recording: &Recording, query: &Query) 
 }
 
 async fn link(engine: &Engine, recording: &Recording, policy: Policy) -> GraphState {
-    loop {
-        match engine.link(recording.id(), policy).await.unwrap() {
-            LinkState::Finished(state) => return state,
-            LinkState::Linking(_) => tokio::time::sleep(Duration::from_millis(2)).await,
-        }
-    }
+    let mut run = engine.admit_link(QueryId(rand::random()), recording.id(), policy).await.unwrap();
+    assert_eq!(run.next().await, Ok(None));
+    engine.graph(recording.id(), policy).await.unwrap().unwrap()
 }
 
 /// The queries share an engine, so later ones also reuse and work around earlier ones' epochs.

@@ -1,0 +1,87 @@
+//! A link is a saved job: it has a user, changes hands, and can be stopped.
+
+use contrail_api::{ErrorCode, Graph, GraphState, JobKind, QueryFilter, QueryState, Warmth};
+use contrail_client::Client;
+use contrail_launcher::testing::TestCluster;
+use contrail_query::{Policy, canonical_text};
+use contrail_recording::RecordingId;
+use contrail_settings::Limits;
+use contrail_workload::{Generated, Guest};
+use futures::future::join_all;
+
+use crate::harness::{Site, assert_answer, echo, ended, eventually};
+
+/// Linking so many takes ten core-seconds under `data` and five times that under `index`, where each
+/// step that needs a running link takes a few requests.
+const INSTRUCTIONS: u64 = 2_000_000_000;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_takes_its_users_share_until_it_is_cancelled_or_its_recording_goes() {
+    let site = Site::with_limits(2, Limits { queries_per_user: 1, ..Limits::default() }).await;
+    let id = site.generate(Guest::Routing, INSTRUCTIONS, 1).await.recording.id();
+    let (small, (query, expected)) = (site.record_echo(1).await, echo(1));
+    let ann = site.through_as(0, &site.token_for("ann").await.secret);
+    let bob = site.through_as(1, &site.token_for("bob").await.secret);
+
+    let link = ann.link(id, Policy::Index).await.unwrap().link.unwrap();
+    let (joined, listed) =
+        tokio::join!(bob.link(id, Policy::Index), graph(&bob, id, Policy::Index));
+    for seen in [joined.unwrap(), listed] {
+        let seen = (seen.state, seen.link.unwrap(), seen.user.unwrap());
+        assert_eq!(seen, (GraphState::Linking, link.clone(), "ann".into()));
+    }
+    assert_eq!(ann.submit(&small, &query).await.unwrap_err().code(), Some(ErrorCode::Busy));
+    assert_eq!(ann.link(id, Policy::Copy).await.unwrap_err().code(), Some(ErrorCode::Busy));
+    assert_eq!(bob.cancel(&link).await.unwrap_err().code(), Some(ErrorCode::Forbidden));
+    assert!(site.ok(&format!("info {id}"), "").await.contains(&format!("for ann, as {link}")));
+    assert_eq!(ann.cancel(&link).await.unwrap().state, QueryState::Cancelled);
+    await_idle_workers(&site).await;
+    assert_eq!(graph(&bob, id, Policy::Index).await.state, GraphState::Absent);
+    assert_answer(&ann, &ann.submit(&small, &query).await.unwrap().id, &expected).await;
+
+    // Requests that race make one link, and it does not keep its recording.
+    let nodes = [0, 1, 0, 1].map(|node| site.through(node));
+    let replies = join_all(nodes.iter().map(|node| node.link(id, Policy::Index))).await;
+    let links: Vec<String> = replies.into_iter().map(|one| one.unwrap().link.unwrap()).collect();
+    assert!(links.iter().all(|one| *one == links[0] && *one != link), "{links:?}");
+    site.client.delete_recording(id).await.unwrap();
+    let error = ended(&site.client, &links[0]).await.error.unwrap();
+    assert!(error.code == ErrorCode::Cancelled && error.message.contains("deleted"), "{error}");
+    await_idle_workers(&site).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_outlives_its_coordinator_though_nobody_waits_for_it() {
+    let site = Site::start(3).await;
+    let Generated { recording, incidents } = site.generate(Guest::Routing, INSTRUCTIONS, 2).await;
+    let (id, other) = (recording.id(), site.through(1));
+    let link = site.through(0).link(id, Policy::Data).await.unwrap().link.unwrap();
+    site.on(&["node-0"], TestCluster::kill);
+    let status = ended(&other, &link).await;
+    assert_eq!((status.kind, status.state), (JobKind::Link, QueryState::Done));
+    assert_ne!(status.coordinator, "node-0");
+    assert_eq!(graph(&other, id, Policy::Data).await.state, GraphState::Linked);
+
+    let incident = incidents.iter().find(|one| one.query.policy == Policy::Data).unwrap();
+    let query = other.submit(&id.to_string(), &incident.query).await.unwrap().id;
+    assert_answer(&other, &query, &canonical_text(&incident.answer)).await;
+    assert_eq!(ended(&other, &query).await.progress.unwrap().warmth, Warmth::Linked);
+    for (kind, expected) in [(None, query), (Some(JobKind::Link), link)] {
+        let listed = other.queries(&QueryFilter { kind, ..QueryFilter::default() }).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.queries.into_iter().map(|one| one.id)), [expected]);
+    }
+}
+
+async fn graph(client: &Client, id: RecordingId, policy: Policy) -> Graph {
+    let graphs = client.graphs(id).await.unwrap().graphs;
+    graphs.into_iter().find(|graph| graph.policy == policy.name()).unwrap()
+}
+
+async fn await_idle_workers(site: &Site) {
+    let is_idle = async || {
+        let ask = |node: &contrail_client::Node| node.stream("/v1/cluster/load");
+        let page: contrail_api::LoadPage = site.client.json(ask).await.unwrap();
+        page.nodes.iter().all(|node| node.load.as_ref().is_some_and(|load| load.queries == 0))
+    };
+    eventually("the workers have no job", is_idle).await;
+}

@@ -1,0 +1,83 @@
+//! Starting and ending links. In all else a link is a saved query whose answer is empty.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use contrail_api::{ApiError, ErrorCode, QueryStatus, Token};
+use contrail_engine::{QueryId, Run};
+use contrail_query::Policy;
+use contrail_recording::RecordingId;
+use tokio::time::sleep;
+
+use super::Queries;
+use super::coordinator::explain;
+use super::record::Record;
+
+/// How soon a link ends after its recording has been deleted.
+const DELETION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Queries {
+    /// The link that is under way, which is a new one unless somebody else's is. `None` if the store
+    /// has the graph already, or the verdict that it is too large.
+    pub(crate) async fn link(
+        self: &Arc<Self>,
+        token: &Token,
+        recording: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryStatus>, ApiError> {
+        let record = Record::link(token.user.clone(), recording, policy);
+        self.link_if_needed(Record { by_administrator: token.administrator, ..record }).await
+    }
+
+    pub(crate) async fn running_link(
+        &self,
+        recording: RecordingId,
+        policy: Policy,
+    ) -> Result<Option<QueryId>, ApiError> {
+        self.query_store.running_link(recording, policy).await
+    }
+
+    /// Takes the run of a query that has no more use for it. If the query lacked a graph, its user
+    /// starts a link. Should that be refused, the next query tries again.
+    pub(super) fn link_after(self: &Arc<Self>, query: &Record, run: Run) {
+        let wanted = run.missing_graph().filter(|_| self.parts.limits.link_after_queries);
+        let Some(recording) = wanted else { return };
+        let link = Record::link(query.user.clone(), recording, query.query.policy);
+        let (queries, link) =
+            (self.clone(), Record { by_administrator: query.by_administrator, ..link });
+        tokio::spawn(async move {
+            if let Err(error) = queries.link_if_needed(link).await {
+                tracing::info!(%error, "no link follows the query");
+            }
+            drop(run);
+        });
+    }
+
+    /// Returns once a link's recording has been deleted. For a query it never returns.
+    pub(super) async fn deletion_under(&self, record: &Record) -> ApiError {
+        loop {
+            sleep(DELETION_CHECK_INTERVAL).await;
+            if let Some(error) = self.find_deletion(record).await {
+                return error;
+            }
+        }
+    }
+
+    /// The error that a link ends with, if its recording is known to be gone.
+    pub(super) async fn find_deletion(&self, record: &Record) -> Option<ApiError> {
+        let is_gone = record.is_link()
+            && self.query_store.recording_exists(record.recording).await == Ok(false);
+        is_gone.then(|| ApiError::new(ErrorCode::Cancelled, "the link's recording was deleted"))
+    }
+
+    async fn link_if_needed(
+        self: &Arc<Self>,
+        link: Record,
+    ) -> Result<Option<QueryStatus>, ApiError> {
+        let is_needed = self.parts.engine.needs_link(link.recording, link.query.policy);
+        if !is_needed.await.map_err(explain)? {
+            return Ok(None);
+        }
+        self.start(link).await.map(Some)
+    }
+}
