@@ -304,11 +304,8 @@ impl Mark {
 }
 
 impl Submission {
-    /// One in this many is cold. The others read the graph, once their recording is linked.
-    const COLD_ONE_IN: u32 = 3;
-
-    pub(crate) fn fresh(recording: String, run: usize, question: usize) -> Submission {
-        let cold = rand::random_ratio(1, Submission::COLD_ONE_IN);
+    /// One that is not `cold` reads the graph, once its recording is linked.
+    pub(crate) fn fresh(recording: String, run: usize, question: usize, cold: bool) -> Submission {
         Submission { mark: Mark::fresh(), recording, run, question, cold }
     }
 }

@@ -111,8 +111,8 @@ impl Trial {
 }
 
 fn submit(mark: u64) -> Request {
-    let submission = Submission::fresh("r".into(), 0, 0);
-    Request::Submit(Submission { mark: Mark(mark), cold: false, ..submission })
+    let submission = Submission::fresh("r".into(), 0, 0, false);
+    Request::Submit(Submission { mark: Mark(mark), ..submission })
 }
 
 fn watch(query: &str) -> Request {
@@ -202,7 +202,7 @@ fn a_link_that_never_ends_and_a_graph_that_is_wrongly_used_or_unused_are_found()
     Trial::sound().then(link(), refused("crashed")).breaks(&[LinkEnds, HonestErrors]);
 
     let asked = |mut trial: Trial, cold, warmth: &str| {
-        let submission = Submission { cold, ..Submission::fresh("r".into(), 0, 0) };
+        let submission = Submission::fresh("r".into(), 0, 0, cold);
         let progress = Some(Progress { warmth: warmth.into(), ..Progress::default() });
         let done = Status { progress, ..status("later", State::Done) };
         trial.push("user", Request::Submit(submission), Reply::Query(done));

@@ -49,7 +49,8 @@ impl Shell<'_> {
     }
 
     async fn query(&self) -> Result<()> {
-        let Some(submission) = self.scene.next_submission().await else { return Ok(()) };
+        let cold = rand::random();
+        let Some(submission) = self.scene.next_submission(cold).await else { return Ok(()) };
         let file = tempfile::NamedTempFile::new()?;
         serde_json::to_writer(&file, &querier::spec(&self.scene.corpus, &submission))?;
         let path = file.path().to_string_lossy();

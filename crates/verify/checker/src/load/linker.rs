@@ -31,7 +31,7 @@ pub(super) async fn run(client: Client, scene: &Scene) -> Result<()> {
             let fitting = (0..usual.len()).filter(|&place| usual[place].query.policy == policy);
             let questions = fitting.choose_multiple(&mut rand::rng(), QUERIES_AT_ONCE);
             join_all(questions.into_iter().map(async |question| {
-                let submission = Submission::fresh(recording.clone(), run, question);
+                let submission = Submission::fresh(recording.clone(), run, question, false);
                 querier::ask(&client, scene, &submission).await;
             }))
         };

@@ -37,7 +37,8 @@ const SUPPLIERS: usize = 2;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Crowd {
-    /// How many users query at once, beside a few who upload, run commands, search and so on.
+    /// How many users ask cold queries at once. Half as many again ask queries that may read a
+    /// graph, and a few upload, run commands, search and so on.
     #[arg(long, default_value_t = 8)]
     pub clients: usize,
     /// The `contrail` program.
@@ -77,8 +78,9 @@ pub(crate) async fn run(
         user.context("the cluster cannot be reached")?
     };
     let mut clients: Vec<LocalBoxFuture<'_, Result<()>>> = Vec::new();
-    for index in 0..crowd.clients {
-        clients.push(querier::run(user("querier", index).await?, scene).map(Ok).boxed_local());
+    for index in 0..crowd.clients + crowd.clients.div_ceil(2) {
+        let (client, cold) = (user("querier", index).await?, index < crowd.clients);
+        clients.push(querier::run(client, scene, cold).map(Ok).boxed_local());
     }
     for index in 0..SUPPLIERS {
         // They delete each other's recordings, which only an administrator may do.

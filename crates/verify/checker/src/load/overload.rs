@@ -84,7 +84,7 @@ impl Bench<'_> {
         let Some(saved) = cold.lock().unwrap().pop() else { return false };
         let client = self.users[rand::random_range(0..USERS)].renamed(name.into());
         let recording = saved.recording.clone();
-        let submission = Submission { cold: false, ..Submission::fresh(recording, saved.run, 0) };
+        let submission = Submission::fresh(recording, saved.run, 0, false);
         let (reply, _) =
             client.insist(&querier::submit_call(&self.scene.corpus, &submission)).await;
         let Reply::Query(status) = reply else {

@@ -31,10 +31,11 @@ const CANCEL_MILLISECONDS_MAX: u64 = 1500;
 const REPEAT_ONE_IN: u32 = 5;
 /// The audit reads every large answer again, so there must not be too many.
 const LARGE_QUERY_PAUSE: Duration = Duration::from_secs(1);
-const LARGE_QUESTION_REPEATS: usize = 2;
+/// Each large question is asked once for each of these, which says whether it is cold.
+const LARGE_QUESTION_IS_COLD: [bool; 3] = [true, true, false];
 
-pub(super) async fn run(client: Client, scene: &Scene) {
-    while let Some(submission) = scene.next_submission().await {
+pub(super) async fn run(client: Client, scene: &Scene, cold: bool) {
+    while let Some(submission) = scene.next_submission(cold).await {
         ask(&client, scene, &submission).await;
     }
 }
@@ -46,12 +47,13 @@ pub(super) async fn ask_much(client: Client, scene: &Scene) -> Result<()> {
     while !scene.stop.is_cancelled() {
         let saved = uploader::upload(&client, scene, run).await?;
         let Some(Saved { recording, .. }) = saved else { continue };
-        let large = Vec::from_iter(first_run.usual_questions()..first_run.questions.len());
-        let mut questions = large.repeat(LARGE_QUESTION_REPEATS);
+        let large = first_run.usual_questions()..first_run.questions.len();
+        let repeats = |question| LARGE_QUESTION_IS_COLD.map(|cold| (question, cold));
+        let mut questions = Vec::from_iter(large.flat_map(repeats));
         questions.shuffle(&mut rand::rng());
-        for question in questions.into_iter().take_while(|_| !scene.stop.is_cancelled()) {
+        for (question, cold) in questions.into_iter().take_while(|_| !scene.stop.is_cancelled()) {
             sleep(LARGE_QUERY_PAUSE).await;
-            ask(&client, scene, &Submission::fresh(recording.clone(), run, question)).await;
+            ask(&client, scene, &Submission::fresh(recording.clone(), run, question, cold)).await;
         }
         uploader::delete(&client, recording).await;
     }
@@ -89,7 +91,7 @@ pub(super) async fn knock(client: Client, scene: &Scene) -> Result<()> {
     // It keeps to one node, which then still trusts its token for a moment after losing etcd.
     let node = Cell::new(client.any_node());
     let knock = async |()| {
-        let submission = Submission::fresh(recording.clone(), run, 0);
+        let submission = Submission::fresh(recording.clone(), run, 0, true);
         let (call, asked) = (submit_call(&scene.corpus, &submission), node.get());
         if client.attempt_at(asked, &call, http::patience(0)).await.0.is_open()
             && node.get() == asked

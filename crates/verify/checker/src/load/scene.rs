@@ -66,10 +66,10 @@ impl Scene {
     }
 
     /// Gives nothing once it is time to stop.
-    pub(super) async fn next_submission(&self) -> Option<Submission> {
+    pub(super) async fn next_submission(&self, cold: bool) -> Option<Submission> {
         let Saved { recording, run } = self.any_recording().await?;
         let question = rand::random_range(0..self.corpus.runs[run].usual_questions());
-        Some(Submission::fresh(recording, run, question))
+        Some(Submission::fresh(recording, run, question, cold))
     }
 
     /// One of those in use, or nothing once it is time to stop.
