@@ -158,11 +158,12 @@ pub fn is_bad_input(error: &anyhow::Error) -> bool {
 
 fn up(folder: &Path, shape: &Shape) -> Result<()> {
     let started = Instant::now();
-    if folder.join(FILE_NAME).exists() {
+    let _claim = if folder.join(FILE_NAME).exists() {
         eprintln!("{} holds a cluster already: starting it as it is", folder.display());
+        None
     } else {
-        local::create(folder, shape)?;
-    }
+        Some(local::create(folder, shape)?)
+    };
     let site = Site::open(folder)?;
     let was_down = !site.processes.iter().any(Process::has_supervisor);
     // Nodes go last, so that their logs do not open with failures to reach the rest.

@@ -6,8 +6,6 @@
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::process::Command;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU16, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use contrail_settings::{Access, ByteSize};
@@ -61,9 +59,17 @@ pub fn host_names(nodes: usize) -> impl Iterator<Item = (Role, String)> {
         .flat_map(|(role, count)| (0..count).map(move |index| (role, format!("{role}-{index}"))))
 }
 
-/// Writes the cluster file, secrets and host configs of a new local cluster.
-pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
-    let (block, first_port) = free_block(shape)?;
+/// Keeps other new clusters off a block of addresses on which nothing listens yet.
+#[derive(Debug)]
+pub(crate) struct BlockClaim {
+    /// On the block's first address, which no host has. A block of namespaces has its bridge instead.
+    _listener: Option<TcpListener>,
+}
+
+/// Writes the cluster file, secrets and host configs of a new local cluster. Keep the claim at least
+/// until the cluster runs.
+pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<BlockClaim> {
+    let (block, first_port, claim) = free_block(shape)?;
     // The first address of the block is the bridge's.
     let hosts = host_names(shape.nodes.into()).zip(2..=u8::MAX).map(|((role, name), last)| Host {
         address: Some(Ipv4Addr::new(block[0], block[1], block[2], last).to_string()),
@@ -99,31 +105,35 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<()> {
     host_config::create_private_folder(folder)?;
     let draft = tempfile::NamedTempFile::new_in(folder)?;
     contrail_settings::write(draft.path(), &cluster)?;
-    host_config::generate(&ClusterFile::load(draft.path())?, folder)
+    host_config::generate(&ClusterFile::load(draft.path())?, folder)?;
+    Ok(claim)
 }
 
 /// Draws a block of addresses, and finds ports on which no other program listens for all.
-fn free_block(shape: &Shape) -> Result<([u8; 3], u16)> {
-    // Nothing listens until later, so clusters that one process starts at once take turns here.
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random()));
-    let mut candidates = (0..BLOCK_TRIES).map(|attempt| {
-        let [high, low] = NEXT.fetch_add(1, Ordering::Relaxed).to_be_bytes();
+fn free_block(shape: &Shape) -> Result<([u8; 3], u16, BlockClaim)> {
+    let draw = |attempt| {
+        let [high, low]: [u8; 2] = rand::random();
+        let first_port = DEFAULT_FIRST_PORT + attempt * PORTS_PER_HOST;
         // 198.18.0.0/15 is set aside for test networks.
         let block = match shape.namespaces {
             true => [198, 18 + high % 2, low],
             false => [127, 1 + high % 254, low],
         };
-        (block, DEFAULT_FIRST_PORT + attempt * PORTS_PER_HOST)
-    });
-    let is_free = |&(block, first_port): &([u8; 3], u16)| {
-        let address = Ipv4Addr::new(block[0], block[1], block[2], 2);
-        let mut ports = first_port..first_port + PORTS_PER_HOST;
-        match shape.namespaces {
-            true => !link_exists(&bridge_name(block)),
-            false => ports.all(|port| TcpListener::bind((address, port)).is_ok()),
-        }
+        let claim = match shape.namespaces {
+            true => (!link_exists(&bridge_name(block))).then_some(BlockClaim { _listener: None }),
+            false => claim_on_loopback(block, first_port),
+        };
+        Some((block, first_port, claim?))
     };
-    candidates.find(is_free).context("found no free addresses and ports on this machine")
+    (0..BLOCK_TRIES).find_map(draw).context("found no free addresses and ports on this machine")
+}
+
+fn claim_on_loopback(block: [u8; 3], first_port: u16) -> Option<BlockClaim> {
+    let bind = |last, port| {
+        TcpListener::bind((Ipv4Addr::new(block[0], block[1], block[2], last), port)).ok()
+    };
+    let claim = BlockClaim { _listener: Some(bind(1, first_port)?) };
+    (first_port..first_port + PORTS_PER_HOST).all(|port| bind(2, port).is_some()).then_some(claim)
 }
 
 /// Makes those namespaces of a local cluster that are missing, all on one bridge.
@@ -189,4 +199,18 @@ fn ip(arguments: &str) -> Result<()> {
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "`ip {arguments}` failed: {}", complaint.trim());
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_is_taken_from_the_moment_that_it_is_drawn() {
+        let claim_again = |block| claim_on_loopback(block, DEFAULT_FIRST_PORT);
+        // No cluster draws from 127.0.0.0/16.
+        let mut blocks = (1..=u8::MAX).map(|third| [127, 0, third]);
+        let (block, _claim) = blocks.find_map(|block| Some((block, claim_again(block)?))).unwrap();
+        assert!(claim_again(block).is_none());
+    }
 }

@@ -31,6 +31,7 @@ pub struct TestCluster {
     contrail: PathBuf,
     etcd: OnceLock<etcd::Client>,
     folder: TempDir,
+    _claim: local::BlockClaim,
 }
 
 /// Leave to start one cluster, until it is dropped.
@@ -102,10 +103,15 @@ impl TestCluster {
             namespaces: false,
             default_readers: vec!["everyone".into()],
         };
-        local::create(folder.path(), &shape)?;
+        let _claim = local::create(folder.path(), &shape)?;
         let site = Site::open(folder.path())?;
-        let mut cluster =
-            TestCluster { site, contrail: "contrail".into(), etcd: OnceLock::new(), folder };
+        let mut cluster = TestCluster {
+            site,
+            contrail: "contrail".into(),
+            etcd: OnceLock::new(),
+            folder,
+            _claim,
+        };
         // Etcd alone is cheap.
         let _slot = roles.contains(&Role::Monitor).then(StartSlot::wait).transpose()?;
         if let Err(error) = cluster.start_roles(roles) {
