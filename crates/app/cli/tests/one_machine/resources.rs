@@ -73,6 +73,24 @@ fn memory_bounds_the_engines_whole_process() {
     }
 }
 
+/// This query's files take over 300 MiB where there is room.
+#[test]
+fn memory_bounds_the_files_too_where_they_are_kept_in_memory() {
+    const LIMIT_MEBIBYTES: u64 = 192;
+    let folder = generated("blowup", "2e8");
+    folder.write("q.json", LATE_OUTPUTS_UNDER_INDEX);
+    let tmpfs = tempfile::tempdir_in("/dev/shm").unwrap();
+    let tmpfs = tmpfs.path().display();
+    assert_eq!(folder.ok(&format!("stat --file-system --format %T {tmpfs}")), "tmpfs\n");
+    for cache in ["none".to_owned(), tmpfs.to_string()] {
+        let limits = format!("--jobs 4 --memory {LIMIT_MEBIBYTES}MiB --cache {cache}");
+        let query = weighed(&format!("query rec --spec q.json {limits}"));
+        let peak_mebibytes: u64 =
+            folder.ok(&format!("TMPDIR={tmpfs} TMPFS={tmpfs} {query}")).parse().unwrap();
+        assert!(peak_mebibytes <= LIMIT_MEBIBYTES, "--cache {cache}: {peak_mebibytes} MiB");
+    }
+}
+
 /// The oracle does not spill, and this guest's graph would take gigabytes.
 #[test]
 fn the_oracle_gives_up_before_it_passes_its_memory() {
