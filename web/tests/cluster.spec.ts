@@ -191,6 +191,11 @@ test("a recording is linked, and running queries show their graph or their epoch
     } finally {
       await cluster.signal("gateway", "SIGCONT");
     }
+    // The answer from before the cancelled query is still there, and can be paged.
+    await page.goBack();
+    await expect(page.getByText(/20,000,000 rows in/)).toBeVisible();
+    await region(page, "outputs").getByRole("link", { name: "Next outputs" }).click();
+    await expect(region(page, "inputs").getByRole("article").first()).toContainText("parcel P25 ");
   };
 
   await test.step("a linked query", () =>

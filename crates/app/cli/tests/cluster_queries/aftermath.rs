@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use contrail_api::{ErrorCode, NewUpload, QueryState};
+use contrail_api::{ErrorCode, QueryState};
 use contrail_launcher::testing::TestCluster;
 use contrail_settings::Limits;
 use contrail_store::Gateways;
@@ -76,10 +76,16 @@ async fn damage_chunks(site: &Site) {
     }
 }
 
+/// Node N knows only gateway N, so that node-1 can delete while node-0's readers wait for the
+/// store. Node-1 has another edition too, so that it takes no part in their work.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recording_that_is_deleted_under_a_reader_is_not_called_damaged() {
-    let site = Site::start(1).await;
-    let (client, recording) = (&site.client, site.record_echo(100).await);
+    let site = Site::with_settings(2, |settings| {
+        settings.store.endpoints.truncate(1);
+        settings.limits.generation = (settings.name == "node-1").into();
+    })
+    .await;
+    let (client, recording) = (site.through(0), site.record_echo(100).await);
     let get = async |route: &str| {
         let path = format!("/v1/recordings/{recording}/{route}");
         client.json::<Value>(|node| node.stream(&path)).await
@@ -87,24 +93,11 @@ async fn a_recording_that_is_deleted_under_a_reader_is_not_called_damaged() {
     get("timeline").await.unwrap();
     // Damage stands in for the chunks' removal, which would race with the readers.
     damage_chunks(&site).await;
-    let resumed = NewUpload {
-        name: "test".into(),
-        recording: Some(recording.clone()),
-        ..NewUpload::default()
-    };
-    let folder = client.begin_upload(&resumed).await.unwrap().id;
-    site.on(GATEWAYS, TestCluster::pause);
-    // A deletion would wait for the paused store, so the test takes its one step in etcd by hand.
-    let doom = || {
-        let key = format!("/contrail/catalog/uploads/{folder}");
-        let saved = site.cluster.etcd_get(&key).unwrap().unwrap();
-        site.cluster.etcd_put(&key, &saved.replace("\"saved\"", "\"doomed\"")).unwrap();
-    };
+    site.on(&["gateway-0"], TestCluster::pause);
     let deletion = async {
         tokio::time::sleep(Duration::from_millis(500)).await;
-        std::thread::scope(|scope| scope.spawn(doom).join().unwrap());
-        assert_eq!(client.recordings().await.unwrap(), []);
-        site.on(GATEWAYS, TestCluster::resume);
+        site.through(1).delete_recording(recording.parse().unwrap()).await.unwrap();
+        site.on(&["gateway-0"], TestCluster::resume);
     };
     let explanation = get("explanation?input_position=5&output_position=5");
     let (explanation, search, ()) = tokio::join!(explanation, get("events?contains=00"), deletion);
