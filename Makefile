@@ -31,10 +31,7 @@ demo: build
 
 test: page wheel
 	@scripts/set-up build cluster test
-	cargo test --workspace --locked
-	cd web && npm test --silent
-	"$$(scripts/python-env)/bin/python" -B -m pytest --quiet -p no:cacheprovider tests/deploy/test_chart.py
-	scripts/test-python
+	scripts/test
 
 # The Python client, which is left in target/wheels.
 wheel:
