@@ -38,6 +38,7 @@ async fn every_promise_holds_under_load_and_faults() {
             memory_per_core_mib: Shape::MEMORY_PER_CORE_MIB,
             summary_cache_mib: Shape::SUMMARY_CACHE_MIB,
             isolated: false,
+            link_on_upload: false,
         },
         crowd: Crowd { clients: 3, contrail: env!("CARGO_BIN_EXE_contrail").into() },
         faults: STRIKES.len(),
@@ -62,5 +63,6 @@ async fn every_promise_holds_under_load_and_faults() {
     ] {
         assert_ne!(report.verdict.checks(promise), 0, "{promise:?} was never tried");
     }
+    assert_ne!(report.count_of("queries on a length"), 0);
     folder.disable_cleanup(false);
 }

@@ -4,6 +4,7 @@
 //! seen, so that queries on it are cold, and whose answers are known already.
 
 use std::fs;
+use std::io::Write;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
@@ -15,13 +16,13 @@ use contrail_query::{Grain, Query, Range};
 use contrail_recording::{Options, Recording, Side};
 use contrail_workload::{Guest, Workload};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, memory::InMemory};
 use rand::{SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
-use crate::history::sink_of;
+use crate::history::{Length, sink_of};
 use crate::lookups::{self, Lookup};
 use crate::questions;
 
@@ -165,12 +166,33 @@ impl Run {
 
     /// Blocking. Each `edition` gives another recording of the same run.
     pub(crate) fn record(&self, edition: u64, store: Arc<dyn ObjectStore>) -> Result<Recording> {
+        self.record_with(edition, store, None)
+    }
+
+    /// Blocking. The ELF file and the traffic file from which `contrail record` makes the run.
+    pub(crate) fn guest_and_traffic(&self) -> Result<(&'static [u8], Vec<u8>)> {
+        let mut traffic = Vec::new();
+        self.record_with(0, Arc::new(InMemory::new()), Some(&mut traffic))?;
+        Ok((self.guest.parse::<Guest>()?.elf(), traffic))
+    }
+
+    pub(crate) fn checkpoint_gap(&self, edition: u64) -> u64 {
+        let gap = self.instructions / CHECKPOINTS_MAX;
+        gap + edition % gap
+    }
+
+    fn record_with(
+        &self,
+        edition: u64,
+        store: Arc<dyn ObjectStore>,
+        traffic: Option<&mut dyn Write>,
+    ) -> Result<Recording> {
         let workload =
             Workload::new(self.guest.parse()?, InstructionCount(self.instructions), self.seed)?;
-        let gap = self.instructions / CHECKPOINTS_MAX;
-        let options = Options::checkpoint_every(gap + edition % gap);
-        let recording =
-            workload.record(store, &options, None, &mut |_| ControlFlow::Continue(()))?.recording;
+        let options = Options::checkpoint_every(self.checkpoint_gap(edition));
+        let recording = workload
+            .record(store, &options, traffic, &mut |_| ControlFlow::Continue(()))?
+            .recording;
         ensure!(
             recording.facts().output_sha256 == self.output_sha256,
             "the corpus was prepared with other guests than this program's: prepare it again"
@@ -180,6 +202,14 @@ impl Run {
 }
 
 impl Question {
+    /// A row does not depend on what comes after its sink, so a length's answer is a beginning of the whole.
+    pub(crate) fn answer_at(&self, length: Option<Length>) -> &str {
+        let Some(Length { outputs, output_bytes }) = length else { return &self.answer };
+        let end = if self.query.grain == Grain::Event { outputs } else { output_bytes };
+        let rows = self.answer.split_inclusive('\n').take_while(|row| sink_of(row) < Some(end));
+        &self.answer[..rows.map(str::len).sum()]
+    }
+
     /// For one at event grain. With fewer sinks than sources it goes backward, which the other
     /// questions under `index` seldom do, and its answer is not empty.
     fn about_its_last_output(mut self) -> Option<Question> {

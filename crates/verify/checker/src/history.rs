@@ -46,6 +46,9 @@ pub(crate) enum Request {
         run: usize,
         chunks: Vec<String>,
     },
+    /// Runs a continuous recorder to its end. Each length that it acknowledges is a `Save`.
+    Record,
+    HarmRecorder(Harm),
     /// `hash` names a chunk, or the manifest if it is the recording's own ID.
     Fetch {
         recording: String,
@@ -79,6 +82,21 @@ pub(crate) enum Request {
     Search(Inquiry),
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Harm {
+    CutOff,
+    Paused,
+    Killed,
+}
+
+/// How far a run had come when a continuous recorder saved it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Length {
+    pub outputs: u64,
+    pub output_bytes: u64,
+}
+
 /// A request for an explanation, or for one page of a search.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Inquiry {
@@ -98,6 +116,8 @@ pub(crate) struct Submission {
     pub question: usize,
     /// The query is not to use the linked graph.
     pub cold: bool,
+    /// Set if a continuous recorder made the recording, which may have only a beginning of the run.
+    pub length: Option<Length>,
 }
 
 /// A submission's idempotency key. It is also written into the query, as a sink that lies far past
@@ -306,7 +326,7 @@ impl Mark {
 impl Submission {
     /// One that is not `cold` reads the graph, once its recording is linked.
     pub(crate) fn fresh(recording: String, run: usize, question: usize, cold: bool) -> Submission {
-        Submission { mark: Mark::fresh(), recording, run, question, cold }
+        Submission { mark: Mark::fresh(), recording, run, question, cold, length: None }
     }
 }
 

@@ -88,7 +88,8 @@ impl<'a> Ledger<'a> {
         let Request::Submit(submission) = &attempts[0].request else { return };
         let life = self.queries.entry(&status.id).or_insert_with(|| QueryLife {
             submission,
-            oracle: &self.corpus.runs[submission.run].questions[submission.question].answer,
+            oracle: self.corpus.runs[submission.run].questions[submission.question]
+                .answer_at(submission.length),
             submitted: attempts.iter().map(|attempt| attempt.began).fold(f64::MAX, f64::min),
             acknowledged: None,
             exchanges: Vec::new(),

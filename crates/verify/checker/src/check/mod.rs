@@ -18,8 +18,8 @@ use anyhow::Result;
 
 use crate::corpus::{ANSWER_BYTES_MAX, Corpus};
 use crate::fault_log;
-use crate::history::{self, Exchange, Inquiry, Reply, Request, Seconds, State};
-use crate::load::KNOCKER;
+use crate::history::{self, Exchange, Harm, Inquiry, Reply, Request, Seconds, State};
+use crate::load::{KNOCKER, RECORDER};
 use costs::Costs;
 use ledger::Ledger;
 
@@ -80,6 +80,11 @@ impl Report {
         Ok(())
     }
 
+    /// How often something happened, by its name in the printed report.
+    pub fn count_of(&self, name: &str) -> usize {
+        self.counts.get(name).copied().unwrap_or(0)
+    }
+
     fn add(&mut self, ledger: &Ledger<'_>) {
         queries::check(ledger, &mut self.verdict);
         recordings::check(ledger, &mut self.verdict);
@@ -110,6 +115,12 @@ impl Report {
                 (Request::Search(Inquiry { start: Some(_), .. }), Reply::Events(_)) => {
                     count("searches continued by cursor", 1)
                 }
+                (Request::HarmRecorder(Harm::CutOff), _) => count("recorders cut off", 1),
+                (Request::HarmRecorder(Harm::Paused), _) => count("recorders paused", 1),
+                (Request::HarmRecorder(Harm::Killed), _) => count("recorders killed", 1),
+                (Request::Save { .. }, Reply::Saved { .. }) if exchange.client == RECORDER => {
+                    count("lengths of growing runs acknowledged", 1)
+                }
                 (Request::Save { .. }, Reply::Saved { .. }) => count("recordings acknowledged", 1),
                 (Request::Unlink { .. }, Reply::Done) => count("graphs deleted on request", 1),
                 (_, reply) if reply.code() == Some("busy") => count("refusals as busy", 1),
@@ -120,7 +131,13 @@ impl Report {
             let is_knock = life.acknowledged.is_some_and(|each| each.client.starts_with(KNOCKER));
             count("queries", 1);
             count("queries with a large answer", (life.oracle.len() > ANSWER_BYTES_MAX).into());
-            let is_from_graph = life.is_answered_from_graph();
+            let (is_from_graph, is_on_length) =
+                (life.is_answered_from_graph(), life.submission.length.is_some());
+            count("queries on a length", is_on_length.into());
+            count(
+                "queries on a length answered from a graph",
+                (is_on_length && is_from_graph).into(),
+            );
             count("queries answered from a graph", is_from_graph.into());
             count(
                 "queries with a large answer from a graph",

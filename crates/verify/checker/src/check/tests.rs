@@ -7,8 +7,8 @@ use super::*;
 use crate::corpus::{Question, Run};
 use crate::fault_log::{Fault, NO_QUORUM, SEVERAL, TOO_FEW_STORAGE};
 use crate::history::{
-    AUDITOR, Digest, Ending, EventPage, FoundEvent, GraphState, Mark, Progress, Refusal, Rows,
-    Status, Submission,
+    AUDITOR, Digest, Ending, EventPage, FoundEvent, GraphState, Length, Mark, Progress, Refusal,
+    Rows, Status, Submission,
 };
 use crate::load::overload::{BURST, FULL_LOAD, TRIPLE_LOAD};
 use crate::lookups::{Lookup, Match, Search};
@@ -177,6 +177,18 @@ fn a_row_that_is_missing_repeated_changed_or_later_revised_is_found() {
     let wrong_marker = rows(ANSWER, Ending::End(Digest::of(b"")));
     Trial::sound().with(AUDIT_ROWS, wrong_marker).breaks(&[ExactAnswer]);
     Trial::sound().with(AUDIT_ROWS, rows("3\t1-2\n", Ending::Exited)).breaks(&[ExactAnswer]);
+}
+
+#[test]
+fn a_length_must_answer_with_its_own_rows_and_no_later_ones() {
+    let at = |output_bytes| {
+        let mut trial = Trial::sound();
+        let Request::Submit(submission) = &mut trial.history[SUBMIT].request else { panic!() };
+        submission.length = Some(Length { outputs: 1, output_bytes });
+        trial
+    };
+    at(10).breaks(&[]);
+    at(9).breaks(&[ExactAnswer]);
 }
 
 #[test]

@@ -43,6 +43,9 @@ pub struct Shape {
     /// Without it there are no partitions, full disks or lost writes.
     #[arg(long)]
     pub isolated: bool,
+    /// Have the nodes follow growing runs, and link every upload, under `data`. Fewer queries then replay.
+    #[arg(long)]
+    pub link_on_upload: bool,
 }
 
 /// Dropping it stops every process, and removes all but the logs.
@@ -87,12 +90,14 @@ impl Lab {
             "[defaults]\nfirst_port = {}\ncores = {}\nmemory = '{}MiB'\nstorage_size = '6GiB'\n\
              summary_cache = '{}MiB'\nchunk_cache = '64MiB'\ngraph_cache = '64MiB'\n\
              logs = {:?}\n\
-             [limits]\nqueries_kept = 1000000\n[access]\ndefault_readers = ['everyone']\n",
+             [limits]\nqueries_kept = 1000000\nlink_on_upload = [{}]\n\
+             [access]\ndefault_readers = ['everyone']\n",
             lab.network.first_port,
             shape.cores_per_node,
             shape.cores_per_node * shape.memory_per_core_mib,
             shape.summary_cache_mib,
             lab.folder.join("logs"),
+            if shape.link_on_upload { "'data'" } else { "" },
         );
         for (role, name) in contrail_launcher::host_names(shape.nodes) {
             let address = lab.network.add_host(&name)?;

@@ -7,6 +7,8 @@ mod linker;
 mod looker;
 pub(crate) mod overload;
 mod querier;
+mod recorder;
+mod relay;
 mod results;
 mod scene;
 mod uploader;
@@ -33,6 +35,7 @@ pub(crate) const SETTLE_LIMIT: Duration = Duration::from_secs(240);
 /// Stands for the node in the history when the `contrail` program chose it.
 pub(crate) const COMMAND: &str = "contrail";
 pub(crate) const KNOCKER: &str = "knocker";
+pub(crate) const RECORDER: &str = "recorder";
 const SUPPLIERS: usize = 2;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -95,6 +98,9 @@ pub(crate) async fn run(
     let client = administrator.renamed("shell".into());
     let shell = commands::Shell { client, contrail: &crowd.contrail, client_file, scene };
     clients.push(async move { shell.run().await }.boxed_local());
+    let client = administrator.renamed(RECORDER.into());
+    let shell = commands::Shell { client, contrail: &crowd.contrail, client_file, scene };
+    clients.push(async move { shell.record_continuously().await }.boxed_local());
     let giving_up = scene.stop.cancelled().then(|()| sleep(SETTLE_LIMIT));
     tokio::select! {
         outcome = administrator.history.while_whole(try_join_all(clients).map_ok(drop)) => outcome?,
