@@ -38,6 +38,16 @@ fn the_mix_draws_on_every_guest_and_the_oracle_checks_every_answer() {
 }
 
 #[test]
+fn a_growing_run_is_asked_about_at_each_length_and_the_oracle_checks_every_answer() {
+    let (printed, outcome) = bench(
+        "growing --instructions 2e8 --checkpoint-every 2e7 --nodes 2 --cores-per-node 2 --seed 1",
+    );
+    outcome.unwrap();
+    assert!(printed.contains("0 a cold query's; 0 unchecked; 0 wrong"), "{printed}");
+    assert!(printed.contains("cores to keep up") && !printed.contains("answers: 0 "), "{printed}");
+}
+
+#[test]
 fn an_answer_that_lacks_a_row_fails_the_run() {
     let script = r#"case "$*" in
         *--sequential* | link*) exec "$contrail" "$@" ;;

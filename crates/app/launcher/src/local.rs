@@ -8,7 +8,8 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use contrail_settings::{Access, ByteSize};
+use contrail_query::Policy;
+use contrail_settings::{Access, ByteSize, Limits};
 
 use crate::cluster_file::{
     ClusterFile, DEFAULT_FIRST_PORT, FILE_NAME, Host, PORTS_PER_HOST, Resources, Role,
@@ -43,6 +44,13 @@ pub(crate) struct Shape {
     /// Who may read recordings whose owners have named no readers: user:NAME, group:NAME or everyone.
     #[arg(long = "default-reader", value_name = "READER")]
     pub default_readers: Vec<String>,
+    /// Link every upload under this policy, and follow every growing run. May be repeated.
+    #[arg(long, value_name = "POLICY", value_parser = policy)]
+    pub link_on_upload: Vec<Policy>,
+}
+
+fn policy(name: &str) -> Result<Policy, serde::de::value::Error> {
+    serde::Deserialize::deserialize(serde::de::IntoDeserializer::into_deserializer(name))
 }
 
 /// The hosts of a cluster on one machine, each with its one role.
@@ -99,8 +107,9 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<BlockClaim> {
         graph_cache: Some(CACHE),
     };
     let access = Access { default_readers: shape.default_readers.clone(), sign_on: None };
+    let limits = Limits { link_on_upload: shape.link_on_upload.clone(), ..Limits::default() };
     let cluster =
-        ClusterFile { defaults, access, hosts: hosts.collect(), ..ClusterFile::default() };
+        ClusterFile { defaults, access, limits, hosts: hosts.collect(), ..ClusterFile::default() };
     // Going through the file applies the checks that a hand-written one gets.
     host_config::create_private_folder(folder)?;
     let draft = tempfile::NamedTempFile::new_in(folder)?;

@@ -102,6 +102,7 @@ impl TestCluster {
             storage_size: storage_size.parse().map_err(anyhow::Error::msg)?,
             namespaces: false,
             default_readers: vec!["everyone".into()],
+            link_on_upload: Vec::new(),
         };
         let _claim = local::create(folder.path(), &shape)?;
         let site = Site::open(folder.path())?;

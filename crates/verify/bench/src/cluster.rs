@@ -17,7 +17,7 @@ use tempfile::TempDir;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::program::{Call, Failure, Linked, Program, Timed};
-use crate::questions::Question;
+use crate::questions::{DATA, Question};
 use crate::recordings::Recording;
 use crate::{Bench, count};
 
@@ -46,6 +46,8 @@ pub(crate) struct Shape {
     pub(crate) storage_size: Option<ByteSize>,
     #[arg(skip)]
     pub(crate) has_namespaces: bool,
+    #[arg(skip)]
+    pub(crate) links_on_upload: bool,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -116,6 +118,7 @@ impl Shape {
             self.memory_per_node.map(|size| format!("--memory-per-node={}MiB", size.0 >> 20)),
             self.storage_size.map(|size| format!("--storage-size={}MiB", size.0 >> 20)),
             self.has_namespaces.then(|| "--namespaces".into()),
+            self.links_on_upload.then(|| format!("--link-on-upload={DATA}")),
         ];
         local.call("up").args(options.iter().flatten()).text().await?;
         Cluster::connect(program, local.folder.join("client.toml"), Some(local)).await

@@ -11,7 +11,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use tokio::time::{Instant, timeout};
 
 use crate::processes;
@@ -153,6 +153,11 @@ impl Call {
     /// Appends the whole stable form of `query`.
     pub(crate) fn query(self, recording: impl AsRef<OsStr>, query: String) -> Call {
         self.arg("query").arg(recording).spec(query).args(["--format", "canonical"])
+    }
+
+    /// For a command that the caller watches as it runs.
+    pub(crate) fn spawn(mut self) -> std::io::Result<Child> {
+        self.command.spawn()
     }
 
     /// Hands standard output to `read` as it comes, and returns standard error.

@@ -47,6 +47,7 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
         memory_per_node: None,
         storage_size: None,
         has_namespaces: true,
+        links_on_upload: false,
     };
     let cluster = shape.start(bench, &bench.measured).await?;
     let follow_up = fresh_question(bench, &cluster).await?;

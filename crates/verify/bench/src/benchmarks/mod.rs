@@ -3,6 +3,7 @@
 mod cold;
 mod crowd;
 mod faults;
+mod growing;
 mod isolation;
 mod link;
 mod linked;
@@ -27,6 +28,8 @@ pub(crate) enum Benchmark {
     Cold(cold::Options),
     /// Cold windows and all-to-all on a few cores, against the oracle
     Wide(wide::Options),
+    /// A continuous recorder: its cost, the cores that follow it, and queries on its newest outputs
+    Growing(growing::Options),
     /// Linked narrow queries beside each guest as a neighbour, on nodes with small disks. Needs root
     Isolation(isolation::Options),
     /// The waits of accepted queries at three times the full load
@@ -45,6 +48,7 @@ impl Benchmark {
             Benchmark::Link(_)
             | Benchmark::Linked(_)
             | Benchmark::Cold(_)
+            | Benchmark::Growing(_)
             | Benchmark::Rivals(_) => 1e11,
             Benchmark::Mix(_) | Benchmark::Isolation(_) | Benchmark::Overload(_) => 1e10,
             Benchmark::Wide(_) => 5e9,
@@ -60,6 +64,7 @@ impl Benchmark {
             Benchmark::Linked(options) => linked::run(bench, options).await,
             Benchmark::Cold(options) => cold::run(bench, options).await,
             Benchmark::Wide(options) => wide::run(bench, options).await,
+            Benchmark::Growing(options) => growing::run(bench, options).await,
             Benchmark::Isolation(options) => isolation::run(bench, options).await,
             Benchmark::Overload(options) => overload::run(bench, options).await,
             Benchmark::Faults(options) => faults::run(bench, options).await,
