@@ -45,8 +45,18 @@ class Cluster:
         size = ["--instructions", instructions, "--seed", seed, "--incidents", self.incidents]
         self.recording = self.client("generate", "routing", *size, "--upload", f"day-{seed}").strip()
 
-    def submit(self):
-        return self.client("submit", self.recording, "--spec", self.incidents / f"{INCIDENT}.query.json").strip()
+    def submit(self, *options):
+        spec = self.incidents / f"{INCIDENT}.query.json"
+        return self.client("submit", self.recording, "--spec", spec, *options).strip()
+
+    def start_linking(self):
+        command = [self.program, "link", self.recording, "--cluster", self.folder / "client.toml"]
+        return subprocess.Popen(command, stdout=subprocess.DEVNULL)
+
+    def remove(self):
+        """Waits for the link that follows a first query, so that the workers are idle afterwards."""
+        self.client("link", self.recording)
+        self.client("recordings", "delete", self.recording)
 
     def status(self, query):
         return json.loads(self.client("status", query, "--json"))
@@ -56,6 +66,8 @@ class Cluster:
         assert answer == (self.incidents / f"{INCIDENT}.answer").read_text()
 
     def must_answer(self):
-        self.must_be_exact(query := self.submit())
+        """Once the recording is linked, only a cold query needs more than one node."""
+        self.must_be_exact(self.submit())
+        self.must_be_exact(query := self.submit("--cold"))
         progress = self.status(query)["progress"]
         assert progress["workers"] > 1, f"the nodes did not reach each other: {progress}"

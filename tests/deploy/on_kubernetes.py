@@ -15,8 +15,8 @@ from kubelets import HERE, Kubernetes
 from sandbox import PATIENCE_SECONDS, eventually, output
 
 STANDING, MOST, CORES = 2, 6, 1
-#: Instructions. A cold query must outlast the change of the pool, on the standing workers and on the most.
-RUN_WHILE_GROWING, RUN_WHILE_SHRINKING = "1e10", "2e10"
+#: Instructions. A cold query or a link must outlast the change of the pool, on the standing workers and on the most.
+RUN_WHILE_GROWING, RUN_WHILE_SHRINKING, RUN_WHILE_LINKING = "1e10", "2e10", "3e10"
 SMALL = {"resources": {"requests": {"cpu": "100m", "memory": "1Gi"}, "limits": {"memory": "4Gi"}}}
 BACK_UP = "contrail cluster backup --dir /etc/contrail".split()
 VALUES = {
@@ -186,20 +186,48 @@ def check_scaling(adapter, cluster, release):
         adapter.cores_wanted = lambda: count * CORES
         cluster.await_nodes(max(count, STANDING))
 
-    def during_a_cold_query(instructions, seed, count):
+    def follow_the_workers():
+        adapter.cores_wanted = lambda: sum(scrape(cluster, release, adapter.METRIC))
+
+    def during_a_cold_query(pool, instructions, seed, change=lambda: None):
+        """Prints how long it took, and returns how many workers had a part in it."""
         cluster.upload(instructions, seed)
         query = cluster.submit()
-        scale(count)
+        change()
         assert cluster.status(query)["state"] == "running", "the query ended too soon to show anything"
         cluster.must_be_exact(query)
-        print("exact:", cluster.status(query)["progress"])
+        eventually("the query has ended", lambda: cluster.status(query)["state"] == "done")
+        status = cluster.status(query)
+        seconds = (int(status["ended_unix_milliseconds"]) - int(status["submitted_unix_milliseconds"])) / 1000
+        print(f"{seconds:5.1f} s for a cold query on {pool}, exact:", status["progress"])
+        cluster.remove()
+        return status["progress"]["workers"]
 
-    during_a_cold_query(RUN_WHILE_GROWING, 1, MOST)
+    def grow_on_demand():
+        follow_the_workers()
+        cluster.await_nodes(MOST)
+        scale(MOST)
+
+    during_a_cold_query(f"{STANDING} workers", RUN_WHILE_GROWING, 1)
+    workers = during_a_cold_query(f"{STANDING} that grow to {MOST}", RUN_WHILE_GROWING, 2, grow_on_demand)
+    assert workers > STANDING, "the query did not use the workers that came"
+    during_a_cold_query(f"{MOST} workers", RUN_WHILE_GROWING, 3)
     voters = {node["metadata"]["name"] for node in release.kubernetes.get("nodes", "--selector=contrail/role=voter")}
     assert not voters & {pod["spec"]["nodeName"] for pod in release.pods("worker")}
-    during_a_cold_query(RUN_WHILE_SHRINKING, 2, MOST // 2)
+    during_a_cold_query(f"{MOST} that shrink to {MOST // 2}", RUN_WHILE_SHRINKING, 4, lambda: scale(MOST // 2))
+
+    cluster.upload(RUN_WHILE_LINKING, 5)
+    linking = cluster.start_linking()
+    scale(MOST)
+    has_work = lambda: sum(count > 0 for count in scrape(cluster, release, "contrail_tasks_running")) > MOST // 2
+    eventually("the new workers take part in linking", has_work)
+    scale(MOST // 2)
+    assert linking.poll() is None, "linking ended too soon to show anything"
+    assert linking.wait(PATIENCE_SECONDS) == 0
+    cluster.must_be_exact(query := cluster.submit())
+    assert cluster.status(query)["progress"]["warmth"] == "linked"
 
     # Prometheus must be able to check the certificate that a worker has issued to itself.
     assert len(scrape(cluster, release, "process_resident_memory_bytes")) == MOST // 2
-    adapter.cores_wanted = lambda: sum(scrape(cluster, release, adapter.METRIC))
+    follow_the_workers()
     cluster.await_nodes(STANDING)
