@@ -215,7 +215,8 @@ impl Graph {
     fn answer(&self, query: &Query, part: &read::Part, sink: &mut Sink) -> [f64; 4] {
         let (objects, began, written) =
             (Counting(&self.objects, Default::default()), cpu_seconds(), sink.0);
-        read::answer(&self.manifest, query, part, &objects, self.memory_bytes, sink).unwrap();
+        let budget = read::Budget { bytes: self.memory_bytes, if_short: read::IfShort::CarryOn };
+        read::answer(&self.manifest, query, part, &objects, budget, sink).unwrap();
         let [rounds, bytes] = objects.1.map(AtomicU64::into_inner);
         [cpu_seconds() - began, rounds as f64, megabytes(bytes), megabytes(sink.0 - written)]
     }

@@ -8,6 +8,9 @@ pub enum Error {
     /// The store did not answer. Trying again may help.
     #[error("the linked graph is unavailable: {0}")]
     Unavailable(String),
+    /// See [`IfShort`](crate::read::IfShort).
+    #[error("the query would be much faster with more memory")]
+    WantsMemory,
     #[error("cannot write the answer: {0}")]
     Output(#[source] io::Error),
 }

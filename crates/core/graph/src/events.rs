@@ -5,6 +5,7 @@
 use contrail_machine::Event;
 use contrail_query::{Range, Term};
 use contrail_summary::Events;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -137,4 +138,32 @@ pub(crate) fn decode(
         }
     }
     Ok(values)
+}
+
+/// Codes the channels that some blocks use, given the stored column of each, as ascending differences.
+pub(crate) fn list_channels<'a>(
+    blocks: impl Iterator<Item = (&'a Outline, &'a [u8])>,
+) -> Result<Vec<u8>, Error> {
+    let mut used = FxHashSet::default();
+    for (outline, stored) in blocks {
+        used.extend(decode(outline, CHANNELS, stored)?);
+    }
+    let (mut used, mut column, mut stored) = (Vec::from_iter(used), Vec::new(), Vec::new());
+    used.sort_unstable();
+    for (channel, last) in used.iter().zip([0].iter().chain(&used)) {
+        put_varint(&mut column, channel - last);
+    }
+    put_column(&mut stored, &column);
+    Ok(stored)
+}
+
+/// The inverse of [`list_channels`].
+pub(crate) fn listed_channels(mut stored: &[u8]) -> Result<Vec<u64>, Error> {
+    let (mut column, mut channels) = (Vec::new(), Vec::<u64>::new());
+    take_column(&mut stored, &mut column)?;
+    let mut rest = &column[..];
+    while !rest.is_empty() {
+        channels.push(channels.last().unwrap_or(&0).wrapping_add(take_varint(&mut rest)?));
+    }
+    Ok(channels)
 }

@@ -13,7 +13,7 @@ use crate::{
 
 const MAGIC: &[u8; 8] = b"CTRGRAPH";
 /// Raise this with any change to what is stored.
-const FORMAT_VERSION: u16 = 3;
+const FORMAT_VERSION: u16 = 4;
 /// Raise this with any change to the taint rules of an existing policy.
 const RULES_VERSION: u16 = 1;
 
@@ -35,8 +35,25 @@ pub(crate) struct Segment {
     pub(crate) streams: [Stream; 4],
     /// By side. The tables list [`EventBlock`]s.
     pub(crate) events: [(Outline, Stream); 2],
+    /// By side, the channels that its events use, unless it has no events.
+    pub(crate) channels: [Option<Stored>; 2],
+    pub(crate) skeleton: Skeleton,
+    /// Whether a lasting union refers to any of its lists. If not, they matter only to its own rows.
+    pub(crate) lists_last: bool,
     /// A bit for each level of cell under which it has filed a reference.
     pub(crate) levels: u16,
+}
+
+/// A copy of a segment's lasting unions that has only their references to other lasting unions. It
+/// is all that a search needs in order to follow a running total across the segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Skeleton {
+    /// There are no such references.
+    Empty,
+    /// A series of blocks of records.
+    Stored(Stored),
+    /// It would be too large to save much, so a search reads the unions themselves.
+    Omitted,
 }
 
 /// A share of the forward index.
@@ -118,11 +135,12 @@ impl Manifest {
     }
 
     /// The stored bytes of each kind of block.
-    pub fn sizes(&self) -> [(&'static str, u64); 6] {
+    pub fn sizes(&self) -> [(&'static str, u64); 7] {
         let sum = |bytes: &dyn Fn(&Segment) -> u64| self.segments.iter().map(bytes).sum();
         [
             ("lists", sum(&|segment| segment.stream(Kind::Lists).bytes)),
             ("lasting", sum(&|segment| segment.stream(Kind::Lasting).bytes)),
+            ("skeleton", sum(&|segment| segment.skeleton.bytes())),
             ("transient", sum(&|segment| segment.stream(Kind::Transient).bytes)),
             ("rows", sum(&|segment| segment.stream(Kind::Rows).bytes)),
             ("events", sum(&|segment| segment.events.iter().map(|side| side.1.bytes).sum())),
@@ -159,6 +177,15 @@ impl Segment {
     /// How many blocks of records it has.
     pub(crate) fn blocks(&self) -> u64 {
         self.streams.iter().map(|stream| u64::from(stream.blocks)).sum()
+    }
+}
+
+impl Skeleton {
+    pub(crate) fn bytes(self) -> u64 {
+        match self {
+            Skeleton::Stored(stored) => stored.len.into(),
+            Skeleton::Empty | Skeleton::Omitted => 0,
+        }
     }
 }
 

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use contrail_graph::{
     Error, InMemory, Manifest, Objects, Read,
     link::{self, Layout, LiveSet, Names},
-    read::{self, Extent, Part, Strategy},
+    read::{self, Budget, Extent, IfShort, Part, Strategy},
 };
 use contrail_machine::{Channel, Event, InstructionCount, Observer, Span, Time};
 use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::{Message, TrafficWriter};
 use contrail_summary::{Logger, Summary};
-use contrail_testkit::{Guest, History, echo_elf, random_query};
+use contrail_testkit::{Guest, History, TALLIES, echo_elf, random_query, tally_elf};
 use proptest::{
     collection::vec,
     prelude::{ProptestConfig, proptest},
@@ -53,17 +53,36 @@ fn summaries(guest: &Guest, policy: Policy, cuts: &BTreeSet<u64>) -> Vec<Summary
     summaries
 }
 
-/// A guest that sends back messages of these lengths.
-fn echo(lengths: impl Iterator<Item = usize>) -> Guest {
+/// Messages with these channels and lengths.
+fn traffic(messages: impl Iterator<Item = (u32, usize)>) -> Vec<u8> {
     let mut traffic = Vec::new();
     let mut writer = TrafficWriter::new(&mut traffic).unwrap();
-    for (time, len) in (0..).zip(lengths) {
-        writer
-            .write(&Message { time: Time(time), channel: Channel(7), bytes: vec![1; len] })
-            .unwrap();
+    for (time, (channel, len)) in (0..).zip(messages) {
+        let message = Message { time: Time(time), channel: Channel(channel), bytes: vec![1; len] };
+        writer.write(&message).unwrap();
     }
     writer.finish().unwrap();
-    Guest { elf: echo_elf(1 << 16), traffic }
+    traffic
+}
+
+/// A guest that sends back messages of these lengths.
+fn echo(lengths: impl Iterator<Item = usize>) -> Guest {
+    Guest { elf: echo_elf(1 << 16), traffic: traffic(lengths.map(|len| (7, len))) }
+}
+
+/// A guest with so many running totals. Channel 0 and a very high one are used throughout, and the
+/// others are each used for a thousand messages. It is asked for a total once in `asked_every`.
+fn tally(messages: u32, totals: u32, asked_every: u32, random: &mut StdRng) -> Guest {
+    let message = |index: u32| {
+        let passing = (1 + index / 1000) * TALLIES + random.random_range(0..totals);
+        let channel = if index % 100 == 99 { (index % 200 / 100) << 30 } else { passing };
+        (channel, if random.random_ratio(1, asked_every) { 1 } else { random.random_range(5..90) })
+    };
+    Guest { elf: tally_elf(), traffic: traffic((0..messages).map(message)) }
+}
+
+fn fixed(bytes: usize) -> Budget {
+    Budget { bytes, if_short: IfShort::CarryOn }
 }
 
 fn random_layout(random: &mut StdRng) -> Layout {
@@ -185,7 +204,7 @@ impl Case {
         let memory = *[0, 20_000, 300_000, 1 << 30].choose(&mut self.random).unwrap();
         let mut text = Vec::new();
         let outcome = parts.iter().try_for_each(|part| {
-            read::answer(&self.manifest, query, part, &self.objects, memory, &mut text)
+            read::answer(&self.manifest, query, part, &self.objects, fixed(memory), &mut text)
         });
         (String::from_utf8(text).unwrap(), outcome)
     }
@@ -236,6 +255,12 @@ proptest! {
     fn with_long_copies(seed: u64, powers in vec(0..16_u32, 1..8), epochs in 1..9_u64) {
         let lengths = powers.iter().map(|power| (1 << power) + seed as usize % (1 << power));
         Case::of(echo(lengths), seed, epochs).check();
+    }
+
+    /// These are followed through skeletons.
+    #[test]
+    fn with_running_totals(seed: u64, totals in 1..20_u32, epochs in 1..40_u64) {
+        Case::of(tally(2500, totals, 20, &mut StdRng::seed_from_u64(seed)), seed, epochs).check();
     }
 
     #[test]
@@ -375,7 +400,7 @@ fn a_narrow_query_reads_little_and_a_wide_one_is_shared_among_the_cores() {
     {
         let (metered, mut text) = (Metered(&objects, Mutex::default()), Vec::new());
         let [part] = &plan(&query)[..] else { panic!("a narrow query is one part") };
-        read::answer(&manifest, &query, part, &metered, 1 << 26, &mut text).unwrap();
+        read::answer(&manifest, &query, part, &metered, fixed(1 << 26), &mut text).unwrap();
         assert_eq!(text, b"17000\t17000\n");
         let trips = metered.1.into_inner().unwrap();
         assert!(
@@ -390,4 +415,51 @@ fn a_narrow_query_reads_little_and_a_wide_one_is_shared_among_the_cores() {
     let (first, rest) = sizes.split_at(sizes.len() - CORES as usize);
     let (least, most) = (*rest.iter().min().unwrap(), *rest.iter().max().unwrap());
     assert!(first[0] < least / 8 && most < least * 5 / 4, "{sizes:?}");
+}
+
+#[test]
+fn following_a_running_total_or_one_channel_reads_a_small_part_of_the_graph() {
+    const EPOCHS: u64 = 60;
+    let guest = tally(300_000, TALLIES, 100, &mut StdRng::seed_from_u64(1));
+    let (history, objects) = (guest.history(), InMemory::default());
+    let cuts = (1..EPOCHS).map(|epoch| history.instructions.0 * epoch / EPOCHS).collect();
+    let manifest =
+        link::in_sequence(&summaries(&guest, Policy::Data, &cuts), "g", &objects).unwrap();
+    let size = |name| manifest.sizes().into_iter().find(|it| it.0 == name).unwrap().1;
+    let from = |term| Query { sources: Selector { terms: vec![term] }, ..Query::default() };
+    let all = Span::new(0, u64::MAX);
+    let part =
+        Part { positions: 0..u64::MAX, strategy: Strategy::Forward, sources: all, sinks: all };
+
+    let channel = Range::only(history.inputs[10].channel.0.into());
+    let terms = [
+        Term { events: Range::only(10), ..Term::EVERYTHING },
+        Term { channels: channel, ..Term::EVERYTHING },
+    ];
+    for query in terms.map(from) {
+        let (metered, mut text) = (Metered(&objects, Mutex::default()), Vec::new());
+        read::answer(&manifest, &query, &part, &metered, fixed(1 << 26), &mut text).unwrap();
+        let expected = canonical_text(&contrail_oracle::rows(&query, |pass| _ = guest.run(pass)));
+        assert!(!text.is_empty() && text == expected.as_bytes());
+        let trips = metered.1.into_inner().unwrap();
+        let most_bytes = size("lasting").min(size("events")) / 2;
+        assert!(
+            trips.len() <= 20 && trips.iter().sum::<u64>() < most_bytes,
+            "{trips:?} {:?}",
+            manifest.sizes()
+        );
+    }
+
+    let last = Term { events: Range::only(history.outputs.len() as u64 - 1), ..Term::EVERYTHING };
+    let backward = Query { sinks: Selector { terms: vec![last] }, ..Query::default() };
+    let ways = [(from(terms[0]), Strategy::Forward), (backward, Strategy::Backward)];
+    let asks = [IfShort::CarryOn, IfShort::AskForDescendants, IfShort::Ask].map(|if_short| {
+        ways.each_ref().map(|(query, strategy)| {
+            let (part, budget) =
+                (Part { strategy: *strategy, ..part.clone() }, Budget { bytes: 10_000, if_short });
+            let outcome = read::answer(&manifest, query, &part, &objects, budget, &mut Vec::new());
+            matches!(outcome, Err(Error::WantsMemory))
+        })
+    });
+    assert_eq!(asks, [[false, false], [true, false], [true, true]]);
 }

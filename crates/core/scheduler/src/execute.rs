@@ -3,13 +3,17 @@
 use std::io::{self, Write};
 
 use bytes::Bytes;
-use contrail_graph::{Manifest, Objects, link, read};
+use contrail_graph::{
+    Manifest, Objects, link,
+    read::{self, IfShort},
+};
 use contrail_passes::{Helpers, Pass, stages};
 use contrail_summary::Summary;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, EpochInput, Failure, Job, Method, Output, Stage, Stored, TaskError, Work, job::Direction,
+    Blob, Class, EpochInput, Failure, Job, Method, Output, Stage, Stored, TaskError, Work,
+    job::Direction,
 };
 
 /// All that a task can reach.
@@ -26,6 +30,8 @@ pub trait Host {
     fn publish(&self, outcome: LinkOutcome) -> Result<(), TaskError>;
     fn helpers(&self) -> &dyn Helpers;
     fn memory_bytes(&self) -> u64;
+    /// Whether the task has never run out of memory, and would surely be run again with more.
+    fn memory_may_grow(&self) -> bool;
     /// Text is emitted in parts of this size.
     fn part_bytes(&self) -> usize;
 }
@@ -93,8 +99,15 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
             let manifest = read_manifest(manifest, *manifest_bytes, host.objects())?;
             let part = parts.get(*part).ok_or_else(malformed)?;
             // The rest is for the program, the manifest, and the buffers of reads and of text.
-            let memory_bytes = host.memory_bytes() as usize / 2;
-            read::answer(&manifest, &job.query, part, host.objects(), memory_bytes, &mut text)?;
+            let bytes = host.memory_bytes() as usize / 2;
+            let if_short = match job.is_one_task() {
+                // A lookup starts with far less than its share of the node.
+                true if job.best_class == Class::Lookup && host.memory_may_grow() => IfShort::Ask,
+                true => IfShort::AskForDescendants,
+                false => IfShort::CarryOn,
+            };
+            let budget = read::Budget { bytes, if_short };
+            read::answer(&manifest, &job.query, part, host.objects(), budget, &mut text)?;
         }
         Work::WriteBucket { index, segments } => {
             let (segments, folder) = (open_all(segments)?, host.fresh_folder());
@@ -277,6 +290,7 @@ impl From<contrail_graph::Error> for TaskError {
         match error {
             contrail_graph::Error::Damaged(reason) => Failure::Graph(reason).into(),
             contrail_graph::Error::Unavailable(reason) => Failure::Unavailable(reason).into(),
+            contrail_graph::Error::WantsMemory => TaskError::OutOfMemory,
             contrail_graph::Error::Output(error) => error.into(),
         }
     }

@@ -200,8 +200,18 @@ impl Run {
     }
 
     /// A damaged or replaced graph costs time and never an answer: its successor, or else the query's
-    /// own passes, go on from the byte that was reached.
+    /// own passes, go on from the byte that was reached. Those passes also take over from a read of one
+    /// part that no node has the memory for, since they can spread it over many.
     async fn fall_back(&mut self, failure: Failure) -> Result<(), Failure> {
+        let is_too_large =
+            |job: &mut Job| matches!(failure, Failure::OverBudget(_)) && job.is_one_task();
+        if let Some(prepared) = &mut self.prepared
+            && prepared.linked.take_if(is_too_large).is_some()
+        {
+            let job = prepared.own_passes.clone();
+            self.submit(job, Admission::Granted);
+            return Ok(());
+        }
         let prepared = self.prepared.as_mut().filter(|_| matches!(failure, Failure::Graph(_)));
         let Some(prepared) = prepared else { return Err(failure) };
         let Some(damaged) = prepared.graph() else { return Err(failure) };

@@ -216,6 +216,10 @@ impl Host for TaskHost<'_> {
         self.grant.memory_bytes.min(1 << 30)
     }
 
+    fn memory_may_grow(&self) -> bool {
+        false
+    }
+
     fn part_bytes(&self) -> usize {
         self.part_bytes
     }

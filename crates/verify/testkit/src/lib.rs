@@ -9,6 +9,7 @@ mod funnel;
 mod program;
 mod queries;
 mod soup;
+mod tally;
 mod traffic;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use rand::{SeedableRng, rngs::StdRng};
 pub use echo::{echo_elf, padded_echo_elf};
 pub use funnel::{FUNNEL_HALF, funnel_elf};
 pub use queries::random_query;
+pub use tally::{TALLIES, tally_elf};
 pub use traffic::TrafficWorld;
 
 /// The two files that determine a run.

@@ -20,6 +20,7 @@ mod pieces;
 mod prune;
 mod pruned;
 mod segment;
+mod skeleton;
 mod vertices;
 mod writer;
 

@@ -8,14 +8,15 @@ use super::{
     bucket::References,
     pieces::{Name, Piece, Slots},
     pruned::{EXPORTED, LASTS, Named, Pruned, SHARED, SLOTS, UNIONS, numbers},
+    skeleton::SkeletonWriter,
     writer::{FolderWriter, StreamWriter},
 };
 use crate::{
     Error, Objects,
     coding::{Hash, deserialize, hash, serialize, take_column, take_section},
-    events::{INPUTS, OUTPUTS, Outline},
+    events::{CHANNELS, INPUTS, OUTPUTS, Outline, list_channels},
     keys::{LASTING, LISTS, Run, TIER_SHIFT, TIERS, TRANSIENT, normalize},
-    manifest::{EventBlock, Folder, Kind, Segment, Stream},
+    manifest::{EventBlock, Folder, Kind, Segment, Stored, Stream},
     records::{Head, Records},
 };
 
@@ -49,6 +50,7 @@ struct SegmentWriter<'a> {
     inlined: Vec<Run>,
     remembered: Vec<(Hash, Name)>,
     streams: [StreamWriter; 4],
+    skeleton: SkeletonWriter,
     references: References,
     first_output: u64,
     /// The last row, which the next may lengthen.
@@ -80,31 +82,45 @@ impl Layout {
         writer.add_plain(pruned.unions, &flags)?;
         writer.add_rows(pruned.rows)?;
 
-        let SegmentWriter { streams: writers, references, nodes, .. } = writer;
+        let SegmentWriter { streams: writers, skeleton, references, nodes, .. } = writer;
         let mut folder = FolderWriter::new(objects, prefix, self.object_bytes);
         let mut streams = [Stream::default(); 4];
         for (stream, writer) in streams.iter_mut().zip(writers) {
             *stream = writer.finish(&mut folder)?;
         }
         let (mut events, positions) = (pruned.events, pruned.header.positions);
-        let events = [
+        let lists_last = skeleton.lists_last;
+        let skeleton = skeleton.finish(&streams[Kind::Lasting as usize], &mut folder)?;
+        let [(inputs, input_channels), (outputs, output_channels)] = [
             store_events(&mut events, positions[INPUTS], &mut folder)?,
             store_events(&mut events, positions[OUTPUTS], &mut folder)?,
         ];
+        let (events, channels) = ([inputs, outputs], [input_channels, output_channels]);
         let (span, levels, folder) = (named.span, references.levels(), folder.finish()?);
         let temporary = format!("{}/references", folder.prefix);
         let temporary = FolderWriter::new(objects, &temporary, self.object_bytes);
         let references = references.store(&streams, self, temporary)?;
-        let segment = Segment { span, folder, nodes, streams, events, levels };
+        let segment = Segment {
+            span,
+            folder,
+            nodes,
+            streams,
+            events,
+            channels,
+            skeleton,
+            lists_last,
+            levels,
+        };
         Ok(serialize(&SegmentNote { segment, references }))
     }
 }
 
+/// Also returns the list of their channels.
 fn store_events(
     bytes: &mut &[u8],
     position: u64,
     folder: &mut FolderWriter<'_>,
-) -> Result<(Outline, Stream), Error> {
+) -> Result<((Outline, Stream), Option<Stored>), Error> {
     let outlines: Vec<Outline> = deserialize(take_section(bytes)?)?;
     let sections = (0..3 * outlines.len()).map(|_| take_section(bytes));
     let sections = sections.collect::<Result<Vec<_>, _>>()?;
@@ -119,7 +135,11 @@ fn store_events(
     };
     let table = Vec::from_iter(outlines.iter().enumerate().map(block));
     let stream = folder.add_table(&table, sections.iter().map(|bytes| bytes.len() as u64).sum())?;
-    Ok((outlines.into_iter().reduce(Outline::join).unwrap_or(Outline::empty(position)), stream))
+    let channels =
+        list_channels(outlines.iter().zip(sections.iter().copied().skip(CHANNELS).step_by(3)))?;
+    let channels = (!outlines.is_empty()).then(|| folder.add(&channels)).transpose()?;
+    let outline = outlines.into_iter().reduce(Outline::join).unwrap_or(Outline::empty(position));
+    Ok(((outline, stream), channels))
 }
 
 impl<'a> SegmentWriter<'a> {
@@ -138,6 +158,7 @@ impl<'a> SegmentWriter<'a> {
             inlined: Vec::new(),
             remembered: vec![(Hash::default(), Name::CLEAN); remembered],
             streams: Kind::ALL.map(|_| StreamWriter::new(recent, layout.block_bytes)),
+            skeleton: SkeletonWriter::new(recent, layout),
             references: References::new(),
             first_output: pruned.header.positions[OUTPUTS],
             open_row: None,
@@ -296,6 +317,9 @@ impl<'a> SegmentWriter<'a> {
     #[inline]
     fn store(&mut self, kind: Kind, head: Head, runs: &[Run]) {
         let (block, first_head) = self.streams[kind as usize].push(head, runs);
+        if kind == Kind::Lasting {
+            self.skeleton.push(head, runs);
+        }
         for (index, &run) in runs.iter().enumerate() {
             let run =
                 if head.steps && index == 0 { Run::at(run.start, head.len.into()) } else { run };

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Reader,
+    Need, Reader,
     grouped::Grouped,
     node_map::{Absent, NodeMap},
     store::{Place, Table},
@@ -145,7 +145,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
                 self.reader.store.decode_first(&[place], &mut records)?;
                 self.visit(&records);
                 if self.bytes() > self.reader.sets_bytes {
-                    return Ok(None);
+                    return self.reader.ask_for_memory(Need::Ancestors).map(|()| None);
                 } else if size_of_val(&self.inputs[..]) > self.reader.batch_bytes {
                     self.identify_inputs()?;
                 }

@@ -2,125 +2,111 @@
 //! of those nodes.
 //!
 //! The index says which blocks to scan, one level of descendants at a time. Each level takes round
-//! trips, so a deep search gives up on the index and scans all the later unions in order.
+//! trips, so a deep search gives up on the index and scans in order: the skeletons of all later
+//! segments for lasting unions, and the rest of each segment that it is in for transient ones.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range, rc::Rc};
 
 use contrail_summary::gallop;
 
 use super::{
-    Reader,
+    Need, Reader,
+    node_map::NodeMapMark,
     plan::cost_of,
+    rows::Rows,
     store::{Place, Table},
-    values::{NodeValues, Value},
+    values::{NodeValues, Value, ValuesMark},
 };
 use crate::{
     Error, Manifest,
     cells::{self, LEVELS},
+    coding::take_section,
     events::{INPUTS, OUTPUTS},
     keys::{LISTS, Run, append, normalize},
-    manifest::Kind,
+    manifest::{Kind, Segment, Skeleton},
     records::{Head, Records},
 };
 
 /// What one level of the search is taken to cost, beyond its blocks, in bytes that a scan would read.
 const LEVEL_BYTES: u64 = 4 << 20;
-/// A block that the search follows is decoded again to be evaluated, and so is the index of its nodes.
-const DECODINGS_OF_A_BLOCK: u64 = 3;
-/// A search may decode this much more than going backward would.
-const LEAST_SEARCH_BYTES: u64 = 1 << 20;
-
 /// The waits for this many levels are not counted, since most searches end by then.
 const FREE_LEVELS: u64 = 2;
+/// A block that the search follows is decoded again to be evaluated, and so is the index of its nodes.
+const DECODINGS_OF_A_BLOCK: u64 = 3;
+/// A search turns to a scan once it has cost this part of what the scan would. One that has come so
+/// far is usually following a running total, and would go on to the end.
+const SCAN_COST_DIVISOR: u64 = 4;
+/// A search may decode this much more than going backward would.
+const LEAST_SEARCH_BYTES: u64 = 1 << 20;
+/// A scan looks up its descendants in the index whenever it has found this many runs of them.
+const RUNS_LOOKED_UP_TOGETHER: usize = 1 << 16;
 
 /// A kind, a segment and an index in its table, so that ascending order is topological.
 type Block = (Kind, usize, usize);
 
-impl Reader<'_> {
-    /// Adds the descendants' values to `self.nodes`, as far as the outputs at `positions` may use
-    /// them. Returns the blocks of rows to scan, in order, or `None` if the descendants outgrow
-    /// memory or would cost more than the part's own rows, so that it should go backward after all.
-    pub(super) fn find_descendants(&mut self, positions: Run) -> Result<Option<Vec<Place>>, Error> {
-        let segments = &self.store.manifest.segments;
-        let end =
-            segments.partition_point(|segment| segment.positions(OUTPUTS).start < positions.end);
-        let sources = self.list_sources(end)?;
-        let mut blocks = BTreeSet::from_iter(self.blocks_that_refer_to(&sources, end)?);
-        let own = segments.iter().map(|it| cost_of(it, positions.within(it.positions(OUTPUTS))));
+/// Records to evaluate.
+#[derive(Clone, Copy)]
+enum Step {
+    Block(Block),
+    Skeleton(Place),
+}
+
+struct Search<'s, 'r, 'a> {
+    rows: &'s mut Rows<'r, 'a>,
+    /// The selected input positions.
+    sources: Rc<[Run]>,
+    /// The segments that have the part's rows.
+    own: Range<usize>,
+    /// The blocks that may refer to a source or to a descendant, and have not been evaluated.
+    blocks: BTreeSet<Block>,
+    /// The search gives up before the store's `decoded_bytes` pass this.
+    most_decoded: u64,
+    /// How much of the index may still be read for the nodes that scans find. `None` once they were
+    /// too many, and all of the part's transient unions and rows have been put in `blocks`.
+    index_bytes_left: Option<u64>,
+    /// What was known before any transient union, once the search has come to those.
+    lasting: Option<(NodeMapMark, ValuesMark)>,
+}
+
+impl Rows<'_, '_> {
+    /// Writes the rows that have a source. Returns false if the descendants outgrow memory, or would
+    /// cost more than going backward. Then `self.positions` are those still to be written.
+    pub(super) fn add_descendants(&mut self) -> Result<bool, Error> {
+        let (positions, segments) = (self.positions, &self.reader.store.manifest.segments);
+        let own = positions.among(segments, |segment| segment.positions(OUTPUTS));
+        let cost = segments.iter().map(|it| cost_of(it, positions.within(it.positions(OUTPUTS))));
+        let (cost, floor) = (cost.sum::<u64>(), self.reader.first_node_with_sources());
+        let history = segments[..own.end].iter().filter(|segment| segment.nodes.end > floor);
+        let history: u64 = history.map(|segment| segment.stream(Kind::Lasting).bytes).sum();
         // Every part repeats the search, which is wasteful only if there are several.
-        let is_only_part = positions.includes(self.sinks.hull());
-        let most_decoded =
-            if is_only_part { u64::MAX } else { LEAST_SEARCH_BYTES + own.sum::<u64>() };
-        for kind in [Kind::Lasting, Kind::Transient] {
-            if !self.search(kind, &sources, (end, most_decoded), &mut blocks)? {
-                self.forget_nodes();
-                return Ok(None);
-            }
+        let is_only_part = positions.includes(self.reader.sinks.hull());
+        let sources: Rc<[Run]> = self.reader.list_sources(own.end)?.into();
+        self.reader.source_positions = Some(sources.clone());
+        let mut search = Search {
+            rows: self,
+            sources,
+            own,
+            blocks: BTreeSet::new(),
+            most_decoded: if is_only_part {
+                u64::MAX
+            } else {
+                LEAST_SEARCH_BYTES + cost + 2 * history
+            },
+            index_bytes_left: Some(cost / SCAN_COST_DIVISOR),
+            lasting: None,
+        };
+        if search.run()? {
+            return Ok(true);
         }
-        self.source_positions = Some(sources);
-        let is_wanted = |block: &Block| segments[block.1].positions(OUTPUTS).overlaps(positions);
-        self.places(blocks.into_iter().filter(is_wanted), Some(positions)).map(Some)
+        self.reader.forget_nodes();
+        self.reader.source_positions = None;
+        Ok(false)
     }
+}
 
-    fn is_full(&self) -> bool {
-        self.values.bytes() + self.nodes.bytes() > self.sets_bytes
-    }
-
-    /// Finds the descendants of the kinds up to `kind`. Their blocks are taken out of `blocks`, and
-    /// those of later kinds that refer to them are put in. Returns false if it gave up.
-    fn search(
-        &mut self,
-        kind: Kind,
-        sources: &[Run],
-        (end, most_decoded): (usize, u64),
-        blocks: &mut BTreeSet<Block>,
-    ) -> Result<bool, Error> {
-        let segments = &self.store.manifest.segments;
-        let (mut reached, mut scans, decoded_before) =
-            (NodeValues::default(), false, self.store.decoded_bytes);
-        let mut found = Vec::from_iter(blocks.iter().copied().take_while(|block| block.0 <= kind));
-        for level in 0.. {
-            let Some(first) = found.iter().map(|block| block.1).min() else { break };
-            // Only its own segment refers to a transient union.
-            let rest = match kind {
-                Kind::Lasting => BTreeSet::from_iter(first..end),
-                _ => found.iter().map(|block| block.1).collect(),
-            };
-            let rest = rest.iter().map(|&segment| (segment, segments[segment].stream(kind)));
-            let places = self.places(found.into_iter(), None)?;
-
-            let next = stored_bytes(&places);
-            let spent = self.store.decoded_bytes - decoded_before + DECODINGS_OF_A_BLOCK * next;
-            let waited = LEVEL_BYTES * u64::saturating_sub(level, FREE_LEVELS);
-            scans = level > 0 && spent + waited > rest.clone().map(|it| it.1.bytes).sum();
-            if scans {
-                blocks.extend(rest.flat_map(|(at, stream)| {
-                    (0..stream.blocks as usize).map(move |index| (kind, at, index))
-                }));
-                break;
-            }
-            if self.store.decoded_bytes + next > most_decoded {
-                return Ok(false);
-            }
-            let frontier = self.spread(&places, sources, &mut reached)?;
-            found = self.blocks_that_refer_to(&frontier, end)?;
-            blocks.extend(&found);
-            found.retain(|block| block.0 <= kind);
-        }
-        drop(reached);
-        let later = blocks.split_off(&(Kind::ALL[kind as usize + 1], 0, 0));
-        let places = self.places(std::mem::replace(blocks, later).into_iter(), None)?;
-        if self.store.decoded_bytes + stored_bytes(&places) > most_decoded {
-            return Ok(false);
-        }
-        let descendants = self.evaluate(&places, sources)?;
-        if self.is_full() {
-            return Ok(false);
-        } else if scans {
-            let found = self.blocks_that_refer_to(&descendants, end)?;
-            blocks.extend(found.into_iter().filter(|block| block.0 > kind));
-        }
-        Ok(true)
+impl Reader<'_> {
+    fn bytes_of_sets(&self) -> usize {
+        self.values.bytes() + self.nodes.bytes()
     }
 
     /// The selected input positions in the segments before `end`.
@@ -161,17 +147,177 @@ impl Reader<'_> {
         })?;
         Ok(places)
     }
+}
 
-    /// The blocks of the segments before `end` that may refer to any of `keys`, in order.
-    fn blocks_that_refer_to(&mut self, keys: &[Run], end: usize) -> Result<Vec<Block>, Error> {
-        let manifest = self.store.manifest;
+impl Search<'_, '_, '_> {
+    /// Returns false if it gave up.
+    fn run(&mut self) -> Result<bool, Error> {
+        self.look_up(&self.sources.clone())?;
+        // Lists refer only to inputs, so the index has found them all.
+        let lists = Vec::from_iter(self.take_blocks(Kind::Lists).into_iter().map(Step::Block));
+        if !self.evaluate(&lists, Some(Kind::Lists))? || !self.find_unions(Kind::Lasting)? {
+            return Ok(false);
+        }
+        // What is left costs no more than going backward would.
+        self.most_decoded = u64::MAX;
+        self.lasting = Some((self.rows.reader.nodes.mark(), self.rows.reader.values.mark()));
+        if !self.find_unions(Kind::Transient)? {
+            return Ok(false);
+        }
+        self.write_rows_before(self.own.end).map(|()| true)
+    }
+
+    /// The transient unions of the segments before `end` have been evaluated, and no others.
+    fn write_rows_before(&mut self, end: usize) -> Result<(), Error> {
+        let later = self.blocks.split_off(&(Kind::Rows, end, 0));
+        let blocks = std::mem::replace(&mut self.blocks, later);
+        let places = self.rows.reader.places(blocks.into_iter(), Some(self.rows.positions))?;
+        self.rows.add_blocks(&places)?;
+        self.rows.write_batch()?;
+        let Reader { store, nodes, values, .. } = &mut *self.rows.reader;
+        if let Some((next, marks)) = store.manifest.segments.get(end).zip(self.lasting.as_ref()) {
+            self.rows.positions.start =
+                self.rows.positions.start.max(next.positions(OUTPUTS).start);
+            nodes.forget_transient(&marks.0);
+            values.forget_since(marks.1);
+        }
+        Ok(())
+    }
+
+    /// Finds the descendants of one kind, once those of the earlier kinds have been found. Returns
+    /// false if it gave up.
+    fn find_unions(&mut self, kind: Kind) -> Result<bool, Error> {
+        let (mut reached, decoded_before) =
+            (NodeValues::default(), self.rows.reader.store.decoded_bytes);
+        let mut found = Vec::from_iter(self.blocks.iter().copied().take_while(|it| it.0 == kind));
+        for level in 0.. {
+            if found.is_empty() {
+                break;
+            }
+            let places = self.rows.reader.places(found.iter().copied(), None)?;
+            let (next, decoded) = (stored_bytes(&places), self.rows.reader.store.decoded_bytes);
+            let spent = decoded - decoded_before + DECODINGS_OF_A_BLOCK * next;
+            let waited = LEVEL_BYTES * u64::saturating_sub(level, FREE_LEVELS);
+            let scanned = self.scanned_after(&found);
+            let patience = if level == 0 { 1 } else { SCAN_COST_DIVISOR };
+            if self.index_bytes_left.is_none() && kind == Kind::Transient
+                || (spent + waited) * patience > self.scan_bytes(&scanned)
+            {
+                drop(reached);
+                let steps = self.plan_scan(kind, &scanned);
+                return self.evaluate(&steps, Some(kind));
+            } else if decoded + next > self.most_decoded {
+                return Ok(false);
+            }
+            let frontier = self.spread(&places, &mut reached)?;
+            found = self.look_up(&frontier)?;
+            found.retain(|block| block.0 == kind);
+        }
+        drop(reached);
+        let steps = Vec::from_iter(self.take_blocks(kind).into_iter().map(Step::Block));
+        self.evaluate(&steps, None)
+    }
+
+    /// For each segment that has descendants of the `found` blocks, the first block that may.
+    fn scanned_after(&self, found: &[Block]) -> Vec<Block> {
+        match found[0] {
+            (Kind::Lasting, first, _) => {
+                let later = (first + 1..self.own.end).map(|segment| (Kind::Lasting, segment, 0));
+                [found[0]].into_iter().chain(later).collect()
+            }
+            // Only its own segment refers to a transient union.
+            _ => found.chunk_by(|left, right| left.1 == right.1).map(|same| same[0]).collect(),
+        }
+    }
+
+    fn scan_bytes(&self, firsts: &[Block]) -> u64 {
+        let bytes = |&(kind, segment, first): &Block| {
+            let segment = &self.rows.reader.store.manifest.segments[segment];
+            let stream = segment.stream(kind);
+            match skeleton_for(kind, segment) {
+                Skeleton::Omitted => {
+                    stream.bytes - stream.bytes * first as u64 / u64::from(stream.blocks.max(1))
+                }
+                skeleton => skeleton.bytes(),
+            }
+        };
+        firsts.iter().map(bytes).sum()
+    }
+
+    /// A skeleton has no references to inputs or lists. It comes after its segment's blocks that the
+    /// index has found for those, and adds to their values.
+    fn plan_scan(&mut self, kind: Kind, firsts: &[Block]) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for &(_, at, first) in firsts {
+            let segment = &self.rows.reader.store.manifest.segments[at];
+            match skeleton_for(kind, segment) {
+                Skeleton::Empty => {}
+                Skeleton::Stored(it) => steps.push((at, Step::Skeleton(Place::in_segment(at, it)))),
+                Skeleton::Omitted => {
+                    let rest = first..segment.stream(kind).blocks as usize;
+                    self.blocks.extend(rest.map(|index| (kind, at, index)));
+                }
+            }
+        }
+        let blocks = self.take_blocks(kind).into_iter();
+        steps.splice(..0, blocks.map(|block| (block.1, Step::Block(block))));
+        steps.sort_by_key(|&(segment, _)| segment);
+        steps.into_iter().map(|(_, step)| step).collect()
+    }
+
+    fn take_blocks(&mut self, kind: Kind) -> BTreeSet<Block> {
+        let later = self.blocks.split_off(&(Kind::ALL[kind as usize + 1], 0, 0));
+        std::mem::replace(&mut self.blocks, later)
+    }
+
+    /// Notes the blocks that may refer to any of `keys`, and returns them in order.
+    fn look_up(&mut self, keys: &[Run]) -> Result<Vec<Block>, Error> {
+        let found = self.blocks_that_refer_to(keys, &mut { u64::MAX })?.unwrap_or_default();
+        self.blocks.extend(&found);
+        Ok(found)
+    }
+
+    /// Notes the blocks of later kinds that may refer to some evaluated nodes of `kind`.
+    fn look_up_evaluated(&mut self, kind: Kind, nodes: &[Run]) -> Result<(), Error> {
+        if kind == Kind::Lists {
+            return self.look_up(nodes).map(drop);
+        }
+        let Some(mut bytes_left) = self.index_bytes_left.take() else { return Ok(()) };
+        let mut found = Vec::new();
+        match self.blocks_that_refer_to(nodes, &mut bytes_left)? {
+            Some(blocks) => (found, self.index_bytes_left) = (blocks, Some(bytes_left)),
+            None => {
+                let segments = &self.rows.reader.store.manifest.segments;
+                for at in self.rows.positions.among(segments, |it| it.positions(OUTPUTS)) {
+                    for kind in [Kind::Transient, Kind::Rows] {
+                        let blocks = 0..segments[at].stream(kind).blocks as usize;
+                        found.extend(blocks.map(|index| (kind, at, index)));
+                    }
+                }
+            }
+        }
+        self.blocks.extend(found.into_iter().filter(|block| block.0 > kind));
+        Ok(())
+    }
+
+    /// Of the blocks that the part's rows may depend on, those that may refer to any of `keys`.
+    /// `None` if that would read more of the index than `bytes_left`, from which it takes what it reads.
+    fn blocks_that_refer_to(
+        &mut self,
+        keys: &[Run],
+        bytes_left: &mut u64,
+    ) -> Result<Option<Vec<Block>>, Error> {
+        if keys.is_empty() {
+            return Ok(Some(Vec::new()));
+        }
+        let (manifest, store) = (self.rows.reader.store.manifest, &mut self.rows.reader.store);
         let total: u64 = manifest.segments.iter().map(|segment| segment.blocks()).sum();
         let (mut records, mut is_found) = (Records::default(), vec![false; total as usize]);
         let (cells, mut places) = (cells_by_bucket(manifest, keys), Vec::new());
         let buckets = Vec::from_iter((0..cells.len()).filter(|&bucket| !cells[bucket].is_empty()));
         let tables = Vec::from_iter(buckets.iter().map(|&bucket| Table::Index { bucket }));
         let mut wanted = Vec::new();
-        self.store.blocks_of(&tables, |index, table| {
+        store.blocks_of(&tables, |index, table| {
             let cells = &cells[buckets[index]];
             for block in table {
                 let own = &cells[block.heads.among(cells, |run| *run)];
@@ -181,8 +327,10 @@ impl Reader<'_> {
                 }
             }
         })?;
+        let Some(left) = bytes_left.checked_sub(stored_bytes(&places)) else { return Ok(None) };
+        *bytes_left = left;
         for (index, cells) in wanted.into_iter().enumerate() {
-            self.store.decode_first(&places[index..], &mut records)?;
+            store.decode_first(&places[index..], &mut records)?;
             let mut next = 0;
             for run in cells {
                 next += gallop(&records.heads[next..], |head| head.start < run.start);
@@ -194,36 +342,36 @@ impl Reader<'_> {
             }
         }
         let (mut found, mut rest) = (Vec::new(), &is_found[..]);
-        for (segment, kind) in (0..end).flat_map(|segment| Kind::ALL.map(|kind| (segment, kind))) {
+        for (segment, kind) in
+            (0..self.own.end).flat_map(|segment| Kind::ALL.map(|kind| (segment, kind)))
+        {
             let own;
             (own, rest) = rest.split_at(manifest.segments[segment].stream(kind).blocks as usize);
-            if own.contains(&true) {
+            let lasts = kind == Kind::Lasting
+                || kind == Kind::Lists && manifest.segments[segment].lists_last;
+            if (lasts || self.own.contains(&segment)) && own.contains(&true) {
                 found.extend(
                     (0..own.len()).filter(|&index| own[index]).map(|index| (kind, segment, index)),
                 );
             }
         }
         found.sort_unstable();
-        Ok(found)
+        Ok(Some(found))
     }
 
     /// Adds to `reached` the nodes of some blocks that refer to a source or to a node in it.
     /// Returns those that are new.
-    fn spread(
-        &mut self,
-        places: &[Place],
-        sources: &[Run],
-        reached: &mut NodeValues,
-    ) -> Result<Vec<Run>, Error> {
+    fn spread(&mut self, places: &[Place], reached: &mut NodeValues) -> Result<Vec<Run>, Error> {
+        let (Reader { store, nodes, .. }, sources) = (&mut *self.rows.reader, &self.sources);
         let (mut records, mut new) = (Records::default(), Vec::new());
         for index in 0..places.len() {
-            self.store.decode_first(&places[index..], &mut records)?;
+            store.decode_first(&places[index..], &mut records)?;
             let mut scan = Scan::new(sources);
             while let Some((head, runs)) =
-                scan.next(&records, |run| self.nodes.may_have_any(run) | reached.may_have_any(run))
+                scan.next(&records, |run| nodes.may_have_any(run) | reached.may_have_any(run))
             {
                 let holds = |&run: &Run| {
-                    holds_source(run, sources, &self.nodes)
+                    holds_source(run, sources, nodes)
                         || (run.start >= LISTS && reached.any_within(run))
                 };
                 if runs.iter().any(holds) && reached.get(head.start).is_none() {
@@ -235,37 +383,92 @@ impl Reader<'_> {
         Ok(new)
     }
 
-    /// Returns the nodes of some blocks that hold sources, and pins their values. It stops
-    /// early if memory is full.
-    fn evaluate(&mut self, places: &[Place], sources: &[Run]) -> Result<Vec<Run>, Error> {
-        let (mut records, mut descendants) = (Records::default(), Vec::new());
-        let (mut ids, mut operands) = (Vec::new(), Vec::new());
-        for index in 0..places.len() {
-            if self.is_full() {
-                break;
+    /// Gives values to the nodes that hold sources. With `look_up_after`, it also notes the blocks
+    /// of later kinds that refer to those nodes. Returns false if it gave up.
+    fn evaluate(&mut self, steps: &[Step], look_up_after: Option<Kind>) -> Result<bool, Error> {
+        let blocks = steps.iter().filter_map(|step| match step {
+            Step::Block(block) => Some(*block),
+            Step::Skeleton(_) => None,
+        });
+        let mut blocks = self.rows.reader.places(blocks, None)?.into_iter();
+        let places = Vec::from_iter(steps.iter().filter_map(|step| match step {
+            Step::Block(_) => blocks.next(),
+            Step::Skeleton(place) => Some(*place),
+        }));
+        if self.rows.reader.store.decoded_bytes + stored_bytes(&places) > self.most_decoded {
+            return Ok(false);
+        }
+        let (mut records, mut new) = (Records::default(), Vec::new());
+        let mut used_before = self.rows.reader.bytes_of_sets().min(self.rows.reader.sets_bytes);
+        for (index, step) in steps.iter().enumerate() {
+            let bytes = self.rows.reader.store.first_of(&places[index..])?;
+            self.rows.reader.store.decoded_bytes += bytes.len() as u64;
+            let mut rest = &bytes[..];
+            while !rest.is_empty() {
+                records.decode(match step {
+                    Step::Block(_) => std::mem::take(&mut rest),
+                    Step::Skeleton(_) => take_section(&mut rest)?,
+                })?;
+                self.evaluate_records(&records, &mut new)?;
             }
-            self.store.decode_first(&places[index..], &mut records)?;
-            let mut scan = Scan::new(sources);
-            while let Some((head, runs)) = scan.next(&records, |run| self.nodes.may_have_any(run)) {
-                ids.clear();
-                operands.clear();
-                for &run in runs {
-                    if run.start >= LISTS {
-                        self.nodes.append_within(run, &mut operands);
-                    } else if holds_source(run, sources, &self.nodes) {
-                        self.sources.identify(&mut self.store, run, &mut ids)?;
-                    }
+            let (used, budget) = (self.rows.reader.bytes_of_sets(), self.rows.reader.sets_bytes);
+            if used > budget {
+                return self.rows.reader.ask_for_memory(Need::Descendants).map(|()| false);
+            }
+            // Between two segments, the transient unions so far can be used up and forgotten.
+            let next_segment = match (step, steps.get(index + 1)) {
+                (Step::Block((Kind::Transient, at, _)), Some(Step::Block((_, next, _))))
+                    if next > at && used - used_before.min(used) > (budget - used_before) / 4 =>
+                {
+                    Some(*next)
                 }
-                if !ids.is_empty() || !operands.is_empty() {
-                    let value = self.values.unite(&ids, &mut operands);
-                    self.values.pin(value);
-                    self.nodes.insert(head.start, value);
-                    append(&mut descendants, head.run());
-                }
+                _ => None,
+            };
+            if new.len() >= RUNS_LOOKED_UP_TOGETHER
+                || index + 1 == steps.len()
+                || next_segment.is_some()
+            {
+                look_up_after.map_or(Ok(()), |kind| self.look_up_evaluated(kind, &new))?;
+                new.clear();
+            }
+            if let Some(next) = next_segment {
+                self.write_rows_before(next)?;
+                used_before = self.rows.reader.bytes_of_sets().min(budget);
             }
         }
-        Ok(descendants)
+        Ok(true)
     }
+
+    /// Adds to the nodes' values and pins them. Appends to `new` the nodes that had no value before.
+    fn evaluate_records(&mut self, records: &Records, new: &mut Vec<Run>) -> Result<(), Error> {
+        let Reader { store, sources, nodes, values, .. } = &mut *self.rows.reader;
+        let (mut scan, mut ids, mut operands) = (Scan::new(&self.sources), Vec::new(), Vec::new());
+        while let Some((head, runs)) = scan.next(records, |run| nodes.may_have_any(run)) {
+            ids.clear();
+            operands.clear();
+            for &run in runs {
+                if run.start >= LISTS {
+                    nodes.append_within(run, &mut operands);
+                } else if holds_source(run, &self.sources, nodes) {
+                    sources.identify(store, run, &mut ids)?;
+                }
+            }
+            if !ids.is_empty() || !operands.is_empty() {
+                match nodes.get(head.start) {
+                    Some(so_far) => operands.push(so_far),
+                    None => append(new, head.run()),
+                }
+                let value = values.unite(&ids, &mut operands);
+                values.pin(value);
+                nodes.insert(head.start, value);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn skeleton_for(kind: Kind, segment: &Segment) -> Skeleton {
+    if kind == Kind::Lasting { segment.skeleton } else { Skeleton::Omitted }
 }
 
 /// For each bucket, the cells in it under which a reference to any of `keys` may be filed.

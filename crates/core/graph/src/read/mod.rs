@@ -17,7 +17,7 @@ mod store;
 mod text;
 mod values;
 
-use std::io;
+use std::{io, rc::Rc};
 
 use contrail_query::{Grain, Observed, Query};
 pub use plan::{Extent, Part, Strategy, plan};
@@ -39,6 +39,30 @@ use crate::{
 /// Larger batches share no more work, and their indexes would not fit in 32 bits.
 const MOST_BATCH_BYTES: usize = 256 << 20;
 
+/// The memory that a part may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    pub bytes: usize,
+    pub if_short: IfShort,
+}
+
+/// When a part fails with [`Error::WantsMemory`], in place of turning to a much slower method.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfShort {
+    CarryOn,
+    /// Only if the sources' descendants do not fit. Then the part would have to go backward from
+    /// all of its sinks, and a query of one part is sooner answered by a replay on many cores.
+    AskForDescendants,
+    Ask,
+}
+
+/// What does not fit in memory.
+#[derive(Clone, Copy)]
+enum Need {
+    Ancestors,
+    Descendants,
+}
+
 /// All that one part knows so far.
 struct Reader<'a> {
     store: Store<'a>,
@@ -46,13 +70,14 @@ struct Reader<'a> {
     sources: Selection<'a>,
     sinks: Selection<'a>,
     /// Going forward, the selected input positions. Then `nodes` has every node that holds any.
-    source_positions: Option<Vec<Run>>,
+    source_positions: Option<Rc<[Run]>>,
     values: Values,
     nodes: NodeValues,
     /// The most that a batch of rows, or of a sweep's inputs, may take.
     batch_bytes: usize,
     /// The most that `values` and `nodes` should take.
     sets_bytes: usize,
+    if_short: IfShort,
 }
 
 impl Reader<'_> {
@@ -79,6 +104,14 @@ impl Reader<'_> {
         self.store.prefetch_tables(events.into_iter().flatten().chain(records))
     }
 
+    /// Called before turning to a method that is slower and needs less memory.
+    fn ask_for_memory(&self, need: Need) -> Result<(), Error> {
+        match (self.if_short, need) {
+            (IfShort::CarryOn, _) | (IfShort::AskForDescendants, Need::Ancestors) => Ok(()),
+            _ => Err(Error::WantsMemory),
+        }
+    }
+
     fn forget_nodes(&mut self) {
         (self.values, self.nodes) = (Values::new(self.sets_bytes), NodeValues::default());
     }
@@ -88,33 +121,32 @@ impl Reader<'_> {
 /// of the query's policy.
 ///
 /// After an error, what has been written is a prefix of the true text, which may end within a line.
-/// Memory stays near `memory_bytes` unless the sets that one batch of rows needs at once take more.
+/// Memory stays near the budget unless the sets that one batch of rows needs at once take more.
 pub fn answer(
     manifest: &Manifest,
     query: &Query,
     part: &Part,
     objects: &dyn Objects,
-    memory_bytes: usize,
+    budget: Budget,
     out: &mut dyn io::Write,
 ) -> Result<(), Error> {
     assert!(query.observed == Observed::Outputs, "a graph has no other sinks");
-    let (sixteenth, grain) = (memory_bytes / 16, query.grain);
+    let (sixteenth, grain) = (budget.bytes / 16, query.grain);
+    let mut store = Store::new(manifest, objects, 2 * sixteenth);
+    let own = Run { start: part.positions.start, end: part.positions.end };
+    let own = own.among(&manifest.segments, |segment| segment.positions(OUTPUTS));
+    let (sources, sinks) = ((&query.sources, part.sources), (&query.sinks, part.sinks));
     let mut reader = Reader {
-        store: Store::new(manifest, objects, 2 * sixteenth),
+        sources: Selection::new(&mut store, INPUTS, sources, 0..own.end, grain, 3 * sixteenth)?,
+        sinks: Selection::new(&mut store, OUTPUTS, sinks, own, grain, sixteenth / 2)?,
+        store,
         grain,
-        sources: Selection::new(
-            manifest,
-            INPUTS,
-            (&query.sources, part.sources),
-            grain,
-            3 * sixteenth,
-        ),
-        sinks: Selection::new(manifest, OUTPUTS, (&query.sinks, part.sinks), grain, sixteenth / 2),
         source_positions: None,
         values: Values::new(6 * sixteenth),
         nodes: NodeValues::default(),
         batch_bytes: (2 * sixteenth).min(MOST_BATCH_BYTES),
         sets_bytes: 6 * sixteenth,
+        if_short: budget.if_short,
     };
     let start = reader.sinks.next_event_start(&mut reader.store, part.positions.start)?;
     let end = reader.sinks.next_event_start(&mut reader.store, part.positions.end)?;
@@ -123,14 +155,9 @@ pub fn answer(
         return Ok(());
     }
     reader.prefetch_home_tables(part.strategy, positions)?;
-    let blocks = match part.strategy {
-        Strategy::Forward => reader.find_descendants(positions)?,
-        Strategy::Backward => None,
-    };
     let mut rows = Rows::new(&mut reader, Text::new(out, 2 * sixteenth), positions);
-    match blocks {
-        Some(blocks) => rows.add_blocks(&blocks)?,
-        None => rows.add_selected_blocks()?,
+    if part.strategy == Strategy::Backward || !rows.add_descendants()? {
+        rows.add_selected_blocks()?;
     }
     rows.finish()
 }

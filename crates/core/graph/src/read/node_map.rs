@@ -6,7 +6,8 @@
 use crate::keys::{Run, TIER_SHIFT, TIERS, number_of};
 
 const PAGE: u64 = 16;
-const PAGES_IN_DIRECTORY: usize = 1 << 10;
+/// A running total has a node in each of thousands of segments, and each of those takes a directory.
+const PAGES_IN_DIRECTORY: usize = 1 << 8;
 const FILTER_WORDS: usize = 1 << 11;
 
 /// Indexes of pages.
@@ -18,12 +19,20 @@ pub(super) trait Absent: Copy + Eq {
 }
 
 pub(super) struct NodeMap<T> {
-    /// By tier.
-    directories: [Vec<Option<Box<Directory>>>; TIERS],
-    directory_count: usize,
+    /// By tier, indexes of directories.
+    roots: [Vec<u32>; TIERS],
+    /// The first has no pages, and stands in for every absent directory.
+    directories: Vec<Directory>,
     /// The first has no values, and stands in for every absent page.
     pages: Vec<[T; PAGE as usize]>,
     /// A bit for the low bits of each page's number. A scan asks mostly for nodes that are absent.
+    filter: Box<[u64; FILTER_WORDS]>,
+}
+
+/// The state of a map that had no transient union.
+pub(super) struct NodeMapMark {
+    directories: usize,
+    pages: usize,
     filter: Box<[u64; FILTER_WORDS]>,
 }
 
@@ -43,8 +52,8 @@ fn filter_bit(key: u64) -> (usize, u64) {
 impl<T: Absent> Default for NodeMap<T> {
     fn default() -> NodeMap<T> {
         NodeMap {
-            directories: Default::default(),
-            directory_count: 0,
+            roots: Default::default(),
+            directories: vec![[0; PAGES_IN_DIRECTORY]],
             pages: vec![[T::ABSENT; PAGE as usize]],
             filter: bytemuck::zeroed_box(),
         }
@@ -58,7 +67,7 @@ impl<T: Absent> NodeMap<T> {
     #[inline]
     pub(super) fn get(&self, key: u64) -> Option<T> {
         let (tier, directory, page) = locate(key);
-        let page = self.directories[tier].get(directory)?.as_deref()?[page];
+        let page = self.directories[*self.roots[tier].get(directory)? as usize][page];
         Some(self.pages[page as usize][(key % PAGE) as usize]).filter(|&it| it != T::ABSENT)
     }
 
@@ -71,12 +80,15 @@ impl<T: Absent> NodeMap<T> {
     pub(super) fn entry(&mut self, key: u64) -> &mut T {
         let ((tier, directory, page), (word, bit)) = (locate(key), filter_bit(key));
         self.filter[word] |= bit;
-        if self.directories[tier].len() <= directory {
-            self.directories[tier].resize(directory + 1, None);
+        if self.roots[tier].len() <= directory {
+            self.roots[tier].resize(directory + 1, 0);
         }
-        let directory = &mut self.directories[tier][directory];
-        self.directory_count += usize::from(directory.is_none());
-        let page = &mut directory.get_or_insert_with(bytemuck::zeroed_box)[page];
+        let directory = &mut self.roots[tier][directory];
+        if *directory == 0 {
+            *directory = u32::try_from(self.directories.len()).expect("they fit in memory");
+            self.directories.push([0; PAGES_IN_DIRECTORY]);
+        }
+        let page = &mut self.directories[*directory as usize][page];
         if *page == 0 {
             *page = u32::try_from(self.pages.len()).expect("the pages fit in memory");
             self.pages.push(self.pages[0]);
@@ -111,7 +123,21 @@ impl<T: Absent> NodeMap<T> {
         may_have(filter_bit(keys.start)) | may_have(filter_bit(keys.end - 1)) | (keys.len() > PAGE)
     }
 
+    pub(super) fn mark(&self) -> NodeMapMark {
+        assert!(self.roots[TIERS - 1].is_empty(), "there is no transient union yet");
+        let (directories, pages) = (self.directories.len(), self.pages.len());
+        NodeMapMark { directories, pages, filter: self.filter.clone() }
+    }
+
+    /// Only transient unions may have been added since the mark.
+    pub(super) fn forget_transient(&mut self, mark: &NodeMapMark) {
+        self.roots[TIERS - 1].clear();
+        self.directories.truncate(mark.directories);
+        self.pages.truncate(mark.pages);
+        self.filter.clone_from(&mark.filter);
+    }
+
     pub(super) fn bytes(&self) -> usize {
-        size_of_val(&self.pages[..]) + self.directory_count * size_of::<Directory>()
+        size_of_val(&self.pages[..]) + size_of_val(&self.directories[..])
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     Manifest,
     events::{INPUTS, OUTPUTS},
     keys::Run,
-    manifest::{Kind, Segment},
+    manifest::{Kind, Segment, Skeleton},
 };
 
 /// Up to this many events are a narrow selection.
@@ -18,6 +18,12 @@ const FEW_SINK_BYTES: u64 = 1 << 14;
 /// Going forward pays if the sources' share of the inputs is this many times less than the sinks'
 /// share of the outputs.
 const FORWARD_ADVANTAGE: f64 = 8.0;
+/// It does not pay if looking up the sources costs more than this part of one core's share of the rows.
+const LOOKING_UP_DIVISOR: u64 = 4;
+/// A part of a forward query has at least this many times as many rows as the work that it repeats.
+const REPEATED_WORK_DIVISOR: u64 = 2;
+/// Following running totals reads a skeleton, and then a few times as much of the index.
+const FOLLOWING_BYTES_PER_SKELETON_BYTE: u64 = 4;
 /// A part is worth starting for this many stored bytes of graph.
 const LEAST_PART_BYTES: u64 = 64 << 10;
 /// Each part reads the history of its running totals again, so a core gets more than one only if
@@ -79,17 +85,26 @@ pub fn plan(
     };
     let has_few_sinks = sinks.events <= FEW_EVENTS
         && (query.grain == Grain::Event || sinks.bytes <= FEW_SINK_BYTES);
-    let goes_forward =
-        !has_few_sinks && share(sources, INPUTS) * FORWARD_ADVANTAGE < share(sinks, OUTPUTS);
+    let cores = u64::from(cores.max(1));
+    // Every part of a forward query looks up the sources, and finds their lasting descendants.
+    let index: u64 = manifest.buckets.iter().map(|bucket| bucket.stream.bytes).sum();
+    let looking_up = (index as f64 * share(sources, INPUTS)) as u64;
+    let goes_forward = !has_few_sinks
+        && share(sources, INPUTS) * FORWARD_ADVANTAGE < share(sinks, OUTPUTS)
+        && looking_up <= LEAST_PART_BYTES.max(cost / cores / LOOKING_UP_DIVISOR);
     let (strategy, most) = match goes_forward {
-        // Every part finds the descendants again, so a few sources are not worth several.
-        true => (Strategy::Forward, (sources.events / FEW_EVENTS).min(cores.into())),
+        true => {
+            let since = Span { start: sources.span.start, end: span.end };
+            let history = manifest.segments.iter().filter(|segment| segment.span.overlaps(since));
+            let repeated = looking_up + history.map(cost_of_following).sum::<u64>();
+            let most = 1 + cost / (REPEATED_WORK_DIVISOR * repeated).max(1);
+            (Strategy::Forward, (sources.events / FEW_EVENTS).min(most).min(cores))
+        }
         false if query.grain == Grain::Event => (Strategy::Backward, sinks.events / FEW_EVENTS),
         false => {
             (Strategy::Backward, (sinks.events / FEW_EVENTS).max(sinks.bytes / FEW_SINK_BYTES))
         }
     };
-    let cores = u64::from(cores.max(1));
     let most_for_cores = cores * (cost / LARGE_PART_BYTES / cores).clamp(1, MOST_PARTS_PER_CORE);
     let count =
         most.min(most_for_cores).min((cost / LEAST_PART_BYTES).max(sinks.bytes / FEW_SINK_BYTES));
@@ -126,6 +141,14 @@ pub(super) fn cost_of(segment: &Segment, positions: Run) -> u64 {
     match positions.is_empty() || segment.stream(Kind::Rows).blocks == 0 {
         true => 0,
         false => scale(stored, positions.len(), segment.positions(OUTPUTS).len()),
+    }
+}
+
+/// About how many stored bytes are read to follow running totals forward across a segment.
+fn cost_of_following(segment: &Segment) -> u64 {
+    match segment.skeleton {
+        Skeleton::Omitted => segment.stream(Kind::Lasting).bytes,
+        skeleton => FOLLOWING_BYTES_PER_SKELETON_BYTE * skeleton.bytes(),
     }
 }
 

@@ -38,10 +38,10 @@ struct Piece {
 }
 
 pub(super) struct Rows<'r, 'a> {
-    reader: &'r mut Reader<'a>,
+    pub(super) reader: &'r mut Reader<'a>,
     text: Text<'r>,
     /// The positions of the part's sinks.
-    positions: Run,
+    pub(super) positions: Run,
     batch: Records,
     next_batch_bytes: usize,
     /// The row being put together: the sources that its records hold, and its nodes' values.
@@ -138,7 +138,7 @@ impl<'r, 'a> Rows<'r, 'a> {
         self.text.flush()
     }
 
-    fn write_batch(&mut self) -> Result<(), Error> {
+    pub(super) fn write_batch(&mut self) -> Result<(), Error> {
         let mut batch = std::mem::take(&mut self.batch);
         let pieces = self.select(&batch)?;
         let mut keys = Vec::with_capacity(batch.runs.len());

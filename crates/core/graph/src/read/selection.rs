@@ -1,6 +1,6 @@
 //! A selector applied to one side of the run. It reads only the events that it cannot do without.
 
-use std::rc::Rc;
+use std::{ops::Range, rc::Rc};
 
 use contrail_machine::Span;
 use contrail_query::{Grain, Selector, Term};
@@ -114,26 +114,29 @@ impl Terms {
 }
 
 impl<'a> Selection<'a> {
-    /// `span` covers the selected events.
+    /// `span` covers the selected events. Only the segments in `within` will be asked about.
     pub(super) fn new(
-        manifest: &'a Manifest,
+        store: &mut Store<'a>,
         side: usize,
         (selector, span): (&Selector, Span),
+        within: Range<usize>,
         grain: Grain,
         budget_bytes: usize,
-    ) -> Selection<'a> {
+    ) -> Result<Selection<'a>, Error> {
+        let manifest = store.manifest;
         let terms = manifest.segments.iter().map(|segment| match segment.span.overlaps(span) {
             true => Terms::among(&selector.terms, &segment.events[side].0),
             false => Terms::Nothing,
         });
-        let terms = Vec::from_iter(terms);
+        let mut terms = Vec::from_iter(terms);
+        drop_unused_channels(store, side, within, &mut terms)?;
         let segments = || manifest.segments.iter().map(|it| it.positions(side)).zip(&terms);
         let selected = segments().filter(|(_, terms)| !matches!(terms, Terms::Nothing));
         let hull = selected.map(|(positions, _)| positions).reduce(Run::hull).unwrap_or_default();
         let is_plain = grain == Grain::Byte
             && segments()
                 .all(|(run, terms)| !run.overlaps(hull) || matches!(terms, Terms::Everything));
-        Selection {
+        Ok(Selection {
             manifest,
             side,
             grain,
@@ -146,7 +149,7 @@ impl<'a> Selection<'a> {
             upcoming: Vec::new(),
             chunk_bytes: 0,
             budget_bytes,
-        }
+        })
     }
 
     pub(super) fn hull(&self) -> Run {
@@ -447,6 +450,34 @@ impl<'a> Selection<'a> {
         }
         Ok(chunk)
     }
+}
+
+/// Takes from each segment in `within` the terms whose channels it does not use. One long-lived
+/// channel widens every outline, so those seldom tell.
+fn drop_unused_channels(
+    store: &mut Store<'_>,
+    side: usize,
+    within: Range<usize>,
+    terms: &mut [Terms],
+) -> Result<(), Error> {
+    let segments = &store.manifest.segments;
+    let in_doubt =
+        |&at: &usize| terms[at].need_column(CHANNELS, &segments[at].events[side].0, Grain::Byte);
+    let list = |at: usize| Some((at, Place::in_segment(at, segments[at].channels[side]?)));
+    let (doubtful, places): (Vec<_>, Vec<_>) = within.filter(in_doubt).filter_map(list).unzip();
+    // The list of a single segment would save less than its round trip costs.
+    for (index, &segment) in doubtful.iter().enumerate().filter(|_| doubtful.len() > 1) {
+        let used = events::listed_channels(&store.first_of(&places[index..])?)?;
+        let is_used = |term: &Term| {
+            let next = used.get(used.partition_point(|&channel| channel < term.channels.first));
+            next.is_some_and(|&channel| channel <= term.channels.last)
+        };
+        if let Terms::Some(own) = &terms[segment] {
+            let own = Vec::from_iter(own.iter().copied().filter(is_used));
+            terms[segment] = Terms::among(&own, &segments[segment].events[side].0);
+        }
+    }
+    Ok(())
 }
 
 /// A column that was not read is empty, and every event fits the terms in that respect.

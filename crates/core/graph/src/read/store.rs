@@ -19,7 +19,7 @@ const MOST_BATCH_BLOCKS: usize = 4096;
 /// Neighbouring blocks are read as one, up to this size.
 const MOST_READ_BYTES: u32 = 2 << 20;
 
-/// A table, or one of its blocks.
+/// Some stored bytes.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Place {
     /// The folders of the segments are numbered first, and then those of the buckets.
@@ -58,6 +58,11 @@ impl Place {
     pub(super) fn of_block(manifest: &Manifest, table: Table, stored: Stored) -> Place {
         let is_shared = !matches!(table, Table::Records { kind: Kind::Transient | Kind::Rows, .. });
         Place { folder: stream(manifest, table).0, stored, is_shared }
+    }
+
+    /// Of what the manifest lists directly for a segment.
+    pub(super) fn in_segment(segment: usize, stored: Stored) -> Place {
+        Place { folder: segment, stored, is_shared: true }
     }
 
     fn address(&self) -> Address {

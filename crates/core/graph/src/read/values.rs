@@ -42,6 +42,10 @@ pub(super) struct Values {
     scratch: Vec<Set>,
 }
 
+/// How many values, and operands of those, there were at some time.
+#[derive(Clone, Copy)]
+pub(super) struct ValuesMark(usize, usize);
+
 impl Value {
     pub(super) const EMPTY: Value = Value(0);
 }
@@ -156,6 +160,17 @@ impl Values {
         }
         let sets = std::mem::replace(&mut self.sets, Sets::new());
         self.restart(sets, kept, nodes);
+    }
+
+    pub(super) fn mark(&self) -> ValuesMark {
+        ValuesMark(self.slots.len(), self.operands.len())
+    }
+
+    /// Forgets the values that have been made since the mark, even if they are pinned.
+    pub(super) fn forget_since(&mut self, ValuesMark(slots, operands): ValuesMark) {
+        self.slots.truncate(slots);
+        self.operands.truncate(operands);
+        self.tidy();
     }
 
     pub(super) fn bytes(&self) -> usize {

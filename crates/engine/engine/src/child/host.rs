@@ -12,6 +12,7 @@ use contrail_graph::{Objects, Read};
 use contrail_passes::Threads;
 use contrail_scheduler::{
     Failure, Helpers, Host, InTurn, LinkOutcome, OutputKind, Stored, TaskError,
+    tuning::RESERVATION_MIN,
 };
 use contrail_summary::Summary;
 use futures::{StreamExt, executor::block_on, stream};
@@ -139,6 +140,11 @@ impl Host for TaskHost<'_> {
 
     fn memory_bytes(&self) -> u64 {
         self.order.memory_bytes
+    }
+
+    fn memory_may_grow(&self) -> bool {
+        // The least reservation may also be the most that a tiny node has.
+        self.order.task.memory_bytes_min == 0 && self.order.memory_bytes > RESERVATION_MIN
     }
 
     fn part_bytes(&self) -> usize {
