@@ -2,7 +2,8 @@
 //!
 //! Most ancestors matter to only one node whose value is wanted. The sweep gives each of those to
 //! that *owner*, so the whole history of a running total becomes one list of runs. A node that two
-//! owners reach becomes an owner itself.
+//! owners reach becomes an owner itself, unless one of them is known to include the other. That keeps
+//! a sum of two words, whose high word takes a carry from every low one, down to two owners.
 
 use std::collections::BTreeMap;
 
@@ -70,7 +71,8 @@ struct Sweep<'r, 'a> {
     inputs: Vec<Inputs>,
     /// Each owner with its key, in descending order.
     owners: Vec<(Owner, u64)>,
-    owner_count: u32,
+    /// For each owner, the last that it was found to include, or itself.
+    includes: Vec<Owner>,
     /// Each user with an owner that it includes, and with a value that it includes.
     links: Vec<(Owner, Owner)>,
     constants: Vec<(Owner, Value)>,
@@ -92,7 +94,7 @@ impl Reader<'_> {
     pub(super) fn find_union(&mut self, roots: &[Run]) -> Result<Value, Error> {
         let mut sweep = Sweep::new(self);
         let user = 0;
-        (sweep.owners, sweep.owner_count) = (vec![(user, 0)], 1);
+        (sweep.owners, sweep.includes) = (vec![(user, 0)], vec![user]);
         roots.iter().for_each(|&keys| sweep.reach_all(keys, user));
         if let Some(values) = sweep.run()? {
             return Ok(values[user as usize]);
@@ -116,7 +118,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
             pending: BTreeMap::new(),
             inputs: Vec::new(),
             owners: Vec::new(),
-            owner_count: 0,
+            includes: Vec::new(),
             links: Vec::new(),
             constants: Vec::new(),
             misses: 0,
@@ -274,6 +276,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
                 }
             }
         }
+        self.states.forget_from(self.visiting.start);
     }
 
     #[inline]
@@ -291,18 +294,26 @@ impl<'r, 'a> Sweep<'r, 'a> {
     fn reach(&mut self, key: u64, user: Owner) {
         let entry = self.states.entry(key);
         let (State(old), is_new) = (*entry, *entry == State::ABSENT);
-        if user != ROOT && (is_new || old == user) {
+        let includes = |outer: Owner, inner| self.includes.get(outer as usize) == Some(&inner);
+        if user != ROOT && (is_new || old == user || includes(old, user)) {
             *entry = State(user);
-        } else {
+        } else if old & IS_OWNER != 0 || !includes(user, old) {
+            let mut link = |outer: Owner, inner: Owner, includes: &mut [Owner]| {
+                if std::mem::replace(&mut includes[outer as usize], inner) != inner {
+                    self.links.push((outer, inner));
+                }
+            };
             if is_new || old & IS_OWNER == 0 {
-                assert!(self.owner_count < IS_OWNER - 1, "the owners fit in memory");
-                *entry = State(self.owner_count | IS_OWNER);
-                self.links.extend((!is_new).then_some((old, self.owner_count)));
-                self.owner_count += 1;
+                let owner = self.includes.len() as Owner;
+                assert!(owner < IS_OWNER - 1, "the owners fit in memory");
+                *entry = State(owner | IS_OWNER);
+                self.includes.push(owner);
+                if !is_new {
+                    link(old, owner, &mut self.includes);
+                }
             }
-            let link = (user, entry.0 & !IS_OWNER);
-            if user != ROOT && self.links.last() != Some(&link) {
-                self.links.push(link);
+            if user != ROOT {
+                link(user, entry.0 & !IS_OWNER, &mut self.includes);
             }
         }
         if is_new && !self.visiting.contains(key) {
@@ -341,7 +352,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
     }
 
     fn evaluate(self) -> Vec<Value> {
-        let count = self.owner_count as usize;
+        let count = self.includes.len();
         let links = Grouped::new(count, self.links.iter().copied());
         let constants = Grouped::new(count, self.constants.iter().copied());
         drop((self.links, self.constants));

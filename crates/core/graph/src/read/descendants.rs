@@ -11,7 +11,6 @@ use contrail_summary::gallop;
 
 use super::{
     Need, Reader,
-    node_map::NodeMapMark,
     plan::cost_of,
     rows::Rows,
     store::{Place, Table},
@@ -22,7 +21,7 @@ use crate::{
     cells::{self, LEVELS},
     coding::take_section,
     events::{INPUTS, OUTPUTS},
-    keys::{LISTS, Run, append, normalize},
+    keys::{LISTS, Run, TRANSIENT, append, normalize},
     manifest::{Kind, Segment, Skeleton},
     records::{Head, Records},
 };
@@ -64,8 +63,8 @@ struct Search<'s, 'r, 'a> {
     /// How much of the index may still be read for the nodes that scans find. `None` once they were
     /// too many, and all of the part's transient unions and rows have been put in `blocks`.
     index_bytes_left: Option<u64>,
-    /// What was known before any transient union, once the search has come to those.
-    lasting: Option<(NodeMapMark, ValuesMark)>,
+    /// The values from before any transient union, once the search has come to those.
+    lasting: Option<ValuesMark>,
 }
 
 impl Rows<'_, '_> {
@@ -160,7 +159,7 @@ impl Search<'_, '_, '_> {
         }
         // What is left costs no more than going backward would.
         self.most_decoded = u64::MAX;
-        self.lasting = Some((self.rows.reader.nodes.mark(), self.rows.reader.values.mark()));
+        self.lasting = Some(self.rows.reader.values.mark());
         if !self.find_unions(Kind::Transient)? {
             return Ok(false);
         }
@@ -175,11 +174,11 @@ impl Search<'_, '_, '_> {
         self.rows.add_blocks(&places)?;
         self.rows.write_batch()?;
         let Reader { store, nodes, values, .. } = &mut *self.rows.reader;
-        if let Some((next, marks)) = store.manifest.segments.get(end).zip(self.lasting.as_ref()) {
+        if let Some((next, mark)) = store.manifest.segments.get(end).zip(self.lasting) {
             self.rows.positions.start =
                 self.rows.positions.start.max(next.positions(OUTPUTS).start);
-            nodes.forget_transient(&marks.0);
-            values.forget_since(marks.1);
+            nodes.forget_from(TRANSIENT);
+            values.forget_since(mark);
         }
         Ok(())
     }

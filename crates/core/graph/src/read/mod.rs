@@ -155,7 +155,8 @@ pub fn answer(
         return Ok(());
     }
     reader.prefetch_home_tables(part.strategy, positions)?;
-    let mut rows = Rows::new(&mut reader, Text::new(out, 2 * sixteenth), positions);
+    let is_first = positions.start == reader.sinks.hull().start;
+    let mut rows = Rows::new(&mut reader, Text::new(out, 2 * sixteenth), positions, is_first);
     if part.strategy == Strategy::Backward || !rows.add_descendants()? {
         rows.add_selected_blocks()?;
     }

@@ -25,14 +25,10 @@ pub(super) struct NodeMap<T> {
     directories: Vec<Directory>,
     /// The first has no values, and stands in for every absent page.
     pages: Vec<[T; PAGE as usize]>,
+    /// Pages and directories that have been emptied.
+    free_pages: Vec<u32>,
+    free_directories: Vec<u32>,
     /// A bit for the low bits of each page's number. A scan asks mostly for nodes that are absent.
-    filter: Box<[u64; FILTER_WORDS]>,
-}
-
-/// The state of a map that had no transient union.
-pub(super) struct NodeMapMark {
-    directories: usize,
-    pages: usize,
     filter: Box<[u64; FILTER_WORDS]>,
 }
 
@@ -49,12 +45,22 @@ fn filter_bit(key: u64) -> (usize, u64) {
     ((key / PAGE / 64) as usize % FILTER_WORDS, 1 << (key / PAGE % 64))
 }
 
+/// The index of an item that is as empty as the first.
+fn allocate<T: Copy>(items: &mut Vec<T>, free: &mut Vec<u32>) -> u32 {
+    free.pop().unwrap_or_else(|| {
+        items.push(items[0]);
+        u32::try_from(items.len() - 1).expect("they fit in memory")
+    })
+}
+
 impl<T: Absent> Default for NodeMap<T> {
     fn default() -> NodeMap<T> {
         NodeMap {
             roots: Default::default(),
             directories: vec![[0; PAGES_IN_DIRECTORY]],
             pages: vec![[T::ABSENT; PAGE as usize]],
+            free_pages: Vec::new(),
+            free_directories: Vec::new(),
             filter: bytemuck::zeroed_box(),
         }
     }
@@ -85,13 +91,11 @@ impl<T: Absent> NodeMap<T> {
         }
         let directory = &mut self.roots[tier][directory];
         if *directory == 0 {
-            *directory = u32::try_from(self.directories.len()).expect("they fit in memory");
-            self.directories.push([0; PAGES_IN_DIRECTORY]);
+            *directory = allocate(&mut self.directories, &mut self.free_directories);
         }
         let page = &mut self.directories[*directory as usize][page];
         if *page == 0 {
-            *page = u32::try_from(self.pages.len()).expect("the pages fit in memory");
-            self.pages.push(self.pages[0]);
+            *page = allocate(&mut self.pages, &mut self.free_pages);
         }
         &mut self.pages[*page as usize][(key % PAGE) as usize]
     }
@@ -123,21 +127,24 @@ impl<T: Absent> NodeMap<T> {
         may_have(filter_bit(keys.start)) | may_have(filter_bit(keys.end - 1)) | (keys.len() > PAGE)
     }
 
-    pub(super) fn mark(&self) -> NodeMapMark {
-        assert!(self.roots[TIERS - 1].is_empty(), "there is no transient union yet");
-        let (directories, pages) = (self.directories.len(), self.pages.len());
-        NodeMapMark { directories, pages, filter: self.filter.clone() }
+    /// Frees the directories of the key's tier that lie wholly at or above it.
+    pub(super) fn forget_from(&mut self, key: u64) {
+        let root = &mut self.roots[(key >> TIER_SHIFT) as usize];
+        let first = number_of(key).div_ceil(PAGE * PAGES_IN_DIRECTORY as u64) as usize;
+        for directory in root.drain(first.min(root.len())..).filter(|&directory| directory != 0) {
+            for page in &mut self.directories[directory as usize] {
+                if *page != 0 {
+                    self.pages[*page as usize] = self.pages[0];
+                    self.free_pages.push(std::mem::take(page));
+                }
+            }
+            self.free_directories.push(directory);
+        }
     }
 
-    /// Only transient unions may have been added since the mark.
-    pub(super) fn forget_transient(&mut self, mark: &NodeMapMark) {
-        self.roots[TIERS - 1].clear();
-        self.directories.truncate(mark.directories);
-        self.pages.truncate(mark.pages);
-        self.filter.clone_from(&mark.filter);
-    }
-
+    /// Of what is in use.
     pub(super) fn bytes(&self) -> usize {
-        size_of_val(&self.pages[..]) + size_of_val(&self.directories[..])
+        (self.pages.len() - self.free_pages.len()) * size_of::<[T; PAGE as usize]>()
+            + (self.directories.len() - self.free_directories.len()) * size_of::<Directory>()
     }
 }

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Error,
-    keys::{LISTS, Run, append, normalize},
+    keys::{LISTS, Run, append, normalize, number_of},
     manifest::Kind,
     records::{Head, Records},
 };
@@ -59,9 +59,16 @@ fn keys_at(head: Head, runs: &[Run], sinks: Run) -> impl Iterator<Item = Run> {
 }
 
 impl<'r, 'a> Rows<'r, 'a> {
-    pub(super) fn new(reader: &'r mut Reader<'a>, text: Text<'r>, positions: Run) -> Self {
+    /// `is_awaited` if these are the answer's first rows.
+    pub(super) fn new(
+        reader: &'r mut Reader<'a>,
+        text: Text<'r>,
+        positions: Run,
+        is_awaited: bool,
+    ) -> Self {
+        let first_bytes = if is_awaited { FIRST_BATCH_BYTES } else { usize::MAX };
         Rows {
-            next_batch_bytes: FIRST_BATCH_BYTES.min(reader.batch_bytes),
+            next_batch_bytes: first_bytes.min(reader.batch_bytes),
             reader,
             text,
             positions,
@@ -107,15 +114,21 @@ impl<'r, 'a> Rows<'r, 'a> {
 
     /// Writes the rows of some blocks, which ascend.
     pub(super) fn add_blocks(&mut self, places: &[Place]) -> Result<(), Error> {
+        let (sources, floor) = (self.reader.sources.hull(), self.reader.first_node_with_sources());
         let mut records = Records::default();
         for index in 0..places.len() {
             self.reader.store.decode_first(&places[index..], &mut records)?;
             for record in records.overlapping(self.positions) {
                 let (head, runs) = (records.heads[record], records.runs_of(record));
                 let Reader { source_positions, nodes, .. } = &*self.reader;
-                let may_hold_source = source_positions.as_ref().is_none_or(|sources| {
-                    keys_at(head, runs, head.run()).any(|keys| holds_source(keys, sources, nodes))
-                });
+                let mut keys = keys_at(head, runs, head.run());
+                let may_hold_source = match source_positions {
+                    Some(sources) => keys.any(|keys| holds_source(keys, sources, nodes)),
+                    None => keys.any(|keys| match keys.start < LISTS {
+                        true => keys.overlaps(sources),
+                        false => number_of(keys.end - 1) >= floor,
+                    }),
+                };
                 if may_hold_source {
                     self.batch.push(head, runs);
                 }
@@ -124,9 +137,12 @@ impl<'r, 'a> Rows<'r, 'a> {
             if self.batch.len() * record_bytes + 2 * size_of_val(&self.batch.runs[..])
                 > self.next_batch_bytes
             {
+                // Each batch may have to cross the same history again.
+                let decoded_before = self.reader.store.decoded_bytes;
                 self.write_batch()?;
-                self.next_batch_bytes =
-                    (self.next_batch_bytes * BATCH_GROWTH).min(self.reader.batch_bytes);
+                let history = (self.reader.store.decoded_bytes - decoded_before) as usize;
+                self.next_batch_bytes = (self.next_batch_bytes.max(history) * BATCH_GROWTH)
+                    .min(self.reader.batch_bytes);
             }
         }
         Ok(())
