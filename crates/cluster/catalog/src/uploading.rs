@@ -128,22 +128,24 @@ impl Catalog {
         manifest: Bytes,
     ) -> Result<Entry, Error> {
         let contents = Contents::parse(manifest).await?;
-        match self.admit(upload, user).await {
-            Ok(folder) => {
-                self.check_room_for_manifest(user, (upload, &folder), &contents).await?;
-                if folder.stage != Stage::Saved || folder.can_grow() {
-                    let purpose = Purpose::Upload { owner: folder.label.owner };
-                    self.admit_write(&purpose, contents.bytes.len() as u64).await?;
-                }
-                self.save(upload, &contents).await
+        let admit_and_save = async {
+            let folder = self.admit(upload, user).await?;
+            self.check_room_for_manifest(user, (upload, &folder), &contents).await?;
+            if folder.stage != Stage::Saved || folder.can_grow() {
+                let purpose = Purpose::Upload { owner: folder.label.owner };
+                self.admit_write(&purpose, contents.bytes.len() as u64).await?;
             }
-            // A repeat may find its upload gone, because the user had saved an equal one before.
+            self.save(upload, &contents).await
+        };
+        match admit_and_save.await {
+            // If the user had saved an equal recording before, this upload may be dropped at any
+            // step: by an earlier try of this request, or by a write to etcd whose reply was lost.
             Err(Error::UnknownUpload(_)) => {
                 let entry = self.claim_of(contents.id, &user.name, None).await?;
                 let entry = entry.ok_or(Error::UnknownUpload(upload))?;
                 self.seal(entry.folder, &contents).await.map(|()| entry)
             }
-            Err(error) => Err(error),
+            outcome => outcome,
         }
     }
 

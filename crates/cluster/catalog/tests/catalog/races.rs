@@ -113,6 +113,22 @@ async fn a_paused_removal_never_harms_a_new_upload_of_the_same_recording() {
     }
 }
 
+/// The second copy is dropped by whichever of the two gets that far first.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_copy_is_acknowledged_even_while_a_repeat_of_the_request_drops_it() {
+    let (fixture, sample) = (Fixture::start().await, Sample::new(1));
+    let catalog = &fixture.catalog;
+    let first = sample.upload(catalog).await.unwrap();
+    let mut pause = Pause::default();
+    while !pause.is_past_end {
+        let copy = sample.stage(catalog).await;
+        let finish = || sample.finish(catalog, copy);
+        let (paused, repeat) = pause.interleave(finish(), finish()).await;
+        assert_eq!([paused.unwrap().folder, repeat.unwrap().folder], [first.folder; 2]);
+    }
+    sample.assert_whole(catalog).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_paused_rebuild_never_revives_a_deleted_recording() {
     let (mut fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
