@@ -54,6 +54,8 @@ pub enum Stop {
 const TEXT_BYTES_MAX: usize = 256 << 20;
 /// The most runs that one view holds, at 16 bytes each.
 const RUNS_MAX: usize = 4 << 20;
+/// About the most memory that one view takes.
+pub const VIEW_BYTES_MAX: u64 = (RUNS_MAX * size_of::<contrail_query::Range>()) as u64;
 
 /// Consecutive rows often have the same set, such as those of a number's digits. Comparing their
 /// text is far cheaper than parsing it.

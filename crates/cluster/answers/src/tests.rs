@@ -10,7 +10,6 @@ use proptest::prelude::*;
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
-use crate::writer::PARTS_HELD_MAX;
 use crate::{Answer, Cursor, Error, PART_BYTES, PartStore, SpareParts, Writer};
 
 /// Sinks 0, 2, 4 and so on, with `runs` runs of about 13 bytes each.
@@ -25,8 +24,12 @@ fn large_rows() -> Vec<Row> {
     rows((0..3000).map(|place| if place == 1000 { 800_000 } else { 1000 }))
 }
 
+/// A writer has one part of its own, and borrows half of what is spare.
+const PARTS_HELD_MAX: usize = 8;
+
 async fn write(part_store: &PartStore, rows: &[Row]) -> Writer {
-    write_with(part_store, rows, &SpareParts::new(0)).await
+    let spare = SpareParts::new((2 * (PARTS_HELD_MAX - 1) * PART_BYTES) as u64);
+    write_with(part_store, rows, &spare).await
 }
 
 async fn write_with(part_store: &PartStore, rows: &[Row], spare: &SpareParts) -> Writer {
@@ -116,7 +119,7 @@ async fn a_stalled_store_holds_back_only_a_large_answer() {
 #[tokio::test(start_paused = true)]
 async fn spare_parts_carry_one_large_answer_past_a_stalled_store_and_come_back() {
     let (part_store, rows, hour) = (stalled_folder(), large_rows(), Duration::from_secs(3600));
-    let spare = SpareParts::new(6 * PART_BYTES as u64);
+    let spare = SpareParts::new(20 * PART_BYTES as u64);
     let first = timeout(hour, write_with(&part_store, &rows, &spare)).await.unwrap();
     assert!(read(&first.answer(), None).await.unwrap() == canonical_text(&rows));
     assert!(timeout(hour, write_with(&part_store, &rows, &spare)).await.is_err());

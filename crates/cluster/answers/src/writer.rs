@@ -12,13 +12,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Answer, Error, INLINE_BYTES_MAX, IndexEntry, PART_BYTES, PartStore, Text};
 
-/// An answer of up to this many parts reaches its readers even while the store is stalled.
-pub(crate) const PARTS_HELD_MAX: usize = 8;
 const PUTS_AT_ONCE: usize = 8;
 /// A sink and its tab.
 const ROW_HEAD_BYTES_MAX: usize = 21;
 
-/// Memory that a node's writers borrow, to hold more parts than their own few. Then neither a slow
+/// Memory that a node's writers borrow, to hold more than one full part each. Then neither a slow
 /// store nor a slow reader delays an answer of some hundred megabytes. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct SpareParts(Arc<Semaphore>);
@@ -150,7 +148,7 @@ impl Writer {
 
     /// Makes a part of the tail, and starts to store it.
     async fn seal(&mut self) -> Result<(), Error> {
-        if self.puts.len() >= PARTS_HELD_MAX {
+        if !self.puts.is_empty() {
             if let Some(permit) = self.spare.lend(self.borrowed.len()) {
                 self.borrowed.push(permit);
             } else {

@@ -18,10 +18,6 @@ use tokio::sync::Semaphore;
 use crate::state::lengths_key;
 use crate::{Catalog, Error, UploadId};
 
-/// Recordings that are kept open may take this part of a node's memory together,
-const OPEN_MEMORY_DIVISOR: u64 = 16;
-/// and one that would take more than this part by itself is refused.
-const HEAVIEST_MEMORY_DIVISOR: u64 = 8;
 /// Even a small node opens a guest of this weight, such as an interpreter.
 const HEAVIEST_BYTES_MIN: u64 = 128 << 20;
 /// However light they are, so that one request to etcd can ask about them all.
@@ -118,11 +114,12 @@ impl Catalog {
 }
 
 impl Shelf {
+    /// The recordings that are kept open may take `memory_bytes` together. A heavier one is refused.
     pub fn new(catalog: Catalog, chunks: ChunkCache, cores: u32, memory_bytes: u64) -> Shelf {
         let line = |per_core| Semaphore::new(per_core * LEAST_CORES_COUNTED.max(cores as usize));
         let turns =
             Turns { bulk: line(BULK_FETCHES_PER_CORE), others: line(OTHER_FETCHES_PER_CORE) };
-        let capacity_kib = (memory_bytes / OPEN_MEMORY_DIVISOR) >> 10;
+        let capacity_kib = memory_bytes >> 10;
         let weigh = move |_: &RecordingId, recording: &Recording| {
             let kib = (recording.memory_bytes() >> 10).max(capacity_kib / OPEN_RECORDINGS_MAX);
             u32::try_from(kib).unwrap_or(u32::MAX)
@@ -132,7 +129,7 @@ impl Shelf {
             .weigher(weigh)
             .eviction_policy(EvictionPolicy::lru())
             .build();
-        let heaviest_bytes = (memory_bytes / HEAVIEST_MEMORY_DIVISOR).max(HEAVIEST_BYTES_MIN);
+        let heaviest_bytes = memory_bytes.max(HEAVIEST_BYTES_MIN);
         let lineages = moka::future::Cache::builder().max_capacity(LINEAGES_MAX);
         let lineages = lineages.time_to_idle(LINEAGE_KEPT_FOR).build();
         Shelf { catalog, chunks, turns: turns.into(), open, lineages, heaviest_bytes }

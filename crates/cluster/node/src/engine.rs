@@ -15,11 +15,8 @@ use contrail_settings::NodeSettings;
 use object_store::ObjectStore;
 
 use crate::health::Health;
+use crate::memory::MemoryPlan;
 use crate::storage::Storage;
-
-/// The engine may use all of the node's memory but this part, which is for chunks, answers on
-/// their way, and queues.
-const RESERVED_MEMORY_DIVISOR: u64 = 8;
 
 struct Recordings {
     shelf: contrail_catalog::Shelf,
@@ -37,10 +34,9 @@ pub(crate) fn start(
     (links, dialer): (Links, Dialer),
     launcher: Launcher,
 ) -> anyhow::Result<Engine> {
-    let memory = settings.memory.as_u64();
     let config = Config {
         cores: settings.cores,
-        memory_bytes: memory - memory / RESERVED_MEMORY_DIVISOR,
+        memory_bytes: MemoryPlan::of(settings.memory.as_u64()).engine(),
         cache: Some(settings.data.join("summaries")),
         cache_bytes: settings.summary_cache.as_u64(),
         graph_cache_bytes: settings.graph_cache.as_u64(),

@@ -9,6 +9,7 @@ mod health;
 mod http;
 mod inspections;
 mod local_server;
+mod memory;
 mod metrics;
 mod queries;
 mod quota;
@@ -41,6 +42,7 @@ use crate::health::Health;
 pub use crate::http::openapi;
 pub use crate::inspections::INSPECTORS;
 pub use crate::local_server::{LocalServer, Machine};
+use crate::memory::MemoryPlan;
 use crate::queries::{Dependencies, Queries};
 use crate::quota::Quotas;
 use crate::sign_on::Provider;
@@ -48,8 +50,6 @@ use crate::storage::Storage;
 use crate::tokens::Tokens;
 use crate::watchdog::Watchdog;
 
-/// A quarter of the memory that the engine leaves to the rest of the node.
-const SPARE_PARTS_MEMORY_DIVISOR: u64 = 32;
 /// How long a leaving node tries to tell etcd. If it cannot, its leases say the same later.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -124,6 +124,11 @@ impl Node {
         launcher: Launcher,
         leave: &CancellationToken,
     ) -> anyhow::Result<Node> {
+        let memory = MemoryPlan::of(settings.memory.as_u64());
+        if memory.excess() > 0 {
+            let excess_mib = memory.excess() >> 20;
+            tracing::warn!(excess_mib, "with so little memory, the server's full pools would pass it");
+        }
         let etcd_credentials = tls::read(settings.etcd_tls())?;
         let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&etcd_credentials)).await?;
         let storage = Storage::open(settings, etcd.clone())?;
@@ -141,14 +146,14 @@ impl Node {
         )?;
         let stall_timeout = Duration::from_secs(settings.limits.stall_timeout_seconds);
         let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
-        let quotas = Arc::new(Quotas::new(settings.memory.as_u64(), &settings.limits));
+        let quotas = Arc::new(Quotas::new(&memory, &settings.limits));
         let parts = Dependencies {
             engine: engine.clone(),
             roster: roster.clone(),
             dialer: dialer.clone(),
             health: health.clone(),
             store: storage.catalog.answer_store(),
-            spare_parts: SpareParts::new(settings.memory.as_u64() / SPARE_PARTS_MEMORY_DIVISOR),
+            spare_parts: SpareParts::new(memory.written_parts),
             limits: settings.limits.clone(),
             quotas: quotas.clone(),
             leave: leave.clone(),

@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use crate::access::Subject;
 use crate::audit::AuditLog;
 use crate::http::recordings::run_facts;
+use crate::memory::MemoryPlan;
 use crate::queries::{LocalQueries, load_of};
 use crate::quota::{Quotas, StreamMemory};
 use crate::service::{Pieces, Service};
@@ -91,7 +92,7 @@ impl LocalServer {
             labels: Default::default(),
             held: false,
         };
-        let quotas = Quotas::new(config.memory_bytes, &Default::default());
+        let quotas = Quotas::new(&MemoryPlan::of(config.memory_bytes), &Default::default());
         let engine = Engine::local(config, recording.clone(), graph_store)
             .context("cannot start the engine")?;
         let queries =

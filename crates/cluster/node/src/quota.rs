@@ -14,18 +14,15 @@ use contrail_api::ApiError;
 use contrail_settings::Limits;
 use tokio::sync::Notify;
 
+use crate::memory::{MemoryPlan, VIEWS};
 use crate::stored::unavailable;
 
 const MIB: u64 = 1 << 20;
 const CONNECTIONS: u64 = 2048;
-/// Most views are made in this process, where the admission of queries does not see them.
-const VIEWS: u64 = 4;
 /// An explanation is not a saved query, and so counts in no share of a user's but this.
 const EXPLANATIONS: u64 = 4;
 /// What a request is reckoned to need while it is handled, which is the size of a large query.
 const REQUEST_BYTES: u64 = MIB / 2;
-/// The largest manifest is half of this.
-const POOL_BYTES_MIN: u64 = 64 * MIB;
 /// A piece of text, its conversion, and the connection's send buffer.
 const STREAM_BYTES: u64 = 2 * MIB;
 /// The flow-control window of a stream that is relayed from another node.
@@ -94,19 +91,18 @@ pub(crate) struct StreamMemory {
 }
 
 impl Quotas {
-    pub(crate) fn new(memory_bytes: u64, limits: &Limits) -> Quotas {
-        let part = |divisor: u64| (memory_bytes / divisor).max(POOL_BYTES_MIN);
+    pub(crate) fn new(memory: &MemoryPlan, limits: &Limits) -> Quotas {
         Quotas {
             client_timeout: Duration::from_secs(limits.client_timeout_seconds),
             connections: FairPool::new("connections", CONNECTIONS),
-            requests: FairPool::new("requests", (part(16) / REQUEST_BYTES).clamp(256, 8192)),
+            requests: FairPool::new("requests", memory.requests / REQUEST_BYTES),
             views: FairPool::new("views", VIEWS),
             explanations: FairPool::new("explanations", EXPLANATIONS),
-            bodies: FairPool::new("transfers", part(32)),
-            audit_entries: FairPool::new("requests that await the audit log", POOL_BYTES_MIN),
-            streams: FairPool::new("streams", part(16)),
-            answer_parts: FairPool::new("parts of answers", part(32)),
-            long_rows: FairPool::new("long rows", part(8)),
+            bodies: FairPool::new("transfers", memory.bodies),
+            audit_entries: FairPool::new("requests that await the audit log", memory.audit_entries),
+            streams: FairPool::new("streams", memory.streams),
+            answer_parts: FairPool::new("parts of answers", memory.read_parts),
+            long_rows: FairPool::new("long rows", memory.long_rows),
         }
     }
 
@@ -234,7 +230,7 @@ mod tests {
 
     #[test]
     fn a_user_streams_one_huge_row_at_a_time_and_leaves_room_for_another_user() {
-        let quotas = Quotas::new(1 << 30, &Limits::default());
+        let quotas = Quotas::new(&MemoryPlan::of(1 << 30), &Limits::default());
         let [first, second, other] = ["ann", "ann", "bob"].map(|user| quotas.open_stream(user));
         first.as_ref().unwrap().cover_row(1 << 30).unwrap();
         second.as_ref().unwrap().cover_row(1000).unwrap();

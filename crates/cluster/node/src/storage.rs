@@ -8,9 +8,7 @@ use contrail_etcd::Etcd;
 use contrail_settings::NodeSettings;
 use contrail_store::{ChunkCache, Gateways};
 
-/// Chunks in memory get this part of the node's memory, on top of what the engine uses. They need
-/// only last while neighbouring epochs start; the disk serves later readers.
-const CHUNK_MEMORY_DIVISOR: u64 = 32;
+use crate::memory::MemoryPlan;
 
 pub(crate) struct Storage {
     pub(crate) gateways: Gateways,
@@ -23,12 +21,13 @@ impl Storage {
         let gateways = Gateways::connect(&settings.store).context("the store's settings")?;
         let catalog = Catalog::new(etcd, Arc::new(gateways.clone()), settings.store.durability)
             .with_quota(Quota::of(&settings.limits));
+        let memory = MemoryPlan::of(settings.memory.as_u64());
         let chunks = ChunkCache::open(
             settings.data.join("chunks"),
             settings.chunk_cache.as_u64(),
-            settings.memory.as_u64() / CHUNK_MEMORY_DIVISOR,
+            memory.chunks,
         );
-        let shelf = Shelf::new(catalog.clone(), chunks, settings.cores, settings.memory.as_u64());
+        let shelf = Shelf::new(catalog.clone(), chunks, settings.cores, memory.open_recordings);
         Ok(Storage { gateways, shelf, catalog })
     }
 }

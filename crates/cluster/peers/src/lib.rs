@@ -25,7 +25,7 @@ use contrail_api::Note;
 use serde::{Deserialize, Serialize};
 
 pub use crate::dial::{Dialer, Following};
-pub use crate::links::{Links, Traffic};
+pub use crate::links::{Links, QUEUED_BYTES_MAX, Traffic};
 pub use crate::roster::{Member, Roster, Turnout};
 pub use crate::server::{Host, serve};
 

@@ -20,7 +20,7 @@ use crate::{Dialer, Error, Peer, PeerId, wire};
 
 pub(crate) const LINK_QUEUE_BYTES_MAX: usize = 32 << 20;
 /// For all links together.
-const QUEUED_BYTES_MAX: usize = 128 << 20;
+pub const QUEUED_BYTES_MAX: usize = 128 << 20;
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// What a queued message costs beyond its bytes, so that empty ones are bounded too.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;

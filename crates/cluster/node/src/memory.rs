@@ -1,0 +1,91 @@
+//! How a node divides its `memory`. Every pool of the front process is sized here, and the engine
+//! gets what is left, so that all of them can be full at once.
+
+const MIB: u64 = 1 << 20;
+/// Above this part of its memory, in eighths, a node would have too little left to replay with.
+const FRONT_EIGHTHS_MAX: u64 = 3;
+
+/// How many views are made at once.
+pub(crate) const VIEWS: u64 = 4;
+
+/// In bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MemoryPlan {
+    /// Chunks need only last while neighbouring epochs start. The disk serves later readers.
+    pub(crate) chunks: u64,
+    pub(crate) open_recordings: u64,
+    /// The parts that answers borrow on their way to the store.
+    pub(crate) written_parts: u64,
+    pub(crate) requests: u64,
+    pub(crate) bodies: u64,
+    pub(crate) audit_entries: u64,
+    pub(crate) streams: u64,
+    /// The parts that streams have read from the store.
+    pub(crate) read_parts: u64,
+    pub(crate) long_rows: u64,
+    memory: u64,
+}
+
+impl MemoryPlan {
+    pub(crate) fn of(memory: u64) -> MemoryPlan {
+        let part = |divisor: u64, least_mib: u64| (memory / divisor).max(least_mib * MIB);
+        MemoryPlan {
+            chunks: part(32, 0),
+            open_recordings: part(64, 64),
+            // One answer may borrow half, which carries 32 MiB past a stalled store.
+            written_parts: part(32, 96),
+            requests: part(128, 128),
+            // The largest manifest is half of the least.
+            bodies: part(128, 64),
+            audit_entries: 64 * MIB,
+            streams: part(16, 64).min(512 * MIB),
+            read_parts: part(128, 64),
+            long_rows: part(64, 64),
+            memory,
+        }
+    }
+
+    /// For the engine and its executors.
+    pub(crate) fn engine(&self) -> u64 {
+        self.memory - self.front().min(self.memory / 8 * FRONT_EIGHTHS_MAX)
+    }
+
+    /// By how much a node passes its memory if every pool is full. Only a small one does.
+    pub(crate) fn excess(&self) -> u64 {
+        self.front() + self.engine() - self.memory
+    }
+
+    fn front(&self) -> u64 {
+        // With no `..`, a new pool cannot be left out.
+        let MemoryPlan {
+            chunks,
+            open_recordings,
+            written_parts,
+            requests,
+            bodies,
+            audit_entries,
+            streams,
+            read_parts,
+            long_rows,
+            memory: _,
+        } = *self;
+        let fixed = VIEWS * contrail_views::VIEW_BYTES_MAX + contrail_peers::QUEUED_BYTES_MAX as u64;
+        let server = requests + bodies + audit_entries + streams + read_parts + long_rows;
+        chunks + open_recordings + written_parts + server + fixed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn from_4_gib_on_all_pools_fit_and_a_large_node_leaves_most_to_the_engine() {
+        for gib in [4, 5, 8, 24, 32, 256, 4096] {
+            let (memory, plan) = (gib << 30, MemoryPlan::of(gib << 30));
+            assert_eq!(plan.excess(), 0, "{plan:?}");
+            assert!(gib < 24 || plan.engine() > memory / 6 * 5, "{plan:?}");
+        }
+        assert!(MemoryPlan::of(1 << 30).excess() > 0);
+    }
+}
