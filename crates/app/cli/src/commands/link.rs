@@ -25,9 +25,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: Target,
-    /// The graph serves the queries under this policy
-    #[arg(long, default_value = "data", value_parser = values::policy)]
-    policy: Policy,
+    /// The graph serves the queries under this policy. `sources`, `sinks`, `explain` and the page ask
+    /// under `table`, and a query file that names no policy under `data` [default: data]
+    #[arg(long, value_parser = values::policy)]
+    policy: Option<Policy>,
     /// First delete the graph that is there, or the verdict that it is too large
     #[arg(long)]
     again: bool,
@@ -40,6 +41,15 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { target, policy, again, json, resources } = arguments;
+    // `docs/spec/cli.md` fixes the default, and linking a second policy would double the wait.
+    let policy = policy.unwrap_or_else(|| {
+        let rec = target.as_typed();
+        eprintln!(
+            "linking under `data`, for query files. `sources`, `sinks`, `explain` and the page ask \
+             under `table`: for those, run `contrail link {rec} --policy table`"
+        );
+        Policy::Data
+    });
     let graph = match target.on_cluster().await? {
         Some((client, id)) => {
             if again {
