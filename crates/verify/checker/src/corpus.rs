@@ -124,6 +124,7 @@ impl Run {
             }
             let under_index = questions::draw_under_index(random, &generated.recording);
             queries.push(questions::draw_under_table(random, &generated.recording));
+            queries.extend(questions::draw_about_the_machine(random, &generated.recording)?);
             Ok((generated.recording, queries, under_index))
         })
         .await??;

@@ -1,14 +1,16 @@
 //! Questions of each class that the design expects, with spans that cross many epochs.
 
 use anyhow::{Context, Result};
-use contrail_machine::EventNumber;
-use contrail_query::{Grain, Policy, Query, Range, Selector, Term};
+use contrail_machine::{EventNumber, InstructionCount};
+use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term};
 use contrail_recording::{Recording, Side};
 use rand::{Rng, rngs::StdRng};
 
 /// Few enough for the oracle.
 const INDEX_INPUTS: u64 = 16;
 const TABLE_OUTPUTS: u64 = 8;
+const BRANCH_INSTRUCTIONS: u64 = 20_000;
+const STATE_INPUTS: u64 = 64;
 
 /// Blocking.
 pub(crate) fn draw(random: &mut StdRng, recording: &Recording) -> Result<Query> {
@@ -59,6 +61,33 @@ pub(crate) fn draw_under_table(random: &mut StdRng, recording: &Recording) -> Qu
     let late_output = outputs - 1 - random.random_range(0..=outputs / 10);
     let sinks = events(late_output.saturating_sub(TABLE_OUTPUTS - 1), late_output);
     Query { sinks, policy: Policy::Table, grain: Grain::Event, ..Query::default() }
+}
+
+/// Blocking. Under `table`: where some early inputs lie shortly before a late output, and which inputs
+/// the branches before that output read. They end at different moments, and so share only some summaries.
+pub(crate) fn draw_about_the_machine(
+    random: &mut StdRng,
+    recording: &Recording,
+) -> Result<[Query; 2]> {
+    let (inputs, outputs) = (recording.facts().inputs, recording.facts().outputs);
+    let mut late_call = || -> Result<u64> {
+        let number = EventNumber(outputs - 1 - random.random_range(0..=outputs / 4));
+        let event = recording.event(Side::Outputs, number)?;
+        Ok(event.context("the run has no such output")?.instruction.0)
+    };
+    let [at, last] = [late_call()?, late_call()?];
+    let state = Observed::state(InstructionCount(at), &[Range::ALL], &[Range::ALL]);
+    let branches = Observed::branches(Range { first: last.saturating_sub(BRANCH_INSTRUCTIONS), last });
+    let early_input = random.random_range(0..=inputs / 4);
+    let early_inputs = events(early_input, early_input + STATE_INPUTS - 1);
+    let ask = |sources, observed| Query {
+        sources,
+        observed,
+        policy: Policy::Table,
+        grain: Grain::Event,
+        ..Query::default()
+    };
+    Ok([ask(early_inputs, state), ask(Selector::everything(), branches)])
 }
 
 fn events(first: u64, last: u64) -> Selector {
