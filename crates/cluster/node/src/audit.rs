@@ -179,7 +179,8 @@ mod tests {
     #[tokio::test]
     async fn a_flood_is_refused_until_it_is_stored_and_pages_miss_nothing() {
         let log = AuditLog::new("alpha".into(), Arc::new(InMemory::new()));
-        let pool = Quotas::new(&crate::memory::MemoryPlan::of(0), &Default::default()).audit_entries;
+        let pool =
+            Quotas::new(&crate::memory::MemoryPlan::of(0), &Default::default()).audit_entries;
         let record = |user: &str, request: String| {
             let memory = pool.try_take(user, ENTRY_BYTES_MAX).ok()?;
             log.record(

@@ -127,7 +127,10 @@ impl Node {
         let memory = MemoryPlan::of(settings.memory.as_u64());
         if memory.excess() > 0 {
             let excess_mib = memory.excess() >> 20;
-            tracing::warn!(excess_mib, "with so little memory, the server's full pools would pass it");
+            tracing::warn!(
+                excess_mib,
+                "with so little memory, the server's full pools would pass it"
+            );
         }
         let etcd_credentials = tls::read(settings.etcd_tls())?;
         let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&etcd_credentials)).await?;

@@ -69,7 +69,8 @@ impl MemoryPlan {
             long_rows,
             memory: _,
         } = *self;
-        let fixed = VIEWS * contrail_views::VIEW_BYTES_MAX + contrail_peers::QUEUED_BYTES_MAX as u64;
+        let fixed =
+            VIEWS * contrail_views::VIEW_BYTES_MAX + contrail_peers::QUEUED_BYTES_MAX as u64;
         let server = requests + bodies + audit_entries + streams + read_parts + long_rows;
         chunks + open_recordings + written_parts + server + fixed
     }

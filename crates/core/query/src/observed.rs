@@ -149,6 +149,14 @@ impl Observed {
         own
     }
 
+    /// Any summary that ends by this moment will do.
+    pub fn lead_in(&self) -> InstructionCount {
+        match *self {
+            Observed::State { lead_in, .. } | Observed::Branches { lead_in, .. } => lead_in,
+            Observed::Outputs | Observed::LeadIn | Observed::Nothing => InstructionCount(0),
+        }
+    }
+
     /// Every register must be exact at `start`, as it is at any call.
     pub fn with_lead_in(mut self, start: InstructionCount) -> Observed {
         if let Observed::State { lead_in, .. } | Observed::Branches { lead_in, .. } = &mut self {

@@ -36,6 +36,9 @@ pub struct Series {
     pub policy: Policy,
     /// Zero if the sinks are the run's outputs, and otherwise a hash of what they are.
     pub sinks: u128,
+    /// Up to here, a series with other sinks has no summaries of its own. It uses, and adds to, those
+    /// of the series whose sinks are outputs.
+    pub shared_until: InstructionCount,
 }
 
 /// What the scheduler needs to know of a recording.
@@ -146,6 +149,17 @@ pub enum Failure {
     Crashed(String),
     #[error("another coordinator has taken the query over")]
     Superseded,
+}
+
+impl Series {
+    pub fn of_outputs(run: [u8; 32], policy: Policy) -> Series {
+        Series { run, policy, sinks: 0, shared_until: InstructionCount(0) }
+    }
+
+    /// The series under which this one's summary of `span` is kept.
+    pub fn owner_of(self, span: Span) -> Series {
+        if span.end <= self.shared_until { Series::of_outputs(self.run, self.policy) } else { self }
+    }
 }
 
 impl Job {

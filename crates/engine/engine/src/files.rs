@@ -18,7 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use contrail_disk::{Disk, Reserve};
-use contrail_machine::Span;
+use contrail_machine::{InstructionCount, Span};
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use contrail_scheduler::{BlobId, NodeId, Series, Stored};
@@ -235,18 +235,28 @@ fn modified(file: &File) -> Option<SystemTime> {
     file.metadata().ok()?.modified().ok()
 }
 
-fn name(Series { run, policy, sinks }: Series, Span { start, end }: Span, hash: u128) -> String {
+fn name(
+    Series { run, policy, sinks, shared_until }: Series,
+    Span { start, end }: Span,
+    hash: u128,
+) -> String {
     let run = hex::encode(run);
-    format!("{EDITION}-{run}-{policy}-{sinks:x}-{}-{}-{hash:x}.{SUMMARY_EXTENSION}", start.0, end.0)
+    format!(
+        "{EDITION}-{run}-{policy}-{sinks:x}-{}-{}-{}-{hash:x}.{SUMMARY_EXTENSION}",
+        shared_until.0, start.0, end.0
+    )
 }
 
 fn parse_name(name: &str) -> Option<(Series, Span, u128)> {
     let fields: Vec<&str> = name.split('-').collect();
-    let [EDITION, run, policy, sinks, start, end, hash] = fields[..] else { return None };
+    let [EDITION, run, policy, sinks, shared_until, start, end, hash] = fields[..] else {
+        return None;
+    };
     let series = Series {
         run: hex::decode(run).ok()?.try_into().ok()?,
         policy: Policy::ALL.into_iter().find(|known| known.name() == policy)?,
         sinks: u128::from_str_radix(sinks, 16).ok()?,
+        shared_until: InstructionCount(shared_until.parse().ok()?),
     };
     let span = Span::new(start.parse().ok()?, end.parse().ok()?);
     Some((series, span, u128::from_str_radix(hash, 16).ok()?))

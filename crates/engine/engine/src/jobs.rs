@@ -95,6 +95,7 @@ impl Prepared {
             let hash = blake3::hash(&encoded);
             series.sinks =
                 u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer")) | 1;
+            series.shared_until = observed.lead_in();
             // No summary may pass over the moment of a state.
             end_at(&mut layout, ends[1].span.end);
         }
@@ -161,7 +162,7 @@ pub(crate) async fn follow(
 }
 
 pub(crate) fn series(recording: RecordingId, lineage: Option<Lineage>, policy: Policy) -> Series {
-    Series { run: lineage.map_or(recording.0, |lineage| lineage.run), policy, sinks: 0 }
+    Series::of_outputs(lineage.map_or(recording.0, |lineage| lineage.run), policy)
 }
 
 /// What the query observes in this run, and where its sources and sinks lie.

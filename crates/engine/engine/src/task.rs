@@ -290,7 +290,7 @@ impl Session {
                             file,
                             bytes,
                             hash,
-                            Some((self.grant.job.series, span)),
+                            Some((self.grant.job.series.owner_of(span), span)),
                         );
                         let mut statistics = lock(&self.driver.statistics);
                         statistics.instructions_logged += span.len();

@@ -77,7 +77,8 @@ pub(crate) fn draw_about_the_machine(
     };
     let [at, last] = [late_call()?, late_call()?];
     let state = Observed::state(InstructionCount(at), &[Range::ALL], &[Range::ALL]);
-    let branches = Observed::branches(Range { first: last.saturating_sub(BRANCH_INSTRUCTIONS), last });
+    let branches =
+        Observed::branches(Range { first: last.saturating_sub(BRANCH_INSTRUCTIONS), last });
     let early_input = random.random_range(0..=inputs / 4);
     let early_inputs = events(early_input, early_input + STATE_INPUTS - 1);
     let ask = |sources, observed| Query {

@@ -166,7 +166,7 @@ impl Subject {
         let [source_count, sink_count] = strategy.estimates();
         let sources = self.extent(&self.history.inputs, &query.sources, source_count, slack[0])?;
         let sinks = self.extent(&self.history.outputs, &query.sinks, sink_count, slack[1])?;
-        let series = Series { run: self.recording, policy: query.policy, sinks: 0 };
+        let series = Series::of_outputs(self.recording, query.policy);
         let ends = [sources, sinks];
         let job = Job::query(series, self.layout(), query, ends)?;
         let answer = canonical_text(&oracle(&self.guest, &job.query)).into_bytes().into();

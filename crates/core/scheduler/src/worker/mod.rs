@@ -448,7 +448,7 @@ impl Worker {
             let Scope::Series(other_series) = other_id.1 else { continue };
             let is_theirs = |file: &Stored| {
                 !other.evicted.contains(&file.id)
-                    && (other_series != series || own.evicted.contains(&file.id))
+                    && (!self.summaries.contains(series, file.id) || own.evicted.contains(&file.id))
             };
             let files = self.summaries.of(other_series).map(|(_, file)| file);
             let held: u64 = files.filter(is_theirs).map(|file| file.bytes).sum();
@@ -458,14 +458,18 @@ impl Worker {
         room.max(guaranteed)
     }
 
-    /// Deletes the summaries that every planner of their series has given up.
+    /// Deletes the summaries that every planner which has them has given up.
     fn delete_evicted(&mut self, context: &mut Context) {
         for id in self.sessions.keys().copied().collect::<Vec<_>>() {
             let mut evicted = std::mem::take(&mut self.session(id).evicted);
             let Scope::Series(series) = id.1 else { continue };
-            let others = self.sessions.iter().filter(|(other, _)| other.1 == id.1 && **other != id);
             for &blob in &evicted {
-                if others.clone().all(|(_, other)| other.evicted.contains(&blob)) {
+                let needs_it = |(other_id, other): (&SessionId, &Session)| {
+                    matches!(other_id.1, Scope::Series(one) if self.summaries.contains(one, blob))
+                        && *other_id != id
+                        && !other.evicted.contains(&blob)
+                };
+                if !self.sessions.iter().any(needs_it) {
                     self.summaries.delete(series, blob, context);
                 }
             }

@@ -2,6 +2,8 @@
 //!
 //! While a series has a planner, that planner evicts its summaries, since it knows which are
 //! needed next. The others are a cache, from which the least recently used series goes first.
+//!
+//! Each summary is kept under [one series](Series::owner_of), but other series may have it too.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +15,8 @@ use crate::{BlobId, Effect, Series, Stored, peer::Context, units::Tick};
 pub(crate) struct Summaries {
     pub(crate) room_bytes: u64,
     inventories: BTreeMap<Series, Inventory>,
+    /// The serial number at which an inventory last became empty, and so lost its version.
+    emptied_at: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -25,7 +29,7 @@ struct Inventory {
 
 impl Summaries {
     pub(super) fn new() -> Summaries {
-        Summaries { room_bytes: u64::MAX, inventories: BTreeMap::new() }
+        Summaries { room_bytes: u64::MAX, inventories: BTreeMap::new(), emptied_at: None }
     }
 
     pub(crate) fn insert(
@@ -35,7 +39,7 @@ impl Summaries {
         file: Stored,
         context: &mut Context,
     ) {
-        let inventory = self.inventories.entry(series).or_default();
+        let inventory = self.inventories.entry(series.owner_of(span)).or_default();
         inventory.files.insert(file.id, (span, file));
         inventory.bytes += file.bytes;
         (inventory.version, inventory.used_at) = (context.next_serial(), context.now);
@@ -43,30 +47,32 @@ impl Summaries {
 
     /// Does nothing if the file is no summary of the series.
     pub(super) fn delete(&mut self, series: Series, id: BlobId, context: &mut Context) {
-        let Some(inventory) = self.inventories.get_mut(&series) else { return };
-        let Some((_, file)) = inventory.files.remove(&id) else { return };
+        let Some(owner) = self.owner_of(series, id) else { return };
+        let inventory = self.inventories.get_mut(&owner).expect("it has the file");
+        let (_, file) = inventory.files.remove(&id).expect("it has the file");
         inventory.bytes -= file.bytes;
         inventory.version = context.next_serial();
         context.effects.push(Effect::Delete(id));
         if inventory.files.is_empty() {
-            self.inventories.remove(&series);
+            self.emptied_at = Some(inventory.version);
+            self.inventories.remove(&owner);
         }
     }
 
     /// Changes whenever the series' summaries do, and is never zero.
     pub(super) fn version(&self, series: Series) -> u64 {
-        self.inventories.get(&series).map_or(u64::MAX, |inventory| inventory.version)
+        let versions = self.inventories_of(series).map(|(_, inventory)| inventory.version);
+        versions.chain(self.emptied_at.filter(|_| series.sinks != 0)).max().unwrap_or(u64::MAX)
     }
 
     pub(crate) fn of(&self, series: Series) -> impl Iterator<Item = (Span, Stored)> {
-        self.inventories
-            .get(&series)
-            .into_iter()
-            .flat_map(|inventory| inventory.files.values().copied())
+        self.inventories_of(series).flat_map(move |(owner, inventory)| {
+            inventory.files.values().copied().filter(move |file| series.owner_of(file.0) == owner)
+        })
     }
 
     pub(super) fn contains(&self, series: Series, id: BlobId) -> bool {
-        self.inventories.get(&series).is_some_and(|inventory| inventory.files.contains_key(&id))
+        self.owner_of(series, id).is_some()
     }
 
     pub(super) fn bytes(&self) -> u64 {
@@ -77,18 +83,38 @@ impl Summaries {
         self.inventories.values().map(|inventory| inventory.files.len()).sum()
     }
 
-    /// Evicts from the series that are not `in_use`, until all together take at most `bytes_max`.
+    /// Evicts what no series `in_use` has, until all summaries together take at most `bytes_max`.
     pub(super) fn trim(&mut self, in_use: &[Series], bytes_max: u64, context: &mut Context) {
-        for series in in_use {
-            if let Some(inventory) = self.inventories.get_mut(series) {
+        for owner in in_use.iter().flat_map(|&series| owners(series)) {
+            if let Some(inventory) = self.inventories.get_mut(&owner) {
                 inventory.used_at = context.now;
             }
         }
         while self.bytes() > bytes_max {
-            let unused = self.inventories.iter().filter(|(series, _)| !in_use.contains(series));
-            let Some((&series, oldest)) = unused.min_by_key(|(_, one)| one.used_at) else { return };
-            let id = *oldest.files.keys().next().expect("an inventory is never empty");
-            self.delete(series, id, context);
+            let idle = self.inventories.iter().filter(|(series, _)| !in_use.contains(series));
+            let unused = idle.filter_map(|(&owner, inventory)| {
+                let is_unused = |id: &&BlobId| !in_use.iter().any(|&one| self.contains(one, **id));
+                Some((inventory.used_at, owner, *inventory.files.keys().find(is_unused)?))
+            });
+            let Some((_, owner, id)) = unused.min() else { return };
+            self.delete(owner, id, context);
         }
     }
+
+    fn inventories_of(&self, series: Series) -> impl Iterator<Item = (Series, &Inventory)> {
+        owners(series).filter_map(|owner| Some((owner, self.inventories.get(&owner)?)))
+    }
+
+    /// `None` if the file is no summary of the series.
+    fn owner_of(&self, series: Series, id: BlobId) -> Option<Series> {
+        self.inventories_of(series).find_map(|(owner, inventory)| {
+            (series.owner_of(inventory.files.get(&id)?.0) == owner).then_some(owner)
+        })
+    }
+}
+
+/// The series under which the summaries of `series` are kept.
+fn owners(series: Series) -> impl Iterator<Item = Series> {
+    let shared = Series::of_outputs(series.run, series.policy);
+    [series].into_iter().chain((shared != series).then_some(shared))
 }

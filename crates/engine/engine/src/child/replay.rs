@@ -11,6 +11,7 @@ use bytes::Bytes;
 use contrail_executor::release_memory;
 use contrail_jit::Native;
 use contrail_machine::{InstructionCount, Memory, Span};
+use contrail_query::Observed;
 use contrail_recording::{InBulk, Recording, Replay, WholeObjects};
 use contrail_scheduler::{Failure, Phase, TaskError};
 use contrail_summary::{EventTooLarge, Logger};
@@ -87,17 +88,16 @@ impl Replayer {
             (Native::of(replay.machine().program()), &order.job.query, 0);
         loop {
             let start = replay.machine().cpu.instructions;
-            let cut = cuts.iter().copied().find(|&cut| cut > start).unwrap_or(span.end);
+            let mut cut = cuts.iter().copied().find(|&cut| cut > start).unwrap_or(span.end);
+            let (mut observed, shared_until) = (&query.observed, order.job.series.shared_until);
+            if start < shared_until {
+                (observed, cut) = (&Observed::Outputs, cut.min(shared_until));
+            }
             let mut stop = stepper.next_stop(start, cut);
             if stop <= start || (bytes > 0 && bytes >= bytes_max) {
                 break;
             }
-            self.logger.begin(
-                replay.machine(),
-                query.policy,
-                &query.observed,
-                graph_bytes as usize,
-            );
+            self.logger.begin(replay.machine(), query.policy, observed, graph_bytes as usize);
             let mut at = start;
             while at < stop {
                 replay.run(stop, &mut native.logging(&mut self.logger)).map_err(failure)?;
