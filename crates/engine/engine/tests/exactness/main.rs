@@ -1,6 +1,7 @@
 //! The engine equals the oracle on random programs, queries and cuts.
 
 mod growing;
+mod questions;
 
 use std::sync::Arc;
 
