@@ -60,6 +60,15 @@ fn an_answer_that_lacks_a_row_fails_the_run() {
 }
 
 #[test]
+fn the_oracle_checks_the_questions_about_the_state_and_branches() {
+    let (printed, outcome) =
+        bench("questions --instructions 2e7 --guests routing --jobs 2 --seed 1");
+    outcome.unwrap();
+    assert!(printed.contains("answers: 6 equal the oracle's"), "{printed}");
+    assert!(printed.contains("second why / first"), "{printed}");
+}
+
+#[test]
 fn a_program_that_cannot_link_is_told_so() {
     let (_, outcome) = bench_of_script("exit 2", "link");
     assert!(

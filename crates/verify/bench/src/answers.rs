@@ -276,7 +276,8 @@ fn batches(questions: Vec<&Question>) -> Vec<Vec<&Question>> {
 /// The query that selects all that those of a batch do.
 fn union(batch: &[&Question]) -> String {
     let mut query = batch[0].query.clone();
-    for side in ["sources", "sinks"] {
+    // A question about the state or branches has no `sinks`, and is alone in its batch.
+    for side in ["sources", "sinks"].into_iter().filter(|side| batch[0].query.get(side).is_some()) {
         let terms = batch.iter().filter_map(|question| question.query[side].as_array()).flatten();
         let distinct: BTreeMap<_, _> = terms.map(|term| (term.to_string(), term.clone())).collect();
         query[side] = distinct.into_values().collect();

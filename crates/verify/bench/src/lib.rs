@@ -9,6 +9,7 @@
 
 mod answers;
 mod benchmarks;
+mod cgroup;
 mod cluster;
 mod load;
 mod processes;

@@ -20,6 +20,7 @@ use crate::recordings::{Event, Recording};
 use crate::schedule::{Class, Slot};
 
 pub(crate) const DATA: &str = "data";
+pub(crate) const TABLE: &str = "table";
 pub(crate) const COPY: &str = "copy";
 pub(crate) const INDEX: &str = "index";
 
@@ -37,6 +38,8 @@ const MINUTE: u64 = 60_000_000_000;
 const MESSAGE_CHANNELS: &str = "--channel=0-4294967293";
 /// The planted incidents talk on these, and their flows sleep for hours.
 const INCIDENT_CHANNELS: &str = "--channel=100-109";
+/// About what a server takes to answer one request.
+const WHY_INSTRUCTIONS: u64 = 100_000;
 const LISTINGS_AT_ONCE: usize = 16;
 
 #[derive(Clone, Debug, Serialize)]
@@ -209,6 +212,21 @@ impl Asker {
         let last = self.recording.facts.outputs - 1 - skipped;
         let sinks = Events::Numbered(Range { first: last - 9, last });
         self.question(Class::Backward, "", policy, [Events::All, sinks])
+    }
+
+    /// What `sources --fault` asks, but of every register.
+    pub(crate) fn registers_at(&self, moment: u64) -> Question {
+        self.about_the_machine("state", json!({ "at": moment, "registers": [[0, 31]] }))
+    }
+
+    /// What `why` asks.
+    pub(crate) fn branches_before(&self, moment: u64) -> Question {
+        self.about_the_machine("branches", json!([moment.saturating_sub(WHY_INSTRUCTIONS), moment]))
+    }
+
+    fn about_the_machine(&self, topic: &'static str, sinks: Value) -> Question {
+        let query = json!({ "sources": [{}], topic: sinks, "policy": TABLE, "grain": "event" });
+        Question { query, region: None, class: Class::Backward, topic, ..self.all_to_all(TABLE) }
     }
 
     /// The question for one slot of the mix.

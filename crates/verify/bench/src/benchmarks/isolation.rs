@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use rustix::process::Pid;
 use tokio::time::{Instant, sleep};
 
+use crate::cgroup::MemoryGroup;
 use crate::cluster::{Cluster, Process, Shape};
 use crate::load::{self, Outcome};
 use crate::program::Failure;
@@ -55,13 +56,25 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
     let nodes = local.with_role("node").await?;
     let pids = nodes.iter().map(Process::pid).collect::<Result<Vec<_>>>()?;
 
+    // The small disk is a `tmpfs`, which the kernel charges to the node, and the node to its own memory.
+    let limit = cluster.nodes[0].memory_bytes.0;
+    let groups: Result<Vec<_>> = pids.iter().map(|&pid| MemoryGroup::around(pid, limit)).collect();
     let (peak, mut outcomes) = (Cell::new(0.0), Vec::new());
     tokio::select! {
         done = measure(bench, options, &cluster, &victims, &mut outcomes) => done?,
         () = watch_memory(&pids, &peak) => {}
     }
-    let memory = [peak.get(), cluster.nodes[0].memory_bytes.0 as f64].map(|bytes| bytes / 1e6);
+    let memory = [peak.get(), limit as f64].map(|bytes| bytes / 1e6);
     bench.report.ratio("nodes", "peak memory / limit", memory, "MB", Target::AtMost(1.0));
+    // Where there is no group, the figure is missing, and so misses its target.
+    let (kills, from) = match groups {
+        Ok(groups) => {
+            let kills = groups.iter().map(MemoryGroup::kills).sum::<Result<u64>>()?;
+            (kills as f64, format!("a control group of {} each", ByteSize(limit)))
+        }
+        Err(error) => (f64::NAN, format!("{error:#}")),
+    };
+    bench.report.figure("nodes", "killed by the kernel", kills, from, Target::AtMost(0.0));
     let ended = local.with_role("node").await?.iter().filter(|node| !nodes.contains(node)).count();
     bench.report.figure("nodes", "ended", ended as f64, cluster.to_string(), Target::AtMost(0.0));
     bench.checker.check(Some(&cluster), outcomes.iter().map(Outcome::pair)).await

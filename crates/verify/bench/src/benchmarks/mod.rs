@@ -9,6 +9,7 @@ mod link;
 mod linked;
 mod mix;
 mod overload;
+mod questions;
 mod rivals;
 mod wide;
 
@@ -30,6 +31,8 @@ pub(crate) enum Benchmark {
     Wide(wide::Options),
     /// A continuous recorder: its cost, the cores that follow it, and queries on its newest outputs
     Growing(growing::Options),
+    /// The policy `table`, and a first and a second question about the state and about branches
+    Questions(questions::Options),
     /// Linked narrow queries beside each guest as a neighbour, on nodes with small disks. Needs root
     Isolation(isolation::Options),
     /// The waits of accepted queries at three times the full load
@@ -49,6 +52,7 @@ impl Benchmark {
             | Benchmark::Linked(_)
             | Benchmark::Cold(_)
             | Benchmark::Growing(_)
+            | Benchmark::Questions(_)
             | Benchmark::Rivals(_) => 1e11,
             Benchmark::Mix(_) | Benchmark::Isolation(_) | Benchmark::Overload(_) => 1e10,
             Benchmark::Wide(_) => 5e9,
@@ -65,6 +69,7 @@ impl Benchmark {
             Benchmark::Cold(options) => cold::run(bench, options).await,
             Benchmark::Wide(options) => wide::run(bench, options).await,
             Benchmark::Growing(options) => growing::run(bench, options).await,
+            Benchmark::Questions(options) => questions::run(bench, options).await,
             Benchmark::Isolation(options) => isolation::run(bench, options).await,
             Benchmark::Overload(options) => overload::run(bench, options).await,
             Benchmark::Faults(options) => faults::run(bench, options).await,
