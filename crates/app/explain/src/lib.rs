@@ -1,6 +1,6 @@
 //! One real path from an input byte to an output byte.
 //!
-//! The engine's passes find a *trail*: where the value is at each cut between summaries. Only the
+//! The linked graph, or else the engine's passes, find a *trail*: where the value is at each cut. Only the
 //! legs in which it moves are then replayed, side by side, to find the instructions. Their loops
 //! are folded, and the guest's ELF file supplies the names. `journal/explain.md` has the reasons.
 //!
@@ -10,6 +10,7 @@
 mod describe;
 mod path;
 mod rests;
+mod route;
 mod rules;
 mod shadow;
 mod stage;
@@ -25,13 +26,19 @@ use contrail_recording::{Recording, Side};
 use crate::{
     describe::DescribePath,
     path::Path,
-    stage::{Byte, ReadContent, Subject, TraceLeg},
+    route::{FindRoute, Trail},
+    stage::{Byte, FindOrigins, ReadContent, Subject, TraceLeg},
     tracer::BYTES_PER_ENTRY,
 };
 
 /// The engine's executors must know these.
-pub const INSPECTORS: &[Inspector] =
-    &[Inspector::of::<ReadContent>(), Inspector::of::<TraceLeg>(), Inspector::of::<DescribePath>()];
+pub const INSPECTORS: &[Inspector] = &[
+    Inspector::of::<FindRoute>(),
+    Inspector::of::<FindOrigins>(),
+    Inspector::of::<ReadContent>(),
+    Inspector::of::<TraceLeg>(),
+    Inspector::of::<DescribePath>(),
+];
 
 #[derive(Clone, Debug)]
 pub struct Explainer {
@@ -100,7 +107,12 @@ impl Explainer {
         let subject = subject.map_err(|error| Error::Internal(error.to_string()))??;
         let inquiry = Inquiry { engine: &self.engine, recording, subject, report };
         let no_flow = Explanation { flows: false, steps: Vec::new(), instructions_traced: Big(0) };
-        let Some(legs) = trail::legs(&inquiry).await? else { return Ok(no_flow) };
+        let legs = match route::trail(&inquiry).await? {
+            Trail::Found(legs) => Some(legs),
+            Trail::NoFlow => None,
+            Trail::Unknown => trail::legs(&inquiry).await?,
+        };
+        let Some(legs) = legs else { return Ok(no_flow) };
 
         let legs = rests::leave_out(legs, &inquiry).await?;
         let instructions_traced = Big(subject.instructions_of(&legs));

@@ -40,6 +40,16 @@ pub(crate) struct TraceLeg {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadContent(pub(crate) Waypoint);
 
+/// For each of `to` at the end of `span`, finds one of `from` that it is derived from at the start.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindOrigins {
+    pub(crate) subject: Subject,
+    pub(crate) span: Span,
+    pub(crate) from: Vec<Location>,
+    /// `None` stands for the sink, whose call then ends the replay.
+    pub(crate) to: Vec<Option<Location>>,
+}
+
 /// A part of a leg. `None` stands for the source, or the sink.
 #[derive(Clone, Copy)]
 struct Stage {
@@ -80,6 +90,24 @@ impl Inspection for TraceLeg {
         let Some(Part::Traced(mut path)) = parts.pop() else { unreachable!("no part is open") };
         path.shorten();
         site.report(&Some(path))
+    }
+}
+
+impl Inspection for FindOrigins {
+    const NAME: &str = "find origins";
+    type Finding = Vec<Option<Location>>;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        let FindOrigins { subject, span, from, to } = self;
+        let mut tracer = Tracer::new(site.recording.program().clone(), subject.policy, 0);
+        let mut replay = site.replay_to(span.start)?;
+        tracer.begin_among(span, &from);
+        replay.run(span.end.min(subject.sink.event.instruction), &mut tracer)?;
+        let origin = |to: Option<Location>| {
+            let to = to.unwrap_or_else(|| call(&replay, subject.sink, Role::Output).from);
+            to.and_other_lanes().find_map(|lane| tracer.origin_of(lane))
+        };
+        site.report(&to.into_iter().map(origin).collect())
     }
 }
 

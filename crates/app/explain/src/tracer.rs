@@ -105,6 +105,18 @@ impl Tracer {
         self.shadow.set(from, START);
     }
 
+    /// Logs no moves, and only tells by [`Tracer::origin_of`] which of `from` each value came from.
+    pub(crate) fn begin_among(&mut self, span: Span, from: &[Location]) {
+        assert!(self.log.is_empty() && self.marks.is_empty(), "the tracer is new");
+        (self.span, self.now) = (span, span.start);
+        self.marks.push(Mark { at: span.start, origins: Vec::new() });
+        from.iter().for_each(|&location| self.shadow.set(location, location.0));
+    }
+
+    pub(crate) fn origin_of(&self, location: Location) -> Option<Location> {
+        Some(self.shadow.get(location)).filter(|&tag| tag != CLEAN).map(Location)
+    }
+
     /// How many instructions may run before the next call of [`Tracer::tidy`].
     pub(crate) fn stride(&self) -> u64 {
         (self.capacity as u64 / 64).max(1)

@@ -17,6 +17,9 @@ pub(crate) const LASTING: u64 = 2 << TIER_SHIFT;
 /// total through the whole run need not read them.
 pub(crate) const TRANSIENT: u64 = 3 << TIER_SHIFT;
 
+/// In a segment's changes, this stands for a name that has ended. No location holds a transient union.
+pub(crate) const NO_NAME: Run = Run { start: TRANSIENT + LISTS - 1, end: TRANSIENT + LISTS };
+
 /// A key without its tier.
 pub(crate) fn number_of(key: u64) -> u64 {
     key % LISTS

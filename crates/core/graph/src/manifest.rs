@@ -13,7 +13,7 @@ use crate::{
 
 const MAGIC: &[u8; 8] = b"CTRGRAPH";
 /// Raise this with any change to what is stored.
-const FORMAT_VERSION: u16 = 4;
+const FORMAT_VERSION: u16 = 5;
 /// Raise this with any change to the taint rules of an existing policy.
 const RULES_VERSION: u16 = 1;
 
@@ -42,6 +42,8 @@ pub(crate) struct Segment {
     pub(crate) lists_last: bool,
     /// A bit for each level of cell under which it has filed a reference.
     pub(crate) levels: u16,
+    /// A series of records whose heads are locations. `None` if there are none.
+    pub(crate) changes: Option<Stored>,
 }
 
 /// A copy of a segment's lasting unions that has only their references to other lasting unions. It
@@ -135,7 +137,7 @@ impl Manifest {
     }
 
     /// The stored bytes of each kind of block.
-    pub fn sizes(&self) -> [(&'static str, u64); 7] {
+    pub fn sizes(&self) -> [(&'static str, u64); 8] {
         let sum = |bytes: &dyn Fn(&Segment) -> u64| self.segments.iter().map(bytes).sum();
         [
             ("lists", sum(&|segment| segment.stream(Kind::Lists).bytes)),
@@ -144,6 +146,7 @@ impl Manifest {
             ("transient", sum(&|segment| segment.stream(Kind::Transient).bytes)),
             ("rows", sum(&|segment| segment.stream(Kind::Rows).bytes)),
             ("events", sum(&|segment| segment.events.iter().map(|side| side.1.bytes).sum())),
+            ("changes", sum(&|segment| segment.changes.map_or(0, |stored| stored.len.into()))),
             ("index", self.buckets.iter().map(|bucket| bucket.stream.bytes).sum()),
         ]
     }

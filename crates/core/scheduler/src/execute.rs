@@ -130,7 +130,7 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
     Ok(text.emit()?)
 }
 
-fn read_manifest(name: &str, len: u32, objects: &dyn Objects) -> Result<Manifest, TaskError> {
+pub fn read_manifest(name: &str, len: u32, objects: &dyn Objects) -> Result<Manifest, TaskError> {
     let read = contrail_graph::Read { name: name.to_owned(), offset: 0, len, is_shared: true };
     Ok(Manifest::decode(&objects.get(&[read])?.concat())?)
 }

@@ -33,7 +33,7 @@ mod worker;
 pub use client::{Admission, Answer, Part};
 pub use contrail_passes::{Helpers, InTurn, Leg};
 pub use event::{Event, TraceEntry};
-pub use execute::{Host, LinkOutcome, OutputKind, execute};
+pub use execute::{Host, LinkOutcome, OutputKind, execute, read_manifest};
 pub use job::{Class, Extent, Failure, Job, Layout, Method, Series, Stage};
 pub use message::{EpochView, Message, Progress};
 pub use peer::{Effect, Limits, Member, Peer};

@@ -9,9 +9,10 @@
 use std::{fmt, io, marker::PhantomData};
 
 use bytes::{Buf, Bytes, BytesMut};
-use contrail_machine::{InstructionCount, Memory};
+use contrail_graph::read::{Route, route};
+use contrail_machine::{InstructionCount, Memory, Position};
 use contrail_recording::{Recording, Replay};
-use contrail_scheduler::{Failure, Host, OutputKind, TaskError};
+use contrail_scheduler::{Failure, Host, OutputKind, TaskError, read_manifest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 
 use crate::{Run, failure};
@@ -92,6 +93,18 @@ impl<I: Inspection> Site<'_, I> {
     pub fn replay_to(&self, moment: InstructionCount) -> Result<Replay, InspectionError> {
         let memory = Memory::new().map_err(|_| InspectionError(TaskError::OutOfMemory))?;
         Ok(self.recording.replay_from(moment, memory)?)
+    }
+
+    /// From a source to a sink, in the linked graph whose manifest is the object `manifest`.
+    pub fn route(
+        &self,
+        manifest: &str,
+        manifest_bytes: u32,
+        ends: [Position; 2],
+    ) -> Result<Route, InspectionError> {
+        let objects = self.host.objects();
+        let manifest = read_manifest(manifest, manifest_bytes, objects).map_err(InspectionError)?;
+        route(&manifest, ends, objects).map_err(|error| InspectionError(error.into()))
     }
 
     pub fn report(&mut self, finding: &I::Finding) -> Result<(), InspectionError> {

@@ -28,6 +28,7 @@ use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 pub use contrail_executor::Launcher;
+pub use contrail_graph::read::{Route, Stay};
 use contrail_query::{Policy, Query};
 use contrail_recording::{Lineage, Recording, RecordingId};
 pub use contrail_scheduler::{

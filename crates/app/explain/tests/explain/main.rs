@@ -3,20 +3,23 @@
 
 mod witness;
 
+use std::sync::Arc;
+
 use contrail_api::{Big, Explanation, ExplanationRequest, Place, StepKind};
-use contrail_engine::{Config, Engine};
+use contrail_engine::{Config, Engine, LinkState};
 use contrail_explain::{Error, Explainer};
 use contrail_machine::Event;
 use contrail_query::{Policy, Query, Row};
 use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
 use contrail_testkit::{Guest, History, conformance};
+use object_store::memory::InMemory;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::runtime::Runtime;
 
 use crate::witness::{Byte, Executed};
 
-const PAIRS_PER_GUEST: usize = 12;
+const PAIRS_PER_GUEST: usize = 18;
 const MOVES_MAX: usize = 1 << 22;
 const REGISTERS: &str = "zero ra sp gp tp t0 t1 t2 s0 s1 a0 a1 a2 a3 a4 a5 a6 a7 \
                          s2 s3 s4 s5 s6 s7 s8 s9 s10 s11 t3 t4 t5 t6";
@@ -24,6 +27,7 @@ const REGISTERS: &str = "zero ra sp gp tp t0 t1 t2 s0 s1 a0 a1 a2 a3 a4 a5 a6 a7
 struct Bench {
     runtime: Runtime,
     recording: Recording,
+    engine: Engine,
     explainer: Explainer,
 }
 
@@ -46,9 +50,22 @@ impl Bench {
             }),
         };
         let runtime = Runtime::new().unwrap();
-        let engine =
-            runtime.block_on(async { Engine::local(config, recording.clone(), None).unwrap() });
-        Bench { runtime, recording, explainer: Explainer::new(engine).with_moves_max(moves_max) }
+        let engine = runtime.block_on(async {
+            Engine::local(config, recording.clone(), Some(Arc::new(InMemory::new()))).unwrap()
+        });
+        Bench {
+            runtime,
+            recording,
+            explainer: Explainer::new(engine.clone()).with_moves_max(moves_max),
+            engine,
+        }
+    }
+
+    /// Leaves only the graph, so that a trail which does without it shows in what is logged.
+    fn link(&self, policy: Policy) {
+        let link = || self.runtime.block_on(self.engine.link(self.recording.id(), policy));
+        while let LinkState::Linking(_) = link().unwrap() {}
+        self.engine.forget_cached();
     }
 
     fn explain(&self, source: u64, sink: u64, policy: Policy) -> Result<Explanation, Error> {
@@ -136,8 +153,13 @@ fn check(seed: u64, instructions: u64, stride: u64, policy: Policy, moves_max: u
     let run = witness::run(&guest, policy);
     let rows =
         contrail_oracle::rows(&Query { policy, ..Query::default() }, |pass| _ = guest.run(pass));
+    let mut logged_by_linking = None;
     for pair in 0..PAIRS_PER_GUEST {
         let Some(row) = rows.choose(random) else { return };
+        if pair == PAIRS_PER_GUEST / 2 {
+            bench.link(policy);
+            logged_by_linking = Some(bench.engine.statistics().instructions_logged);
+        }
         let source = match (pair % 3, row.sources.choose(random).unwrap()) {
             (0, _) => random.random_range(0..bench.recording.facts().input_bytes),
             (1, _) => row.sources[0].first,
@@ -149,6 +171,8 @@ fn check(seed: u64, instructions: u64, stride: u64, policy: Policy, moves_max: u
             true => validate(&explanation, (&run, &history), [source, row.sink], stride),
             false => assert_eq!(explanation.steps, []),
         }
+        let logged = bench.engine.statistics().instructions_logged;
+        assert!(logged_by_linking.is_none_or(|before| before == logged), "the graph was not used");
     }
 }
 

@@ -14,6 +14,7 @@
 //! host's byte order, need no alignment, and mean something only to the same build of this crate.
 
 mod bucket;
+mod changes;
 mod live;
 mod names;
 mod pieces;

@@ -189,7 +189,7 @@ fn common_name(parents: &[Name], slots: &Slots<'_>, carried: &[Name]) -> Option<
 }
 
 /// The live exits that are not clean, with their names in the graph, cut at the ends of pages.
-fn name_exits(
+pub(super) fn name_exits(
     pruned: &Pruned<'_>,
     slots: &Slots<'_>,
     carried: &[Name],

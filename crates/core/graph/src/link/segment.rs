@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Layout,
     bucket::References,
+    names::name_exits,
     pieces::{Name, Piece, Slots},
     pruned::{EXPORTED, LASTS, Named, Pruned, SHARED, SLOTS, UNIONS, numbers},
     skeleton::SkeletonWriter,
@@ -82,6 +83,7 @@ impl Layout {
         writer.add_plain(pruned.unions, &flags)?;
         writer.add_rows(pruned.rows)?;
 
+        let exits = name_exits(&pruned, &writer.slots, named.carried, named.first_node);
         let SegmentWriter { streams: writers, skeleton, references, nodes, .. } = writer;
         let mut folder = FolderWriter::new(objects, prefix, self.object_bytes);
         let mut streams = [Stream::default(); 4];
@@ -96,6 +98,9 @@ impl Layout {
             store_events(&mut events, positions[OUTPUTS], &mut folder)?,
         ];
         let (events, channels) = ([inputs, outputs], [input_channels, output_channels]);
+        let retired = pruned.retired.iter().map(|stretch| stretch.start..stretch.end);
+        let changes = self.encode_changes(retired, &exits);
+        let changes = (!changes.is_empty()).then(|| folder.add(&changes)).transpose()?;
         let (span, levels, folder) = (named.span, references.levels(), folder.finish()?);
         let temporary = format!("{}/references", folder.prefix);
         let temporary = FolderWriter::new(objects, &temporary, self.object_bytes);
@@ -110,6 +115,7 @@ impl Layout {
             skeleton,
             lists_last,
             levels,
+            changes,
         };
         Ok(serialize(&SegmentNote { segment, references }))
     }

@@ -10,6 +10,7 @@ mod event_starts;
 mod grouped;
 mod node_map;
 mod plan;
+mod route;
 mod rows;
 mod selection;
 mod sets;
@@ -21,6 +22,7 @@ use std::{io, rc::Rc};
 
 use contrail_query::{Grain, Observed, Query};
 pub use plan::{Extent, Part, Strategy, plan};
+pub use route::{Route, Stay, route};
 
 use self::{
     rows::Rows,
