@@ -18,8 +18,6 @@ use tokio::sync::Semaphore;
 use crate::state::lengths_key;
 use crate::{Catalog, Error, UploadId};
 
-/// Even a small node opens a guest of this weight, such as an interpreter.
-const HEAVIEST_BYTES_MIN: u64 = 128 << 20;
 /// However light they are, so that one request to etcd can ask about them all.
 const OPEN_RECORDINGS_MAX: u64 = 64;
 const LINEAGES_MAX: u64 = 4096;
@@ -129,10 +127,9 @@ impl Shelf {
             .weigher(weigh)
             .eviction_policy(EvictionPolicy::lru())
             .build();
-        let heaviest_bytes = memory_bytes.max(HEAVIEST_BYTES_MIN);
         let lineages = moka::future::Cache::builder().max_capacity(LINEAGES_MAX);
         let lineages = lineages.time_to_idle(LINEAGE_KEPT_FOR).build();
-        Shelf { catalog, chunks, turns: turns.into(), open, lineages, heaviest_bytes }
+        Shelf { catalog, chunks, turns: turns.into(), open, lineages, heaviest_bytes: memory_bytes }
     }
 
     /// See [`Catalog::lineage`]. One that is out of date, or missing because etcd is, costs only time.

@@ -31,7 +31,7 @@ impl MemoryPlan {
         let part = |divisor: u64, least_mib: u64| (memory / divisor).max(least_mib * MIB);
         MemoryPlan {
             chunks: part(32, 0),
-            open_recordings: part(64, 64),
+            open_recordings: part(64, 128),
             // One answer may borrow half, which carries 32 MiB past a stalled store.
             written_parts: part(32, 96),
             requests: part(128, 128),

@@ -193,7 +193,8 @@ fn layout(recording: &Recording, config: &Config) -> Layout {
         instructions,
         checkpoints: recording.checkpoints(),
         fixed_stride: config.epoch_instructions,
-        guest_bytes: recording.memory_needed().saturating_add(recording.memory_bytes()),
+        guest_bytes: (recording.memory_needed())
+            .saturating_add(recording.memory_bytes() + recording.native_bytes()),
         usual_replay_time: usual_replay_time(instructions),
     }
 }

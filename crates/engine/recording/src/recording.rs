@@ -123,11 +123,16 @@ impl Recording {
         Recording(Arc::new(Shared { storage, manifest, elf, native, meeting }))
     }
 
-    /// What keeping the recording open costs: its manifest, its ELF file with the symbols in it, its
-    /// program, and the native code that replays will compile for that. It does not change. Each
-    /// replay takes [`memory_needed`](Self::memory_needed) besides.
+    /// What keeping the recording open costs: its manifest, its ELF file with the symbols in it, and its
+    /// program. It does not change. A process that replays it takes [`native_bytes`](Self::native_bytes)
+    /// besides, and [`memory_needed`](Self::memory_needed) for each replay.
     pub fn memory_bytes(&self) -> u64 {
-        self.0.manifest.memory_bytes() + self.0.elf.memory_bytes() + self.0.native.memory_bytes()
+        self.0.manifest.memory_bytes() + self.0.elf.memory_bytes() + self.program().memory_bytes()
+    }
+
+    /// About what the native code takes that replays compile for the program.
+    pub fn native_bytes(&self) -> u64 {
+        self.0.native.memory_bytes() - self.program().memory_bytes()
     }
 
     pub fn id(&self) -> RecordingId {

@@ -6,7 +6,7 @@ mod witness;
 use std::sync::Arc;
 
 use contrail_api::{Big, Explanation, ExplanationRequest, Place, StepKind};
-use contrail_engine::{Config, Engine, LinkState};
+use contrail_engine::{Config, Engine, QueryId};
 use contrail_explain::{Error, Explainer};
 use contrail_machine::Event;
 use contrail_query::{Policy, Query, Row};
@@ -63,8 +63,10 @@ impl Bench {
 
     /// Leaves only the graph, so that a trail which does without it shows in what is logged.
     fn link(&self, policy: Policy) {
-        let link = || self.runtime.block_on(self.engine.link(self.recording.id(), policy));
-        while let LinkState::Linking(_) = link().unwrap() {}
+        self.runtime.block_on(async {
+            let link = self.engine.admit_link(QueryId(rand::random()), self.recording.id(), policy);
+            assert_eq!(link.await.unwrap().next().await, Ok(None));
+        });
         self.engine.forget_cached();
     }
 

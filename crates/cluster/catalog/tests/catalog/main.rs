@@ -213,7 +213,7 @@ async fn a_cold_start_has_few_fetches_under_way_in_each_of_its_two_lines() {
     let Fixture { catalog, store, .. } = &Fixture::start().await;
     let folder = tempfile::tempdir().unwrap();
     let shelf =
-        Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1, 64 << 20);
+        Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1, 128 << 20);
     let mut recordings = Vec::new();
     for seed in 0..30 {
         let sample = Sample::with_options(seed, &Options::checkpoint_every(100));
@@ -246,7 +246,7 @@ async fn a_worker_follows_a_recording_to_its_new_folder_and_names_damage() {
     let (catalog, sample) = (&fixture.catalog, Sample::new(1));
     let folder = tempfile::tempdir().unwrap();
     let shelf =
-        Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1, 64 << 20);
+        Shelf::new(catalog.clone(), ChunkCache::open(folder.path().into(), 0, 0), 1, 128 << 20);
     let replay = async || {
         let recording = shelf.open(sample.id).await?;
         tokio::task::spawn_blocking(move || Sample::replay(&recording)).await.unwrap()

@@ -117,7 +117,7 @@ async fn a_deleted_recording_fails_no_reader_of_another_that_has_the_same_chunk(
     bobs.claim(catalog, "bob", "his").await.unwrap();
     let cache = tempfile::tempdir().unwrap();
     let shelf =
-        Shelf::new(catalog.clone(), ChunkCache::open(cache.path().into(), 0, 0), 1, 64 << 20);
+        Shelf::new(catalog.clone(), ChunkCache::open(cache.path().into(), 0, 0), 1, 128 << 20);
     let (eves, bobs) = (shelf.open(eves.id).await.unwrap(), shelf.open(bobs.id).await.unwrap());
     shelf.clear().await;
     store.delete(&format!("recordings/{folder}/{}", hash.name()).into()).await.unwrap();

@@ -46,10 +46,12 @@ fn zeros_that_were_left_out_are_illegal_instructions_and_what_follows_them_runs(
 
 #[test]
 fn a_program_that_is_small_only_when_compressed_is_weighed_and_refused() {
-    // The file itself, the decoded program and the native code are each the first to be too much.
-    for padding in [PADDING_BYTES, 2 << 20, 256 << 10] {
+    // The file itself and the decoded program are each the first to be too much.
+    for padding in [PADDING_BYTES, 2 << 20] {
         let elf = padded_echo_elf(8, padding, 0x13);
-        assert!(open_within(&elf, u64::MAX).unwrap().memory_bytes() > 4 * padding as u64);
+        let recording = open_within(&elf, u64::MAX).unwrap();
+        assert!(recording.memory_bytes() > 2 * padding as u64);
+        assert!(recording.memory_bytes() + recording.native_bytes() > 4 * padding as u64);
         assert!(matches!(open_within(&elf, LIMIT), Err(Error::TooLarge { limit: LIMIT, .. })));
     }
 }
