@@ -22,7 +22,7 @@ pub enum Event {
     Refused {
         class: Class,
     },
-    Demoted {
+    Reclassified {
         class: Class,
     },
     Planned {

@@ -94,10 +94,12 @@ pub enum Class {
     Lookup,
     /// Any other narrow query of ordinary cost.
     Interactive,
-    /// A wide query over a part of the run.
+    /// A wide query over a part of the run, or a narrow one that has turned out to be expensive.
     Batch,
-    /// All-to-all, linking, and whatever has turned out to be expensive.
+    /// All-to-all, and any other expensive query that is wide or under `index`.
     Bulk,
+    /// Work for later queries, such as linking.
+    Background,
 }
 
 /// One kind of work that is done for each epoch.
@@ -194,7 +196,7 @@ impl Job {
         let run = Span { start: InstructionCount(0), end: layout.instructions };
         let query = Query { policy: series.policy, ..Query::default() };
         let method = Method::Link { bytes_max };
-        let best_class = Class::Bulk;
+        let best_class = Class::Background;
         Job { series, layout, query, method, attempt: 0, sources: run, sinks: run, best_class }
     }
 
@@ -231,11 +233,6 @@ impl Job {
 
     pub fn is_link(&self) -> bool {
         matches!(self.method, Method::Link { .. })
-    }
-
-    /// Whether it is nobody's query, and so belongs to no user's share.
-    pub(crate) fn is_background(&self) -> bool {
-        self.is_link() || self.method == Method::Follow
     }
 
     /// In the order in which they are done at one epoch.
@@ -302,7 +299,8 @@ impl Layout {
 }
 
 impl Class {
-    pub const ALL: [Class; 4] = [Class::Lookup, Class::Interactive, Class::Batch, Class::Bulk];
+    pub const ALL: [Class; 5] =
+        [Class::Lookup, Class::Interactive, Class::Batch, Class::Bulk, Class::Background];
 
     /// The part of the places for this class that one job takes.
     pub fn share(self, is_cold: bool) -> f64 {
@@ -317,6 +315,7 @@ impl Class {
             Class::Interactive => "interactive",
             Class::Batch => "batch",
             Class::Bulk => "bulk",
+            Class::Background => "background",
         }
     }
 }
@@ -368,9 +367,14 @@ impl Direction {
         if self == Direction::Forward { span.end } else { span.start }
     }
 
-    /// Is less for a span that a pass reaches sooner.
+    /// Is less for a span that a pass reaches sooner. All of a backward pass comes before a forward one,
+    /// or rows that wait for their reader could keep the memory from a task on which earlier rows depend.
     pub(crate) fn rank(self, span: Span) -> u64 {
-        if self == Direction::Forward { span.start.0 } else { u64::MAX - span.end.0 }
+        const MIDDLE: u64 = 1 << 63;
+        match self {
+            Direction::Backward => MIDDLE.saturating_sub(span.end.0),
+            Direction::Forward => MIDDLE.saturating_add(span.start.0),
+        }
     }
 
     /// Where the `step`th of `count` items in the order of the run lies, going this way.

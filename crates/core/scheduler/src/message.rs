@@ -107,9 +107,10 @@ pub(crate) struct JobOrder {
     pub(crate) id: JobId,
     /// Left out once the worker knows it.
     pub(crate) job: Option<Arc<Job>>,
+    /// The class whose window it takes a place in.
     pub(crate) class: Class,
-    /// Within a class, a lower level goes first.
-    pub(crate) level: u32,
+    /// The class and the level in which its tasks are served. A lower level goes first.
+    pub(crate) tier: (Class, u32),
     /// Its place in the queue of its class, which is the same at every worker.
     pub(crate) ticket: u64,
     /// Whether it waits for any replay.
@@ -155,6 +156,8 @@ pub(crate) struct Capacity {
     pub(crate) idle_cores: u32,
     /// For the series' summaries, those that are there included.
     pub(crate) summary_bytes: u64,
+    /// One core's share of the room for all summaries.
+    pub(crate) summary_bytes_per_core: u64,
     /// The most that one task can reserve.
     pub(crate) task_memory_bytes: u64,
     /// False while the worker cannot read the store.

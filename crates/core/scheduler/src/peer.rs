@@ -16,7 +16,7 @@ use crate::{
     client::Client,
     message::{Body, JobState, Request, Scope, Status},
     planner::Planner,
-    tuning::{SUSPICION_LASTS, UNREAD_TEXT_BYTES},
+    tuning::{ROUNDS_PER_STEP_MAX, SUSPICION_LASTS, UNREAD_TEXT_BYTES},
     units::Tick,
     worker::Worker,
 };
@@ -59,6 +59,8 @@ pub enum Effect {
     Start(Grant),
     Suspend(TaskId),
     Resume(TaskId),
+    /// Raises a task's reservation to this, after [`Peer::task_outgrew`].
+    Grow(TaskId, u64),
     /// Asks a replay to end at this cut. Its next [`Position`] says where it will.
     StopAt(TaskId, InstructionCount),
     /// Ends a task and its executor. The memory counts as held until [`Peer::task_ended`].
@@ -123,7 +125,8 @@ impl Peer {
 
     /// Lets every role act on what it has been told, and returns what is to be done.
     pub fn take_effects(&mut self) -> Vec<Effect> {
-        loop {
+        // A livelock here would hold the node's lock and fill its memory, so it is better to crash.
+        for _ in 0..ROUNDS_PER_STEP_MAX {
             while let Some(message) = self.context.to_self.pop_front() {
                 self.receive(self.context.id, message);
             }
@@ -134,6 +137,7 @@ impl Peer {
                 return std::mem::take(&mut self.context.effects);
             }
         }
+        panic!("progress: a peer's roles keep messaging each other");
     }
 
     /// Panics if the state contradicts itself, or passes a limit. It looks at everything, so it is
@@ -214,6 +218,11 @@ impl Peer {
         self.worker.summaries.room_bytes = bytes;
     }
 
+    /// Changes [`Limits::scratch_bytes`].
+    pub fn set_scratch_room(&mut self, bytes: u64) {
+        self.worker.limits.scratch_bytes = bytes;
+    }
+
     /// For a summary that an earlier process left on the disk.
     pub fn adopt(&mut self, series: Series, span: Span, file: Stored) {
         self.worker.summaries.insert(series, span, file, &mut self.context);
@@ -259,6 +268,12 @@ impl Peer {
     /// `cpu` is all that the task has used so far, and only a replay has a position.
     pub fn task_advanced(&mut self, id: TaskId, cpu: Duration, position: Option<Position>) {
         self.worker.task_advanced(id, cpu, position);
+    }
+
+    /// The task has filled its reservation, and stands still until an [`Effect::Grow`]. Returns false
+    /// if no task may have more.
+    pub fn task_outgrew(&mut self, id: TaskId) -> bool {
+        self.worker.task_outgrew(id)
     }
 
     /// `retained_bytes` is what the executor still holds, or `None` if it has exited.

@@ -34,15 +34,17 @@ pub(crate) const PLANNERS_TRIED_MAX: usize = 2;
 
 /// A job is a [`Class::Lookup`] for as long as it is expected to cost less CPU time than this.
 pub(crate) const LOOKUP_COST_MAX: Duration = Duration::from_secs(1);
-/// A job that costs this many times an ordinary replay of its span is [`Class::Bulk`].
+/// A job that costs this many times an ordinary replay of its span is expensive, and is demoted.
 pub(crate) const BULK_COST_FACTOR: f64 = 4.0;
-/// A `Batch` or `Bulk` job sinks a level once it has used all its cores for this long, and again each
+/// A job of `Batch` or a later class sinks a level once it has used all its cores for this long, and again each
 /// time that grows by the factor. Their costs differ a thousandfold, so the first must not hold up all.
 pub(crate) const FIRST_LEVEL_LASTS: Duration = Duration::from_secs(2);
 pub(crate) const LEVEL_FACTOR: u64 = 4;
+/// A wide query that needs no replay is served as an interactive one until its tasks have lasted this long together.
+pub(crate) const LIGHT_PASS_TICKS: u64 = 20;
 /// Until it has been measured, a replay under `index` is taken to cost this many ordinary ones.
 pub(crate) const INDEX_COST_FACTOR: f64 = 5.0;
-/// A series' cost is believed once its replays have logged for this long together.
+/// A series' cost is believed once its replays have logged for this long each. They start slowly.
 pub(crate) const LOGGING_MEASURED_AFTER: u64 = 10;
 /// An end of a query with at most this many identities is narrow. A backward pass reports nothing
 /// until it is over, so it suits only a few sinks.
@@ -52,8 +54,8 @@ pub(crate) const INTERACTIVE_EVENTS_MAX: u64 = 16;
 
 // Cores and memory.
 
-/// In each cycle of this many ticks, `Batch` goes first for one tick and `Bulk` for another.
-pub(crate) const SLICE_CYCLE: u64 = 20;
+/// In each cycle of this many ticks, `Batch` and `Bulk` go first for two ticks each, and `Background` for one.
+pub(crate) const SLICE_CYCLE: u64 = 40;
 /// One part in this many of the pool is for lookups alone.
 pub(crate) const LOOKUP_POOL_DIVISOR: u64 = 8;
 /// Lookups mostly wait for the store, so they have places of their own beside the cores.
@@ -64,7 +66,9 @@ pub(crate) const LOOKUPS_PER_CORE: usize = 4;
 pub(crate) const SHARES_PER_CORE: u64 = 5;
 /// What an executor needs to do anything.
 pub const RESERVATION_MIN: u64 = 32 << 20;
-/// A task that outgrows its reservation is run again with this many times as much.
+/// A reservation that its task has filled grows by one part in this many.
+pub(crate) const RESERVATION_STEP_DIVISOR: u64 = 4;
+/// A task that gives up for want of memory is run again with this many times as much.
 pub(crate) const RESERVATION_GROWTH: u64 = 4;
 /// An executor that has had no task for this long is ended.
 pub(crate) const IDLE_EXECUTOR_LASTS: u64 = 200;
@@ -84,11 +88,14 @@ pub(crate) const REFUSALS_IN_OVERLOAD: f64 = 2.0;
 /// An unused window returns to its first size after this long.
 pub(crate) const WINDOW_RESETS_AFTER: u64 = 50;
 
+/// Of one series' queries that are wide at both ends, this many run their own passes at a time.
+pub(crate) const WIDE_PASSES_AT_ONCE: usize = 8;
+
 /// For each class, the jobs that a worker takes on.
 pub(crate) const fn jobs_window(class: Class) -> WindowSize {
     match class {
         Class::Lookup | Class::Interactive => [32, 128, 256],
-        Class::Batch | Class::Bulk => [4, 32, 32],
+        Class::Batch | Class::Bulk | Class::Background => [4, 32, 32],
     }
 }
 
@@ -143,6 +150,8 @@ pub(crate) const LINK_FORECAST_MARGIN: u64 = 3;
 
 // Answers and messages.
 
+/// The roles of one peer settle within a few rounds of messages. This many mean a bug.
+pub(crate) const ROUNDS_PER_STEP_MAX: usize = 10_000;
 /// The usual [`Limits::unread_text_bytes`](crate::Limits).
 pub(crate) const UNREAD_TEXT_BYTES: u64 = 64 << 20;
 /// A status lists at most this many parts of an answer, and holds about this much of their text.
@@ -156,6 +165,5 @@ const _: () = {
     assert!(SURVEY_LASTS < SUSPECT_AFTER, "a survey must not wait for a verdict on the silent");
     assert!(2 * SUSPECT_AFTER + SURVEY_LASTS < ORPHAN_LASTS, "a successor must find the work");
     assert!(CONFIRMATION_LASTS < SUSPECT_AFTER);
-    assert!(INDEX_COST_FACTOR > BULK_COST_FACTOR, "a cold `index` query starts as bulk work");
-    assert!(SLICE_CYCLE > 2);
+    assert!(SLICE_CYCLE / 2 > 3);
 };

@@ -218,6 +218,7 @@ impl Driver {
             }
             Effect::Suspend(task) => control(task, Control::Suspend),
             Effect::Resume(task) => control(task, Control::Resume),
+            Effect::Grow(task, bytes) => control(task, Control::Grow(bytes)),
             Effect::StopAt(task, cut) => control(task, Control::StopAt(cut)),
             Effect::Kill(task) => control(task, Control::Kill),
             Effect::Retire(id) => {
@@ -243,6 +244,7 @@ impl Driver {
             let disk_bytes =
                 (free_bytes + load.summary_bytes + load.scratch_bytes).min(self.files_bytes_max);
             peer.set_summary_room(disk_bytes / 100 * SUMMARY_DISK_PERCENT);
+            peer.set_scratch_room(disk_bytes / 100 * (100 - SUMMARY_DISK_PERCENT));
         });
     }
 }

@@ -30,6 +30,7 @@ use crate::{
 pub(crate) enum Control {
     Suspend,
     Resume,
+    Grow(u64),
     StopAt(InstructionCount),
     Kill,
 }
@@ -49,14 +50,16 @@ struct Session {
     /// The executor's CPU time when the task began, and when it was last counted.
     cpu: [Duration; 2],
     is_suspended: bool,
+    /// It has filled its reservation, and the scheduler has been asked for more.
+    awaits_memory: bool,
     /// For how many ticks it has had a core and nothing to wait for, and has not run.
     ticks_stalled: u32,
     /// Under which name the CPU time is counted now.
     activity: &'static str,
     /// For a replay, the part of its span that has no summary yet.
     unsealed: Option<Span>,
-    /// Whether the executor has said what no honest one would.
-    has_lied: bool,
+    /// Why the front has ended the executor, if that is its own doing.
+    verdict: Option<TaskError>,
 }
 
 const STALLED_AFTER_TICKS: u32 = 30;
@@ -102,10 +105,11 @@ impl Session {
             calls,
             cpu,
             is_suspended: false,
+            awaits_memory: false,
             ticks_stalled: 0,
             activity,
             unsealed,
-            has_lied: false,
+            verdict: None,
         }
     }
 
@@ -131,7 +135,7 @@ impl Session {
             return (Err(Failure::Unavailable("an executor has stalled".into()).into()), None);
         }
         let error = match self.executor.exit().await {
-            _ if self.has_lied => Failure::Crashed("its executor broke the protocol".into()).into(),
+            _ if let Some(verdict) = self.verdict.take() => verdict,
             Exit::OutOfMemory => TaskError::OutOfMemory,
             Exit::Crashed(reason) => Failure::Crashed(reason).into(),
             // If it was by the scheduler, the outcome is ignored.
@@ -184,8 +188,15 @@ impl Session {
                     Control::Kill => return None,
                     control => self.obey(control),
                 },
+                () = self.executor.limit_passed(), if !self.awaits_memory => {
+                    self.awaits_memory = true;
+                    if !self.driver.with_peer(|peer| peer.task_outgrew(self.grant.id)) {
+                        self.verdict = Some(TaskError::OutOfMemory);
+                        return None;
+                    }
+                }
                 _ = ticks.tick() => {
-                    let may_run = !self.is_suspended && self.calls.is_empty();
+                    let may_run = !self.is_suspended && !self.awaits_memory && self.calls.is_empty();
                     self.ticks_stalled = if may_run { self.ticks_stalled + 1 } else { 0 };
                     self.report(None);
                     if self.is_stalled() {
@@ -198,7 +209,8 @@ impl Session {
                         self.handle(message, payload);
                     }
                     _ => {
-                        self.has_lied = true;
+                        let lie = Failure::Crashed("its executor broke the protocol".into());
+                        self.verdict = Some(lie.into());
                         return None;
                     }
                 },
@@ -220,6 +232,10 @@ impl Session {
         match control {
             Control::Suspend => self.executor.suspend(),
             Control::Resume => self.executor.resume(),
+            Control::Grow(bytes) => {
+                self.awaits_memory = false;
+                self.executor.set_memory_limit(bytes);
+            }
             Control::StopAt(cut) => {
                 self.send(async move { frame(&ToExecutor::StopAt(cut), &[], None) })
             }

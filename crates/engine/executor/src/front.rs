@@ -33,7 +33,7 @@ pub enum Launcher {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exit {
-    /// It passed its limit, or asked for more than the system would give.
+    /// It asked for more than the system would give.
     OutOfMemory,
     /// It ended by itself. The reason includes the last that it wrote to standard error.
     Crashed(String),
@@ -163,9 +163,17 @@ impl Executor {
     }
 
     /// Limits [`Usage::resident_bytes`]. It applies at once, so an executor that already holds more
-    /// is killed: let it call [`crate::release_memory`] before its limit is lowered.
+    /// is stopped: let it call [`crate::release_memory`] before its limit is lowered.
     pub fn set_memory_limit(&self, bytes: u64) {
         self.0.process.iter().for_each(|process| process.set_memory_limit(bytes));
+    }
+
+    /// Returns once the executor has passed its limit. It stands still until that is raised.
+    pub async fn limit_passed(&self) {
+        let Some(process) = &self.0.process else { return std::future::pending().await };
+        while !process.is_over_limit() {
+            process.limit_passed.notified().await;
+        }
     }
 
     /// Takes a few microseconds. After the exit, it tells all the CPU that was used, and no memory.

@@ -6,7 +6,8 @@
 //!
 //! The limit is on resident memory, because a guest and its shadow map gigabytes that they never
 //! touch. Only cgroups let the kernel enforce that, so the supervisor looks for itself, and sleeps
-//! for no longer than the child would need to reach the limit at the greatest possible speed.
+//! for no longer than the child would need to reach the limit at the greatest possible speed. A child
+//! that passes the limit is stopped until the limit is raised, so its work need not be lost.
 
 use std::{
     ffi::OsString,
@@ -31,6 +32,8 @@ use rustix::{
     process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
 };
 
+use tokio::sync::Notify;
+
 use crate::{Exit, Usage, lock, usage::Meter};
 
 /// Twice the rate at which one thread fills huge pages, and more than eight fill small ones. Only a
@@ -53,6 +56,8 @@ pub(crate) struct Process {
     state: Mutex<State>,
     /// An eventfd that wakes the supervisor.
     alarm: OwnedFd,
+    /// Told whenever the process is stopped for passing its limit.
+    pub(crate) limit_passed: Notify,
 }
 
 #[derive(Debug)]
@@ -60,6 +65,9 @@ struct State {
     /// `None` once the process has ended. Its ID may then be given to another.
     meter: Option<Meter>,
     limit_bytes: u64,
+    /// The process is stopped while either of these holds.
+    is_suspended: bool,
+    is_over_limit: bool,
     cpu: Duration,
     last_active: Instant,
 }
@@ -100,10 +108,13 @@ impl Process {
         let state = State {
             meter: Some(meter),
             limit_bytes: u64::MAX,
+            is_suspended: false,
+            is_over_limit: false,
             cpu: Duration::ZERO,
             last_active: Instant::now(),
         };
-        Ok((Arc::new(Process { id, state: Mutex::new(state), alarm }), child))
+        let (state, limit_passed) = (Mutex::new(state), Notify::new());
+        Ok((Arc::new(Process { id, state, alarm, limit_passed }), child))
     }
 
     pub(crate) fn id(&self) -> u32 {
@@ -111,21 +122,28 @@ impl Process {
     }
 
     pub(crate) fn suspend(&self) {
-        self.signal(Signal::STOP);
+        self.change(|state| state.is_suspended = true);
     }
 
     pub(crate) fn resume(&self) {
         self.expect_activity();
-        self.signal(Signal::CONT);
+        self.change(|state| state.is_suspended = false);
     }
 
     pub(crate) fn kill(&self) {
-        self.signal(Signal::KILL);
+        self.signal(&lock(&self.state), Signal::KILL);
     }
 
     pub(crate) fn set_memory_limit(&self, bytes: u64) {
-        lock(&self.state).limit_bytes = bytes;
+        self.change(|state| {
+            (state.limit_bytes, state.is_over_limit) = (bytes, false);
+            state.last_active = Instant::now();
+        });
         self.wake_supervisor();
+    }
+
+    pub(crate) fn is_over_limit(&self) -> bool {
+        lock(&self.state).is_over_limit
     }
 
     pub(crate) fn usage(&self) -> Usage {
@@ -143,8 +161,20 @@ impl Process {
         _ = rustix::io::write(&self.alarm, &1_u64.to_ne_bytes());
     }
 
-    fn signal(&self, signal: Signal) {
-        let state = lock(&self.state);
+    /// Stops or continues the process, if the change calls for that.
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let state = &mut *lock(&self.state);
+        let was_stopped = state.is_suspended || state.is_over_limit;
+        let result = change(state);
+        match (was_stopped, state.is_suspended || state.is_over_limit) {
+            (false, true) => self.signal(state, Signal::STOP),
+            (true, false) => self.signal(state, Signal::CONT),
+            _ => {}
+        }
+        result
+    }
+
+    fn signal(&self, state: &State, signal: Signal) {
         if state.meter.is_some() {
             _ = kill_process(self.id, signal);
         }
@@ -154,19 +184,22 @@ impl Process {
         wake_promptly();
         let mut stderr = child.stderr.take().expect("it is piped");
         let mut last_words = Vec::new();
-        let has_passed_limit = loop {
-            let Some(sleep) = lock(&self.state).next_sleep() else { break true };
-            if self.sleep(sleep, &stderr) && !keep_tail(&mut stderr, &mut last_words) {
-                break false;
+        loop {
+            let sleep = self.change(State::check_limit);
+            if sleep.is_none() {
+                self.limit_passed.notify_one();
             }
-        };
+            let sleep = sleep.unwrap_or(LONGEST_SLEEP);
+            if self.sleep(sleep, &stderr) && !keep_tail(&mut stderr, &mut last_words) {
+                break;
+            }
+        }
         // This changes nothing for a process that is already ending.
         self.kill();
         let ended = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
         _ = retry_on_intr(|| waitid(WaitId::Pid(self.id), ended));
         lock(&self.state).forget_process();
         match child.wait() {
-            _ if has_passed_limit => Exit::OutOfMemory,
             Ok(status) => classify(status, String::from_utf8_lossy(&last_words).trim()),
             Err(error) => Exit::Crashed(error.to_string()),
         }
@@ -195,9 +228,10 @@ impl State {
         Usage { cpu: self.cpu, ..usage }
     }
 
-    /// `None` if the process has passed its limit.
-    fn next_sleep(&mut self) -> Option<Duration> {
+    /// How long it is until the next check is due. `None` if the process has passed its limit.
+    fn check_limit(&mut self) -> Option<Duration> {
         let resident_bytes = self.measure().resident_bytes;
+        self.is_over_limit = resident_bytes > self.limit_bytes;
         let headroom = self.limit_bytes.checked_sub(resident_bytes)?;
         let to_limit = Duration::from_secs_f64(headroom as f64 / FASTEST_BYTES_A_SECOND);
         let is_idle = self.last_active.elapsed() >= IDLE_AFTER;

@@ -178,7 +178,12 @@ async fn only_private_memory_that_is_touched_counts_against_the_limit() {
     assert!(executor.usage().resident_bytes < 16 * MIB);
     ask(&executor, "hold 56", None).await.unwrap();
     executor.set_memory_limit(32 * MIB);
-    assert_eq!(executor.exit().await, Exit::OutOfMemory);
+    executor.limit_passed().await;
+    let mut reply = Box::pin(ask(&executor, "release", None));
+    executor.resume();
+    assert!(tokio::time::timeout(Duration::from_millis(200), &mut reply).await.is_err());
+    executor.set_memory_limit(128 * MIB);
+    assert_eq!(reply.await, Ok("done".into()));
     assert!(executor.usage().cpu > Duration::ZERO);
 }
 
@@ -189,7 +194,10 @@ async fn an_executor_that_floods_its_memory_is_stopped_near_the_limit() {
     for command in ["flood 1 small", "flood 1 huge", "flood 8 small"] {
         let (executor, file) = (probe(), tempfile::tempfile().unwrap());
         executor.set_memory_limit(LIMIT_MIB * MIB);
-        assert_eq!(ask(&executor, command, Some(&file)).await, Err(Exit::OutOfMemory));
+        tokio::select! {
+            reply = ask(&executor, command, Some(&file)) => panic!("{command}: {reply:?}"),
+            () = executor.limit_passed() => tokio::time::sleep(Duration::from_millis(500)).await,
+        }
         let counts = map(&file).unwrap();
         let touched: u64 = counts.as_chunks().0.iter().copied().map(u64::from_ne_bytes).sum();
         println!("{command}: {} MiB over", touched as i64 - LIMIT_MIB as i64);

@@ -90,6 +90,33 @@ fn a_task_that_outgrows_its_memory_gets_more_and_one_that_cannot_fit_fails_only_
 }
 
 #[test]
+fn tasks_that_all_grow_at_once_do_not_deadlock_and_fail_only_if_they_cannot_fit() {
+    let tally = check(30, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1 + seed as usize % 2, 4);
+        cluster.tasks_grow = true;
+        let pool_bytes = Limits::new(4, 800, u64::MAX).memory_bytes;
+        let [too_large, fitting @ ..] = [16, 6, 4, 2, 0].map(|eighths| {
+            let question = question(&subject(&mut cluster, 10), seed);
+            let query = cluster.submit(nodes[0], &question);
+            cluster.appetites.insert(query, pool_bytes / 8 * eighths);
+            let is_decided = |cluster: &Cluster| cluster.ending(query).is_some();
+            cluster.run_until(Duration::from_secs(2), is_decided);
+            query
+        });
+        cluster.await_endings(DEADLINE);
+        assert!(matches!(cluster.ending(too_large), Some(Ending::Failed(Failure::OverBudget(_)))));
+        let is_admitted =
+            |query: &QueryId| cluster.ending(*query) != Some(Ending::Failed(Failure::Busy));
+        let admitted: Vec<_> = fitting.into_iter().filter(is_admitted).collect();
+        finish_with_answers(cluster, &admitted)
+    });
+    assert!(
+        tally.count("reservations grown") > 100 && tally.count("tasks preempted") > 10,
+        "{tally}"
+    );
+}
+
+#[test]
 fn a_node_that_knows_itself_unfit_is_given_nothing_to_replay() {
     check(6, |seed| {
         let (mut cluster, nodes) = cluster(seed, 4, 2);
@@ -320,6 +347,25 @@ fn a_tiny_query_takes_one_core_from_a_long_one_and_does_not_wait() {
 }
 
 #[test]
+fn an_index_query_does_not_evict_what_narrow_ones_use() {
+    check(6, |seed| {
+        let mut cluster = Cluster::new(seed);
+        cluster.pace.index_factor = 5;
+        let subject = subject(&mut cluster, 4);
+        let budget = 2 * subject.layout().instructions.0;
+        let node = cluster.start([Limits::new(2, 800, budget)])[0];
+        let mut sealed = Vec::new();
+        for policy in [Policy::Data, Policy::Index, Policy::Data] {
+            cluster.submit(node, &subject.whole_question(policy, Strategy::PruneThenForward));
+            cluster.await_endings(DEADLINE);
+            sealed.push(cluster.tally.count("epochs sealed"));
+        }
+        assert_eq!(sealed[1], sealed[2]);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
 fn an_index_query_ends_though_narrow_ones_never_leave_a_core_idle() {
     check(4, |seed| {
         let (mut cluster, nodes) = cluster(seed, 1, 2);
@@ -367,6 +413,12 @@ fn wide_queries_take_turns_and_none_is_refused_or_left_waiting() {
         let start = cluster.now();
         cluster.run_until(DEADLINE, |cluster| cluster.tally.count("epochs sealed") >= 8);
         let replayed_after = cluster.now() - start;
+        let has_begun = |cluster: &Cluster, query| {
+            cluster.progress(query).is_some_and(|progress| progress.backward > Some(0))
+        };
+        let begun =
+            |cluster: &Cluster| queries.iter().filter(|&&one| has_begun(cluster, one)).count();
+        assert!(!cluster.run_until(Duration::from_secs(60), |cluster| begun(cluster) > 8));
         cluster.await_endings(DEADLINE);
         let mut waits: Vec<_> = queries.iter().filter_map(|&query| cluster.wait(query)).collect();
         waits.sort();
@@ -521,6 +573,41 @@ fn one_machine_whose_executors_crash_fails_no_query() {
         cluster.run_for(Duration::from_millis(100 * seed));
         cluster.sicken(nodes[seed as usize % 4]);
         finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn nor_does_one_whose_disk_fills() {
+    let tally = check(60, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 1);
+        cluster.pace.step = Duration::from_millis(100);
+        let question = question(&subject(&mut cluster, 8), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.run_for(Duration::from_millis(50 * seed));
+        cluster.fill_disk(nodes[seed as usize % 4]);
+        finish_with_answers(cluster, &[query])
+    });
+    assert!(tally.count("fault: full disk") >= 30, "{tally}");
+}
+
+#[test]
+fn a_cheap_wide_query_does_not_wait_for_a_cold_narrow_one() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 4, 2);
+        let wide =
+            subject(&mut cluster, 8).whole_question(Policy::Data, Strategy::PruneThenForward);
+        admit(&mut cluster, nodes[0], &wide);
+        cluster.await_endings(DEADLINE);
+        cluster.pace.replay = Duration::from_secs(400);
+        let narrow = subject(&mut cluster, 8).whole_question(Policy::Data, Strategy::Backward);
+        let narrow = admit(&mut cluster, nodes[0], &narrow);
+        cluster.run_for(Duration::from_secs(2));
+        let wide = admit(&mut cluster, nodes[1], &wide);
+        assert!(
+            cluster.run_until(Duration::from_secs(2), |cluster| cluster.ending(wide).is_some())
+        );
+        assert_eq!(cluster.ending(narrow), None);
+        finish_with_answers(cluster, &[narrow, wide])
     });
 }
 

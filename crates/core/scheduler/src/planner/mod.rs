@@ -24,13 +24,14 @@ use self::{
     workers::{State, Workers},
 };
 use crate::{
-    Admission, Class, Event, Failure, Job, JobId, Layout, NodeId, Part, Series, TICK, TraceEntry,
+    Admission, Class, Event, Failure, Job, JobId, Layout, Method, NodeId, Part, Series, TICK,
+    TraceEntry,
     message::{Body, JobOrder, Request, Scope},
     peer::Context,
     tuning::{
-        BULK_COST_FACTOR, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR,
+        BULK_COST_FACTOR, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR, LIGHT_PASS_TICKS,
         LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX, MOVES_REMEMBERED, ORPHAN_LASTS, SURVEY_LASTS,
-        SUSPECT_AFTER, TRACE_ENTRIES_MAX,
+        SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
     },
     units::Tick,
 };
@@ -68,10 +69,17 @@ pub(crate) struct Planner {
 struct JobEntry {
     job: Arc<Job>,
     phase: Phase,
-    /// It can only get worse.
     class: Class,
+    /// The best class that it can still have. Only the measured pace of the series can improve again.
+    floor: Class,
     level: u32,
     is_cold: bool,
+    /// Its stages may run, so it holds their files from now on.
+    has_begun: bool,
+    /// It is the first wide job here, needs no replay, and has had few `pass_ticks`.
+    is_light: bool,
+    /// The sum, over all ticks, of the tasks other than replays that it had at workers.
+    pass_ticks: u64,
     /// Another planner had it, and what that one lost has yet to be planned again.
     is_inherited: bool,
     /// The planner's serial number when it came.
@@ -163,13 +171,18 @@ impl Planner {
             self.evict(span, file);
         }
         let is_tiny = self.has_summaries() && job.layout.usual_replay_time < LOOKUP_COST_MAX;
+        let class = if is_tiny { Class::Lookup } else { job.best_class };
         let entry = JobEntry {
             job: job.clone(),
             phase: Phase::Surveying(Admission::Ask),
-            class: if is_tiny { Class::Lookup } else { job.best_class },
+            class,
+            floor: class,
             ticket: 0,
             level: 0,
             is_cold: false,
+            has_begun: false,
+            is_light: false,
+            pass_ticks: 0,
             is_inherited: false,
             arrival: context.next_serial(),
             dataflow: Dataflow::new(id, job.clone()),
@@ -250,6 +263,7 @@ impl Planner {
         for job in self.jobs.values_mut() {
             job.clients.retain(|_, client| now.since(client.heard_at) < ORPHAN_LASTS);
             job.must_plan = true;
+            job.pass_ticks += job.dataflow.task_count() as u64;
         }
         self.workers.notify_all();
         (self.must_place, self.must_balance) = (true, true);
@@ -294,6 +308,7 @@ impl Planner {
             }
         }
         self.record_events(context);
+        self.choose_light_job();
         let jobs = &self.jobs;
         let jobs_for =
             |worker| jobs.iter().filter_map(|(&id, job)| job.order_for(id, worker)).collect();
@@ -350,8 +365,12 @@ impl Planner {
             job.dataflow.refresh(&self.tiling, &mut self.workers);
             self.admit(id, context);
         }
+        let has_turn = self.has_turn(id);
         let job = self.jobs.get_mut(&id).expect("it is listed");
-        if job.phase == Phase::Running {
+        if job.phase == Phase::Running && !has_turn {
+            job.dataflow.wants.clear();
+        } else if job.phase == Phase::Running {
+            job.has_begun = true;
             let wants = job.dataflow.wants.clone();
             job.dataflow.plan(&self.tiling, &mut self.workers, context);
             job.dataflow.deliver(0, &mut self.workers);
@@ -361,6 +380,20 @@ impl Planner {
             job.must_report |= std::mem::replace(&mut job.answer, answer) != answer;
             self.classify(id, context);
         }
+    }
+
+    /// A wide query's passes keep files on every worker, so only a few begin at a time, in order.
+    fn has_turn(&self, id: JobId) -> bool {
+        let takes_turns = |job: &JobEntry| {
+            job.phase == Phase::Running && job.job.method == Method::PruneThenForward
+        };
+        let own = &self.jobs[&id];
+        let is_ahead = |job: &&JobEntry| {
+            takes_turns(job) && (job.has_begun || (job.class, job.ticket) < (own.class, own.ticket))
+        };
+        own.has_begun
+            || !takes_turns(own)
+            || self.jobs.values().filter(is_ahead).count() < WIDE_PASSES_AT_ONCE
     }
 
     /// All planners that share workers ask the same one, so simultaneous jobs cannot all slip in.
@@ -418,22 +451,26 @@ impl Planner {
         let (expected, passes) = (seconds_for(unsealed) * factor, job.pass_cpu.as_secs_f64());
         let is_small =
             expected + passes + job.replay_cpu.as_secs_f64() < LOOKUP_COST_MAX.as_secs_f64();
-        let is_expensive = (unsealed > 0 && factor > BULK_COST_FACTOR)
-            || passes > BULK_COST_FACTOR * seconds_for(job.job.span().len());
-        let class = match (is_small && !job.dataflow.has_outgrown_memory(), is_expensive) {
-            (true, _) => Class::Lookup,
-            (false, false) => Class::Interactive.max(job.job.best_class),
-            (false, true) => Class::Bulk,
+        let is_index = self.series.policy == Policy::Index;
+        let class_if = |is_expensive: bool| match job.job.best_class {
+            _ if is_small && !job.dataflow.has_outgrown_memory() => Class::Lookup,
+            best if !is_expensive => best.max(Class::Interactive),
+            Class::Lookup if !is_index => Class::Batch,
+            best => best.max(Class::Bulk),
         };
-        let class = class.max(job.class);
+        let has_costly_passes = passes > BULK_COST_FACTOR * seconds_for(job.job.span().len());
+        let floor = job.floor.max(class_if(has_costly_passes || (is_index && unsealed > 0)));
+        let by_pace = if unsealed > 0 { class_if(factor > BULK_COST_FACTOR) } else { job.class };
+        let class = floor.max(by_pace);
+        job.floor = floor;
         if class != job.class && job.phase == Phase::Running {
-            self.workers.events.push((id, Event::Demoted { class }));
+            self.workers.events.push((id, Event::Reclassified { class }));
         }
         let cpu = job.pass_cpu.saturating_add(job.shared_cpu);
         let turns = cpu.div_duration_f64(FIRST_LEVEL_LASTS) as u64 / self.workers.cores(context);
         let level = match class {
             Class::Lookup | Class::Interactive => 0,
-            Class::Batch | Class::Bulk => turns.checked_ilog(LEVEL_FACTOR).map_or(0, |log| log + 1),
+            _ => turns.checked_ilog(LEVEL_FACTOR).map_or(0, |log| log + 1),
         };
         let now = (class, level.max(job.level), unsealed > 0);
         if now != (job.class, job.level, job.is_cold) {
@@ -442,11 +479,27 @@ impl Planner {
         }
     }
 
+    /// A pass is a chain of short tasks, each of which could wait for its class's next slice. So a wide
+    /// query starts out as an interactive one, which is enough for a cheap one to end.
+    fn choose_light_job(&mut self) {
+        let is_wide = |id: &JobId| {
+            self.jobs[id].has_begun && matches!(self.jobs[id].class, Class::Batch | Class::Bulk)
+        };
+        let first = self.jobs_in_order().into_iter().find(is_wide);
+        for (id, job) in &mut self.jobs {
+            let is_light = Some(*id) == first && !job.is_cold && job.pass_ticks < LIGHT_PASS_TICKS;
+            if std::mem::replace(&mut job.is_light, is_light) != is_light {
+                self.workers.notify_all();
+            }
+        }
+    }
+
     /// How many ordinary replays one of this series costs.
     fn cost_factor(&self) -> f64 {
         let [ticks, instructions] = self.logged;
         let prior = if self.series.policy == Policy::Index { INDEX_COST_FACTOR } else { 1.0 };
-        match ticks >= LOGGING_MEASURED_AFTER && instructions > 0 {
+        let replays = self.restores.len().min(self.workers.assignments.len()).max(1) as u64;
+        match ticks >= LOGGING_MEASURED_AFTER * replays && instructions > 0 {
             true => {
                 ticks as f64 / instructions as f64 / self.layout.usual_pace().max(f64::MIN_POSITIVE)
             }
@@ -575,6 +628,7 @@ impl JobEntry {
             _ => return None,
         };
         let JobEntry { class, level, ticket, is_cold, .. } = *self;
-        Some(JobOrder { id, job: Some(self.job.clone()), class, level, ticket, is_cold, admission })
+        let tier = if self.is_light { (Class::Interactive, 0) } else { (class, level) };
+        Some(JobOrder { id, job: Some(self.job.clone()), class, tier, ticket, is_cold, admission })
     }
 }

@@ -231,8 +231,9 @@ impl Planner {
         ranks: &Ranks,
         context: &mut Context,
     ) -> bool {
-        let Some(want) = queue.front_mut() else { return false };
         let share = self.disk_share(worker);
+        self.join_head(queue, share, context);
+        let Some(want) = queue.front_mut() else { return false };
         let pieces = self.expected_bytes(want.span, share).div_ceil(share);
         // An epoch must be worth the plain replay that leads up to it.
         let shortest =
@@ -266,9 +267,35 @@ impl Planner {
         true
     }
 
+    /// Summaries are evicted one by one, and leave short neighbouring epochs that would each cost a
+    /// restore. While there are more epochs than cores, the first takes in those that follow it.
+    fn join_head(&mut self, queue: &mut VecDeque<Want>, share: u64, context: &Context) {
+        let cores = self.workers.cores(context);
+        while queue.len() as u64 > cores && self.layout.fixed_stride.is_none() {
+            let (head, next) = (queue[0], queue[1]);
+            let start = head.span.start.min(next.span.start);
+            let span = Span { start, end: head.span.end.max(next.span.end) };
+            let usual = (self.jobs[&head.job].job.span().len() / cores).min(EPOCH_INSTRUCTIONS_MAX);
+            let touches = head.direction.exit(head.span) == head.direction.entry(next.span);
+            if !touches || span.len() > usual || self.expected_bytes(span, share) > share {
+                return;
+            }
+            self.tiling.insert(span, TileState::Planned);
+            queue.remove(1);
+            queue[0].span = span;
+        }
+    }
+
+    /// What one replay may write. A planner that has little room uses fewer cores, and not shorter
+    /// epochs, but only once it knows how much room they take.
     fn disk_share(&self, worker: NodeId) -> u64 {
         let capacity = self.workers.views[&worker].capacity;
-        (capacity.summary_bytes / u64::from(capacity.cores.max(1))).max(1)
+        let cores = u64::from(capacity.cores.max(1));
+        let replays = match self.sealed[1] {
+            0 => cores,
+            _ => capacity.summary_bytes / capacity.summary_bytes_per_core.max(1),
+        };
+        (capacity.summary_bytes / replays.clamp(1, cores)).max(1)
     }
 
     /// Before anything is sealed, a replay is only known to stop at its `share` of the disk.

@@ -1,10 +1,10 @@
 //! Who gets the cores and the memory. There is one order of tasks, and it decides both.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use super::{Worker, entry::State};
 use crate::{
-    Class, Effect, Event, Grant, JobId, Output, Phase, TaskId, Work,
+    Class, Effect, Event, Grant, JobId, Output, Phase, Task, TaskId, Work,
     peer::Context,
     tuning::{LOOKUPS_PER_CORE, SLICE_CYCLE},
     units::Tick,
@@ -41,14 +41,9 @@ impl Worker {
                 else {
                     continue;
                 };
-                let (class, is_replay) = (job.class, entry.replay.is_some());
-                let priority = Priority {
-                    class,
-                    level: job.level,
-                    is_replay,
-                    arrival: job.arrival,
-                    rank: order.rank,
-                };
+                let ((class, level), is_replay) = (job.tier, entry.replay.is_some());
+                let priority =
+                    Priority { class, level, is_replay, arrival: job.arrival, rank: order.rank };
                 let best = priorities.entry(*id).or_insert(priority);
                 *best = priority.min(*best);
             }
@@ -83,19 +78,30 @@ impl Worker {
             let is_lookup = priority.class == Class::Lookup && !priority.is_replay;
             let places = if is_lookup { &mut free_lookups } else { &mut free_cores };
             let mut may_run = *places > 0 && !self.is_held_back(id);
-            if may_run && self.tasks[&id].state == State::Waiting {
-                let bytes = self.pool.size_for(&self.tasks[&id].task, priority.class, is_contested);
+            let entry = &self.tasks[&id];
+            let is_waiting = entry.state == State::Waiting;
+            let wanted = match entry.state {
+                State::Waiting => {
+                    Some(self.pool.size_for(&entry.task, priority.class, is_contested))
+                }
+                State::Dying => None,
+                _ => entry.wanted_bytes,
+            };
+            if let Some(bytes) = wanted.filter(|_| may_run) {
+                // All later stages wait for a serial one, so it may crowd the tasks beside it.
+                let is_serial = matches!(entry.task.work, Work::Epochs { carried: Some(_), .. });
+                let threads = if is_serial { cores } else { 1 + cores.saturating_sub(queue.len()) };
                 may_run = memory_goes_before.is_none_or(|first| priority < first)
-                    && self.find_memory(bytes, priority, &queue, context);
-                if may_run {
-                    // All later stages wait for a serial one, so it may crowd the tasks beside it.
-                    let is_serial =
-                        matches!(self.tasks[&id].task.work, Work::Epochs { carried: Some(_), .. });
-                    let threads =
-                        if is_serial { cores } else { 1 + cores.saturating_sub(queue.len()) };
-                    self.start(id, priority.class, (bytes, threads as u32), context);
-                } else {
-                    memory_goes_before = Some(memory_goes_before.unwrap_or(priority).min(priority));
+                    && self.find_memory((id, bytes), priority, &queue, context);
+                match (may_run, is_waiting) {
+                    (true, true) => {
+                        self.start(id, priority.class, (bytes, threads as u32), context)
+                    }
+                    (true, false) => self.grow(id, (priority.class, bytes), context),
+                    (false, _) => {
+                        memory_goes_before =
+                            Some(memory_goes_before.unwrap_or(priority).min(priority));
+                    }
                 }
             }
             let entry = self.tasks.get_mut(&id).expect("it is queued");
@@ -145,16 +151,17 @@ impl Worker {
     /// order, provided that they belong to a later job or are not running, and that they have enough.
     fn find_memory(
         &mut self,
-        bytes: u64,
+        (own, bytes): (TaskId, u64),
         priority: Priority,
         queue: &[(Priority, TaskId)],
         context: &mut Context,
     ) -> bool {
-        if self.pool.fits(bytes, priority.class, &[]) {
+        if self.pool.fits(bytes, priority.class, &[own]) {
             return true;
         }
         let is_dying = |id: &TaskId| self.tasks[id].state == State::Dying;
-        let mut leaving: Vec<TaskId> = self.tasks.keys().copied().filter(is_dying).collect();
+        let mut leaving: Vec<TaskId> =
+            self.tasks.keys().copied().filter(is_dying).chain([own]).collect();
         let already_leaving = leaving.len();
         let is_queued_behind =
             |other: &Priority| other.tier() == priority.tier() && other.arrival > priority.arrival;
@@ -181,6 +188,15 @@ impl Worker {
             self.kill(victim, context);
         }
         false
+    }
+
+    fn grow(&mut self, id: TaskId, (class, bytes): (Class, u64), context: &mut Context) {
+        let entry = self.tasks.get_mut(&id).expect("it is queued");
+        self.pool.grow(id, (class, bytes), context);
+        (entry.memory_bytes, entry.wanted_bytes) = (bytes, None);
+        // If it is preempted, it starts again with as much.
+        entry.task = Arc::new(Task { memory_bytes_min: bytes, work: entry.task.work.clone() });
+        context.effects.push(Effect::Grow(id, bytes));
     }
 
     fn start(
@@ -211,9 +227,10 @@ impl Worker {
 
 /// The class that goes ahead of `Interactive` during this tick, so that no class starves.
 fn favoured_class(now: Tick) -> Option<Class> {
-    match now.0 % SLICE_CYCLE {
-        0 => Some(Class::Batch),
-        1 => Some(Class::Bulk),
+    match (now.0 % (SLICE_CYCLE / 2), now.0 % SLICE_CYCLE) {
+        (0, _) => Some(Class::Batch),
+        (1, _) => Some(Class::Bulk),
+        (_, 2) => Some(Class::Background),
         _ => None,
     }
 }

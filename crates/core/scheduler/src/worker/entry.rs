@@ -19,6 +19,8 @@ pub(super) struct Entry {
     /// All but summaries, which belong to their series.
     pub(super) outputs: Vec<Output>,
     pub(super) memory_bytes: u64,
+    /// It has filled its reservation, and waits for one of this size.
+    pub(super) wanted_bytes: Option<u64>,
     pub(super) started_at: Duration,
     pub(super) ran: Duration,
     pub(super) cpu: Duration,
@@ -56,9 +58,21 @@ impl Entry {
             Work::Replay { span, .. } => Some(ReplayMeter::new(span)),
             _ => None,
         };
-        let (outputs, memory_bytes, started_at, ran, cpu) = Default::default();
+        let (outputs, memory_bytes, wanted_bytes, started_at, ran, cpu) = Default::default();
         let state = State::Waiting;
-        Entry { job_id, job, task, state, outputs, memory_bytes, started_at, ran, cpu, replay }
+        Entry {
+            job_id,
+            job,
+            task,
+            state,
+            outputs,
+            memory_bytes,
+            wanted_bytes,
+            started_at,
+            ran,
+            cpu,
+            replay,
+        }
     }
 
     pub(super) fn has_memory(&self) -> bool {
@@ -84,7 +98,7 @@ impl Entry {
                 return;
             }
         }
-        (self.state, self.memory_bytes) = (State::Waiting, 0);
+        (self.state, self.memory_bytes, self.wanted_bytes) = (State::Waiting, 0, None);
     }
 
     pub(super) fn report(&self, id: TaskId, outputs_seen: usize) -> TaskReport {
@@ -143,8 +157,8 @@ impl ReplayMeter {
         let skipped = Span { start: before, end: at.min(start) }.len();
         let logged = Span { start: before, end: at }.len() - skipped;
         report.instructions_logged += logged;
-        report.ticks_logging += u64::from(has_core && at > start);
         let is_stalled = at == before && phase != Phase::Sealing;
+        report.ticks_logging += u64::from(has_core && at > start && !is_stalled);
         report.ticks_stalled =
             if is_stalled { report.ticks_stalled + u64::from(has_core) } else { 0 };
 

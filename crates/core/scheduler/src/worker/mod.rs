@@ -32,7 +32,7 @@ use crate::{
 
 #[derive(Debug)]
 pub(crate) struct Worker {
-    limits: Limits,
+    pub(crate) limits: Limits,
     pub(crate) reaches_store: bool,
     pub(crate) summaries: Summaries,
     sessions: BTreeMap<SessionId, Session>,
@@ -71,6 +71,8 @@ struct Session {
     last_orders: u64,
     jobs: BTreeMap<JobId, Claim>,
     tasks: BTreeMap<TaskId, TaskOrder>,
+    /// Other planners' replays that have stood in for one that it ordered.
+    offered: BTreeSet<TaskId>,
     inventory_seen: u64,
     /// The summaries that it has given up. Another planner of the series may still need them.
     evicted: BTreeSet<BlobId>,
@@ -82,7 +84,7 @@ struct Session {
 struct Claim {
     job: Arc<Job>,
     class: Class,
-    level: u32,
+    tier: (Class, u32),
     is_cold: bool,
     is_admitted: bool,
     arrival: Arrival,
@@ -116,7 +118,7 @@ impl Worker {
             }
         }
         for class in Class::ALL {
-            let queue = self.queue_of(class, false);
+            let queue = self.queue_of(class);
             self.gates[class as usize].observe(&queue, now);
         }
         self.pool.retire_unused(context);
@@ -200,6 +202,13 @@ impl Worker {
         }
     }
 
+    pub(crate) fn task_outgrew(&mut self, id: TaskId) -> bool {
+        let entry = self.tasks.get_mut(&id).expect("only a running task grows");
+        entry.wanted_bytes = self.pool.size_after(entry.memory_bytes);
+        self.has_changed = true;
+        entry.wanted_bytes.is_some()
+    }
+
     pub(crate) fn task_ended(
         &mut self,
         id: TaskId,
@@ -249,8 +258,7 @@ impl Worker {
             context.effects.push(Effect::Delete(blob));
         }
         self.delete_evicted(context);
-        let bytes_max = self.limits.cache_bytes.min(self.summaries.room_bytes);
-        self.summaries.trim(&self.series_in_use(), bytes_max, context);
+        self.summaries.trim(&self.series_in_use(), self.limits.cache_bytes, context);
         self.dispatch(&priorities, context);
 
         let due = self.sessions.iter().filter(|(_, session)| session.must_report);
@@ -306,34 +314,34 @@ impl Worker {
     }
 
     fn take_job(&mut self, session: SessionId, order: JobOrder, context: &Context) {
-        let JobOrder { id, job, class, level, ticket, is_cold, admission } = order;
+        let JobOrder { id, job, class, tier, ticket, is_cold, admission } = order;
         self.last_ticket = self.last_ticket.max(ticket);
         if let Some(claim) = self.session(session).jobs.get_mut(&id) {
-            (claim.class, claim.level, claim.is_cold) = (class, level, is_cold);
+            (claim.class, claim.tier, claim.is_cold) = (class, tier, is_cold);
             claim.is_admitted |= admission == Admission::Granted;
         } else if let Some(job) = job {
             let is_admitted = admission == Admission::Granted || {
-                let queries = self.queue_of(class, false);
-                self.gates[class as usize].observe(&queries, context.now);
-                let (queue, recording) =
-                    (self.queue_of(class, job.is_background()), job.series.run);
+                let (queue, recording) = (self.queue_of(class), job.series.run);
+                self.gates[class as usize].observe(&queue, context.now);
                 self.gates[class as usize].admits(&queue, is_cold.then_some(recording), context.now)
             };
             // A job that has changed planner keeps its place.
             let earlier = self.sessions.values().find_map(|other| other.jobs.get(&id));
             let arrival = earlier.map_or((ticket, id), |claim| claim.arrival);
-            let claim = Claim { job, class, level, is_cold, is_admitted, arrival };
+            let claim = Claim { job, class, tier, is_cold, is_admitted, arrival };
             self.session(session).jobs.insert(id, claim);
         }
     }
 
     fn take_task(&mut self, session: SessionId, mut order: TaskOrder, context: &mut Context) {
         let Some(claim) = self.sessions[&session].jobs.get(&order.job) else { return };
-        if let Some(task) = order.task.take()
-            && !self.tasks.contains_key(&order.id)
-            && !self.is_replaying_already(claim.job.series, &task)
-        {
-            self.tasks.insert(order.id, Entry::new(order.job, claim.job.clone(), task));
+        if let Some(task) = order.task.take().filter(|_| !self.tasks.contains_key(&order.id)) {
+            // Two planners of one series plan alike, and the second should adopt the first one's replay.
+            // If it orders the same once more it has declined to, and would go on asking for ever.
+            let (job, twin) = (claim.job.clone(), self.same_replay(claim.job.series, &task));
+            if twin.is_none_or(|twin| !self.session(session).offered.insert(twin)) {
+                self.tasks.insert(order.id, Entry::new(order.job, job, task));
+            }
         }
         if let Some(cut) = order.stop_at {
             self.stop_at(order.id, cut, context);
@@ -341,15 +349,14 @@ impl Worker {
         self.session(session).tasks.insert(order.id, order);
     }
 
-    /// Two planners of one series plan alike. The second adopts the first one's replay.
-    fn is_replaying_already(&self, series: Series, task: &Task) -> bool {
-        let Work::Replay { span, cuts, .. } = &task.work else { return false };
+    fn same_replay(&self, series: Series, task: &Task) -> Option<TaskId> {
+        let Work::Replay { span, cuts, .. } = &task.work else { return None };
         let is_same = |entry: &Entry| {
             let unsealed = entry.replay.as_ref().map(|meter| meter.report.unsealed());
             let is_live = !entry.has_ended() && entry.state != State::Dying;
             is_live && entry.job.series == series && unsealed == Some(*span)
         };
-        cuts.is_empty() && self.tasks.values().any(is_same)
+        self.tasks.iter().find(|(_, entry)| cuts.is_empty() && is_same(entry)).map(|(id, _)| *id)
     }
 
     fn stop_at(&mut self, id: TaskId, cut: InstructionCount, context: &mut Context) {
@@ -407,8 +414,9 @@ impl Worker {
         let cold = session.jobs.values().filter(|claim| claim.is_cold).map(|claim| claim.class);
         let capacity = Capacity {
             cores,
-            idle_cores: self.idle_cores(cold.min().unwrap_or(Class::Bulk), cores),
+            idle_cores: self.idle_cores(cold.min().unwrap_or(Class::Background), cores),
             summary_bytes,
+            summary_bytes_per_core: self.summaries.room_bytes / u64::from(cores),
             task_memory_bytes: self.pool.task_bytes_max(),
             reaches_store: self.reaches_store,
             last_ticket: self.last_ticket,
@@ -439,7 +447,7 @@ impl Worker {
     fn room_for(&self, id: SessionId, series: Series) -> u64 {
         let rank = |(id, session): (&SessionId, &Session)| {
             let claims =
-                session.jobs.values().map(|claim| (claim.class, claim.level, claim.arrival));
+                session.jobs.values().map(|claim| (claim.class, claim.tier, claim.arrival));
             (claims.len() == 0, claims.min(), *id)
         };
         let (own, mut room) = (&self.sessions[&id], self.summaries.room_bytes);
@@ -487,14 +495,10 @@ impl Worker {
         self.sessions.keys().filter_map(series_of).collect()
     }
 
-    /// Background jobs belong to no user's share, so they may keep out only each other.
-    fn queue_of(&self, class: Class, has_background: bool) -> Queue {
+    fn queue_of(&self, class: Class) -> Queue {
         let mut queue = Queue::default();
         for claim in self.sessions.values().flat_map(|session| session.jobs.values()) {
-            if claim.is_admitted
-                && claim.class == class
-                && (has_background || !claim.job.is_background())
-            {
+            if claim.is_admitted && claim.class == class {
                 queue.jobs += 1;
                 queue.cold_recordings.extend(claim.is_cold.then_some(claim.job.series.run));
             }

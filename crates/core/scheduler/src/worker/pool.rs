@@ -7,7 +7,7 @@ use crate::{
     peer::Context,
     tuning::{
         IDLE_EXECUTOR_LASTS, LOOKUP_POOL_DIVISOR, LOOKUPS_PER_CORE, RESERVATION_MIN,
-        SHARES_PER_CORE,
+        RESERVATION_STEP_DIVISOR, SHARES_PER_CORE,
     },
     units::Tick,
 };
@@ -58,6 +58,12 @@ impl Pool {
         usual.max(RESERVATION_MIN).max(task.memory_bytes_min).min(self.task_bytes_max())
     }
 
+    /// What a task is given once it has filled `bytes`. `None` if that was the most.
+    pub(super) fn size_after(&self, bytes: u64) -> Option<u64> {
+        let step = (bytes / RESERVATION_STEP_DIVISOR).max(RESERVATION_MIN);
+        (bytes < self.task_bytes_max()).then(|| (bytes + step).min(self.task_bytes_max()))
+    }
+
     /// Whether `bytes` more fit, once the tasks that are `leaving` have gone.
     pub(super) fn fits(&self, bytes: u64, class: Class, leaving: &[TaskId]) -> bool {
         let (mut all, mut others) = (bytes, bytes);
@@ -86,7 +92,18 @@ impl Pool {
             (_, true) => self.idle.remove(reusable - 1).id,
             (_, false) => self.idle.remove(0).id,
         };
-        let reservation = Reservation { executor, bytes, is_lookup: class == Class::Lookup };
+        self.hold(id, Reservation { executor, bytes, is_lookup: class == Class::Lookup }, context)
+    }
+
+    /// The bytes must fit in place of the task's own.
+    pub(super) fn grow(&mut self, id: TaskId, (class, bytes): (Class, u64), context: &mut Context) {
+        assert!(self.fits(bytes, class, &[id]), "a task grows only into free memory");
+        let is_lookup = class == Class::Lookup;
+        self.idle.sort_by_key(|idle| idle.bytes);
+        self.hold(id, Reservation { bytes, is_lookup, ..self.reservations[&id] }, context);
+    }
+
+    fn hold(&mut self, id: TaskId, reservation: Reservation, context: &mut Context) -> Reservation {
         self.reservations.insert(id, reservation);
         while self.held_bytes() > self.limits.memory_bytes {
             let largest = self.idle.pop().expect("the reservations fit");

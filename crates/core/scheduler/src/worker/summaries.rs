@@ -1,13 +1,15 @@
 //! The summaries on this node's disk.
 //!
 //! While a series has a planner, that planner evicts its summaries, since it knows which are
-//! needed next. The others are a cache, from which the least recently used series goes first.
+//! needed next. The others are a cache, from which the least recently used series goes first,
+//! and `index` before other policies: its summaries are several times as large, and less often wanted.
 //!
 //! Each summary is kept under [one series](Series::owner_of), but other series may have it too.
 
 use std::collections::BTreeMap;
 
 use contrail_machine::Span;
+use contrail_query::Policy;
 
 use crate::{BlobId, Effect, Series, Stored, peer::Context, units::Tick};
 
@@ -83,18 +85,23 @@ impl Summaries {
         self.inventories.values().map(|inventory| inventory.files.len()).sum()
     }
 
-    /// Evicts what no series `in_use` has, until all summaries together take at most `bytes_max`.
-    pub(super) fn trim(&mut self, in_use: &[Series], bytes_max: u64, context: &mut Context) {
+    /// Evicts what no series `in_use` has, until that takes at most `cache_bytes` and all fits the room.
+    pub(super) fn trim(&mut self, in_use: &[Series], cache_bytes: u64, context: &mut Context) {
         for owner in in_use.iter().flat_map(|&series| owners(series)) {
             if let Some(inventory) = self.inventories.get_mut(&owner) {
                 inventory.used_at = context.now;
             }
         }
-        while self.bytes() > bytes_max {
+        loop {
             let idle = self.inventories.iter().filter(|(series, _)| !in_use.contains(series));
+            let idle_bytes: u64 = idle.clone().map(|(_, inventory)| inventory.bytes).sum();
+            if idle_bytes <= cache_bytes && self.bytes() <= self.room_bytes {
+                return;
+            }
             let unused = idle.filter_map(|(&owner, inventory)| {
                 let is_unused = |id: &&BlobId| !in_use.iter().any(|&one| self.contains(one, **id));
-                Some((inventory.used_at, owner, *inventory.files.keys().find(is_unused)?))
+                let worth = (owner.policy != Policy::Index, inventory.used_at);
+                Some((worth, owner, *inventory.files.keys().find(is_unused)?))
             });
             let Some((_, owner, id)) = unused.min() else { return };
             self.delete(owner, id, context);

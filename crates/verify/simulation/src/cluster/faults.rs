@@ -77,6 +77,11 @@ impl Cluster {
         self.sick = Some(id);
     }
 
+    /// Until the calm, every task on the node fails when it comes to write its outputs.
+    pub fn fill_disk(&mut self, id: NodeId) {
+        self.full = Some(id);
+    }
+
     /// The node cannot read the store, and knows it, until the calm.
     pub fn deny_store(&mut self, id: NodeId) {
         self.storeless.push(id);
@@ -92,7 +97,7 @@ impl Cluster {
     pub fn calm(&mut self) {
         self.trace(format_args!("calm"));
         self.network.heal();
-        (self.fuse, self.sick) = (None, None);
+        (self.fuse, self.sick, self.full) = (None, None, None);
         for id in std::mem::take(&mut self.storeless) {
             self.with_peer(id, |peer| peer.set_reaches_store(true));
         }

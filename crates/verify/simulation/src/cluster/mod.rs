@@ -66,8 +66,12 @@ pub struct Cluster {
     /// The replays that have begun, if a scenario wants them noted.
     pub(crate) replays: Option<Vec<replays::Begun>>,
     poison: Option<([u8; 32], u64)>,
+    /// Whether a task whose appetite passes its reservation waits for more. Otherwise it gives up.
+    pub tasks_grow: bool,
     /// Every executor of this node crashes.
     sick: Option<NodeId>,
+    /// This node's disk takes no file, though it offers room.
+    full: Option<NodeId>,
     /// Nodes whose tasks hang if they wait for the store.
     storeless: Vec<NodeId>,
     pub(crate) next_restore_waits: Option<(NodeId, Duration)>,
@@ -203,7 +207,9 @@ impl Cluster {
             subjects: Vec::new(),
             replays: None,
             poison: None,
+            tasks_grow: false,
             sick: None,
+            full: None,
             storeless: Vec::new(),
             next_restore_waits: None,
             store: None,
@@ -377,6 +383,7 @@ impl Cluster {
             Effect::Start(grant) => self.start_task(id, grant),
             Effect::Suspend(task) => self.suspend_task(id, task),
             Effect::Resume(task) => self.resume_task(id, task),
+            Effect::Grow(task, bytes) => self.grow_task(id, task, bytes),
             Effect::StopAt(task, cut) => self.stop_task_at(id, task, cut),
             Effect::Kill(task) => self.kill_task(id, task),
             Effect::Retire(_) => {}
@@ -448,7 +455,7 @@ fn decision_name(event: &contrail_scheduler::Event) -> &'static str {
         Preempted { .. } => "tasks preempted",
         WorkerLost { .. } => "workers lost",
         PassEnded { .. } => "passes that ended early",
-        Demoted { .. } => "jobs demoted",
+        Reclassified { .. } => "jobs demoted",
         _ => "other decisions",
     }
 }

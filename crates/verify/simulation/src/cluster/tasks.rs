@@ -36,6 +36,8 @@ pub(super) enum State {
     /// It emits these one at a time, and can be suspended or killed in between.
     Emitting(VecDeque<(OutputKind, Bytes)>),
     Ending(Result<(), TaskError>),
+    /// It is about to fill its reservation, or has and waits for more.
+    Outgrowing,
     Dying,
 }
 
@@ -55,18 +57,7 @@ impl Cluster {
         ));
         self.tally.add("tasks", 1);
         let task = grant.id;
-        let appetite =
-            self.appetites.get(&grant.job_id.query).filter(|_| !grant.task.work.is_replay());
-        let (state, time) = if appetite.is_some_and(|&bytes| bytes > grant.memory_bytes) {
-            self.tally.add("tasks out of memory", 1);
-            (State::Ending(Err(TaskError::OutOfMemory)), self.pace.step)
-        } else if self.sick == Some(id) {
-            (State::Ending(Err(Failure::Crashed("sick".into()).into())), self.pace.step)
-        } else if grant.task.work.is_replay() {
-            self.begin_replay(id, &grant)
-        } else {
-            self.fetch_inputs(id, &grant)
-        };
+        let (state, time) = self.begin_task(id, &grant);
         let running = Running {
             grant,
             state,
@@ -77,6 +68,36 @@ impl Cluster {
         };
         self.node(id).tasks.insert(task, running);
         self.continue_after(id, task, time);
+    }
+
+    fn begin_task(&mut self, id: NodeId, grant: &Grant) -> (State, Duration) {
+        let appetite =
+            self.appetites.get(&grant.job_id.query).filter(|_| !grant.task.work.is_replay());
+        if appetite.is_some_and(|&bytes| bytes > grant.memory_bytes) {
+            self.tally.add("tasks out of memory", 1);
+            let gives_up = State::Ending(Err(TaskError::OutOfMemory));
+            (if self.tasks_grow { State::Outgrowing } else { gives_up }, self.pace.step)
+        } else if self.sick == Some(id) {
+            (State::Ending(Err(Failure::Crashed("sick".into()).into())), self.pace.step)
+        } else if grant.task.work.is_replay() {
+            self.begin_replay(id, grant)
+        } else {
+            self.fetch_inputs(id, grant)
+        }
+    }
+
+    pub(super) fn grow_task(&mut self, id: NodeId, task: TaskId, bytes: u64) {
+        self.tally.add("reservations grown", 1);
+        let running = self.task(id, task);
+        assert!(matches!(running.state, State::Outgrowing), "limit: a task grows unasked");
+        running.grant.memory_bytes = bytes;
+        let grant = running.grant.clone();
+        let (state, time) = self.begin_task(id, &grant);
+        let running = self.task(id, task);
+        (running.state, running.due) = (state, time);
+        if !running.is_suspended {
+            self.continue_after(id, task, time);
+        }
     }
 
     pub(super) fn suspend_task(&mut self, id: NodeId, task: TaskId) {
@@ -134,6 +155,13 @@ impl Cluster {
         let (mut outputs, mut next) = (Vec::new(), Duration::ZERO);
         let state = match std::mem::replace(&mut running.state, State::Dying) {
             State::Dying => return self.end_task(id, task, Err(TaskError::Preempted), None),
+            State::Outgrowing => {
+                running.state = State::Outgrowing;
+                if self.with_peer(id, |peer| peer.task_outgrew(task)) == Some(false) {
+                    self.end_task(id, task, Err(TaskError::OutOfMemory), None);
+                }
+                return;
+            }
             State::Ending(Err(TaskError::OutOfMemory)) => {
                 return self.end_task(id, task, Err(TaskError::OutOfMemory), None);
             }
@@ -215,6 +243,10 @@ impl Cluster {
         grant: &Grant,
         chance: f64,
     ) -> Option<TaskError> {
+        if self.full == Some(id) {
+            self.tally.add("fault: full disk", 1);
+            return Some(Failure::OverBudget("the disk is full".into()).into());
+        }
         if !self.random.random_bool(chance) {
             return None;
         }

@@ -132,6 +132,10 @@ impl Dataflow {
         self.memory_bytes_min.iter().any(|&bytes| bytes > 0)
     }
 
+    pub(super) fn task_count(&self) -> usize {
+        self.tasks.len()
+    }
+
     pub(super) fn owns(&self, task: TaskId) -> bool {
         self.tasks.contains_key(&task)
     }

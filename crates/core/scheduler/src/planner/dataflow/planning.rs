@@ -40,15 +40,18 @@ impl Dataflow {
             )
         };
         let mut wants: Vec<_> = wanted.map(clip).collect();
-        wants.sort_by_key(|&(span, direction)| (direction, direction.rank(span)));
         wants.dedup_by(|(next, direction), (kept, kept_direction)| {
-            let is_joined =
-                direction == kept_direction && direction.exit(*kept) == direction.entry(*next);
+            let is_joined = direction == kept_direction && kept.end == next.start;
             if is_joined {
-                *kept = Span { start: kept.start.min(next.start), end: kept.end.max(next.end) };
+                kept.end = next.end;
             }
             is_joined
         });
+        // The last pass sets the order. What an earlier one must do again is due only when that arrives.
+        let last = self.stages.iter().rfind(|stage| stage.reads_summary());
+        if last.is_some_and(|stage| stage.direction() == Direction::Backward) {
+            wants.reverse();
+        }
         self.wants = wants;
         needs
     }
