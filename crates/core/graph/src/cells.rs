@@ -26,6 +26,14 @@ pub(crate) fn covering(run: Run, level: u32) -> Run {
     Run { start: cell(run.start), end: cell(run.end - 1) + 1 }
 }
 
+/// Where the index repeats, for the nodes of skeletons, the references of level 0 that come from
+/// transient unions and rows. Those are few, so a search that has found thousands of such nodes
+/// reads a few blocks here, where it would read one for each node under level 0.
+#[inline]
+pub(crate) fn in_skeleton(cell: u64) -> u64 {
+    cell + (u64::from(LEVELS) << LEVEL_SHIFT)
+}
+
 /// The level under which a reference to `run` is filed.
 #[inline]
 pub(crate) fn level_of(run: Run) -> u32 {

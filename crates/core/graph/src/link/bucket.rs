@@ -56,7 +56,14 @@ struct Cursor<'a> {
     series: &'a [u8],
     records: Records,
     next: usize,
-    first_block: u64,
+    blocks: Blocks,
+}
+
+/// The numbers of one segment's blocks in the whole graph.
+#[derive(Clone, Copy)]
+struct Blocks {
+    all: Run,
+    transient_and_rows: Run,
 }
 
 impl References {
@@ -79,6 +86,13 @@ impl References {
             if std::mem::replace(recent, entry) != entry {
                 self.slices[cells::slice_of(cell)].push(entry);
             }
+        }
+    }
+
+    /// A node of the skeleton is marked by a reference from the block after the segment's last.
+    pub(super) fn mark_skeleton(&mut self, nodes: &[Run], streams: &[Stream; 4]) {
+        for key in nodes.iter().flat_map(|run| run.iter()) {
+            self.add(Run::at(key, 1), Kind::Rows, streams[Kind::Rows as usize].blocks);
         }
     }
 
@@ -137,21 +151,26 @@ impl Layout {
         ensure(index < of, "there is no such bucket")?;
         let (mut tables, mut first_block) = (Vec::new(), 0);
         for SegmentNote { segment, references: (folder, stream) } in &notes {
-            tables.extend(stream.table.map(|table| (folder, table, first_block)));
-            first_block += segment.blocks();
+            let all = Run::at(first_block, segment.blocks());
+            let before = segment.stream(Kind::Lists).blocks + segment.stream(Kind::Lasting).blocks;
+            let transient_and_rows = Run { start: all.start + u64::from(before), ..all };
+            tables.extend(
+                stream.table.map(|table| (folder, table, Blocks { all, transient_and_rows })),
+            );
+            first_block = all.end;
         }
         let mut slices = Vec::new();
-        for (table, &(folder, _, first_block)) in fetch(objects, &tables)?.iter().zip(&tables) {
+        for (table, &(folder, _, blocks)) in fetch(objects, &tables)?.iter().zip(&tables) {
             let own =
                 deserialize::<Vec<Option<Stored>>>(table)?.into_iter().skip(index).step_by(of);
-            slices.extend(own.flatten().map(|slice| (folder, slice, first_block)));
+            slices.extend(own.flatten().map(|slice| (folder, slice, blocks)));
         }
         let fetched = fetch(objects, &slices)?;
-        let cursors = fetched.iter().zip(&slices).map(|(series, &(.., first_block))| Cursor {
+        let cursors = fetched.iter().zip(&slices).map(|(series, &(.., blocks))| Cursor {
             series,
             records: Records::default(),
             next: 0,
-            first_block,
+            blocks,
         });
         let mut stream = StreamWriter::new([0; TIERS], self.block_bytes / INDEX_BLOCK_DIVISOR);
         merge(cursors.collect(), &mut stream)?;
@@ -163,7 +182,7 @@ impl Layout {
     }
 }
 
-fn fetch(objects: &dyn Objects, wanted: &[(&Folder, Stored, u64)]) -> Result<Vec<Bytes>, Error> {
+fn fetch(objects: &dyn Objects, wanted: &[(&Folder, Stored, Blocks)]) -> Result<Vec<Bytes>, Error> {
     let mut fetched = Vec::new();
     for wanted in wanted.chunks(MOST_READS) {
         let reads = wanted.iter().map(|&(folder, Stored { object, offset, len, .. }, _)| Read {
@@ -187,13 +206,22 @@ fn merge(mut cursors: Vec<Cursor<'_>>, stream: &mut StreamWriter) -> Result<(), 
     for (index, cursor) in cursors.iter_mut().enumerate() {
         heap.extend(cursor.cell()?.map(|cell| Reverse((cell, index))));
     }
-    let mut runs = Vec::new();
+    let (mut runs, mut later_kinds, mut of_skeletons) =
+        (Vec::new(), Vec::new(), Records::default());
     while let Some(&Reverse((cell, _))) = heap.peek() {
         runs.clear();
+        later_kinds.clear();
+        let mut is_in_skeleton = false;
         while let Some(mut top) = heap.peek_mut().filter(|top| top.0.0 == cell) {
             let cursor = &mut cursors[top.0.1];
-            let own = cursor.records.runs_of(cursor.next).iter();
-            runs.extend(own.map(|run| Run::at(cursor.first_block + run.start, run.len())));
+            let Blocks { all, transient_and_rows } = cursor.blocks;
+            for run in cursor.records.runs_of(cursor.next) {
+                let run = Run::at(all.start + run.start, run.len());
+                is_in_skeleton |= run.end > all.end;
+                runs.extend(Some(run.within(all)).filter(|run| !run.is_empty()));
+                later_kinds
+                    .extend(Some(run.within(transient_and_rows)).filter(|run| !run.is_empty()));
+            }
             cursor.next += 1;
             match cursor.cell()? {
                 Some(next) => top.0.0 = next,
@@ -201,8 +229,14 @@ fn merge(mut cursors: Vec<Cursor<'_>>, stream: &mut StreamWriter) -> Result<(), 
             }
         }
         normalize(&mut runs);
-        stream.push(Head::single(cell), &runs);
+        if !runs.is_empty() {
+            stream.push(Head::single(cell), &runs);
+        }
+        if is_in_skeleton && !later_kinds.is_empty() {
+            of_skeletons.push(Head::single(cells::in_skeleton(cell)), &later_kinds);
+        }
     }
+    of_skeletons.iter().for_each(|(head, runs)| _ = stream.push(head, runs));
     Ok(())
 }
 

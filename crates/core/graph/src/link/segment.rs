@@ -84,7 +84,7 @@ impl Layout {
         writer.add_rows(pruned.rows)?;
 
         let exits = name_exits(&pruned, &writer.slots, named.carried, named.first_node);
-        let SegmentWriter { streams: writers, skeleton, references, nodes, .. } = writer;
+        let SegmentWriter { streams: writers, skeleton, mut references, nodes, .. } = writer;
         let mut folder = FolderWriter::new(objects, prefix, self.object_bytes);
         let mut streams = [Stream::default(); 4];
         for (stream, writer) in streams.iter_mut().zip(writers) {
@@ -92,7 +92,7 @@ impl Layout {
         }
         let (mut events, positions) = (pruned.events, pruned.header.positions);
         let lists_last = skeleton.lists_last;
-        let skeleton = skeleton.finish(&streams[Kind::Lasting as usize], &mut folder)?;
+        let skeleton = skeleton.finish(&streams, &mut references, &mut folder)?;
         let [(inputs, input_channels), (outputs, output_channels)] = [
             store_events(&mut events, positions[INPUTS], &mut folder)?,
             store_events(&mut events, positions[OUTPUTS], &mut folder)?,

@@ -1,10 +1,10 @@
 //! Writes a segment's [`Skeleton`].
 
-use super::{Layout, writer::FolderWriter};
+use super::{Layout, bucket::References, writer::FolderWriter};
 use crate::{
     Error,
-    keys::{LASTING, LISTS, Run, TIERS},
-    manifest::{Skeleton, Stream},
+    keys::{LASTING, LISTS, Run, TIERS, append},
+    manifest::{Kind, Skeleton, Stream},
     records::{Head, SeriesEncoder},
 };
 
@@ -13,13 +13,15 @@ const MOST_BYTES: usize = 4 << 20;
 
 pub(super) struct SkeletonWriter {
     series: SeriesEncoder,
+    nodes: Vec<Run>,
     /// Whether any of the unions refers to a list.
     pub(super) lists_last: bool,
 }
 
 impl SkeletonWriter {
     pub(super) fn new(recent: [u64; TIERS], layout: &Layout) -> SkeletonWriter {
-        SkeletonWriter { series: SeriesEncoder::new(recent, layout.block_bytes), lists_last: false }
+        let series = SeriesEncoder::new(recent, layout.block_bytes);
+        SkeletonWriter { series, nodes: Vec::new(), lists_last: false }
     }
 
     /// Takes a lasting union, whose runs ascend.
@@ -29,19 +31,24 @@ impl SkeletonWriter {
         self.lists_last |= others.last().is_some_and(|run| run.start >= LISTS);
         if !lasting.is_empty() {
             self.series.push(head, lasting);
+            append(&mut self.nodes, head.run());
         }
     }
 
     pub(super) fn finish(
         self,
-        unions: &Stream,
+        streams: &[Stream; 4],
+        references: &mut References,
         folder: &mut FolderWriter<'_>,
     ) -> Result<Skeleton, Error> {
-        let series = self.series.finish();
+        let (series, unions) = (self.series.finish(), &streams[Kind::Lasting as usize]);
         match series.len() {
             0 => Ok(Skeleton::Empty),
             len if len > MOST_BYTES || 3 * len as u64 > 2 * unions.bytes => Ok(Skeleton::Omitted),
-            _ => folder.add(&series).map(Skeleton::Stored),
+            _ => {
+                references.mark_skeleton(&self.nodes, streams);
+                folder.add(&series).map(Skeleton::Stored)
+            }
         }
     }
 }

@@ -271,15 +271,15 @@ impl Search<'_, '_, '_> {
 
     /// Notes the blocks that may refer to any of `keys`, and returns them in order.
     fn look_up(&mut self, keys: &[Run]) -> Result<Vec<Block>, Error> {
-        let found = self.blocks_that_refer_to(keys, &mut { u64::MAX })?.unwrap_or_default();
+        let found = self.blocks_that_refer_to([keys, &[]], &mut { u64::MAX })?.unwrap_or_default();
         self.blocks.extend(&found);
         Ok(found)
     }
 
     /// Notes the blocks of later kinds that may refer to some evaluated nodes of `kind`.
-    fn look_up_evaluated(&mut self, kind: Kind, nodes: &[Run]) -> Result<(), Error> {
+    fn look_up_evaluated(&mut self, kind: Kind, nodes: [&[Run]; 2]) -> Result<(), Error> {
         if kind == Kind::Lists {
-            return self.look_up(nodes).map(drop);
+            return self.look_up(nodes[0]).map(drop);
         }
         let Some(mut bytes_left) = self.index_bytes_left.take() else { return Ok(()) };
         let mut found = Vec::new();
@@ -300,13 +300,14 @@ impl Search<'_, '_, '_> {
     }
 
     /// Of the blocks that the part's rows may depend on, those that may refer to any of `keys`.
+    /// The second are nodes of skeletons, for which lasting unions may be left out.
     /// `None` if that would read more of the index than `bytes_left`, from which it takes what it reads.
     fn blocks_that_refer_to(
         &mut self,
-        keys: &[Run],
+        keys: [&[Run]; 2],
         bytes_left: &mut u64,
     ) -> Result<Option<Vec<Block>>, Error> {
-        if keys.is_empty() {
+        if keys.iter().all(|keys| keys.is_empty()) {
             return Ok(Some(Vec::new()));
         }
         let (manifest, store) = (self.rows.reader.store.manifest, &mut self.rows.reader.store);
@@ -397,7 +398,8 @@ impl Search<'_, '_, '_> {
         if self.rows.reader.store.decoded_bytes + stored_bytes(&places) > self.most_decoded {
             return Ok(false);
         }
-        let (mut records, mut new) = (Records::default(), Vec::new());
+        // The nodes found in blocks, and those found in skeletons.
+        let (mut records, mut new) = (Records::default(), [Vec::new(), Vec::new()]);
         let mut used_before = self.rows.reader.bytes_of_sets().min(self.rows.reader.sets_bytes);
         for (index, step) in steps.iter().enumerate() {
             let bytes = self.rows.reader.store.first_of(&places[index..])?;
@@ -408,7 +410,10 @@ impl Search<'_, '_, '_> {
                     Step::Block(_) => std::mem::take(&mut rest),
                     Step::Skeleton(_) => take_section(&mut rest)?,
                 })?;
-                self.evaluate_records(&records, &mut new)?;
+                self.evaluate_records(
+                    &records,
+                    &mut new[usize::from(matches!(step, Step::Skeleton(_)))],
+                )?;
             }
             let (used, budget) = (self.rows.reader.bytes_of_sets(), self.rows.reader.sets_bytes);
             if used > budget {
@@ -423,12 +428,13 @@ impl Search<'_, '_, '_> {
                 }
                 _ => None,
             };
-            if new.len() >= RUNS_LOOKED_UP_TOGETHER
+            if new[0].len() + new[1].len() >= RUNS_LOOKED_UP_TOGETHER
                 || index + 1 == steps.len()
                 || next_segment.is_some()
             {
-                look_up_after.map_or(Ok(()), |kind| self.look_up_evaluated(kind, &new))?;
-                new.clear();
+                look_up_after
+                    .map_or(Ok(()), |kind| self.look_up_evaluated(kind, [&new[0], &new[1]]))?;
+                new.iter_mut().for_each(Vec::clear);
             }
             if let Some(next) = next_segment {
                 self.write_rows_before(next)?;
@@ -471,16 +477,22 @@ fn skeleton_for(kind: Kind, segment: &Segment) -> Skeleton {
 }
 
 /// For each bucket, the cells in it under which a reference to any of `keys` may be filed.
-fn cells_by_bucket(manifest: &Manifest, keys: &[Run]) -> Vec<Vec<Run>> {
+fn cells_by_bucket(manifest: &Manifest, [keys, in_skeletons]: [&[Run]; 2]) -> Vec<Vec<Run>> {
     let levels = manifest.segments.iter().fold(0, |levels, segment| levels | segment.levels);
     let mut by_bucket = vec![Vec::new(); manifest.buckets.len()];
-    for level in (0..LEVELS).filter(|level| levels >> level & 1 == 1) {
-        let mut cells = Vec::from_iter(keys.iter().map(|&run| cells::covering(run, level)));
+    let mut file = |mut cells: Vec<Run>| {
         normalize(&mut cells);
         for run in cells {
             cells::buckets_of(run, by_bucket.len()).for_each(|bucket| by_bucket[bucket].push(run));
         }
+    };
+    for level in (0..LEVELS).filter(|level| levels >> level & 1 == 1) {
+        let keys = keys.iter().chain(if level == 0 { &[] } else { in_skeletons });
+        file(keys.map(|&run| cells::covering(run, level)).collect());
     }
+    let repeated =
+        |&run: &Run| Run::at(cells::in_skeleton(cells::covering(run, 0).start), run.len());
+    file(in_skeletons.iter().map(repeated).collect());
     by_bucket
 }
 
