@@ -93,8 +93,9 @@ impl Transport for Network {
         &self,
         from: NodeId,
         blob: BlobId,
+        item: Option<u32>,
         offset: u64,
     ) -> std::io::Result<Option<Bytes>> {
-        self.1.read_blob(PeerId(from.0), blob.0, offset).await.map_err(std::io::Error::other)
+        self.1.read_blob(PeerId(from.0), blob.0, item, offset).await.map_err(std::io::Error::other)
     }
 }

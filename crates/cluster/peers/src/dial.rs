@@ -75,10 +75,11 @@ impl Dialer {
         &self,
         from: PeerId,
         blob: u64,
+        item: Option<u32>,
         offset: u64,
     ) -> Result<Option<Bytes>, Error> {
         let peer = self.roster.find(from).ok_or_else(|| Error(format!("{from} has no address")))?;
-        let request = addressed(&peer, wire::BlobRequest { blob, offset });
+        let request = addressed(&peer, wire::BlobRequest { blob, item, offset });
         match self.client(&peer, Purpose::Files).await?.read_blob(request).await {
             Ok(response) => Ok(Some(response.into_inner().content)),
             Err(status) if status.code() == Code::NotFound => Ok(None),

@@ -30,7 +30,7 @@ pub trait Host: Send + Sync + 'static {
     /// `None` if this node does not coordinate the query.
     fn follow(&self, query: &str, after: Option<u64>) -> Option<BoxStream<'static, Piece>>;
     async fn inspect(&self, query: &str) -> Option<Progress>;
-    async fn read_blob(&self, blob: u64, offset: u64) -> Option<Bytes>;
+    async fn read_blob(&self, blob: u64, item: Option<u32>, offset: u64) -> Option<Bytes>;
     async fn epochs(&self, query: &str) -> EpochList;
     fn load(&self) -> NodeLoad;
     /// Whether another node might well coordinate better.
@@ -99,8 +99,8 @@ impl wire::peer_server::Peer for Service {
         &self,
         request: Request<wire::BlobRequest>,
     ) -> Result<Response<wire::BlobPiece>, Status> {
-        let wire::BlobRequest { blob, offset } = request.into_inner();
-        let content = self.host.read_blob(blob, offset).await;
+        let wire::BlobRequest { blob, item, offset } = request.into_inner();
+        let content = self.host.read_blob(blob, item, offset).await;
         Ok(Response::new(wire::BlobPiece {
             content: content.ok_or_else(|| Status::not_found("no such file"))?,
         }))

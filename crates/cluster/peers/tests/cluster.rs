@@ -154,7 +154,7 @@ impl Host for Inbox {
         None
     }
 
-    async fn read_blob(&self, _: u64, _: u64) -> Option<Bytes> {
+    async fn read_blob(&self, _: u64, _: Option<u32>, _: u64) -> Option<Bytes> {
         None
     }
 

@@ -21,7 +21,7 @@ use std::{
 use bytes::Bytes;
 use contrail_graph::{
     InMemory, Manifest, Objects, Read,
-    link::{self, LiveSet, Names},
+    link::{self, LiveSet, Names, Transfers},
     read::{self, Extent},
 };
 use contrail_jit::Native;
@@ -34,15 +34,16 @@ use rustix::time::{ClockId, clock_gettime};
 use sha2::{Digest, Sha256};
 
 const THREADS: usize = 8;
+const SHARDS: usize = 64;
 /// What a query is planned for.
 const CORES: u32 = 32;
 
 const LOGGER_BYTES: usize = 2 << 30;
 const NARROW_QUERIES: usize = 300;
 
-/// For each stage, its seconds and the bytes that it made.
+/// For each stage, its seconds, those of its longest call, and the bytes that it made.
 #[derive(Default)]
-struct Stages(Mutex<BTreeMap<&'static str, (f64, usize)>>);
+struct Stages(Mutex<BTreeMap<&'static str, (f64, f64, usize)>>);
 
 /// Counts round trips and bytes.
 struct Counting<'a>(&'a InMemory, [AtomicU64; 2]);
@@ -118,49 +119,78 @@ fn link_all(
     });
     let summaries = Vec::from_iter(summaries.into_iter().flatten());
     let count = summaries.len();
-    let extracted =
-        in_parallel(count, |at| stages.time("1 extract", || link::extract(&summaries[at])));
-    let (mut live, mut marks) = (LiveSet::default(), vec![Vec::new(); count]);
+    let extracted = in_parallel(count, |at| {
+        stages.time_all("1 extract", || link::extract(&summaries[at], SHARDS))
+    });
+    let marks = in_parallel(SHARDS, |shard| {
+        let mut live = LiveSet::default();
+        let cross = |epoch: &Vec<Vec<u8>>| live.cross(&epoch[shard]).unwrap();
+        let mut marks =
+            stages.time_all("2 mark live", || Vec::from_iter(extracted.iter().rev().map(cross)));
+        marks.reverse();
+        marks
+    });
+    let gather = |at: usize| link::gather_marks(&summaries[at], &of_epoch(&marks, at)).unwrap();
+    let gathered = in_parallel(count, |at| stages.time_all("3 gather marks", || gather(at)));
+    let (mut live, mut chained) = (LiveSet::default(), vec![Vec::new(); count]);
     for at in (0..count).rev() {
-        marks[at] =
-            stages.time("2 backward scan", || live.cross(&summaries[at], &extracted[at]).unwrap());
+        let cross = || live.cross_transfer(&summaries[at], &gathered[at][0]).unwrap();
+        chained[at] = stages.time("4 mark transfers", cross);
         if at == count / 2 {
-            let packed = stages.time("  one pack of the live set", || live.pack());
-            stages.time("  one unpack of the live set", || {
-                LiveSet::unpack(&packed).map(|_| vec![]).unwrap()
+            stages.time("  one hop of mark transfers", || {
+                let packed = live.pack();
+                live = LiveSet::unpack(&packed).unwrap();
+                packed
             });
         }
     }
-    let prune = |at: usize| link::prune(&summaries[at], &extracted[at], &marks[at]).unwrap();
-    let pruned = in_parallel(count, |at| stages.time("3 prune", || prune(at)));
+    let prune = |at: usize| link::prune(&summaries[at], [&gathered[at][1], &chained[at]]).unwrap();
+    let pruned = in_parallel(count, |at| stages.time_all("5 drop dead", || prune(at)));
+    stages.add("  of which transfers", 0.0, pruned.iter().map(|pruned| pruned[0].len()).sum());
     drop((summaries, extracted, marks));
-    let (mut names, mut named) = (Names::default(), Vec::new());
-    for (at, pruned) in pruned.iter().enumerate() {
-        named.push(stages.time("4 forward scan", || names.cross(pruned).unwrap()));
+    let (mut transfers, mut evaluated) = (Transfers::default(), Vec::new());
+    for (at, [transfer, _]) in pruned.iter().enumerate() {
+        evaluated.push(stages.time("6 name transfers", || transfers.cross(transfer).unwrap()));
         if at == count / 2 {
-            let packed = stages.time("  one pack of the names", || names.pack());
-            stages.time("  one unpack of the names", || {
-                Names::unpack(&packed).map(|_| vec![]).unwrap()
+            stages.time("  one hop of name transfers", || {
+                let packed = transfers.pack();
+                transfers = Transfers::unpack(&packed).unwrap();
+                packed
             });
         }
     }
-    let write =
-        |at: usize| link::write_segment(&pruned[at], &named[at], &format!("s{at}"), objects);
-    let notes = in_parallel(count, |at| stages.time("5 segments", || write(at).unwrap()));
+    let name_exits = |at: usize| link::name_exits(&pruned[at][1], &evaluated[at]).unwrap();
+    let exits = in_parallel(count, |at| stages.time_all("7 name exits", || name_exits(at)));
+    let entries = in_parallel(SHARDS, |shard| {
+        let mut names = Names::default();
+        let cross = |epoch: &Vec<Vec<u8>>| names.cross(&epoch[shard]).unwrap();
+        stages.time_all("8 name entries", || Vec::from_iter(exits.iter().map(cross)))
+    });
+    let write = |at: usize| {
+        let (pruned, entries) = (pruned[at].each_ref().map(Vec::as_slice), of_epoch(&entries, at));
+        link::write_segment(pruned, &evaluated[at], &entries, &format!("s{at}"), objects)
+    };
+    let notes = in_parallel(count, |at| stages.time("9 write segment", || write(at).unwrap()));
     let notes = Vec::from_iter(notes.iter().map(Vec::as_slice));
     let write = |at: usize| link::write_bucket(at, &notes, &format!("b{at}"), objects).unwrap();
-    let buckets = in_parallel(link::buckets(&notes), |at| stages.time("6 buckets", || write(at)));
+    let buckets =
+        in_parallel(link::buckets(&notes), |at| stages.time("write bucket", || write(at)));
 
-    let edges = pruned.iter().map(|pruned| link::edges(pruned)).sum::<Result<u64, _>>()? as f64;
+    let edges = pruned.iter().map(|pruned| link::edges(&pruned[1])).sum::<Result<u64, _>>()? as f64;
     println!(
         "{count} summaries, {} buckets, {:.4} edges an instruction",
         buckets.len(),
         edges / end as f64
     );
-    for (stage, (seconds, bytes)) in &*stages.0.lock().unwrap() {
-        println!("{stage:30} {seconds:8.3} s {:9.2} MB", megabytes(*bytes as u64));
+    for (stage, (seconds, longest, bytes)) in &*stages.0.lock().unwrap() {
+        let megabytes = megabytes(*bytes as u64);
+        println!("{stage:30} {seconds:8.3} s, at most {longest:7.3} at once {megabytes:9.2} MB");
     }
     link::finish(&notes, &Vec::from_iter(buckets.iter().map(Vec::as_slice)))
+}
+
+fn of_epoch(shards: &[Vec<Vec<u8>>], epoch: usize) -> Vec<&[u8]> {
+    shards.iter().map(|shard| &shard[epoch][..]).collect()
 }
 
 fn replay(recording: &Recording, policy: Policy, span: Span, stages: &Stages) -> Vec<Summary> {
@@ -293,15 +323,20 @@ impl Graph {
 
 impl Stages {
     fn time(&self, stage: &'static str, work: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
-        let (began, bytes) = (cpu_seconds(), work());
-        self.add(stage, cpu_seconds() - began, bytes.len());
+        let [bytes] = self.time_all(stage, || [work()]);
         bytes
+    }
+
+    fn time_all<T: AsRef<[Vec<u8>]>>(&self, stage: &'static str, work: impl FnOnce() -> T) -> T {
+        let (began, made) = (cpu_seconds(), work());
+        self.add(stage, cpu_seconds() - began, made.as_ref().iter().map(Vec::len).sum());
+        made
     }
 
     fn add(&self, stage: &'static str, seconds: f64, bytes: usize) {
         let mut stages = self.0.lock().unwrap();
         let so_far = stages.entry(stage).or_default();
-        *so_far = (so_far.0 + seconds, so_far.1 + bytes);
+        *so_far = (so_far.0 + seconds, so_far.1.max(seconds), so_far.2 + bytes);
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{
 
 const MAGIC: &[u8; 8] = b"CTRGRAPH";
 /// Raise this with any change to what is stored.
-const FORMAT_VERSION: u16 = 6;
+const FORMAT_VERSION: u16 = 7;
 /// Raise this with any change to the taint rules of an existing policy.
 const RULES_VERSION: u16 = 1;
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Mutex};
 use bytes::Bytes;
 use contrail_graph::{
     Error, InMemory, Manifest, Objects, Read,
-    link::{self, Layout, LiveSet, Names},
+    link::{self, Layout, LiveSet, Names, Transfers},
     read::{self, Budget, Extent, IfShort, Part, Strategy},
 };
 use contrail_machine::{Channel, Event, InstructionCount, Observer, Span, Time};
@@ -85,15 +85,17 @@ fn fixed(bytes: usize) -> Budget {
     Budget { bytes, if_short: IfShort::CarryOn }
 }
 
-fn random_layout(random: &mut StdRng) -> Layout {
-    Layout {
+/// And a number of shards.
+fn random_layout(random: &mut StdRng) -> (Layout, usize) {
+    let layout = Layout {
         block_bytes: *[1, 24, 100, 600, 64 << 10].choose(random).unwrap(),
         events_per_block: *[1, 3, 20, 1 << 14].choose(random).unwrap(),
         object_bytes: *[1, 2000, 32 << 20].choose(random).unwrap(),
         most_inputs_in_union: *[0, 1, 3, 32].choose(random).unwrap(),
         runs_per_part: *[1, 2, 5, 2048].choose(random).unwrap(),
         bucket_bytes: *[1, 500, 1 << 20].choose(random).unwrap(),
-    }
+    };
+    (layout, *[1, 2, 3, 7].choose(random).unwrap())
 }
 
 /// A copy at an odd address, as a scheduler may hand it over.
@@ -101,27 +103,56 @@ fn misaligned(bytes: Vec<u8>) -> Vec<u8> {
     [&[0], &bytes[..]].concat()
 }
 
+fn aligned(copies: &[Vec<u8>]) -> Vec<&[u8]> {
+    copies.iter().map(|copy| &copy[1..]).collect()
+}
+
 /// Links as a cluster does, where each scan often moves to another machine.
-fn link(summaries: &[Summary], random: &mut StdRng, objects: &InMemory) -> Manifest {
-    let layout = random_layout(random);
-    let (mut live, mut pruned) = (LiveSet::default(), Vec::new());
+fn link(
+    summaries: &[Summary],
+    (layout, shards): (Layout, usize),
+    random: &mut StdRng,
+    objects: &InMemory,
+) -> Manifest {
+    let (mut live, mut pruned) = (vec![LiveSet::default(); shards], Vec::new());
+    let mut transferred = LiveSet::default();
     for summary in summaries.iter().rev() {
+        let cross = |(live, extracted): (&mut LiveSet, Vec<u8>)| {
+            if random.random_ratio(1, 3) {
+                *live = LiveSet::unpack(&misaligned(live.pack())[1..]).unwrap();
+            }
+            misaligned(live.cross(&misaligned(extracted)[1..]).unwrap())
+        };
+        let marks = Vec::from_iter(live.iter_mut().zip(link::extract(summary, shards)).map(cross));
+        let [seeds, marks] = link::gather_marks(summary, &aligned(&marks)).unwrap().map(misaligned);
         if random.random_ratio(1, 3) {
-            live = LiveSet::unpack(&misaligned(live.pack())[1..]).unwrap();
+            transferred = LiveSet::unpack(&misaligned(transferred.pack())[1..]).unwrap();
         }
-        let extracted = misaligned(link::extract(summary));
-        let marks = misaligned(live.cross(summary, &extracted[1..]).unwrap());
-        pruned.push(misaligned(layout.prune(summary, &extracted[1..], &marks[1..]).unwrap()));
+        let chained = misaligned(transferred.cross_transfer(summary, &seeds[1..]).unwrap());
+        pruned.push(layout.prune(summary, [&marks[1..], &chained[1..]]).unwrap().map(misaligned));
     }
-    let (mut names, mut notes) = (Names::default(), Vec::new());
+    let (mut transfers, mut names) = (Transfers::default(), vec![Names::default(); shards]);
+    let mut notes = Vec::new();
     for (index, pruned) in pruned.iter().rev().enumerate() {
         if random.random_ratio(1, 3) {
-            names = Names::unpack(&misaligned(names.pack())[1..]).unwrap();
+            transfers = Transfers::unpack(&misaligned(transfers.pack())[1..]).unwrap();
         }
-        let (named, prefix) = (misaligned(names.cross(&pruned[1..]).unwrap()), format!("s{index}"));
-        notes.push(layout.write_segment(&pruned[1..], &named[1..], &prefix, objects).unwrap());
+        let [transfer, pruned] = pruned.each_ref().map(|copy| &copy[1..]);
+        let evaluated = &misaligned(transfers.cross(transfer).unwrap())[1..];
+        let cross = |(names, exits): (&mut Names, Vec<u8>)| {
+            if random.random_ratio(1, 3) {
+                *names = Names::unpack(&misaligned(names.pack())[1..]).unwrap();
+            }
+            misaligned(names.cross(&misaligned(exits)[1..]).unwrap())
+        };
+        let exits = link::name_exits(pruned, evaluated).unwrap();
+        let entries = Vec::from_iter(names.iter_mut().zip(exits).map(cross));
+        let (pruned, prefix) = ([transfer, pruned], format!("s{index}"));
+        let note = layout.write_segment(pruned, evaluated, &aligned(&entries), &prefix, objects);
+        notes.push(note.unwrap());
     }
-    assert!(format!("{names:?}").ends_with(" 0 pages)"), "nothing is live at the end");
+    let empty = format!("{names:?} {transfers:?}").matches(" 0 pages)").count();
+    assert_eq!(empty, shards + 1, "nothing is live at the end");
     assert!(notes.iter().all(|note| note.len() <= 1024));
     let notes = Vec::from_iter(notes.iter().map(Vec::as_slice));
     let bucket = |index| layout.write_bucket(index, &notes, &format!("b{index}"), objects).unwrap();
@@ -160,7 +191,8 @@ impl Case {
         let (history, policy) = (guest.history(), *Policy::ALL.choose(&mut random).unwrap());
         let cuts = (1..epochs).map(|_| random.random_range(1..history.instructions.0)).collect();
         let objects = InMemory::default();
-        let manifest = link(&summaries(&guest, policy, &cuts), &mut random, &objects);
+        let (summaries, layout) = (summaries(&guest, policy, &cuts), random_layout(&mut random));
+        let manifest = link(&summaries, layout, &mut random, &objects);
         Case { seed, random, guest, history, policy, objects, manifest }
     }
 
@@ -263,20 +295,16 @@ proptest! {
         Case::of(tally(2500, totals, 20, &mut StdRng::seed_from_u64(seed)), seed, epochs).check();
     }
 
+    /// The scheduler relies on this when it makes a lost file again.
     #[test]
-    fn the_live_set_at_a_cut_does_not_depend_on_the_other_cuts(seed: u64, others in 1..30_usize) {
-        let (mut random, guest) = (StdRng::seed_from_u64(seed), Guest::random(seed, 5000));
-        let end = guest.history().instructions.0;
-        let cut = random.random_range(1..end);
-        let more = (0..others).map(|_| random.random_range(cut..end)).chain([cut]).collect();
-        let [one, other] = [BTreeSet::from([cut]), more].map(|cuts| {
-            let mut live = LiveSet::default();
-            for summary in summaries(&guest, Policy::Data, &cuts)[1..].iter().rev() {
-                live.cross(summary, &link::extract(summary)).unwrap();
-            }
-            live.pack()
+    fn the_graph_does_not_depend_on_where_the_scans_moved(seed: u64, epochs in 1..30_u64) {
+        let cuts = (1..epochs).map(|epoch| epoch * 5000 / epochs).collect();
+        let summaries = summaries(&Guest::random(seed, 5000), Policy::Data, &cuts);
+        let [one, other] = [1, 2].map(|moves| {
+            let objects = InMemory::default();
+            link(&summaries, (Layout::default(), 3), &mut StdRng::seed_from_u64(moves), &objects)
         });
-        assert!(one == other);
+        assert_eq!(one, other);
     }
 }
 
@@ -329,22 +357,40 @@ fn stages_refuse_what_belongs_to_another_epoch_or_attempt() {
         matches!(outcome, Err(Error::Damaged(_)))
     }
     let summaries = summaries(&Guest::random(3, 3000), Policy::Data, &BTreeSet::from([500]));
-    let (objects, mut live) = (InMemory::default(), LiveSet::default());
-    let extracted = Vec::from_iter(summaries.iter().map(link::extract));
-    assert!(is_refused(live.cross(&summaries[1], &extracted[0])));
-    let [late, early] = [1, 0].map(|at| live.cross(&summaries[at], &extracted[at]).unwrap());
-    assert!(is_refused(link::prune(&summaries[0], &extracted[0], &late)));
-    let pruned = [(0, early), (1, late)]
-        .map(|(at, marks)| link::prune(&summaries[at], &extracted[at], &marks).unwrap());
-
-    assert!(pruned.iter().any(|pruned| link::edges(pruned).unwrap() > 0));
-    let mut names = Names::default();
-    assert!(is_refused(names.cross(&pruned[1])));
-    let named = [0, 1].map(|at| names.cross(&pruned[at]).unwrap());
-    assert!(is_refused(link::write_segment(&pruned[0], &named[1], "mixed", &objects)));
-    let [first, second, again] = [(0, "a"), (1, "b"), (1, "c")].map(|(at, prefix)| {
-        link::write_segment(&pruned[at], &named[at], prefix, &objects).unwrap()
+    let (objects, mut live) = (InMemory::default(), [LiveSet::default(), LiveSet::default()]);
+    let [late, early] = [1, 0].map(|at| {
+        let extracted = link::extract(&summaries[at], 2);
+        [0, 1].map(|shard| live[shard].cross(&extracted[shard]).unwrap())
     });
+    for marks in [&[&late[0][..], &late[1]][..], &[&early[1], &early[0]], &[&early[0]]] {
+        assert!(is_refused(link::gather_marks(&summaries[0], marks)));
+    }
+    let gathered = [(0, early), (1, late)]
+        .map(|(at, [one, other])| link::gather_marks(&summaries[at], &[&one, &other]).unwrap());
+    let mut transferred = LiveSet::default();
+    assert!(is_refused(transferred.cross_transfer(&summaries[1], &gathered[0][0])));
+    let [late, early] =
+        [1, 0].map(|at| transferred.cross_transfer(&summaries[at], &gathered[at][0]).unwrap());
+    assert!(is_refused(link::prune(&summaries[0], [&gathered[0][1], &late])));
+    let pruned = [(0, early), (1, late)]
+        .map(|(at, chained)| link::prune(&summaries[at], [&gathered[at][1], &chained]).unwrap());
+    let pruned = pruned.each_ref().map(|[transfer, pruned]| [&transfer[..], pruned]);
+
+    assert!(pruned.iter().any(|[_, pruned]| link::edges(pruned).unwrap() > 0));
+    let (mut transfers, mut names) = (Transfers::default(), [Names::default(), Names::default()]);
+    assert!(is_refused(transfers.cross(pruned[1][0])));
+    let evaluated = pruned.map(|[transfer, _]| transfers.cross(transfer).unwrap());
+    assert!(is_refused(link::name_exits(pruned[0][1], &evaluated[1])));
+    let exits = [0, 1].map(|at| link::name_exits(pruned[at][1], &evaluated[at]).unwrap());
+    assert!(is_refused(names[0].cross(&exits[1][0])));
+    let entries = exits.map(|exits| [0, 1].map(|at| names[at].cross(&exits[at]).unwrap()));
+    let write = |[at, chained, named]: [usize; 3], prefix| {
+        let entries = entries[named].each_ref().map(Vec::as_slice);
+        link::write_segment(pruned[at], &evaluated[chained], &entries, prefix, &objects)
+    };
+    assert!(is_refused(write([0, 1, 0], "mixed")) && is_refused(write([0, 0, 1], "mixed")));
+    let [first, second, again] =
+        [(0, "a"), (1, "b"), (1, "c")].map(|(at, prefix)| write([at; 3], prefix).unwrap());
     let bucket = link::write_bucket(0, &[&first, &second], "d", &objects).unwrap();
     link::finish(&[&first, &second], &[&bucket]).unwrap();
     assert!(is_refused(link::finish(&[&first, &again], &[&bucket])));

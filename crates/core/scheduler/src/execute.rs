@@ -12,7 +12,7 @@ use contrail_summary::Summary;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Class, EpochInput, Failure, Job, Method, Output, Stage, Stored, TaskError, Work,
+    Blob, Class, EpochInput, Failure, Job, Method, Output, Stage, Stored, TaskError, Work, bundle,
     job::Direction,
 };
 
@@ -22,6 +22,8 @@ pub trait Host {
     fn open(&self, file: Stored) -> Result<Bytes, TaskError>;
     /// The same for a summary, of which a task may read only a little.
     fn open_summary(&self, file: Stored) -> Result<Summary, TaskError>;
+    /// What [`bundle::cut`] gives for the file. It need not be checked.
+    fn open_item(&self, file: Stored, index: u32) -> Result<Bytes, TaskError>;
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()>;
     /// The recording's linked graphs.
     fn objects(&self) -> &dyn Objects;
@@ -160,10 +162,17 @@ fn map(
         (Stage::Sources, [arrivals]) => {
             stages::collect_sources(&context(Pass::Backward), &summary()?, arrivals)?
         }
-        (Stage::Extract, []) => link::extract(&summary()?),
-        (Stage::DropDead, [extracted, marks]) => link::prune(&summary()?, extracted, marks)?,
-        (Stage::WriteSegment, [pruned, named]) => {
-            let note = link::write_segment(pruned, named, &host.fresh_folder(), host.objects())?;
+        (Stage::Extract, []) => bundle::pack(&link::extract(&summary()?, job.shards())),
+        (Stage::GatherMarks, marks) => bundle::pack(&link::gather_marks(&summary()?, marks)?),
+        (Stage::DropDead, [gathered, chained]) => {
+            bundle::pack(&link::prune(&summary()?, [gathered, chained])?)
+        }
+        (Stage::NameExits, [pruned, evaluated]) => {
+            bundle::pack(&link::name_exits(pruned, evaluated)?)
+        }
+        (Stage::WriteSegment, [transfer, pruned, evaluated, entries @ ..]) => {
+            let (pruned, folder) = ([*transfer, *pruned], host.fresh_folder());
+            let note = link::write_segment(pruned, evaluated, entries, &folder, host.objects())?;
             return Ok(host.emit(OutputKind::Note, &note)?);
         }
         _ => return Err(malformed()),
@@ -181,10 +190,18 @@ fn scan(
 ) -> Result<(), TaskError> {
     type Cross<'a> = &'a mut dyn FnMut(&EpochInput, &[&[u8]]) -> Result<Vec<u8>, TaskError>;
     let cross_all = |cross: Cross<'_>| {
-        epochs.iter().try_for_each(|epoch| {
+        let mut items = Vec::new();
+        for epoch in epochs {
             let result = cross(epoch, &slices(&open_inputs(epoch, host)?))?;
-            Ok::<_, TaskError>(host.emit(OutputKind::Result, &result)?)
-        })
+            match stage.is_sharded() {
+                true => items.push(result),
+                false => host.emit(OutputKind::Result, &result)?,
+            }
+        }
+        if stage.is_sharded() {
+            host.emit(OutputKind::Result, &bundle::pack(&items))?;
+        }
+        Ok::<_, TaskError>(())
     };
     let summary = |epoch: &EpochInput| host.open_summary(epoch.summary.ok_or_else(malformed)?);
     let (packed, is_empty) = match stage {
@@ -196,17 +213,27 @@ fn scan(
             })?;
             (chain.pack(), chain.is_empty())
         }
-        Stage::MarkLive => {
+        Stage::MarkLive | Stage::MarkTransfers => {
             let mut live = match carried {
                 [] => link::LiveSet::default(),
                 packed => link::LiveSet::unpack(packed)?,
             };
-            cross_all(&mut |epoch, inputs| {
-                Ok(live.cross(&summary(epoch)?, inputs.first().ok_or_else(malformed)?)?)
+            cross_all(&mut |epoch, inputs| match (stage, inputs) {
+                (Stage::MarkLive, [extracted]) => Ok(live.cross(extracted)?),
+                (_, [seeds]) => Ok(live.cross_transfer(&summary(epoch)?, seeds)?),
+                _ => Err(malformed()),
             })?;
             (live.pack(), false)
         }
-        Stage::Name => {
+        Stage::NameTransfers => {
+            let mut chain = match carried {
+                [] => link::Transfers::default(),
+                packed => link::Transfers::unpack(packed)?,
+            };
+            cross_all(&mut |_, inputs| Ok(chain.cross(inputs.first().ok_or_else(malformed)?)?))?;
+            (chain.pack(), false)
+        }
+        Stage::NameEntries => {
             let mut names = match carried {
                 [] => link::Names::default(),
                 packed => link::Names::unpack(packed)?,
@@ -229,6 +256,9 @@ fn open(blob: &Blob, host: &dyn Host) -> Result<Bytes, TaskError> {
     match blob {
         Blob::Inline(bytes) => Ok(bytes.clone()),
         Blob::Stored(file) => host.open(*file),
+        &Blob::Item(file, index) => {
+            bundle::check(&host.open_item(file, index)?, index).ok_or(TaskError::Missing(file))
+        }
     }
 }
 

@@ -9,7 +9,8 @@ use contrail_query::{Grain, Policy, Query};
 use serde::{Deserialize, Serialize};
 
 use crate::tuning::{
-    INTERACTIVE_EVENTS_MAX, NARROW_IDENTITIES_MAX, RECORDINGS_WINDOW, jobs_window,
+    INSTRUCTIONS_PER_SHARD, INTERACTIVE_EVENTS_MAX, NARROW_IDENTITIES_MAX, RECORDINGS_WINDOW,
+    SHARDS_MAX, jobs_window,
 };
 
 /// A query with the way to answer it, the linking of a series, or some inspections.
@@ -79,7 +80,7 @@ pub enum Method {
     /// Reads the linked graph whose manifest is the object `manifest`.
     Read { manifest: String, manifest_bytes: u32, parts: Vec<contrail_graph::read::Part> },
     /// Makes the linked graph, or gives up if its pruned epochs would pass `bytes_max`.
-    Link { bytes_max: u64 },
+    Link { bytes_max: u64, shards: usize },
     /// Only has the newest part of a growing run replayed, so that later jobs find its summaries.
     /// Nobody waits for it, so it uses as few cores, and makes as few epochs, as it can.
     Follow,
@@ -117,11 +118,15 @@ pub enum Stage {
     Sources,
     /// Has no task: it is done once the epoch has a summary.
     Summarize,
-    /// The remaining five are the stages of `contrail_graph::link`.
+    /// The remaining nine are the stages of `contrail_graph::link`.
     Extract,
     MarkLive,
+    GatherMarks,
+    MarkTransfers,
     DropDead,
-    Name,
+    NameTransfers,
+    NameExits,
+    NameEntries,
     WriteSegment,
 }
 
@@ -195,7 +200,8 @@ impl Job {
     pub fn link(series: Series, layout: Layout, bytes_max: u64) -> Job {
         let run = Span { start: InstructionCount(0), end: layout.instructions };
         let query = Query { policy: series.policy, ..Query::default() };
-        let method = Method::Link { bytes_max };
+        let shards = (run.len() / INSTRUCTIONS_PER_SHARD).clamp(2, SHARDS_MAX) as usize;
+        let method = Method::Link { bytes_max, shards };
         let best_class = Class::Background;
         Job { series, layout, query, method, attempt: 0, sources: run, sinks: run, best_class }
     }
@@ -235,6 +241,11 @@ impl Job {
         matches!(self.method, Method::Link { .. })
     }
 
+    /// Into how many shares its sharded stages divide the guest's memory.
+    pub(crate) fn shards(&self) -> usize {
+        if let Method::Link { shards, .. } = self.method { shards } else { 0 }
+    }
+
     /// In the order in which they are done at one epoch.
     pub(crate) fn stages(&self) -> &'static [Stage] {
         use Stage::*;
@@ -249,7 +260,17 @@ impl Job {
                 Carry(Pass::Forward),
                 Rows,
             ],
-            Method::Link { .. } => &[Extract, MarkLive, DropDead, Name, WriteSegment],
+            Method::Link { .. } => &[
+                Extract,
+                MarkLive,
+                GatherMarks,
+                MarkTransfers,
+                DropDead,
+                NameTransfers,
+                NameExits,
+                NameEntries,
+                WriteSegment,
+            ],
             Method::Follow => &[Summarize],
             Method::Read { .. } | Method::Inspect { .. } => &[],
         }
@@ -268,9 +289,13 @@ impl Job {
             Rows => &[Carry(Pass::Forward), Prune],
             Sources => &[Carry(Pass::Backward)],
             MarkLive => &[Extract],
-            DropDead => &[Extract, MarkLive],
-            Name => &[DropDead],
-            WriteSegment => &[DropDead, Name],
+            GatherMarks => &[MarkLive],
+            MarkTransfers => &[GatherMarks],
+            DropDead => &[GatherMarks, MarkTransfers],
+            NameTransfers => &[DropDead],
+            NameExits => &[DropDead, NameTransfers],
+            NameEntries => &[NameExits],
+            WriteSegment => &[DropDead, NameTransfers, NameEntries],
         };
         let stages = self.stages();
         inputs.iter().filter_map(move |input| stages.iter().position(|stage| stage == input))
@@ -323,18 +348,38 @@ impl Class {
 impl Stage {
     /// A serial stage takes a blob from each epoch to the next. The others need no neighbour.
     pub(crate) fn is_serial(self) -> bool {
-        matches!(self, Stage::Carry(_) | Stage::MarkLive | Stage::Name)
+        matches!(self, Stage::Carry(_) | Stage::MarkTransfers | Stage::NameTransfers)
+            || self.is_sharded()
+    }
+
+    /// Whether it is a serial stage that each shard does by itself.
+    pub(crate) fn is_sharded(self) -> bool {
+        matches!(self, Stage::MarkLive | Stage::NameEntries)
+    }
+
+    /// The items that it reads of `input`'s bundle, if that has one for a chain and one for the rest.
+    pub(crate) fn items_of(self, input: Stage) -> Option<&'static [usize]> {
+        matches!(input, Stage::GatherMarks | Stage::DropDead).then_some(match self {
+            Stage::MarkTransfers | Stage::NameTransfers => &[0],
+            Stage::WriteSegment => &[0, 1],
+            _ => &[1],
+        })
     }
 
     pub(crate) fn reads_summary(self) -> bool {
-        !matches!(self, Stage::Name | Stage::WriteSegment)
+        use Stage::*;
+        !matches!(self, MarkLive | NameTransfers | NameExits | NameEntries | WriteSegment)
     }
 
     /// The order in which the epochs are wanted.
     pub(crate) fn direction(self) -> Direction {
         match self {
             Stage::Launch(pass) | Stage::Carry(pass) if pass.is_forward() => Direction::Forward,
-            Stage::Rows | Stage::Name | Stage::WriteSegment => Direction::Forward,
+            Stage::Rows
+            | Stage::NameTransfers
+            | Stage::NameExits
+            | Stage::NameEntries
+            | Stage::WriteSegment => Direction::Forward,
             _ => Direction::Backward,
         }
     }
@@ -349,8 +394,12 @@ impl Stage {
             Stage::Summarize => "summarize",
             Stage::Extract => "extract",
             Stage::MarkLive => "mark live",
+            Stage::GatherMarks => "gather marks",
+            Stage::MarkTransfers => "mark transfers",
             Stage::DropDead => "drop dead",
-            Stage::Name => "name",
+            Stage::NameTransfers => "name transfers",
+            Stage::NameExits => "name exits",
+            Stage::NameEntries => "name entries",
             Stage::WriteSegment => "write segment",
         }
     }

@@ -17,6 +17,7 @@
 //!
 //! `docs/internals/architecture.md` has the essay on the policy, and `tuning.rs` every constant.
 
+pub mod bundle;
 mod client;
 mod event;
 mod execute;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use contrail_machine::{InstructionCount, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::{ExecutorId, Failure, Job, JobId, NodeId, Stage};
+use crate::{ExecutorId, Failure, Job, JobId, NodeId, Stage, bundle};
 
 /// Never reused, by any planner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,7 +35,8 @@ pub enum Work {
         cuts: Vec<InstructionCount>,
         bytes_max: u64,
     },
-    /// Makes one output for each epoch, or text. A serial stage starts from `carried`.
+    /// Makes one output for each epoch, or text. A serial stage starts from `carried`. A sharded one
+    /// puts all its outputs in one bundle.
     Epochs {
         stage: Stage,
         epochs: Vec<EpochInput>,
@@ -82,6 +83,8 @@ pub struct EpochInput {
 pub enum Blob {
     Inline(Bytes),
     Stored(Stored),
+    /// One item of a [`bundle`]. It is only ever a task's input.
+    Item(Stored, u32),
 }
 
 /// A file on one node's disk.
@@ -197,27 +200,31 @@ impl Work {
         }
     }
 
-    /// Every file that it reads, on whichever node.
-    pub fn files(&self) -> Vec<Stored> {
-        let stored = |blobs: &[Blob]| blobs.iter().filter_map(Blob::stored).collect::<Vec<_>>();
-        match self {
-            Work::Epochs { epochs, carried, .. } => {
-                let mut files = stored(carried.as_slice());
-                for epoch in epochs {
-                    files.extend(epoch.summary);
-                    files.extend(stored(&epoch.blobs));
-                }
-                files
-            }
+    /// Every file of which it reads all or some, on whichever node. Each comes with the index of an
+    /// item if only that is read.
+    pub fn reads(&self) -> impl Iterator<Item = (Stored, Option<u32>)> {
+        let (epochs, blobs): (&[EpochInput], [&[Blob]; 2]) = match self {
+            Work::Epochs { epochs, carried, .. } => (epochs, [carried.as_slice(), &[]]),
             Work::Merge { sources: blobs } | Work::WriteBucket { segments: blobs, .. } => {
-                stored(blobs)
+                (&[], [blobs, &[]])
             }
-            Work::Publish { segments, buckets } => [stored(segments), stored(buckets)].concat(),
+            Work::Publish { segments, buckets } => (&[], [segments, buckets]),
             Work::Replay { .. }
             | Work::Read { .. }
             | Work::Inspect { .. }
-            | Work::GiveUp { .. } => Vec::new(),
-        }
+            | Work::GiveUp { .. } => (&[], [&[]; 2]),
+        };
+        let blobs = blobs.into_iter().flatten().chain(epochs.iter().flat_map(|epoch| &epoch.blobs));
+        let summaries = epochs.iter().filter_map(|epoch| Some((epoch.summary?, None)));
+        summaries.chain(blobs.filter_map(|blob| match *blob {
+            Blob::Inline(_) => None,
+            Blob::Stored(file) => Some((file, None)),
+            Blob::Item(file, index) => Some((file, Some(index))),
+        }))
+    }
+
+    pub fn files(&self) -> Vec<Stored> {
+        self.reads().map(|(file, _)| file).collect()
     }
 
     pub(crate) fn mention(&self, nodes: &mut BTreeSet<NodeId>) {
@@ -228,10 +235,11 @@ impl Work {
 impl Blob {
     pub const EMPTY: Blob = Blob::Inline(Bytes::new());
 
+    /// For an item, that of its bundle.
     pub fn len(&self) -> u64 {
         match self {
             Blob::Inline(bytes) => bytes.len() as u64,
-            Blob::Stored(stored) => stored.bytes,
+            Blob::Stored(stored) | Blob::Item(stored, _) => stored.bytes,
         }
     }
 
@@ -242,7 +250,19 @@ impl Blob {
     pub fn stored(&self) -> Option<Stored> {
         match self {
             Blob::Inline(_) => None,
-            Blob::Stored(stored) => Some(*stored),
+            Blob::Stored(stored) | Blob::Item(stored, _) => Some(*stored),
+        }
+    }
+
+    /// One item of this bundle. If there is no such item, the task that reads it fails.
+    pub(crate) fn item(&self, index: usize) -> Blob {
+        let index = index as u32;
+        match self {
+            Blob::Inline(bytes) => {
+                let item = bundle::cut(bytes, index).and_then(|item| bundle::check(&item, index));
+                item.map_or(Blob::EMPTY, Blob::Inline)
+            }
+            Blob::Stored(file) | Blob::Item(file, _) => Blob::Item(*file, index),
         }
     }
 }

@@ -143,6 +143,12 @@ pub(crate) const TASKS_PER_CORE: usize = 2;
 
 // Linking.
 
+/// A link has a shard for this many instructions, since its scans cost by those.
+pub(crate) const INSTRUCTIONS_PER_SHARD: u64 = 1_000_000_000;
+/// Each epoch exchanges four items with each shard, so more would mostly add small reads.
+pub(crate) const SHARDS_MAX: u64 = 64;
+/// More batches let the next stage start sooner, but a shard packs all that it holds after each.
+pub(crate) const BATCHES_PER_SCAN: u64 = 8;
 /// Once one part in this many of the run is pruned, the graph's size is extrapolated from it.
 pub(crate) const LINK_SAMPLE_DIVISOR: u64 = 8;
 /// Linking gives up if that extrapolation passes the budget this many times over.

@@ -164,24 +164,46 @@ impl Driver {
         let read = move |offset: u64| {
             let driver = self.clone();
             async move {
-                let piece = match file.node == driver.id {
-                    true => driver.files.read_piece(file.id, offset).await,
-                    false => timeout(
-                        PIECE_TIMEOUT,
-                        driver.transport.read_blob(file.node, file.id, offset),
-                    )
-                    .await
-                    .ok()
-                    .and_then(Result::ok)
-                    .ok_or(TaskError::Unreachable(file))?,
-                };
+                let piece = driver.read_piece(file, None, offset).await?;
                 let len = PIECE_BYTES.min(file.bytes - offset);
-                piece.filter(|piece| piece.len() as u64 == len).ok_or(TaskError::Missing(file))
+                (piece.len() as u64 == len).then_some(piece).ok_or(TaskError::Missing(file))
             }
         };
         stream::iter((0..file.bytes).step_by(PIECE_BYTES as usize))
             .map(read)
             .buffered(PIECES_AT_ONCE)
+    }
+
+    /// One item of a bundle on any node. Only a piece that is not full shows where it ends.
+    pub(crate) async fn read_item(&self, file: Stored, index: u32) -> Result<Vec<u8>, TaskError> {
+        let mut item = Vec::new();
+        while item.len() as u64 <= file.bytes {
+            let piece = self.read_piece(file, Some(index), item.len() as u64).await?;
+            item.extend_from_slice(&piece);
+            if (piece.len() as u64) < PIECE_BYTES {
+                return Ok(item);
+            }
+        }
+        Err(TaskError::Missing(file))
+    }
+
+    async fn read_piece(
+        &self,
+        file: Stored,
+        item: Option<u32>,
+        offset: u64,
+    ) -> Result<Bytes, TaskError> {
+        let piece = match file.node == self.id {
+            true => self.files.read_piece(file.id, item, offset).await,
+            false => {
+                timeout(PIECE_TIMEOUT, self.transport.read_blob(file.node, file.id, item, offset))
+                    .await
+                    .ok()
+                    .and_then(Result::ok)
+                    .ok_or(TaskError::Unreachable(file))?
+            }
+        };
+        piece.ok_or(TaskError::Missing(file))
     }
 
     pub(crate) async fn shut_down(self: &Arc<Self>) {

@@ -21,7 +21,7 @@ use contrail_disk::{Disk, Reserve};
 use contrail_machine::{InstructionCount, Span};
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
-use contrail_scheduler::{BlobId, NodeId, Series, Stored};
+use contrail_scheduler::{BlobId, NodeId, Series, Stored, bundle};
 use object_store::{ObjectStore, local::LocalFileSystem, prefix::PrefixStore};
 use rustix::fs::{AtFlags, CWD};
 
@@ -197,12 +197,24 @@ impl Files {
         unnamed.map(|(_, entry)| entry).collect()
     }
 
-    pub(crate) async fn read_piece(&self, id: BlobId, offset: u64) -> Option<Bytes> {
+    /// The `offset` counts from the start of the item, if one is named.
+    pub(crate) async fn read_piece(
+        &self,
+        id: BlobId,
+        item: Option<u32>,
+        offset: u64,
+    ) -> Option<Bytes> {
         let (file, _) = self.get(id)?;
         let read = move || {
-            let len = file.metadata().ok()?.len().checked_sub(offset)?.min(PIECE_BYTES);
-            let mut piece = vec![0; len as usize];
-            file.read_exact_at(&mut piece, offset).ok().map(|()| piece.into())
+            let mut range = 0..file.metadata().ok()?.len();
+            if let Some(index) = item {
+                let mut bounds = bundle::Bounds::default();
+                file.read_exact_at(bounds.as_flattened_mut(), bundle::bounds_offset(index)).ok()?;
+                range = bundle::range(bounds);
+            }
+            let start = range.start.checked_add(offset)?;
+            let mut piece = vec![0; range.end.checked_sub(start)?.min(PIECE_BYTES) as usize];
+            file.read_exact_at(&mut piece, start).ok().map(|()| piece.into())
         };
         tokio::task::spawn_blocking(read).await.ok()?
     }

@@ -96,8 +96,13 @@ pub trait Transport: Send + Sync {
     /// to the sender. Its receiver must then be able to reach the sender and the nodes it `mentions`.
     fn send(&self, to: NodeId, message: Bytes, mentions: BTreeSet<NodeId>);
     /// Calls [`Engine::read_blob`] on another node.
-    async fn read_blob(&self, from: NodeId, blob: BlobId, offset: u64)
-    -> io::Result<Option<Bytes>>;
+    async fn read_blob(
+        &self,
+        from: NodeId,
+        blob: BlobId,
+        item: Option<u32>,
+        offset: u64,
+    ) -> io::Result<Option<Bytes>>;
 }
 
 /// A hash of the engine's source. Engines may exchange messages and files only if theirs agree.
@@ -293,8 +298,8 @@ impl Engine {
     }
 
     /// The next bytes of one of this node's files, at most a few megabytes. `None` if it is gone.
-    pub async fn read_blob(&self, blob: BlobId, offset: u64) -> Option<Bytes> {
-        self.0.files.read_piece(blob, offset).await
+    pub async fn read_blob(&self, blob: BlobId, item: Option<u32>, offset: u64) -> Option<Bytes> {
+        self.0.files.read_piece(blob, item, offset).await
     }
 
     /// Whether the scheduler has taken a tick in the last few seconds. It never waits for the scheduler.
@@ -360,7 +365,13 @@ impl Transport for Local {
         unreachable!("an engine with no members sent to {to}");
     }
 
-    async fn read_blob(&self, from: NodeId, _: BlobId, _: u64) -> io::Result<Option<Bytes>> {
+    async fn read_blob(
+        &self,
+        from: NodeId,
+        _: BlobId,
+        _: Option<u32>,
+        _: u64,
+    ) -> io::Result<Option<Bytes>> {
         unreachable!("an engine with no members read from {from}");
     }
 }

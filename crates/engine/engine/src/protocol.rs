@@ -2,7 +2,7 @@
 //!
 //! A frame is a header and then any number of raw bytes, its *payload*.
 
-use std::{fs::File, sync::Arc};
+use std::{fs::File, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use contrail_executor::Frame;
@@ -59,6 +59,8 @@ pub(crate) enum Content {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Call {
     Open(Stored),
+    /// The reply is [`Reply::Item`], or else the whole bundle.
+    OpenItem(Stored, u32),
     Create,
     ReadRecording {
         name: String,
@@ -79,6 +81,8 @@ pub(crate) enum Reply {
     Done,
     /// The frame's file, which this process wrote or verified and has not seen changed since.
     TrustedFile,
+    /// The item is this part of the frame's file.
+    Item(Range<usize>),
     NotFound,
     Failed(String),
 }

@@ -255,7 +255,7 @@ impl Run {
         let Blob::Stored(file) = parts[0].text else {
             let inline = parts.iter().map_while(|part| match &part.text {
                 Blob::Inline(text) => Some(&text[..]),
-                Blob::Stored(_) => None,
+                Blob::Stored(_) | Blob::Item(..) => None,
             });
             return Some(Ok(Bytes::from(inline.collect::<Vec<_>>().concat()).slice(skipped..)));
         };

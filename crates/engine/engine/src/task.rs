@@ -3,7 +3,10 @@
 //! An executor runs guests' code and is not trusted. It is given only the files that its task names,
 //! its own recording, and that recording's graph.
 
-use std::{collections::HashMap, fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap, fs::File, io, ops::Range, os::unix::fs::FileExt, sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use contrail_executor::{Executor, Exit, Frame};
@@ -41,8 +44,7 @@ struct Session {
     executor: Executor,
     nonce: u128,
     recording: Option<Recording>,
-    /// Copies of the inputs that lie on other nodes.
-    fetched: HashMap<(u64, u64), File>,
+    fetched: Fetched,
     /// The file that the executor is writing.
     created: Option<File>,
     /// Frames on their way, and calls that wait for the store.
@@ -62,8 +64,19 @@ struct Session {
     verdict: Option<TaskError>,
 }
 
+/// Copies of the inputs that lie on other nodes, by node and ID.
+#[derive(Default)]
+struct Fetched {
+    files: HashMap<(u64, u64), File>,
+    /// A task may read thousands of items, so they share one file.
+    items: HashMap<(u64, u64, u32), Range<usize>>,
+    item_file: Option<File>,
+}
+
 const STALLED_AFTER_TICKS: u32 = 30;
 const FILES_FETCHED_AT_ONCE: usize = 8;
+/// Most items are small, so their time goes into round trips.
+const ITEMS_FETCHED_AT_ONCE: usize = 16;
 /// The store's limit on a chunk is far lower. This only keeps a hostile store from filling the memory.
 const OBJECT_BYTES_MAX: u64 = 256 << 20;
 
@@ -284,7 +297,7 @@ impl Session {
             FromExecutor::Call(number, call) => return self.answer(number, call, payload),
             FromExecutor::Verified(id) => {
                 // A copy of another node's file says nothing of this node's file with the same ID.
-                if !self.fetched.keys().any(|&(_, fetched)| fetched == id.0) {
+                if !self.fetched.files.keys().any(|&(_, fetched)| fetched == id.0) {
                     self.driver.files.trust(id);
                 }
                 return;
@@ -363,7 +376,7 @@ impl Session {
         let (id, policy, may_write) =
             (RecordingId(self.grant.job.layout.recording), series.policy, self.grant.job.is_link());
         match call {
-            Call::Open(_) | Call::Create => {
+            Call::Open(_) | Call::OpenItem(..) | Call::Create => {
                 let (verdict, file) = self.open_or_create(&call);
                 self.send(async move { reply(verdict, &[], file) });
             }
@@ -400,7 +413,13 @@ impl Session {
     }
 
     fn open_or_create(&mut self, call: &Call) -> (Reply, Option<File>) {
-        let Call::Open(file) = call else {
+        if let Call::OpenItem(file, index) = *call
+            && let Some(range) = self.fetched.items.get(&(file.node.0, file.id.0, index))
+        {
+            let copy = self.fetched.item_file.as_ref().and_then(|copy| reopen(copy).ok());
+            return (Reply::Item(range.clone()), copy);
+        }
+        let (Call::Open(file) | Call::OpenItem(file, _)) = call else {
             self.driver.graphs.reads.cache.give_way();
             let created = self.driver.files.create().and_then(|file| Ok((file.try_clone()?, file)));
             return match created {
@@ -411,9 +430,10 @@ impl Session {
                 Err(error) => (Reply::Failed(error.to_string()), None),
             };
         };
-        let opened = match self.fetched.get(&(file.node.0, file.id.0)) {
+        let is_given = || self.grant.task.work.reads().any(|(given, _)| given == *file);
+        let opened = match self.fetched.files.get(&(file.node.0, file.id.0)) {
             Some(copy) => reopen(copy).ok().map(|copy| (copy, false)),
-            None if self.grant.task.work.files().contains(file) => self.driver.files.get(file.id),
+            None if file.node == self.driver.id && is_given() => self.driver.files.get(file.id),
             None => None,
         };
         match opened {
@@ -433,7 +453,7 @@ impl Session {
 async fn gather_inputs(
     driver: &Arc<Driver>,
     grant: &Grant,
-) -> Result<(Option<Recording>, HashMap<(u64, u64), File>), TaskError> {
+) -> Result<(Option<Recording>, Fetched), TaskError> {
     let recording = match grant.task.work {
         Work::Replay { recording, .. } => Some(recording),
         Work::Inspect { .. } => Some(grant.job.layout.recording),
@@ -441,11 +461,37 @@ async fn gather_inputs(
     };
     if let Some(recording) = recording {
         let recording = driver.library.open(RecordingId(recording)).await;
-        return Ok((Some(recording.map_err(failure)?), HashMap::new()));
+        return Ok((Some(recording.map_err(failure)?), Fetched::default()));
     }
-    let remote = grant.task.work.files().into_iter().filter(|file| file.node != driver.id);
-    let copies = stream::iter(remote).map(|file| copy(driver.clone(), file));
-    Ok((None, copies.buffer_unordered(FILES_FETCHED_AT_ONCE).try_collect().await?))
+    let (mut files, mut items) = (Vec::new(), Vec::new());
+    for (file, item) in grant.task.work.reads().filter(|(file, _)| file.node != driver.id) {
+        match item {
+            Some(index) => items.push((file, index)),
+            None => files.push(file),
+        }
+    }
+    let copies = stream::iter(files).map(|file| copy(driver.clone(), file));
+    let files = copies.buffer_unordered(FILES_FETCHED_AT_ONCE).try_collect().await?;
+    let mut fetched = Fetched { files, ..Fetched::default() };
+    let read = async |(file, index): (Stored, u32)| {
+        let item = driver.read_item(file, index).await?;
+        Ok::<_, TaskError>(((file.node.0, file.id.0, index), item))
+    };
+    let mut items = stream::iter(items).map(read).buffer_unordered(ITEMS_FETCHED_AT_ONCE);
+    let mut offset = 0;
+    while let Some((key, item)) = items.try_next().await? {
+        let range = offset..offset + item.len();
+        let file = fetched.item_file.take().map_or_else(|| driver.files.create(), Ok)?;
+        fetched.item_file = Some(write_at(file, item.into(), offset as u64).await?);
+        offset = range.end;
+        fetched.items.insert(key, range);
+    }
+    Ok((None, fetched))
+}
+
+async fn write_at(file: File, bytes: Bytes, offset: u64) -> io::Result<File> {
+    let write = move || file.write_all_at(&bytes, offset).map(|()| file);
+    tokio::task::spawn_blocking(write).await.map_err(io::Error::other)?
 }
 
 async fn copy(driver: Arc<Driver>, file: Stored) -> Result<((u64, u64), File), TaskError> {
@@ -455,8 +501,7 @@ async fn copy(driver: Arc<Driver>, file: Stored) -> Result<((u64, u64), File), T
     while let Some(piece) = pieces.try_next().await? {
         let at = offset;
         offset += piece.len() as u64;
-        let write = move || copy.write_all_at(&piece, at).map(|()| copy);
-        copy = tokio::task::spawn_blocking(write).await.map_err(io::Error::other)??;
+        copy = write_at(copy, piece, at).await?;
     }
     Ok(((file.node.0, file.id.0), copy))
 }

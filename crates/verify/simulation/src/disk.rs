@@ -12,7 +12,7 @@ use contrail_graph::{InMemory, Objects};
 use contrail_machine::{InstructionCount, Memory, Span};
 use contrail_scheduler::{
     Blob, BlobId, Failure, Grant, Helpers, Host, InTurn, LinkOutcome, NodeId, Output, OutputKind,
-    Series, Stored, TaskError, Work, execute,
+    Series, Stored, TaskError, Work, bundle, execute,
 };
 use contrail_summary::{Logger, Summary};
 
@@ -188,6 +188,10 @@ impl Host for TaskHost<'_> {
 
     fn open_summary(&self, file: Stored) -> Result<Summary, TaskError> {
         Summary::from_bytes(self.open(file)?).map_err(|_| TaskError::Missing(file))
+    }
+
+    fn open_item(&self, file: Stored, index: u32) -> Result<Bytes, TaskError> {
+        bundle::cut(&self.open(file)?, index).ok_or(TaskError::Missing(file))
     }
 
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()> {

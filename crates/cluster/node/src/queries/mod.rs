@@ -239,8 +239,8 @@ impl Host for Queries {
         Some(self.attempt(query.parse().ok()?)?.settled_progress().await)
     }
 
-    async fn read_blob(&self, blob: u64, offset: u64) -> Option<Bytes> {
-        self.parts.engine.read_blob(BlobId(blob), offset).await
+    async fn read_blob(&self, blob: u64, item: Option<u32>, offset: u64) -> Option<Bytes> {
+        self.parts.engine.read_blob(BlobId(blob), item, offset).await
     }
 
     async fn epochs(&self, query: &str) -> EpochList {

@@ -2,37 +2,66 @@
 //!
 //! No query reads them. They tell an explanation where a value lies, which the nodes cannot.
 
-use std::ops::Range;
-
-use super::{Layout, pieces::Piece};
+use super::{
+    Layout,
+    pieces::{Piece, Slots},
+    pruned::Pruned,
+    shards::{Stretch, merge, take_pieces, take_stretches},
+    transfer::{Evaluated, Transfer, resolve},
+};
 use crate::{
+    Error,
+    coding::take_section,
     keys::{NO_NAME, TIERS},
     records::{Head, SeriesEncoder},
 };
 
+/// The shards and the transfers each keep a value for as long as they need it, and neither knows of the
+/// other. So the transfers' changes come second, with this added to each location.
+const TRANSFERRED: u64 = 1 << u32::BITS;
+
 impl Layout {
-    /// `retired` and `exits` both ascend.
     pub(super) fn encode_changes(
         &self,
-        retired: impl Iterator<Item = Range<u32>>,
-        exits: &[Piece],
-    ) -> Vec<u8> {
-        let mut series = SeriesEncoder::new([0; TIERS], self.block_bytes);
-        let (mut exits, mut written_to) = (exits.iter().peekable(), 0);
-        for Range { start, end } in retired.chain(std::iter::once(u32::MAX..u32::MAX)) {
-            loop {
-                let exit = exits.next_if(|exit| exit.start < end);
-                let ended = start.max(written_to)..exit.map_or(end, |exit| exit.start);
-                if !ended.is_empty() {
-                    let head =
-                        Head { start: ended.start.into(), len: ended.len() as u32, steps: false };
-                    series.push(head, &[NO_NAME]);
-                }
-                let Some(exit) = exit else { break };
-                series.push(exit.head(), &[exit.name.run()]);
-                written_to = exit.end();
-            }
+        transfer: &Transfer<'_>,
+        pruned: &Pruned<'_>,
+        evaluated: &Evaluated<'_>,
+    ) -> Result<Vec<u8>, Error> {
+        let (mut entries, mut retired) = (pruned.entries, vec![Vec::new(); pruned.header.shards]);
+        for retired in &mut retired {
+            // The slots come first, and are passed over.
+            let mut section = take_section(&mut entries)?;
+            (0..2).try_for_each(|_| take_stretches(&mut section, retired))?;
         }
-        series.finish()
+        let slots = Slots::new(evaluated.slots);
+        let named = |exits: &[Piece]| resolve(exits, &pruned.header, evaluated, &slots);
+        let mut series = SeriesEncoder::new([0; TIERS], self.block_bytes);
+        push_changes(
+            &mut series,
+            0,
+            &merge(&retired),
+            &named(&take_pieces(&mut { pruned.exits })?),
+        );
+        push_changes(&mut series, TRANSFERRED, transfer.retired, &named(transfer.exits));
+        Ok(series.finish())
+    }
+}
+
+/// `retired` and `exits` both ascend.
+fn push_changes(series: &mut SeriesEncoder, base: u64, retired: &[Stretch], exits: &[Piece]) {
+    let (mut exits, mut written_to) = (exits.iter().peekable(), 0);
+    for &Stretch { start, end } in retired.iter().chain([&Stretch::of(u32::MAX..u32::MAX)]) {
+        loop {
+            let exit = exits.next_if(|exit| exit.start < end);
+            let ended = start.max(written_to)..exit.map_or(end, |exit| exit.start);
+            if !ended.is_empty() {
+                let (start, len) = (base + u64::from(ended.start), ended.len() as u32);
+                series.push(Head { start, len, steps: false }, &[NO_NAME]);
+            }
+            let Some(exit) = exit else { break };
+            let head = exit.head();
+            series.push(Head { start: base + head.start, ..head }, &[exit.name.run()]);
+            written_to = exit.end();
+        }
     }
 }

@@ -1,12 +1,24 @@
-//! The backward scan: which locations hold, at each cut, something that a later output uses.
+//! The backward scans: which locations hold, at each cut, something that a later epoch needs.
+//!
+//! An entry that reaches an output, or an exit that an input reaches too, is taken to be needed,
+//! whatever becomes of that exit. This depends on no other location, so each shard finds it out by
+//! itself, at the price of keeping a few dead values. An entry that only the epoch's
+//! [transfer](super::transfer) reads is needed only if the exit is. That takes a chain, but a light one.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt, ops::Range};
 
 use bytemuck::{cast_slice, pod_read_unaligned};
 use contrail_machine::Span;
-use contrail_summary::{BLOCK, Reach, Summary};
+use contrail_summary::{BLOCK, Reach, Summary, gallop};
 
-use super::vertices::{Vertices, Word, append, for_each_port_in, vertices_among, words_of};
+use super::{
+    pruned::join_sections,
+    shards::{
+        Label, PAGE, Stretch, StretchEncoder, by_page, deal, merge, pages_of, put_stretches,
+        take_stretches, unite,
+    },
+    vertices::{Vertices, for_each_port_in, mask, runs_of, vertices_among},
+};
 use crate::{
     Error,
     coding::{
@@ -16,150 +28,197 @@ use crate::{
     error::ensure,
 };
 
-const PAGE_WORDS: usize = 1 << 12;
-const MOST_PAGES: u64 = (1 << 32) / (PAGE_WORDS as u64 * u64::BITS as u64);
+type Page = [u64; (PAGE / u64::BITS) as usize];
 
-/// The live locations at one cut. The default is the set at the end of the run.
+/// The live locations at one cut: those of one shard, or those that later transfers need. The default
+/// is the set at the end of the run.
 #[derive(Clone, Default)]
 pub struct LiveSet {
-    pages: Vec<Option<Box<[u64; PAGE_WORDS]>>>,
+    pages: BTreeMap<u32, Box<Page>>,
 }
 
-/// Sparse bitmaps of locations, after the span of the epoch that they are about.
-fn encode<const N: usize>(span: Span, bitmaps: [&[Word]; N]) -> Vec<u8> {
-    let room = bitmaps.iter().map(|words| size_of_val(*words) + size_of::<u64>()).sum::<usize>();
-    let mut bytes = Vec::with_capacity(room + 2 * size_of::<Span>());
-    put_section(&mut bytes, &serialize(&span));
-    bitmaps.iter().for_each(|words| put_section(&mut bytes, cast_slice(words)));
-    bytes
+/// What the backward scans have found out about an epoch.
+pub(super) struct Marks<'a> {
+    /// The written locations that a later epoch reads from the shards.
+    pub(super) read_exits: Vec<Stretch>,
+    /// By shard, and still coded, the entries that no later epoch reads from there.
+    pub(super) retired: Vec<&'a [u8]>,
+    /// The same two for the reads of transfers.
+    pub(super) transferred_exits: &'a [Stretch],
+    pub(super) retired_from_transfers: Vec<Stretch>,
 }
 
-pub(super) fn decode<const N: usize>(span: Span, mut bytes: &[u8]) -> Result<[&[Word]; N], Error> {
-    ensure(deserialize::<Span>(take_section(&mut bytes)?)? == span, "the epochs are mixed up")?;
-    let mut bitmaps = [&[][..]; N];
-    for words in &mut bitmaps {
-        *words = take_array(&mut bytes)?;
-    }
-    ensure(bytes.is_empty(), "the stages are mixed up")?;
-    Ok(bitmaps)
-}
+/// Lists for each shard the locations that the epoch writes, and those that it needs.
+pub fn extract(summary: &Summary, shards: usize) -> Vec<Vec<u8>> {
+    let reach = |kind, block| summary.reach.in_block(kind, block);
+    let mut needed = Vertices::none(summary);
+    summary.exits.by_place().iter().for_each(|port| needed.insert(port.vertices()));
+    (0..).zip(&mut needed.0).for_each(|(block, bits)| *bits &= reach(Reach::FROM_INPUT, block));
+    needed.add_ancestors(summary, |block| {
+        reach(Reach::FROM_ENTRY, block) & !reach(Reach::TO_OUTPUT, block)
+    });
 
-/// The vertices of a block whose liveness the scan has to follow. Those that reach an output are
-/// live whatever comes later, and those that no entry reaches make nothing earlier live.
-#[inline]
-fn undecided(summary: &Summary, block: u32) -> u64 {
-    summary.reach.in_block(Reach::FROM_ENTRY, block)
-        & !summary.reach.in_block(Reach::TO_OUTPUT, block)
-}
-
-/// Does the part of the backward scan that depends on no other epoch.
-pub fn extract(summary: &Summary) -> Vec<u8> {
-    let (mut written, mut transferred, mut read) = (Vec::new(), Vec::new(), Vec::new());
-    for stretch in summary.written.iter() {
-        words_of(stretch.start..stretch.end).for_each(|word| append(&mut written, word));
-    }
-    for port in summary.exits.by_place().iter() {
-        for vertices in vertices_among(&port, undecided(summary, port.vertex.0 / BLOCK)) {
-            words_of(port.places_of(vertices)).for_each(|word| append(&mut transferred, word));
-        }
-    }
+    let [mut written, mut read] = [(); 2].map(|()| vec![StretchEncoder::default(); shards]);
+    summary.written.iter().for_each(|stretch| deal(stretch.start..stretch.end, &mut written));
     for port in summary.entries.by_place().iter() {
-        let sent = summary.reach.in_block(Reach::TO_OUTPUT, port.vertex.0 / BLOCK);
-        for vertices in vertices_among(&port, sent) {
-            words_of(port.places_of(vertices)).for_each(|word| append(&mut read, word));
+        let block = port.vertex.0 / BLOCK;
+        let needed = needed.0[block as usize] | reach(Reach::TO_OUTPUT, block);
+        vertices_among(&port, needed)
+            .for_each(|vertices| deal(port.places_of(vertices), &mut read));
+    }
+    let encode = |(shard, (written, read)): (usize, (StretchEncoder, StretchEncoder))| {
+        let mut bytes = Label { span: summary.span, shard, of: shards }.encode();
+        written.finish(&mut bytes);
+        read.finish(&mut bytes);
+        bytes
+    };
+    written.into_iter().zip(read).enumerate().map(encode).collect()
+}
+
+/// Takes each shard's marks for the epoch, and does the part of [`LiveSet::cross_transfer`] that
+/// needs no other transfer. Returns that, and the marks of all shards.
+pub fn gather_marks(summary: &Summary, shards: &[&[u8]]) -> Result<[Vec<u8>; 2], Error> {
+    let (mut exits, mut retired) = (vec![Vec::new(); shards.len()], Vec::new());
+    for (mut bytes, exits) in Label::strip_all(summary.span, shards)?.into_iter().zip(&mut exits) {
+        take_stretches(&mut bytes, exits)?;
+        put_section(&mut retired, bytes);
+    }
+    let (exits, span, mut coded) = (merge(&exits), serialize(&summary.span), Vec::new());
+    put_stretches(&mut coded, &exits);
+    let seeds = join_sections(&[&span, cast_slice(&transferred_to(summary, &exits))]);
+    Ok([seeds, join_sections(&[&span, &coded, &retired])])
+}
+
+/// The entries from which the epoch's transfer makes these exits, cut at the ends of pages.
+fn transferred_to(summary: &Summary, exits: &[Stretch]) -> Vec<Stretch> {
+    let mut vertices = Vertices::none(summary);
+    for_each_port_in(&summary.exits, exits, |port, places| {
+        vertices.insert(port.vertices_at(places));
+    });
+    vertices.add_ancestors(summary, |block| !summary.reach.in_block(Reach::FROM_INPUT, block));
+    let (ports, mut entries) = (summary.entries.by_place(), Vec::new());
+    for (block, &bits) in (0..).zip(&vertices.0).filter(|(_, bits)| **bits != 0) {
+        for port in summary.entries.in_block(block).map(|index| ports.get(index as usize)) {
+            let places = vertices_among(&port, bits).map(|vertices| port.places_of(vertices));
+            entries.extend(places.flat_map(by_page).map(Stretch::of));
         }
     }
-    encode(summary.span, [&written, &transferred, &read])
+    unite(entries)
 }
 
 impl LiveSet {
-    /// Moves from the end of the epoch to its start. Returns the epoch's marks: the written
-    /// locations that were live, and, in no order, the entries whose last use it is.
-    pub fn cross(&mut self, summary: &Summary, extracted: &[u8]) -> Result<Vec<u8>, Error> {
-        let [written, transferred, read] = decode(summary.span, extracted)?;
-        let mut vertices = Vertices::none(summary);
-        for_each_port_in(&summary.exits, &self.among(transferred), |port, places| {
-            vertices.insert(port.vertices_at(places));
-        });
-        vertices.add_ancestors(summary, |block| undecided(summary, block));
-
-        let live_exits = self.among(written);
-        live_exits.iter().for_each(|word| *self.word_mut(word.index) &= !word.bits);
-        let mut retired = Vec::new();
-        read.iter().for_each(|&word| self.insert(word, &mut retired));
-        let entries = summary.entries.by_place();
-        for (block, &bits) in (0..).zip(&vertices.0).filter(|(_, bits)| **bits != 0) {
-            for port in summary.entries.in_block(block).map(|index| entries.get(index as usize)) {
-                let places = vertices_among(&port, bits).map(|vertices| port.places_of(vertices));
-                places.flat_map(words_of).for_each(|word| self.insert(word, &mut retired));
-            }
+    /// Moves a shard from the end of the epoch to its start. Returns the shard's marks for the epoch.
+    pub fn cross(&mut self, mut extracted: &[u8]) -> Result<Vec<u8>, Error> {
+        let (mut marks, mut stretches) = (Label::take(&mut extracted)?.encode(), Vec::new());
+        for is_read in [false, true] {
+            let mut changed = StretchEncoder::default();
+            take_stretches(&mut extracted, &mut stretches)?;
+            self.set(&stretches, is_read, |places| changed.push(places));
+            changed.finish(&mut marks);
         }
-        Ok(encode(summary.span, [&live_exits, &retired]))
+        ensure(extracted.is_empty(), "the stages are mixed up").map(|()| marks)
+    }
+
+    /// Moves the locations that later transfers need from the end of the epoch to its start, given
+    /// the first result of [`gather_marks`]. Returns the marks of the epoch's transfer.
+    pub fn cross_transfer(&mut self, summary: &Summary, seeds: &[u8]) -> Result<Vec<u8>, Error> {
+        let seeds = take_array(&mut after_span(summary.span, seeds)?)?;
+        let (mut written, mut exits) = (&summary.written[..], Vec::new());
+        self.pages.retain(|&number, page| {
+            let (first, last) = (number * PAGE, number * PAGE + (PAGE - 1));
+            written = &written[gallop(written, |stretch| stretch.end <= first)..];
+            let found = exits.len();
+            for stretch in written.iter().take_while(|stretch| stretch.start <= last) {
+                let places = stretch.start.max(first)..(stretch.end - 1).min(last) + 1;
+                set_in(page, places, false, |places| exits.push(Stretch::of(places)));
+            }
+            exits.len() == found || page.iter().any(|&word| word != 0)
+        });
+        let mut retired = Vec::new();
+        for entries in [seeds, &transferred_to(summary, &exits)] {
+            self.set(entries, true, |places| retired.push(Stretch::of(places)));
+        }
+        Ok(join_sections(&[&serialize(&summary.span), cast_slice(&exits), cast_slice(&retired)]))
     }
 
     /// Equal sets pack to equal bytes.
     pub fn pack(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        for (number, page) in (0..).zip(&self.pages) {
-            if let Some(page) = page.as_deref().filter(|page| page.iter().any(|&word| word != 0)) {
-                put_varint(&mut bytes, number);
-                put_column(&mut bytes, cast_slice(page));
+        let (mut numbers, mut words, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
+        for (&number, page) in &self.pages {
+            if page.iter().any(|&word| word != 0) {
+                put_varint(&mut numbers, number.into());
+                words.extend_from_slice(&page[..]);
             }
         }
+        put_section(&mut bytes, &numbers);
+        put_column(&mut bytes, cast_slice(&words));
         bytes
     }
 
     pub fn unpack(mut bytes: &[u8]) -> Result<LiveSet, Error> {
-        let (mut set, mut page) = (LiveSet::default(), Vec::new());
-        while !bytes.is_empty() {
-            let number = take_varint(&mut bytes)?;
-            take_column(&mut bytes, &mut page)?;
-            let is_whole = page.len() == PAGE_WORDS * size_of::<u64>();
-            ensure(number < MOST_PAGES && is_whole, "a page of live locations is malformed")?;
-            *set.page_mut(number as usize) = pod_read_unaligned(&page);
+        let (mut numbers, mut words) = (take_section(&mut bytes)?, Vec::new());
+        take_column(&mut bytes, &mut words)?;
+        let page =
+            |words| Ok((take_varint(&mut numbers)? as u32, Box::new(pod_read_unaligned(words))));
+        let pages =
+            words.chunks_exact(size_of::<Page>()).map(page).collect::<Result<_, Error>>()?;
+        ensure(numbers.is_empty(), "a page of live locations is missing")?;
+        Ok(LiveSet { pages })
+    }
+
+    /// Adds or removes some locations, and shows `changed` those for which that is a change.
+    #[inline]
+    fn set(&mut self, stretches: &[Stretch], is_live: bool, mut changed: impl FnMut(Range<u32>)) {
+        for stretches in pages_of(stretches) {
+            let number = stretches[0].start / PAGE;
+            let page = match (is_live, self.pages.get_mut(&number)) {
+                (_, Some(page)) => page,
+                (true, None) => self.pages.entry(number).or_insert_with(bytemuck::zeroed_box),
+                (false, None) => continue,
+            };
+            stretches
+                .iter()
+                .for_each(|stretch| set_in(page, stretch.range(), is_live, &mut changed));
         }
-        Ok(set)
     }
+}
 
-    /// Adds to `new` those of the locations that were not live.
-    #[inline]
-    fn insert(&mut self, word: Word, new: &mut Vec<Word>) {
-        let live = self.word_mut(word.index);
-        if word.bits & !*live != 0 {
-            append(new, Word { bits: word.bits & !*live, ..word });
-            *live |= word.bits;
+#[inline]
+fn set_in(page: &mut Page, places: Range<u32>, is_live: bool, mut changed: impl FnMut(Range<u32>)) {
+    let Range { start, end } = places;
+    for first in (start - start % u64::BITS..end).step_by(u64::BITS as usize) {
+        let word = &mut page[(first % PAGE / u64::BITS) as usize];
+        let others = if is_live { !*word } else { *word };
+        let bits = others & mask(start.max(first)..end.min(first + u64::BITS));
+        *word ^= bits;
+        runs_of(bits, first).for_each(&mut changed);
+    }
+}
+
+impl<'a> Marks<'a> {
+    /// Takes the second result of [`gather_marks`], and that of [`LiveSet::cross_transfer`].
+    pub(super) fn decode(span: Span, marks: [&'a [u8]; 2]) -> Result<Marks<'a>, Error> {
+        let (mut gathered, mut chained) =
+            (after_span(span, marks[0])?, after_span(span, marks[1])?);
+        let (mut read_exits, mut retired) = (Vec::new(), Vec::new());
+        take_stretches(&mut take_section(&mut gathered)?, &mut read_exits)?;
+        let mut shards = take_section(&mut gathered)?;
+        while !shards.is_empty() {
+            retired.push(take_section(&mut shards)?);
         }
+        let transferred_exits = take_array(&mut chained)?;
+        let retired_from_transfers = unite(take_array(&mut chained)?.to_vec());
+        Ok(Marks { read_exits, retired, transferred_exits, retired_from_transfers })
     }
+}
 
-    /// The live locations among `words`.
-    fn among(&self, words: &[Word]) -> Vec<Word> {
-        let live =
-            words.iter().map(|word| Word { bits: word.bits & self.word(word.index), ..*word });
-        live.filter(|word| word.bits != 0).collect()
-    }
-
-    #[inline]
-    fn word(&self, index: u32) -> u64 {
-        let page = self.pages.get(index as usize / PAGE_WORDS).and_then(Option::as_deref);
-        page.map_or(0, |page| page[index as usize % PAGE_WORDS])
-    }
-
-    #[inline]
-    fn word_mut(&mut self, index: u32) -> &mut u64 {
-        &mut self.page_mut(index as usize / PAGE_WORDS)[index as usize % PAGE_WORDS]
-    }
-
-    #[inline]
-    fn page_mut(&mut self, number: usize) -> &mut [u64; PAGE_WORDS] {
-        if self.pages.len() <= number {
-            self.pages.resize(number + 1, None);
-        }
-        self.pages[number].get_or_insert_with(bytemuck::zeroed_box)
-    }
+fn after_span(span: Span, mut bytes: &[u8]) -> Result<&[u8], Error> {
+    ensure(deserialize::<Span>(take_section(&mut bytes)?)? == span, "the epochs are mixed up")?;
+    Ok(bytes)
 }
 
 impl fmt::Debug for LiveSet {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "LiveSet({} pages)", self.pages.iter().flatten().count())
+        write!(formatter, "LiveSet({} pages)", self.pages.len())
     }
 }

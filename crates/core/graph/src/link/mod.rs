@@ -3,12 +3,20 @@
 //! | stage | for each | order | does |
 //! |---|---|---|---|
 //! | [`extract`] | epoch | any | lists the locations that the epoch touches |
-//! | [`LiveSet::cross`] | epoch | last to first | finds the locations that a later output uses |
-//! | [`prune`] | epoch | any | drops what reaches no output |
-//! | [`Names::cross`] | epoch | first to last | says what each live location holds |
+//! | [`LiveSet::cross`] | shard and epoch | last to first | finds the locations that a later epoch reads |
+//! | [`gather_marks`] | epoch | any | finds the entries from which the epoch's transfer makes those |
+//! | [`LiveSet::cross_transfer`] | epoch | last to first | finds the locations that a later transfer needs |
+//! | [`prune`] | epoch | any | drops what reaches neither those nor an output |
+//! | [`Transfers::cross`] | epoch | first to last | names what the epoch's transfer makes |
+//! | [`name_exits`] | epoch | any | says what the epoch leaves in each live location |
+//! | [`Names::cross`] | shard and epoch | first to last | says what the locations that the epoch reads hold |
 //! | [`write_segment`] | epoch | any | stores the epoch's nodes, rows and events |
 //! | [`write_bucket`] | bucket | any | stores a share of the forward index |
 //! | [`finish`] | graph | | makes the manifest |
+//!
+//! A *shard* is a share of the locations. No shard needs another, so the scans of all can run at once.
+//! An epoch's *transfer* is the little that it makes from earlier epochs' values alone, and only the
+//! transfers are on a chain. Every stage makes the same bytes whenever it is given the same summaries and the same shards.
 //!
 //! What passes between the stages is bytes, which the caller must keep from damage. They are in the
 //! host's byte order, need no alignment, and mean something only to the same build of this crate.
@@ -21,15 +29,18 @@ mod pieces;
 mod prune;
 mod pruned;
 mod segment;
+mod shards;
 mod skeleton;
+mod transfer;
 mod vertices;
 mod writer;
 
 use std::borrow::Borrow;
 
 use contrail_summary::Summary;
-pub use live::{LiveSet, extract};
+pub use live::{LiveSet, extract, gather_marks};
 pub use names::Names;
+pub use transfer::{Transfers, name_exits};
 
 use self::segment::SegmentNote;
 use crate::{
@@ -72,10 +83,11 @@ impl Default for Layout {
     }
 }
 
-/// Keeps what the epoch's own outputs and its live exits are made from. The result is all that the
-/// later stages need of the summary.
-pub fn prune(summary: &Summary, extracted: &[u8], marks: &[u8]) -> Result<Vec<u8>, Error> {
-    Layout::default().prune(summary, extracted, marks)
+/// Keeps what the epoch's own outputs and its live exits are made from, given the marks of the
+/// shards and of its transfer. Returns the transfer and the pruned epoch, which are all that later
+/// stages need of the summary.
+pub fn prune(summary: &Summary, marks: [&[u8]; 2]) -> Result<[Vec<u8>; 2], Error> {
+    Layout::default().prune(summary, marks)
 }
 
 /// How many edges lead into the unions of a pruned epoch. A regular dense graph compresses so well
@@ -87,12 +99,13 @@ pub fn edges(pruned: &[u8]) -> Result<u64, Error> {
 /// Stores the epoch's objects as `prefix/...`, and returns a short note of them. No other call may
 /// be given the same prefix.
 pub fn write_segment(
-    pruned: &[u8],
-    named: &[u8],
+    pruned: [&[u8]; 2],
+    evaluated: &[u8],
+    entries: &[&[u8]],
     prefix: &str,
     objects: &dyn Objects,
 ) -> Result<Vec<u8>, Error> {
-    Layout::default().write_segment(pruned, named, prefix, objects)
+    Layout::default().write_segment(pruned, evaluated, entries, prefix, objects)
 }
 
 /// How many buckets the forward index has: from 1 to 64. The notes are in the order of the run.
@@ -135,21 +148,23 @@ pub fn finish(segment_notes: &[&[u8]], bucket_notes: &[&[u8]]) -> Result<Manifes
     })
 }
 
-/// Runs every stage on this thread. The summaries tile the run, in order.
+/// Runs every stage on this thread, with one shard. The summaries tile the run, in order.
 pub fn in_sequence(
     summaries: &[impl Borrow<Summary>],
     prefix: &str,
     objects: &dyn Objects,
 ) -> Result<Manifest, Error> {
-    let (mut live, mut pruned) = (LiveSet::default(), Vec::new());
+    let (mut live, mut transferred, mut pruned) = (LiveSet::default(), LiveSet::default(), vec![]);
     for summary in summaries.iter().rev().map(Borrow::borrow) {
-        let extracted = extract(summary);
-        pruned.push(prune(summary, &extracted, &live.cross(summary, &extracted)?)?);
+        let [seeds, marks] = gather_marks(summary, &[&live.cross(&extract(summary, 1)[0])?])?;
+        pruned.push(prune(summary, [&marks, &transferred.cross_transfer(summary, &seeds)?])?);
     }
-    let (mut names, mut notes) = (Names::default(), Vec::new());
-    for (index, pruned) in pruned.into_iter().rev().enumerate() {
+    let (mut transfers, mut names, mut notes) = (Transfers::default(), Names::default(), vec![]);
+    for (index, [transfer, pruned]) in pruned.into_iter().rev().enumerate() {
+        let evaluated = transfers.cross(&transfer)?;
+        let entries = names.cross(&name_exits(&pruned, &evaluated)?[0])?;
         let prefix = format!("{prefix}/segment-{index}");
-        notes.push(write_segment(&pruned, &names.cross(&pruned)?, &prefix, objects)?);
+        notes.push(write_segment([&transfer, &pruned], &evaluated, &[&entries], &prefix, objects)?);
     }
     let notes: Vec<&[u8]> = notes.iter().map(Vec::as_slice).collect();
     let bucket = |index| write_bucket(index, &notes, &format!("{prefix}/bucket-{index}"), objects);

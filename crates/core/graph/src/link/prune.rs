@@ -1,21 +1,23 @@
-//! Keeps the part of a summary that some output uses, and gives its vertices local names.
+//! Keeps the part of a summary that an output or a later epoch uses, and gives its vertices local names.
 
 use std::ops::Range;
 
 use contrail_summary::{BLOCK, Port, Ports, Reach, Summary, empty_with_room, prefetch};
 
 use super::{
-    Layout, live,
+    Layout,
+    live::Marks,
     pieces::{Name, Piece},
     pruned::{
-        EXPORTED, Header, LASTS, Pruned, SHARED, SLOTS, Stretch, UNIONS, USED, encode_events,
-        numbers,
+        EXPORTED, Header, LASTS, Pruned, SHARED, SLOTS, UNIONS, USED, encode_events, numbers,
     },
-    vertices::{VertexSorter, Vertices, Word, for_each_port_in, runs_of, vertices_among},
+    shards::{PAGE, Stretch, StretchEncoder, by_page, pages_of, put_pieces, shard_of, unite},
+    transfer::{Transfer, number_slots, pieces_within},
+    vertices::{VertexSorter, Vertices, for_each_port_in, runs_of, vertices_among},
 };
 use crate::{
     Error,
-    coding::put_column,
+    coding::{put_column, put_section, put_varint},
     events::{self, INPUTS},
     keys::{self, Run, TIERS, normalize},
     records::{Head, SeriesEncoder},
@@ -46,14 +48,9 @@ struct Pruner<'a> {
 
 impl Layout {
     /// See [`super::prune`].
-    pub fn prune(
-        &self,
-        summary: &Summary,
-        extracted: &[u8],
-        marks: &[u8],
-    ) -> Result<Vec<u8>, Error> {
-        live::decode::<3>(summary.span, extracted)?;
-        let [live_exits, retired] = live::decode(summary.span, marks)?;
+    pub fn prune(&self, summary: &Summary, marks: [&[u8]; 2]) -> Result<[Vec<u8>; 2], Error> {
+        let marks = Marks::decode(summary.span, marks)?;
+        let live_exits = &unite([&marks.read_exits, marks.transferred_exits].concat());
         let mut lasting = Vertices::none(summary);
         for_each_port_in(&summary.exits, live_exits, |port, places| {
             lasting.insert(port.vertices_at(places));
@@ -72,27 +69,39 @@ impl Layout {
         let used = pruner.name_leaves(positions[INPUTS]);
         pruner.name_unions(&carried, &lasting, live_exits);
         let rows = pruner.rows(SeriesEncoder::new(recent, self.block_bytes));
-        let exits = pruner.exits(live_exits);
+        let mut exits = pruner.exits(live_exits);
 
-        let Pruner { carried, parents, first_plain, unions, flags, keys_in_unions, edges, .. } =
-            pruner;
+        let Pruner {
+            carried, mut parents, first_plain, unions, flags, keys_in_unions, edges, ..
+        } = pruner;
         let numbers = u64::from(first_plain) + flags.len() as u64;
         let numbers = numbers.max(keys_in_unions.div_ceil(KEYS_PER_LIST_NUMBER));
         let mut stored_flags = Vec::new();
         put_column(&mut stored_flags, &flags);
-        let pruned = Pruned {
-            header: Header { span: summary.span, first_plain, numbers, edges, positions },
-            used: &used,
-            retired: &stretches_of(retired),
+        let (span, shards) = (summary.span, marks.retired.len());
+        let header =
+            Header { span, shards, carried: carried.len(), first_plain, numbers, edges, positions };
+        let transfer = Transfer {
+            header,
+            used: &number_slots(&used, &mut parents, &mut exits),
+            retired: &marks.retired_from_transfers,
             carried: &carried,
             parents: &parents,
-            exits: &exits,
+            exits: &pieces_within(&exits, marks.transferred_exits),
+        };
+        let ([entries, pages], mut stored_exits) = (deal_entries(&used, &marks.retired), vec![]);
+        put_pieces(&mut stored_exits, pieces_within(&exits, &marks.read_exits));
+        let pruned = Pruned {
+            header,
+            entries: &entries,
+            pages: &pages,
+            exits: &stored_exits,
             unions: &unions.finish(),
             rows: &rows,
             flags: &stored_flags,
             events: &encode_events(&sides.map(|side| events::encode(side, self.events_per_block))),
         };
-        Ok(pruned.encode())
+        Ok([transfer.encode(), pruned.encode()])
     }
 }
 
@@ -140,12 +149,12 @@ impl<'a> Pruner<'a> {
         vertices.for_each(|vertex| prefetch(&self.names, self.rank(vertex)));
     }
 
-    /// Returns the locations of the slots.
+    /// Returns the locations of the slots, cut at the ends of pages.
     fn name_leaves(&mut self, first_input: u64) -> Vec<Stretch> {
         let (mut used, mut next_slot) = (Vec::new(), SLOTS);
         self.name_ports(&self.summary.entries, |places| {
             next_slot += places.len() as u64;
-            append(&mut used, places.clone());
+            by_page(places.clone()).for_each(|part| append(&mut used, part));
             next_slot - places.len() as u64
         });
         self.name_ports(&self.summary.inputs, |places| first_input + u64::from(places.start));
@@ -166,12 +175,12 @@ impl<'a> Pruner<'a> {
         }
     }
 
-    fn name_unions(&mut self, carried: &Vertices, lasting: &Vertices, live_exits: &[Word]) {
+    fn name_unions(&mut self, carried: &Vertices, lasting: &Vertices, live_exits: &[Stretch]) {
         // Each carried vertex becomes at most one union. Of the leaves, only exits' words do.
         let summary = self.summary;
         let inner =
             (0..).zip(&carried.0).map(|(block, bits)| bits & summary.parents.filled_in(block));
-        let exit_words = live_exits.iter().map(|word| word.bits.count_ones()).sum::<u32>();
+        let exit_words = live_exits.iter().map(|stretch| stretch.end - stretch.start).sum::<u32>();
         let all = carried.0.iter().map(|bits| bits.count_ones()).sum::<u32>();
         self.first_plain = all.min(inner.map(u64::count_ones).sum::<u32>() + exit_words);
 
@@ -261,7 +270,7 @@ impl<'a> Pruner<'a> {
         rows.finish()
     }
 
-    fn exits(&mut self, live_exits: &[Word]) -> Vec<Piece> {
+    fn exits(&mut self, live_exits: &[Stretch]) -> Vec<Piece> {
         let mut pieces = Vec::new();
         for_each_port_in(&self.summary.exits, live_exits, |port, places| {
             // Several slots may hold different names, and then their union needs a key.
@@ -313,18 +322,27 @@ fn most_keys_in_name(run: Run) -> u64 {
 #[inline]
 fn append(stretches: &mut Vec<Stretch>, Range { start, end }: Range<u32>) {
     match stretches.last_mut() {
-        Some(last) if last.end == start => last.end = end,
+        Some(last) if last.end == start && !start.is_multiple_of(PAGE) => last.end = end,
         _ => stretches.push(Stretch { start, end }),
     }
 }
 
-/// The words are in no order, and have no location in common.
-fn stretches_of(words: &[Word]) -> Vec<Stretch> {
-    let (mut words, mut stretches) = (words.to_vec(), Vec::new());
-    words.sort_by_key(|word| word.index);
-    for same in words.chunk_by(|left, right| left.index == right.index) {
-        let bits = same.iter().fold(0, |bits, word| bits | word.bits);
-        runs_of(bits, same[0].index * u64::BITS).for_each(|places| append(&mut stretches, places));
+/// Codes [`Pruned::entries`] and [`Pruned::pages`].
+fn deal_entries(used: &[Stretch], retired: &[&[u8]]) -> [Vec<u8>; 2] {
+    let (mut encoders, mut pages) = (vec![StretchEncoder::default(); retired.len()], Vec::new());
+    for page in pages_of(used) {
+        let shard = shard_of(page[0].start, retired.len());
+        page.iter().for_each(|stretch| encoders[shard].push(stretch.range()));
+        put_varint(&mut pages, shard as u64);
+        put_varint(&mut pages, page.iter().map(|stretch| stretch.range().len() as u64).sum());
     }
-    stretches
+    let (mut entries, mut column) = (Vec::new(), Vec::new());
+    for (used, retired) in encoders.into_iter().zip(retired) {
+        let mut section = Vec::new();
+        used.finish(&mut section);
+        section.extend_from_slice(retired);
+        put_section(&mut entries, &section);
+    }
+    put_column(&mut column, &pages);
+    [entries, column]
 }

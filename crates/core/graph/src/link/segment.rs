@@ -1,20 +1,22 @@
 //! Turns a pruned epoch's local keys into the graph's, and stores its unions, rows and events.
 
-use contrail_summary::prefetch;
+use contrail_summary::{empty_with_room, prefetch};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Layout,
     bucket::References,
-    names::name_exits,
     pieces::{Name, Piece, Slots},
-    pruned::{EXPORTED, LASTS, Named, Pruned, SHARED, SLOTS, UNIONS, numbers},
+    pruned::{EXPORTED, LASTS, Pruned, SHARED, SLOTS, UNIONS, numbers},
+    shards::{Label, take_pieces},
     skeleton::SkeletonWriter,
+    transfer::{Evaluated, Transfer},
     writer::{FolderWriter, StreamWriter},
 };
 use crate::{
     Error, Objects,
-    coding::{Hash, deserialize, hash, serialize, take_column, take_section},
+    coding::{Hash, deserialize, hash, serialize, take_column, take_section, take_varint},
+    error::{damaged, ensure},
     events::{CHANNELS, INPUTS, OUTPUTS, Outline, list_channels},
     keys::{LASTING, LISTS, Run, TIER_SHIFT, TIERS, TRANSIENT, normalize},
     manifest::{EventBlock, Folder, Kind, Segment, Stored, Stream},
@@ -43,6 +45,7 @@ pub(super) struct SegmentNote {
 
 struct SegmentWriter<'a> {
     layout: &'a Layout,
+    /// The transfer's while the carried unions are written, and then the epoch's.
     slots: Slots<'a>,
     nodes: Run,
     next_list: u64,
@@ -69,21 +72,23 @@ impl Layout {
     /// See [`super::write_segment`].
     pub fn write_segment(
         &self,
-        pruned: &[u8],
-        named: &[u8],
+        [transfer, pruned]: [&[u8]; 2],
+        evaluated: &[u8],
+        entries: &[&[u8]],
         prefix: &str,
         objects: &dyn Objects,
     ) -> Result<Vec<u8>, Error> {
-        let pruned = Pruned::decode(pruned)?;
-        let named = Named::decode(named, &pruned)?;
+        let (transfer, pruned) = (Transfer::decode(transfer)?, Pruned::decode(pruned)?);
+        let evaluated = Evaluated::decode(evaluated, &pruned.header)?;
+        let slots = gather_slots(&pruned, entries)?;
         let mut flags = Vec::new();
         take_column(&mut { pruned.flags }, &mut flags)?;
-        let mut writer = SegmentWriter::new(self, &pruned, &named);
-        writer.add_carried(&pruned, &named);
+        let mut writer = SegmentWriter::new(self, &pruned, &evaluated);
+        writer.add_carried(&transfer, &evaluated);
+        writer.slots = Slots::new(&slots);
         writer.add_plain(pruned.unions, &flags)?;
         writer.add_rows(pruned.rows)?;
 
-        let exits = name_exits(&pruned, &writer.slots, named.carried, named.first_node);
         let SegmentWriter { streams: writers, skeleton, mut references, nodes, .. } = writer;
         let mut folder = FolderWriter::new(objects, prefix, self.object_bytes);
         let mut streams = [Stream::default(); 4];
@@ -98,10 +103,9 @@ impl Layout {
             store_events(&mut events, positions[OUTPUTS], &mut folder)?,
         ];
         let (events, channels) = ([inputs, outputs], [input_channels, output_channels]);
-        let retired = pruned.retired.iter().map(|stretch| stretch.start..stretch.end);
-        let changes = self.encode_changes(retired, &exits);
+        let changes = self.encode_changes(&transfer, &pruned, &evaluated)?;
         let changes = (!changes.is_empty()).then(|| folder.add(&changes)).transpose()?;
-        let (span, levels, folder) = (named.span, references.levels(), folder.finish()?);
+        let (span, levels, folder) = (pruned.header.span, references.levels(), folder.finish()?);
         let temporary = format!("{}/references", folder.prefix);
         let temporary = FolderWriter::new(objects, &temporary, self.object_bytes);
         let references = references.store(&streams, self, temporary)?;
@@ -119,6 +123,29 @@ impl Layout {
         };
         Ok(serialize(&SegmentNote { segment, references }))
     }
+}
+
+/// What the epoch's slots hold. Each shard has numbered its own slots from 0.
+fn gather_slots(pruned: &Pruned<'_>, entries: &[&[u8]]) -> Result<Vec<Piece>, Error> {
+    ensure(entries.len() == pruned.header.shards, "a shard is missing")?;
+    let shards = Label::strip_all(pruned.header.span, entries)?.into_iter();
+    let shards = shards.map(|mut bytes| take_pieces(&mut bytes)).collect::<Result<Vec<_>, _>>()?;
+    let (mut slots, mut pages) = (Vec::new(), Vec::new());
+    empty_with_room(&mut slots, shards.iter().map(Vec::len).sum());
+    take_column(&mut { pruned.pages }, &mut pages)?;
+    let mut cursors = Vec::from_iter(shards.iter().map(|pieces| (&pieces[..], 0)));
+    let (mut pages, mut next_slot) = (&pages[..], 0);
+    while !pages.is_empty() {
+        let (shard, count) = (take_varint(&mut pages)? as usize, take_varint(&mut pages)? as u32);
+        let (pieces, first) = cursors.get_mut(shard).ok_or_else(|| damaged("no such shard"))?;
+        while let Some(piece) = pieces.first().filter(|piece| piece.start < *first + count) {
+            slots.push(piece.moved_to(next_slot + (piece.start - *first)));
+            *pieces = &pieces[1..];
+        }
+        *first += count;
+        next_slot += count;
+    }
+    Ok(slots)
 }
 
 /// Also returns the list of their channels.
@@ -149,15 +176,19 @@ fn store_events(
 }
 
 impl<'a> SegmentWriter<'a> {
-    fn new(layout: &'a Layout, pruned: &Pruned<'_>, named: &Named<'a>) -> SegmentWriter<'a> {
-        let nodes = Run::at(named.first_node, pruned.header.numbers);
+    fn new(
+        layout: &'a Layout,
+        pruned: &Pruned<'_>,
+        evaluated: &Evaluated<'a>,
+    ) -> SegmentWriter<'a> {
+        let nodes = Run::at(evaluated.first_node, pruned.header.numbers);
         let recent = [pruned.header.positions[INPUTS], LISTS, LASTING + nodes.start, TRANSIENT];
-        let mut names = named.carried.to_vec();
+        let mut names = evaluated.carried.to_vec();
         names.resize(pruned.header.first_plain as usize, Name::CLEAN);
         let remembered = (nodes.len() as usize).next_power_of_two().min(MOST_REMEMBERED);
         SegmentWriter {
             layout,
-            slots: Slots::new(named.slots),
+            slots: Slots::new(evaluated.slots),
             nodes,
             next_list: nodes.start,
             names,
@@ -219,11 +250,11 @@ impl<'a> SegmentWriter<'a> {
         }
     }
 
-    fn add_carried(&mut self, pruned: &Pruned<'_>, named: &Named<'_>) {
+    fn add_carried(&mut self, transfer: &Transfer<'_>, evaluated: &Evaluated<'_>) {
         let (mut runs, keys) = (Vec::new(), LASTING + self.nodes.start..);
-        for ((&union, &name), key) in pruned.carried.iter().zip(named.carried).zip(keys) {
+        for ((&union, &name), key) in transfer.carried.iter().zip(evaluated.carried).zip(keys) {
             if name == Name::single(key) {
-                self.resolve(pruned.parents_of(union).iter().map(|name| name.run()), &mut runs);
+                self.resolve(transfer.parents_of(union).iter().map(|name| name.run()), &mut runs);
                 self.store_union(key, 0, &mut runs);
             }
         }

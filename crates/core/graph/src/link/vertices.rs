@@ -1,17 +1,10 @@
-//! Bitmaps over a summary's vertices, and sparse ones over locations.
+//! Bitmaps over a summary's vertices.
 
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable};
 use contrail_summary::{BLOCK, Port, Ports, Summary};
 
-/// Some of 64 aligned locations.
-#[derive(Clone, Copy, Debug, Pod, Zeroable)]
-#[repr(C, packed)]
-pub(super) struct Word {
-    pub(super) index: u32,
-    pub(super) bits: u64,
-}
+use super::shards::Stretch;
 
 /// A bit for each vertex of a summary.
 pub(super) struct Vertices(pub(super) Vec<u64>);
@@ -113,35 +106,17 @@ pub(super) fn vertices_among(port: &Port, bits: u64) -> impl Iterator<Item = Ran
     runs_of(bits & mask(port.vertices()), port.vertex.0 / BLOCK * BLOCK)
 }
 
-/// The words that a range of locations, which is not empty, lies in.
-#[inline]
-pub(super) fn words_of(Range { start, end }: Range<u32>) -> impl Iterator<Item = Word> {
-    (start / u64::BITS..end.div_ceil(u64::BITS)).map(move |index| {
-        let first = index * u64::BITS;
-        Word { index, bits: mask(start.max(first)..end.min(first + u64::BITS)) }
-    })
-}
-
-/// Adds to words in ascending order.
-#[inline]
-pub(super) fn append(words: &mut Vec<Word>, word: Word) {
-    match words.last_mut() {
-        Some(last) if last.index == word.index => last.bits |= word.bits,
-        _ => words.push(word),
-    }
-}
-
-/// Visits each part of a port that lies in `words`, which ascend.
+/// Visits each part of a port that lies in `stretches`, which ascend.
 #[inline]
 pub(super) fn for_each_port_in(
     ports: &Ports,
-    words: &[Word],
+    stretches: &[Stretch],
     mut visit: impl FnMut(&Port, Range<u32>),
 ) {
     let ports = ports.by_place();
     let get = |index: usize| (index < ports.len()).then(|| ports.get(index));
     let (mut index, mut port) = (0, get(0));
-    for places in words.iter().flat_map(|word| runs_of(word.bits, word.index * u64::BITS)) {
+    for places in stretches.iter().map(|stretch| stretch.range()) {
         while let Some(current) = port.filter(|port| port.places().start < places.end) {
             let Range { start, end } = current.places();
             if places.start < end {

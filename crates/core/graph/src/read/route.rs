@@ -5,7 +5,10 @@
 //! Conversely, whatever a segment puts in such a location, or sends as the sink, it derives from the
 //! source's call or from such a location at its start. So only the segments that fill one matter.
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+};
 
 use contrail_machine::{Position, Span};
 use serde::{Deserialize, Serialize};
@@ -168,6 +171,9 @@ fn find_stays(
             }
         }
     }
+    // The changes list a location twice if transfers read it as well. Its stay lasts until both end.
+    stays.sort_by_key(|stay| (stay.filled_in, stay.location, Reverse(stay.lasts_until)));
+    stays.dedup_by_key(|stay| (stay.filled_in, stay.location));
     Ok(Route::Found { spans: segments.iter().map(|segment| segment.span).collect(), stays })
 }
 

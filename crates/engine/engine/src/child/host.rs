@@ -11,7 +11,7 @@ use contrail_executor::{is_resident, map};
 use contrail_graph::{Objects, Read};
 use contrail_passes::Threads;
 use contrail_scheduler::{
-    Failure, Helpers, Host, InTurn, LinkOutcome, OutputKind, Stored, TaskError,
+    Failure, Helpers, Host, InTurn, LinkOutcome, OutputKind, Stored, TaskError, bundle,
     tuning::RESERVATION_MIN,
 };
 use contrail_summary::Summary;
@@ -106,6 +106,16 @@ impl Host for TaskHost<'_> {
         Summary::from_bytes(self.map(file, true)?).map_err(|_| TaskError::Missing(file))
     }
 
+    fn open_item(&self, stored: Stored, index: u32) -> Result<Bytes, TaskError> {
+        let Response { reply, file, .. } =
+            block_on(self.front.call(Call::OpenItem(stored, index), &[]));
+        let item = file.and_then(|file| map(&file).ok()).and_then(|bytes| match reply {
+            Reply::Item(range) => Some(bytes.slice_ref(bytes.get(range)?)),
+            _ => bundle::cut(&bytes, index),
+        });
+        item.ok_or(TaskError::Missing(stored))
+    }
+
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()> {
         let inline_bytes_max = match kind {
             OutputKind::Result => INLINE_RESULT_BYTES_MAX,
@@ -196,7 +206,7 @@ fn payload(name: &str, response: Response) -> Result<Bytes, contrail_graph::Erro
         Reply::NotFound => {
             Err(contrail_graph::Error::Damaged(format!("{name} is missing or short")))
         }
-        Reply::Done | Reply::TrustedFile => Ok(response.payload),
+        Reply::Done | Reply::TrustedFile | Reply::Item(_) => Ok(response.payload),
     }
 }
 

@@ -186,7 +186,7 @@ impl WholeObjects for RecordingObjects {
             Reply::Failed(reason) => {
                 Err(object_store::Error::Generic { store: "front", source: reason.into() })
             }
-            Reply::Done | Reply::TrustedFile => Ok(response.payload),
+            Reply::Done | Reply::TrustedFile | Reply::Item(_) => Ok(response.payload),
         }
     }
 }

@@ -99,7 +99,13 @@ impl Transport for Run {
         unreachable!("there are no other nodes");
     }
 
-    async fn read_blob(&self, _: NodeId, _: BlobId, _: u64) -> io::Result<Option<Bytes>> {
+    async fn read_blob(
+        &self,
+        _: NodeId,
+        _: BlobId,
+        _: Option<u32>,
+        _: u64,
+    ) -> io::Result<Option<Bytes>> {
         unreachable!("there are no other nodes");
     }
 }

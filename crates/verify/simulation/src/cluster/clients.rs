@@ -180,7 +180,9 @@ impl Cluster {
                 self.reader(job).expect("it has just read").is_waiting = false;
                 let (wait, text) = match &parts[0].text {
                     Blob::Inline(text) => (Duration::ZERO, Ok(text.clone())),
-                    Blob::Stored(file) => self.fetch(node, *file, Duration::ZERO),
+                    Blob::Stored(file) | Blob::Item(file, _) => {
+                        self.fetch(node, *file, Duration::ZERO)
+                    }
                 };
                 self.schedule(wait, node, Event::Fetched(job, parts[0].clone(), text));
             }

@@ -8,12 +8,13 @@
 mod delivery;
 mod outcomes;
 mod planning;
+mod shards;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use contrail_machine::{InstructionCount, Span};
 
-use self::delivery::Delivery;
+use self::{delivery::Delivery, shards::Batch};
 use super::workers::Workers;
 use crate::{Blob, Job, JobId, Method, NodeId, Stage, Stored, TaskId, job::Direction};
 
@@ -29,6 +30,8 @@ pub(super) struct Dataflow {
     cells: Vec<Cell>,
     /// For each serial stage, what it handed on at some of those cuts.
     carried: Vec<BTreeMap<InstructionCount, Blob>>,
+    /// For each sharded stage, its batches so far, in the order of its scans and with no gaps.
+    batches: Vec<Vec<Batch>>,
     /// The merge; or the parts of a linked query; or the buckets, and then the graph's manifest.
     finals: Vec<Slot>,
     /// Why linking has been given up. Its only final step is then to say so.
@@ -41,9 +44,9 @@ pub(super) struct Dataflow {
     delivery: Delivery,
     /// For each stage and then for the final steps, what a task that ran out of memory asks for next.
     memory_bytes_min: Vec<u64>,
-    /// For the work of a stage at a cut, or a final step: the worker of each failure, and how often a
+    /// For the work of a stage at a cut and a shard, or a final step: the worker of each failure, and how often a
     /// file was missing.
-    failures: BTreeMap<(usize, u64), (Vec<NodeId>, usize)>,
+    failures: BTreeMap<(usize, u64, usize), (Vec<NodeId>, usize)>,
 }
 
 /// An epoch, or a part of the run that has not been divided yet.
@@ -72,6 +75,8 @@ struct Slot {
 #[derive(Clone, Copy, Debug)]
 enum Target {
     Stage(usize, Span),
+    /// One shard of a sharded stage's batch.
+    Shard(usize, Span, usize),
     Final(usize),
 }
 
@@ -90,6 +95,7 @@ impl Dataflow {
             span,
             cells: Vec::from_iter(whole),
             carried: vec![BTreeMap::new(); stages.len()],
+            batches: stages.iter().map(|_| Vec::new()).collect(),
             finals: vec![Slot::default(); finals],
             verdict: None,
             pruned: [0; 2],
@@ -122,9 +128,8 @@ impl Dataflow {
     }
 
     pub(super) fn file_bytes(&self) -> u64 {
-        let slots = self.cells.iter().flat_map(|cell| &cell.slots).chain(&self.finals);
         let carried = self.carried.iter().flat_map(BTreeMap::values);
-        let blobs = slots.flat_map(|slot| &slot.blobs).chain(carried);
+        let blobs = self.slots().flat_map(|slot| &slot.blobs).chain(carried);
         blobs.filter_map(Blob::stored).map(|file| file.bytes).sum()
     }
 
@@ -154,9 +159,14 @@ impl Dataflow {
             assert!(Span { start: first.span.start, end: last.span.end }.includes(self.span));
         }
         assert!(self.tasks.keys().all(|task| workers.assignments.contains_key(task)));
-        for slot in self.cells.iter().flat_map(|cell| &cell.slots).chain(&self.finals) {
+        for slot in self.slots() {
             assert!(slot.task.is_none_or(|task| !slot.is_done && self.tasks.contains_key(&task)));
         }
+    }
+
+    fn slots(&self) -> impl Iterator<Item = &Slot> {
+        let shards = self.batches.iter().flatten().flat_map(|batch| &batch.shards);
+        self.cells.iter().flat_map(|cell| &cell.slots).chain(shards).chain(&self.finals)
     }
 
     /// The indexes of the cells that overlap `span`.
@@ -201,6 +211,7 @@ impl Dataflow {
     fn slots_of(&mut self, target: Target) -> Vec<&mut Slot> {
         match target {
             Target::Final(index) => vec![&mut self.finals[index]],
+            Target::Shard(stage, span, shard) => vec![&mut self.batch(stage, span).shards[shard]],
             Target::Stage(stage, span) => {
                 let cells = self.cells_in(span);
                 self.cells[cells].iter_mut().map(|cell| &mut cell.slots[stage]).collect()
@@ -220,6 +231,7 @@ impl Dataflow {
             std::mem::take(slot).blobs.iter().for_each(|blob| workers.delete(blob));
         }
         self.note_erased(target);
+        self.note_shard(target);
     }
 
     fn erase(&mut self, target: Target, workers: &mut Workers) {
@@ -230,6 +242,7 @@ impl Dataflow {
             std::mem::take(slot).blobs.iter().for_each(|blob| workers.delete(blob));
         }
         self.note_erased(target);
+        self.note_shard(target);
     }
 }
 

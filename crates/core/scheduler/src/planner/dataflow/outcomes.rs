@@ -43,6 +43,10 @@ impl Dataflow {
         if !is_well_formed {
             return Err(Failure::Crashed("a task made the wrong number of outputs".into()));
         }
+        if let (Target::Shard(..), Some(Output::Carried { blob, .. })) = (target, &carried) {
+            self.slots_of(target)[0].blobs.push(blob.clone());
+            self.note_shard(target);
+        }
         let (Target::Stage(stage, span), Some(kind)) = (target, kind) else { return Ok(()) };
         self.delete_spent_inputs(stage, span, workers);
         if let Some(Output::Carried { blob, is_empty }) = carried {
@@ -86,11 +90,12 @@ impl Dataflow {
             TaskError::Failed(failure) => failure.clone(),
             TaskError::Missing(_) => Failure::Unavailable("a disk keeps losing files".into()),
         };
-        let place = match target {
-            Target::Stage(stage, span) => self.stages[stage].direction().entry(span).0,
-            Target::Final(index) => index as u64,
+        let (cut, index) = match target {
+            Target::Stage(stage, span) => (self.stages[stage].direction().entry(span).0, 0),
+            Target::Shard(_, span, shard) => (span.start.0, shard),
+            Target::Final(index) => (0, index),
         };
-        let (failed_on, missing_files) = self.failures.entry((column, place)).or_default();
+        let (failed_on, missing_files) = self.failures.entry((column, cut, index)).or_default();
         match error {
             TaskError::Missing(_) => *missing_files += 1,
             _ => failed_on.push(worker),
@@ -114,10 +119,10 @@ impl Dataflow {
                     self.erase(Target::Stage(stage, self.cells[index].span), workers);
                 }
             }
-            // Names refer to the places in one pruned epoch, and another need not be laid out alike.
-            let name = self.stages.iter().position(|stage| *stage == Stage::Name);
-            if let Some(name) = name.filter(|name| !self.cells[index].slots[name - 1].is_done) {
-                self.erase(Target::Stage(name, self.cells[index].span), workers);
+        }
+        for target in self.shard_targets() {
+            if has_lost(self.slots_of(target)[0]) {
+                self.erase(target, workers);
             }
         }
         for index in 0..self.finals.len() {
@@ -127,8 +132,8 @@ impl Dataflow {
         }
     }
 
-    /// Deletes the files that only `stage` had yet to read. A link keeps its pruned epochs, since
-    /// losing an earlier epoch makes it name all later ones again.
+    /// Deletes the files that only `stage` had yet to read. A link keeps all of its files, since
+    /// a shard that is lost has to cross every epoch again.
     fn delete_spent_inputs(&mut self, stage: usize, span: Span, workers: &mut Workers) {
         let (job, kind) = (self.job.clone(), self.stages[stage]);
         let is_read_later = |input: &usize| {
@@ -136,7 +141,7 @@ impl Dataflow {
             later.any(|later| job.inputs_of(*later).any(|other| other == *input))
         };
         let spent = job.inputs_of(kind).filter(|input| !is_read_later(input));
-        for input in spent.filter(|_| kind != Stage::WriteSegment).collect::<Vec<_>>() {
+        for input in spent.filter(|_| !job.is_link()).collect::<Vec<_>>() {
             for slot in self.slots_of(Target::Stage(input, span)) {
                 if slot.is_done && slot.blobs.iter().any(|blob| blob.stored().is_some()) {
                     std::mem::take(slot).blobs.iter().for_each(|blob| workers.delete(blob));
@@ -163,7 +168,7 @@ impl Dataflow {
 
     /// Gives up linking as soon as the pruned epochs show that the graph will not fit.
     fn weigh_graph(&mut self, stage: usize, span: Span, workers: &mut Workers) {
-        let Method::Link { bytes_max } = self.job.method else { return };
+        let Method::Link { bytes_max, .. } = self.job.method else { return };
         let cell = &self.cells[self.cells_in(span).start];
         let bytes = self.output(cell, stage).map_or(0, |pruned| pruned.len());
         self.pruned = [self.pruned[0] + bytes, self.pruned[1] + span.len()];
@@ -186,6 +191,7 @@ impl Dataflow {
         self.stop(workers);
         workers.events.push((self.id, Event::LinkGivenUp { reason: reason.clone() }));
         self.cells.clear();
+        self.batches.iter_mut().for_each(Vec::clear);
         (self.finals, self.verdict) = (vec![Slot::default()], Some(reason));
     }
 

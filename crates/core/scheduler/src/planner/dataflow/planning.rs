@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// For one cell, a bit for each stage that must run there or is running.
-type Needs = u8;
+pub(super) type Needs = u16;
 
 impl Dataflow {
     /// Brings the cells and [`Dataflow::wants`] up to date with the summaries that exist.
@@ -67,6 +67,10 @@ impl Dataflow {
         let unread_max = context.limits.unread_text_bytes.saturating_mul(workers.cores(context));
         let may_write_ahead = self.unread_bytes() < unread_max;
         for (stage, kind) in self.stages.iter().enumerate() {
+            if kind.is_sharded() {
+                self.start_batches(stage, &needs, tiling, workers, context);
+                continue;
+            }
             let mut step = 0;
             while step < self.cells.len() {
                 let index = kind.direction().index(step, self.cells.len());
@@ -83,8 +87,10 @@ impl Dataflow {
 
     /// Forgets the cuts on which nothing rests any more, so that later replays need not keep them.
     fn join_blank_cells(&mut self) {
+        let batches = &self.batches;
         let is_blank = |cell: &Cell| {
             cell.summary.is_none()
+                && !batches.iter().flatten().any(|batch| batch.span.overlaps(cell.span))
                 && cell.slots.iter().all(|slot| !slot.is_done && slot.task.is_none())
         };
         let carried = &self.carried;
@@ -111,6 +117,10 @@ impl Dataflow {
             *needs = Needs::from(!cell.is_delivered && !self.is_done(cell, last)) << last;
         }
         for (stage, &kind) in self.stages.iter().enumerate().rev() {
+            if kind.is_sharded() {
+                self.need_batches(stage, &mut needs);
+                continue;
+            }
             let (direction, count) = (kind.direction(), self.cells.len());
             let inputs: Vec<usize> = self.job.inputs_of(kind).collect();
             for step in (0..count).rev() {
@@ -178,6 +188,10 @@ impl Dataflow {
             }
             pieces.push(piece(Span { start, end: within.end }));
             pieces.retain(|piece| !piece.span.is_empty());
+            // The first cell to change is the latest, and its dependents include those of the others.
+            if self.job.is_link() && !has_changed {
+                self.erase_dependents(span, workers);
+            }
             (0..self.stages.len())
                 .for_each(|stage| self.erase(Target::Stage(stage, span), workers));
             self.cells.splice(index..=index, pieces);
@@ -187,7 +201,7 @@ impl Dataflow {
     }
 
     /// Leaves out the blob that a serial stage takes from the neighbour.
-    fn is_ready(&self, index: usize, stage: usize, needs: &[Needs]) -> bool {
+    pub(super) fn is_ready(&self, index: usize, stage: usize, needs: &[Needs]) -> bool {
         let (cell, kind) = (&self.cells[index], self.stages[stage]);
         needs[index] >> stage & 1 == 1
             && cell.slots[stage].task.is_none()
@@ -197,9 +211,30 @@ impl Dataflow {
 
     fn input(&self, index: usize, stage: usize) -> EpochInput {
         let (cell, kind) = (&self.cells[index], self.stages[stage]);
-        let blob = |input| self.output(cell, input).expect("the stage is ready");
+        let mut blobs = Vec::new();
+        for input in self.job.inputs_of(kind) {
+            let blob = self.output(cell, input).expect("the stage is ready");
+            match kind.items_of(self.stages[input]) {
+                Some(items) => blobs.extend(items.iter().map(|&item| blob.item(item))),
+                None if self.stages[input].is_sharded() => {
+                    blobs.extend(self.items_at(input, index))
+                }
+                None => blobs.push(blob),
+            }
+        }
+        EpochInput {
+            span: cell.span,
+            summary: cell.summary.filter(|_| kind.reads_summary()),
+            blobs,
+        }
+    }
+
+    /// The node that has the files that the stage reads at the cell, other than the shards' items.
+    fn home(&self, index: usize, stage: usize) -> Option<NodeId> {
+        let (cell, kind) = (&self.cells[index], self.stages[stage]);
+        let file = |input: usize| cell.slots[input].blobs.first()?.stored();
         let summary = cell.summary.filter(|_| kind.reads_summary());
-        EpochInput { span: cell.span, summary, blobs: self.job.inputs_of(kind).map(blob).collect() }
+        summary.or_else(|| self.job.inputs_of(kind).find_map(file)).map(|file| file.node)
     }
 
     /// Starts a task at the `step`th cell, if it can. It takes later cells too while they are on its node.
@@ -217,18 +252,20 @@ impl Dataflow {
             Some(None) => return,
             carried => carried.flatten(),
         };
-        let mut epochs = vec![self.input(first, stage)];
         let is_urgent = kind.is_serial() || kind == Stage::Rows && self.is_next_section(first);
-        let home_now = home(&epochs[0]).map(|node| (node, kind == Stage::WriteSegment));
+        let home_now = self.home(first, stage).map(|node| (node, kind == Stage::WriteSegment));
         let Some(worker) = self.choose_worker(home_now, is_urgent, workers, context) else {
             return;
         };
+        let mut epochs = vec![self.input(first, stage)];
         // Short epochs share a task, while that leaves each core several. Text belongs to one cell.
         let instructions_max = match kind {
             _ if kind.is_serial() => u64::MAX,
-            Stage::Launch(_) | Stage::Prune | Stage::Sources | Stage::Extract => {
-                self.span.len() / workers.cores(context) / TASKS_PER_CORE as u64
-            }
+            Stage::Launch(_)
+            | Stage::Prune
+            | Stage::Sources
+            | Stage::Extract
+            | Stage::NameExits => self.span.len() / workers.cores(context) / TASKS_PER_CORE as u64,
             _ => 0,
         };
         let mut instructions = epochs[0].span.len();
@@ -236,29 +273,15 @@ impl Dataflow {
             let index = direction.index(step, count);
             instructions += self.cells[index].span.len();
             let may_join = instructions <= instructions_max && self.is_ready(index, stage, needs);
-            let input = may_join.then(|| self.input(index, stage));
-            match input.filter(|input| home(input).is_none_or(|node| node == worker)) {
-                Some(input) => epochs.push(input),
-                None => break,
+            if !may_join || self.home(index, stage).is_some_and(|node| node != worker) {
+                break;
             }
+            epochs.push(self.input(index, stage));
         }
         let work = Work::Epochs { stage: kind, epochs, carried };
         let span = work.span().expect("it has an epoch");
-        if kind == Stage::Name {
-            self.erase_names_from(stage, span, workers);
-        }
         let rank = if kind.is_serial() { 0 } else { direction.rank(span) };
         self.start(Target::Stage(stage, span), work, (worker, rank), workers, context);
-    }
-
-    /// Names are numbered by one attempt, so all that was built on the earlier ones must go.
-    fn erase_names_from(&mut self, stage: usize, span: Span, workers: &mut Workers) {
-        let rest = Span { start: span.start, end: self.span.end };
-        (stage..self.stages.len())
-            .for_each(|later| self.erase(Target::Stage(later, rest), workers));
-        (0..self.finals.len()).for_each(|index| self.erase(Target::Final(index), workers));
-        self.finals.clear();
-        self.carried[stage].retain(|&cut, _| cut <= span.start);
     }
 
     fn start_finals(
@@ -325,7 +348,7 @@ impl Dataflow {
     /// A task runs at its `home`, where its inputs are, or else where this job has least to do. It
     /// leaves a home that has just failed, or that lacks the store if the flag says that it needs that.
     /// `None` if that worker has enough of this job's tasks, unless all others wait for this one.
-    fn choose_worker(
+    pub(super) fn choose_worker(
         &self,
         home: Option<(NodeId, bool)>,
         is_urgent: bool,
@@ -350,7 +373,7 @@ impl Dataflow {
         (is_urgent || load(worker) < TASKS_PER_CORE as f64).then_some(worker)
     }
 
-    fn start(
+    pub(super) fn start(
         &mut self,
         target: Target,
         work: Work,
@@ -375,15 +398,10 @@ impl Dataflow {
     /// The target's stage, or one past the last for a final step.
     pub(super) fn column(&self, target: Target) -> usize {
         match target {
-            Target::Stage(stage, _) => stage,
+            Target::Stage(stage, _) | Target::Shard(stage, ..) => stage,
             Target::Final(_) => self.stages.len(),
         }
     }
-}
-
-/// The node that has the epoch's files.
-fn home(input: &EpochInput) -> Option<NodeId> {
-    input.summary.or_else(|| input.blobs.iter().find_map(Blob::stored)).map(|file| file.node)
 }
 
 /// A segment's note is small, and so always travels inline.

@@ -1,0 +1,267 @@
+//! The forward chain: what an epoch makes from earlier epochs' values alone.
+//!
+//! A value that an input of its own epoch reaches is not clean, and gets a key of its own, so its name
+//! depends on no other epoch. The rest of what an epoch leaves is its *transfer*: copies of entries,
+//! and *carried* unions, which may turn out clean or a copy. These move names from one shard to
+//! another, so they are evaluated in order. The chain holds only the names that later transfers read.
+
+use std::ops::Range;
+
+use bytemuck::cast_slice;
+use contrail_machine::Span;
+use contrail_summary::gallop;
+
+use super::{
+    Names,
+    pieces::{Name, Piece, Slots},
+    pruned::{Header, Pruned, SLOTS, UNIONS, join_sections, numbers},
+    shards::{Label, PAGE, PieceEncoder, Stretch, by_page, shard_of, take_pieces},
+};
+use crate::{
+    Error,
+    coding::{deserialize, put_varint, serialize, take_array, take_section, take_varint},
+    error::ensure,
+    keys::{LASTING, LISTS, Run, normalize},
+};
+
+/// An epoch's transfer. It has slots of its own, which number only the entries that it reads.
+pub(super) struct Transfer<'a> {
+    pub(super) header: Header,
+    /// The locations of its slots.
+    pub(super) used: &'a [Stretch],
+    /// The entries that no later transfer reads.
+    pub(super) retired: &'a [Stretch],
+    /// For each carried union, where its parents are in `parents`.
+    pub(super) carried: &'a [Stretch],
+    pub(super) parents: &'a [Name],
+    /// The exits that later transfers read, whatever made them.
+    pub(super) exits: &'a [Piece],
+}
+
+/// What the chain tells the later stages about an epoch.
+pub(super) struct Evaluated<'a> {
+    /// The number of the segment's first union.
+    pub(super) first_node: u64,
+    /// What the transfer's slots hold.
+    pub(super) slots: &'a [Piece],
+    /// The name of each carried union: its own key, if it has to be stored.
+    pub(super) carried: &'a [Name],
+}
+
+/// What the chain holds at one cut. The default is the start of the run.
+#[derive(Clone, Debug, Default)]
+pub struct Transfers {
+    next_node: u64,
+    names: Names,
+}
+
+impl Transfers {
+    /// Moves from the start of the epoch to its end, given the transfer that [`super::prune`] made.
+    pub fn cross(&mut self, transfer: &[u8]) -> Result<Vec<u8>, Error> {
+        let (transfer, first_node) = (Transfer::decode(transfer)?, self.next_node);
+        self.names.advance(transfer.header.span)?;
+        self.next_node += transfer.header.numbers;
+        ensure(self.next_node < LISTS, "the graph has too many nodes")?;
+        let pieces = self.names.look_up(transfer.used);
+        let (slots, mut carried) =
+            (Slots::new(&pieces), Vec::with_capacity(transfer.carried.len()));
+        for (&union, key) in transfer.carried.iter().zip(LASTING + first_node..) {
+            let name = common_name(transfer.parents_of(union), &slots, &carried);
+            carried.push(name.unwrap_or(Name::single(key)));
+        }
+        let evaluated = Evaluated { first_node, slots: &pieces, carried: &carried };
+        let exits = resolve(transfer.exits, &transfer.header, &evaluated, &slots);
+        self.names.replace(transfer.retired, &exits);
+        Ok(evaluated.encode(transfer.header.span))
+    }
+
+    pub fn pack(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        put_varint(&mut bytes, self.next_node);
+        bytes.extend(self.names.pack());
+        bytes
+    }
+
+    pub fn unpack(mut bytes: &[u8]) -> Result<Transfers, Error> {
+        Ok(Transfers { next_node: take_varint(&mut bytes)?, names: Names::unpack(bytes)? })
+    }
+}
+
+/// Tells each shard which of its locations the epoch reads, and what the epoch leaves in them.
+pub fn name_exits(pruned: &[u8], evaluated: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
+    let Pruned { header, mut entries, mut exits, .. } = Pruned::decode(pruned)?;
+    let (evaluated, of) = (Evaluated::decode(evaluated, &header)?, header.shards);
+    let mut encoders = Vec::from_iter((0..of).map(|_| PieceEncoder::new()));
+    let slots = Slots::new(evaluated.slots);
+    for exit in resolve(&take_pieces(&mut exits)?, &header, &evaluated, &slots) {
+        encoders[shard_of(exit.start, of)].push(exit);
+    }
+    let share = |(shard, exits): (usize, PieceEncoder)| {
+        let mut bytes = Label { span: header.span, shard, of }.encode();
+        bytes.extend_from_slice(take_section(&mut entries)?);
+        exits.finish(&mut bytes);
+        Ok(bytes)
+    };
+    encoders.into_iter().enumerate().map(share).collect()
+}
+
+/// Changes the epoch's slots in `parents` and `exits` to the transfer's, and returns the locations
+/// of those. `used` has the locations of the epoch's slots.
+pub(super) fn number_slots(
+    used: &[Stretch],
+    parents: &mut [Name],
+    exits: &mut [Piece],
+) -> Vec<Stretch> {
+    let is_slot = |name: Name| (SLOTS..UNIONS).contains(&name.key());
+    let copies = exits.iter().filter(|exit| is_slot(exit.name)).map(|exit| exit.keys());
+    let united = parents.iter().filter(|name| is_slot(**name)).map(|name| name.run());
+    let mut read = Vec::from_iter(copies.chain(united));
+    normalize(&mut read);
+
+    let (mut locations, mut skipped) = (Vec::new(), Vec::with_capacity(read.len()));
+    let (mut used, mut first_slot, mut next_key) = (used, 0, SLOTS);
+    for run in &read {
+        skipped.push(run.start - next_key);
+        next_key += run.len();
+        let Range { mut start, end } = numbers(*run);
+        while start < end {
+            let (places, next_slot) = (used[0].range(), first_slot + used[0].range().len() as u32);
+            if start < next_slot {
+                let [from, to] =
+                    [start, end.min(next_slot)].map(|slot| places.start + (slot - first_slot));
+                locations.extend(by_page(from..to).map(Stretch::of));
+                start = end.min(next_slot);
+            } else {
+                (used, first_slot) = (&used[1..], next_slot);
+            }
+        }
+    }
+    let renumber = |name: Name| match is_slot(name) {
+        true => {
+            let index = read.partition_point(|run| run.end <= name.key());
+            Name::of(Run::at(name.key() - skipped[index], name.len()))
+        }
+        false => name,
+    };
+    parents.iter_mut().for_each(|name| *name = renumber(*name));
+    exits.iter_mut().for_each(|exit| exit.name = renumber(exit.name));
+    locations
+}
+
+/// The parts of ascending pieces that lie in ascending stretches.
+pub(super) fn pieces_within(mut pieces: &[Piece], stretches: &[Stretch]) -> Vec<Piece> {
+    let mut parts = Vec::new();
+    for places in stretches.iter().map(|stretch| stretch.range()) {
+        pieces = &pieces[gallop(pieces, |piece| piece.end() <= places.start)..];
+        let overlapping = pieces.iter().take_while(|piece| piece.start < places.end);
+        parts.extend(overlapping.map(|piece| piece.within(&places)));
+    }
+    parts
+}
+
+/// One name for the union of a carried union's parents, if there is such a name.
+#[inline]
+fn common_name(parents: &[Name], slots: &Slots<'_>, carried: &[Name]) -> Option<Name> {
+    let mut so_far: Option<Run> = None;
+    let mut add = |run: Run| {
+        let hull = so_far.map_or(run, |so_far| so_far.hull(run));
+        let has_gap = hull.len() > run.len() + so_far.map_or(0, Run::len);
+        so_far = Some(hull);
+        Name::for_short(hull).filter(|_| !has_gap).map(drop)
+    };
+    for parent in parents {
+        let Range { start, end } = numbers(parent.run());
+        if parent.key() < UNIONS {
+            slots.within(start..end).try_for_each(|piece| add(piece.keys()))?;
+        } else {
+            let names = carried[start as usize..end as usize].iter();
+            names.filter(|name| **name != Name::CLEAN).try_for_each(|name| add(name.run()))?;
+        }
+    }
+    Some(so_far.map_or(Name::CLEAN, Name::of))
+}
+
+/// Those of the `exits` that are not clean, with their names in the graph, cut at the ends of pages.
+pub(super) fn resolve(
+    exits: &[Piece],
+    header: &Header,
+    evaluated: &Evaluated<'_>,
+    slots: &Slots<'_>,
+) -> Vec<Piece> {
+    let Evaluated { first_node, carried, .. } = *evaluated;
+    let mut named = Vec::with_capacity(exits.len());
+    let mut add = |piece: Piece| match piece.start / PAGE == (piece.end() - 1) / PAGE {
+        true => named.push(piece),
+        false => named.extend(by_page(piece.start..piece.end()).map(|part| piece.within(&part))),
+    };
+    for &exit in exits {
+        let (places, keys) = (exit.start..exit.end(), numbers(exit.keys()));
+        if exit.name.key() < SLOTS {
+            add(exit);
+        } else if exit.name.key() < UNIONS {
+            for piece in slots.within(keys.clone()) {
+                add(match exit.steps() {
+                    true => piece.moved_to(exit.start + (piece.start - keys.start)),
+                    false => Piece::new(places.clone(), piece.name, false),
+                });
+            }
+        } else if keys.start >= header.first_plain {
+            add(Piece::new(places, exit.name.plus(first_node), exit.steps()));
+        } else {
+            let len = if exit.steps() { 1 } else { exit.len() };
+            for (number, start) in keys.zip(places) {
+                let own = Name::single(LASTING + first_node + u64::from(number));
+                let name = carried.get(number as usize).copied().unwrap_or(own);
+                if name != Name::CLEAN {
+                    add(Piece::new(start..start + len, name, false));
+                }
+            }
+        }
+    }
+    named
+}
+
+impl<'a> Transfer<'a> {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        join_sections(&[
+            &serialize(&self.header),
+            cast_slice(self.used),
+            cast_slice(self.retired),
+            cast_slice(self.carried),
+            cast_slice(self.parents),
+            cast_slice(self.exits),
+        ])
+    }
+
+    pub(super) fn decode(mut bytes: &'a [u8]) -> Result<Transfer<'a>, Error> {
+        let bytes = &mut bytes;
+        Ok(Transfer {
+            header: deserialize(take_section(bytes)?)?,
+            used: take_array(bytes)?,
+            retired: take_array(bytes)?,
+            carried: take_array(bytes)?,
+            parents: take_array(bytes)?,
+            exits: take_array(bytes)?,
+        })
+    }
+
+    #[inline]
+    pub(super) fn parents_of(&self, carried: Stretch) -> &'a [Name] {
+        &self.parents[carried.start as usize..carried.end as usize]
+    }
+}
+
+impl<'a> Evaluated<'a> {
+    fn encode(&self, span: Span) -> Vec<u8> {
+        let header = serialize(&(span, self.first_node));
+        join_sections(&[&header, cast_slice(self.slots), cast_slice(self.carried)])
+    }
+
+    pub(super) fn decode(mut bytes: &'a [u8], header: &Header) -> Result<Evaluated<'a>, Error> {
+        let (span, first_node): (Span, u64) = deserialize(take_section(&mut bytes)?)?;
+        let (slots, carried) = (take_array(&mut bytes)?, take_array(&mut bytes)?);
+        let fits = span == header.span && carried.len() == header.carried;
+        ensure(fits, "the transfer is that of another epoch")?;
+        Ok(Evaluated { first_node, slots, carried })
+    }
+}

@@ -1,0 +1,207 @@
+//! The sharded stages of a link. Each is one scan of the whole run for every shard.
+//!
+//! The scans cross the run in a few *batches* of epochs. A task takes one shard across one batch. It
+//! reads one item from each epoch's bundle, and makes a bundle with one item for each epoch. In the
+//! table, a cell's slot for such a stage says only whether all shards have crossed the cell.
+
+use std::ops::Range;
+
+use contrail_machine::Span;
+
+use super::{Dataflow, Slot, Target, planning::Needs};
+use crate::{
+    Blob, EpochInput, Stage, Work,
+    job::Direction,
+    peer::Context,
+    planner::{
+        tiling::{TileState, Tiling},
+        workers::Workers,
+    },
+    tuning::BATCHES_PER_SCAN,
+};
+
+#[derive(Debug)]
+pub(super) struct Batch {
+    pub(super) span: Span,
+    /// A shard that is done has two blobs: its bundle, and what it hands to the next batch.
+    pub(super) shards: Vec<Slot>,
+}
+
+impl Dataflow {
+    /// Given the cells at which a later stage needs this one, marks instead those that a scan has yet
+    /// to cross for them, and asks for their inputs.
+    pub(super) fn need_batches(&self, stage: usize, needs: &mut [Needs]) {
+        let inputs = Vec::from_iter(self.job.inputs_of(self.stages[stage]));
+        let batches = self.batches[stage].iter().map(|batch| self.cells_in(batch.span));
+        let mut is_needed = false;
+        for cells in batches.chain([self.unbatched(stage)]).rev().filter(|cells| !cells.is_empty())
+        {
+            is_needed |= needs[cells.clone()].iter().any(|needs| needs >> stage & 1 == 1);
+            is_needed &= !self.is_done(&self.cells[cells.start], stage);
+            for index in cells.filter(|_| is_needed) {
+                let missing =
+                    inputs.iter().filter(|&&input| !self.is_done(&self.cells[index], input));
+                needs[index] |= missing.fold(1 << stage, |bits, input| bits | 1 << input);
+            }
+        }
+    }
+
+    pub(super) fn start_batches(
+        &mut self,
+        stage: usize,
+        needs: &[Needs],
+        tiling: &Tiling,
+        workers: &mut Workers,
+        context: &mut Context,
+    ) {
+        // A batch that has lost an epoch is formed again, so that the epochs before that need not wait.
+        let is_stuck =
+            |index| needs[index] >> stage & 1 == 1 && self.is_stalled(index, stage, tiling);
+        let mut batches = self.batches[stage].iter();
+        if let Some(kept) = batches.position(|batch| self.cells_in(batch.span).any(is_stuck)) {
+            self.truncate_batches(stage, kept, workers);
+        }
+        while let Some(span) = self.next_batch(stage, needs, tiling) {
+            let shards = vec![Slot::default(); self.job.shards()];
+            self.batches[stage].push(Batch { span, shards });
+        }
+        for index in 0..self.batches[stage].len() {
+            let span = self.batches[stage][index].span;
+            if !self.cells_in(span).all(|cell| self.is_ready(cell, stage, needs)) {
+                continue;
+            }
+            for shard in 0..self.job.shards() {
+                let Some(work) = self.shard_work(stage, index, shard) else { continue };
+                let Work::Epochs { carried, .. } = &work else { unreachable!("it is a scan") };
+                let home = carried.as_ref().and_then(Blob::stored).map(|file| (file.node, false));
+                let Some(worker) = self.choose_worker(home, true, workers, context) else { return };
+                self.start(Target::Shard(stage, span, shard), work, (worker, 0), workers, context);
+            }
+        }
+    }
+
+    /// What each shard has made for the cell, which all have crossed.
+    pub(super) fn items_at(&self, stage: usize, index: usize) -> impl Iterator<Item = Blob> {
+        let covers = |batch: &&Batch| batch.span.includes(self.cells[index].span);
+        let batch = self.batches[stage].iter().find(covers).expect("the cell has been crossed");
+        let cells = self.cells_in(batch.span);
+        let item = self.stages[stage].direction().index(index - cells.start, cells.len());
+        batch.shards.iter().map(move |slot| slot.blobs[0].item(item))
+    }
+
+    pub(super) fn batch(&mut self, stage: usize, span: Span) -> &mut Batch {
+        let batch = self.batches[stage].iter_mut().find(|batch| batch.span == span);
+        batch.expect("a target's batch exists")
+    }
+
+    /// Brings the table up to date with a shard that has been done or erased.
+    pub(super) fn note_shard(&mut self, target: Target) {
+        if let Target::Shard(stage, span, _) = target {
+            let is_done = self.batch(stage, span).shards.iter().all(|slot| slot.is_done);
+            let cells = self.slots_of(Target::Stage(stage, span));
+            cells.into_iter().for_each(|slot| slot.is_done = is_done);
+        }
+    }
+
+    pub(super) fn shard_targets(&self) -> Vec<Target> {
+        let mut targets = Vec::new();
+        for (stage, batches) in self.batches.iter().enumerate() {
+            for Batch { span, shards } in batches {
+                targets.extend((0..shards.len()).map(|shard| Target::Shard(stage, *span, shard)));
+            }
+        }
+        targets
+    }
+
+    /// Erases all of a link that depends on the epochs in `changed`, which get other summaries.
+    ///
+    /// Two attempts need not cut the run alike, nor number their vertices alike. What earlier epochs
+    /// keep depends on the cuts after them, and every name depends on what earlier epochs keep. Given
+    /// the same summaries each stage makes the same bytes, so the loss of a file erases nothing else.
+    pub(super) fn erase_dependents(&mut self, changed: Span, workers: &mut Workers) {
+        for (stage, &kind) in self.stages.iter().enumerate() {
+            let stale = match kind.direction() {
+                _ if kind == Stage::Extract => continue,
+                Direction::Backward => Span { start: self.span.start, end: changed.end },
+                Direction::Forward => self.span,
+            };
+            let kept = self.batches[stage].partition_point(|batch| !batch.span.overlaps(stale));
+            self.truncate_batches(stage, kept, workers);
+            self.erase(Target::Stage(stage, stale), workers);
+            let is_stale =
+                |cut: &_, _: &mut _| kind.direction() == Direction::Forward || *cut < stale.end;
+            self.carried[stage]
+                .extract_if(.., is_stale)
+                .for_each(|(_, blob)| workers.delete(&blob));
+        }
+        (0..self.finals.len()).for_each(|index| self.erase(Target::Final(index), workers));
+        self.finals.clear();
+    }
+
+    fn truncate_batches(&mut self, stage: usize, kept: usize, workers: &mut Workers) {
+        for span in Vec::from_iter(self.batches[stage][kept..].iter().map(|batch| batch.span)) {
+            (0..self.job.shards())
+                .for_each(|shard| self.erase(Target::Shard(stage, span, shard), workers));
+        }
+        self.batches[stage].truncate(kept);
+    }
+
+    /// Whether the backward scan's input at a cell waits for a replay that has not been placed. If the
+    /// summaries do not all fit on the disks, that replay may in turn be waiting for the scan to free some.
+    fn is_stalled(&self, index: usize, stage: usize, tiling: &Tiling) -> bool {
+        let (cell, kind) = (&self.cells[index], self.stages[stage]);
+        kind.direction() == Direction::Backward
+            && !self.job.inputs_of(kind).all(|input| self.is_done(cell, input))
+            && tiling.overlapping(cell.span).all(|tile| tile.state == TileState::Planned)
+    }
+
+    /// The cells beyond the last batch.
+    fn unbatched(&self, stage: usize) -> Range<usize> {
+        let last = self.batches[stage].last().map(|batch| self.cells_in(batch.span));
+        match (last, self.stages[stage].direction()) {
+            (None, _) => 0..self.cells.len(),
+            (Some(last), Direction::Forward) => last.end..self.cells.len(),
+            (Some(last), Direction::Backward) => 0..last.start,
+        }
+    }
+
+    /// A batch waits until it has its share of the run, unless the next cell is stalled.
+    fn next_batch(&self, stage: usize, needs: &[Needs], tiling: &Tiling) -> Option<Span> {
+        let (direction, cells) = (self.stages[stage].direction(), self.unbatched(stage));
+        let mut batch: Option<Span> = None;
+        for step in 0..cells.len() {
+            let index = cells.start + direction.index(step, cells.len());
+            let Span { start, end } = self.cells[index].span;
+            if batch.is_some_and(|batch| batch.len() >= self.span.len() / BATCHES_PER_SCAN) {
+                break;
+            } else if !self.is_ready(index, stage, needs) {
+                let last = self.batches[stage].last();
+                let is_idle = last.is_none_or(|last| last.shards.iter().all(|slot| slot.is_done));
+                return batch.filter(|_| is_idle && self.is_stalled(index, stage, tiling));
+            }
+            let so_far = batch.unwrap_or(Span { start, end });
+            batch = Some(Span { start: so_far.start.min(start), end: so_far.end.max(end) });
+        }
+        batch
+    }
+
+    /// `None` if the shard has begun the batch, or has yet to cross the one before.
+    fn shard_work(&self, stage: usize, index: usize, shard: usize) -> Option<Work> {
+        let (batches, kind) = (&self.batches[stage], self.stages[stage]);
+        let slot = &batches[index].shards[shard];
+        let carried = match index.checked_sub(1) {
+            _ if slot.is_done || slot.task.is_some() => return None,
+            Some(before) => batches[before].shards[shard].blobs.get(1)?.clone(),
+            None => Blob::EMPTY,
+        };
+        let cells = &self.cells[self.cells_in(batches[index].span)];
+        let epoch = |step| {
+            let cell = &cells[kind.direction().index(step, cells.len())];
+            let item = |input: usize| self.output(cell, input).expect("it is ready").item(shard);
+            let blobs = self.job.inputs_of(kind).map(item).collect();
+            EpochInput { span: cell.span, summary: None, blobs }
+        };
+        let epochs = (0..cells.len()).map(epoch).collect();
+        Some(Work::Epochs { stage: kind, epochs, carried: Some(carried) })
+    }
+}
