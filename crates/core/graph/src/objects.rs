@@ -16,6 +16,9 @@ pub trait Objects: Sync {
     /// missing or too short is [`Error::Damaged`].
     fn get(&self, reads: &[Read]) -> Result<Vec<Bytes>, Error>;
 
+    /// Says that these reads are likely to come next, so that they can be fetched meanwhile.
+    fn expect(&self, _reads: Vec<Read>) {}
+
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error>;
 }
 

@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     channel::oneshot,
     future::{Shared, join_all},
     stream,
@@ -119,19 +119,7 @@ impl GraphReads {
         wanted: &[Wanted],
         queue: Queue,
     ) -> Result<Vec<u8>, ReadError> {
-        let (mut pieces, mut reply_bytes) = (Vec::new(), 0);
-        for Wanted { object, bytes, is_shared } in wanted.iter().filter(|it| !it.bytes.is_empty()) {
-            for page in bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES) {
-                let bytes =
-                    bytes.start.max(page * PAGE_BYTES)..bytes.end.min((page + 1) * PAGE_BYTES);
-                let (len, is_shared) =
-                    (bytes.end - bytes.start, *is_shared && self.cache.is_enabled());
-                let wanted = Wanted { object: object.clone(), bytes, is_shared };
-                pieces.push(Piece { wanted, reply_offset: reply_bytes });
-                reply_bytes += len as usize;
-            }
-        }
-        pieces.sort_by(|left, right| left.order().cmp(&right.order()));
+        let (mut pieces, reply_bytes) = self.cut(wanted);
         let mut reply = vec![0; reply_bytes];
         // A piece is left for another round if its page reached the cache while it was queued.
         while !pieces.is_empty() {
@@ -163,6 +151,43 @@ impl GraphReads {
             pieces.sort_by(|left, right| left.order().cmp(&right.order()));
         }
         Ok(reply)
+    }
+
+    /// Brings what is shared of the wanted bytes into the cache.
+    pub(crate) async fn prefetch(
+        self: &Arc<Self>,
+        store: &Arc<dyn ObjectStore>,
+        wanted: &[Wanted],
+        queue: Queue,
+    ) -> Result<(), ReadError> {
+        let (mut pieces, _) = self.cut(wanted);
+        pieces.retain(|piece| piece.wanted.is_shared && !self.cache.has(&piece.page()));
+        let fetch = |group: Vec<Piece>| async move {
+            self.fetch(store, &group, Some(queue)).await.map(drop)
+        };
+        stream::iter(group(pieces))
+            .map(fetch)
+            .buffer_unordered(REQUESTS_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
+    /// The pieces in order of their place in the store, and the size of the reply.
+    fn cut(&self, wanted: &[Wanted]) -> (Vec<Piece>, usize) {
+        let (mut pieces, mut reply_bytes) = (Vec::new(), 0);
+        for Wanted { object, bytes, is_shared } in wanted.iter().filter(|it| !it.bytes.is_empty()) {
+            for page in bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES) {
+                let bytes =
+                    bytes.start.max(page * PAGE_BYTES)..bytes.end.min((page + 1) * PAGE_BYTES);
+                let (len, is_shared) =
+                    (bytes.end - bytes.start, *is_shared && self.cache.is_enabled());
+                let wanted = Wanted { object: object.clone(), bytes, is_shared };
+                pieces.push(Piece { wanted, reply_offset: reply_bytes });
+                reply_bytes += len as usize;
+            }
+        }
+        pieces.sort_by(|left, right| left.order().cmp(&right.order()));
+        (pieces, reply_bytes)
     }
 
     /// Leaves the pieces that are not in the cache.

@@ -168,3 +168,16 @@ async fn random_readers_get_the_right_bytes_from_a_cache_that_is_too_small() {
     };
     join_all((0..8).map(reader)).await.into_iter().for_each(Result::unwrap);
 }
+
+#[tokio::test]
+async fn what_was_prefetched_is_not_asked_for_again() {
+    let fixture = Fixture::new(16 * MIB, Duration::ZERO).await;
+    let wanted = [(0..MIB, true), (4 * MIB..5 * MIB, false)].map(|(bytes, is_shared)| Wanted {
+        object: fixture.object.clone(),
+        bytes,
+        is_shared,
+    });
+    fixture.reads.prefetch(&fixture.store, &wanted, Queue::Wide).await.unwrap();
+    assert_eq!(fixture.reads.statistics().requests, 1);
+    assert_eq!(fixture.requests(every(1000, MIB), true).await, 0);
+}

@@ -125,19 +125,18 @@ impl Graphs {
         reads: &[Read],
         queue: Queue,
     ) -> Result<Option<Bytes>, String> {
-        let bytes: u64 = reads.iter().map(|read| u64::from(read.len)).sum();
-        if bytes > READ_BYTES_MAX || reads.iter().any(|read| read.offset > u32::MAX.into()) {
-            return Ok(None);
-        }
-        let wanted = reads.iter().map(|Read { name, offset, len, is_shared }| Wanted {
-            object: Arc::new((id, path(policy, name))),
-            bytes: *offset..offset + u64::from(*len),
-            is_shared: *is_shared,
-        });
-        match self.reads.read(&self.store(id)?, &Vec::from_iter(wanted), queue).await {
+        let Some(wanted) = wanted((id, policy), reads) else { return Ok(None) };
+        match self.reads.read(&self.store(id)?, &wanted, queue).await {
             Ok(bytes) => Ok(Some(bytes.into())),
             Err(ReadError::Missing) => Ok(None),
             Err(ReadError::Unavailable(reason)) => Err(reason),
+        }
+    }
+
+    /// A failure is left for the read itself to find.
+    pub(crate) async fn prefetch(&self, key: Key, reads: &[Read], queue: Queue) {
+        if let Some((store, wanted)) = self.store(key.0).ok().zip(wanted(key, reads)) {
+            _ = self.reads.prefetch(&store, &wanted, queue).await;
         }
     }
 
@@ -226,6 +225,20 @@ impl fmt::Debug for Graphs {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Graphs").finish_non_exhaustive()
     }
+}
+
+/// `None` if no graph could satisfy the reads.
+fn wanted((id, policy): Key, reads: &[Read]) -> Option<Vec<Wanted>> {
+    let bytes: u64 = reads.iter().map(|read| u64::from(read.len)).sum();
+    if bytes > READ_BYTES_MAX || reads.iter().any(|read| read.offset > u32::MAX.into()) {
+        return None;
+    }
+    let wanted = reads.iter().map(|Read { name, offset, len, is_shared }| Wanted {
+        object: Arc::new((id, path(policy, name))),
+        bytes: *offset..offset + u64::from(*len),
+        is_shared: *is_shared,
+    });
+    Some(wanted.collect())
 }
 
 fn folder(policy: Policy) -> Path {

@@ -68,6 +68,8 @@ pub(crate) enum Call {
     },
     /// The reply has their bytes, one after another.
     ReadGraph(Vec<Read>),
+    /// They are only brought into the node's cache, and nobody waits for the reply.
+    PrefetchGraph(Vec<Read>),
     /// The payload is the object.
     WriteGraph {
         name: String,

@@ -375,6 +375,7 @@ impl Session {
         let (driver, series) = (self.driver.clone(), self.grant.job.series);
         let (id, policy, may_write) =
             (RecordingId(self.grant.job.layout.recording), series.policy, self.grant.job.is_link());
+        let queue = if self.grant.job.is_one_task() { Queue::Narrow } else { Queue::Wide };
         match call {
             Call::Open(_) | Call::OpenItem(..) | Call::Create => {
                 let (verdict, file) = self.open_or_create(&call);
@@ -386,8 +387,11 @@ impl Session {
                     async move { with_bytes(read_recording(recording, &name, in_bulk).await) },
                 );
             }
+            Call::PrefetchGraph(reads) => self.send(async move {
+                driver.graphs.prefetch((id, policy), &reads, queue).await;
+                reply(Reply::Done, &[], None)
+            }),
             Call::ReadGraph(reads) => {
-                let queue = if self.grant.job.is_one_task() { Queue::Narrow } else { Queue::Wide };
                 self.send(async move {
                     with_bytes(driver.graphs.read((id, policy), &reads, queue).await)
                 });

@@ -94,12 +94,12 @@ fn linking_follows_no_symbolic_link_out_of_the_recording() {
 #[test]
 fn a_forward_query_whose_descendants_fit_in_no_executor_is_answered_by_a_replay() {
     let folder = Folder::new();
-    folder.ok("contrail generate learner --instructions 2e8 --out rec");
+    folder.ok("contrail generate learner --instructions 3e8 --out rec");
     folder.ok("contrail link rec --jobs 2");
     folder.write("q.json", r#"{"grain": "event", "sources": [{"events": [20, 35]}]}"#);
     let expected = folder.ok("contrail query rec --spec q.json --format canonical");
     assert!(!expected.is_empty());
     let replays = |memory| tasks_of(&folder, memory, &expected).contains("\"replay\"");
-    assert!(replays("--memory 192MiB"));
+    assert!(replays("--memory 128MiB"));
     assert!(!replays("--memory 4GiB"), "the graph is kept");
 }

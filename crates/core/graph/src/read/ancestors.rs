@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Need, Reader,
+    IfShort, Reader,
     grouped::Grouped,
     node_map::{Absent, NodeMap},
     store::{Place, Table},
@@ -29,6 +29,9 @@ const LEAST_READ_AHEAD: u64 = 32;
 const MOST_READ_AHEAD: u64 = 1024;
 /// When a sweep needs tables, it reads those of this many earlier segments too.
 const TABLES_AHEAD: usize = 128;
+
+/// A sweep that may ask for memory does so at this part of its budget.
+const EARLY_DIVISOR: usize = 8;
 
 /// The user of a node whose own value is wanted.
 const ROOT: Owner = u32::MAX;
@@ -146,8 +149,10 @@ impl<'r, 'a> Sweep<'r, 'a> {
                 self.pending.remove(&(stream, block));
                 self.reader.store.decode_first(&[place], &mut records)?;
                 self.visit(&records);
-                if self.bytes() > self.reader.sets_bytes {
-                    return self.reader.ask_for_memory(Need::Ancestors).map(|()| None);
+                if self.reader.if_short == IfShort::Ask && self.is_outgrowing_a_lookup() {
+                    return Err(Error::WantsMemory);
+                } else if self.bytes() > self.reader.sets_bytes {
+                    return Ok(None);
                 } else if size_of_val(&self.inputs[..]) > self.reader.batch_bytes {
                     self.identify_inputs()?;
                 }
@@ -166,6 +171,12 @@ impl<'r, 'a> Sweep<'r, 'a> {
         (self.links.len() + self.constants.len()) * BYTES_PER_LINK
             + self.loose_count * size_of::<u64>()
             + self.states.bytes()
+    }
+
+    /// All that is done before asking for more memory is done again, so a sweep asks early.
+    fn is_outgrowing_a_lookup(&self) -> bool {
+        let bytes = self.bytes() + size_of_val(&self.inputs[..]) + self.reader.values.bytes();
+        bytes > self.reader.sets_bytes / EARLY_DIVISOR
     }
 
     fn sort_by_block(&mut self, stream: usize) -> Result<(), Error> {
@@ -218,13 +229,16 @@ impl<'r, 'a> Sweep<'r, 'a> {
                 self.sort_by_block(stream)?;
             }
         }
-        let ahead = self.blocks_ahead(stream, block)?;
+        let [ahead, beyond] = self.blocks_ahead(stream, block)?;
         self.misses += 1;
         let mut pending = self.pending.values().rev().copied();
-        self.reader.store.prefetch(pending.next().into_iter().chain(ahead).chain(pending))
+        self.reader.store.prefetch(pending.next().into_iter().chain(ahead).chain(pending))?;
+        self.reader.store.expect(beyond.into_iter());
+        Ok(())
     }
 
-    fn blocks_ahead(&mut self, stream: usize, block: usize) -> Result<Vec<Place>, Error> {
+    /// The blocks to read ahead now, and if reading ahead has been paying, those to read after them.
+    fn blocks_ahead(&mut self, stream: usize, block: usize) -> Result<[Vec<Place>; 2], Error> {
         let segments = &self.reader.store.manifest.segments;
         let (kind, earlier) =
             (Kind::ALL[stream / segments.len()], &segments[..stream % segments.len()]);
@@ -232,9 +246,10 @@ impl<'r, 'a> Sweep<'r, 'a> {
             earlier.iter().map(|it| u64::from(it.stream(kind).blocks)).sum::<u64>() + block as u64;
         let has_paid =
             std::mem::replace(&mut self.last_miss, miss).abs_diff(miss) <= 2 * self.window;
-        let mut places = Vec::new();
+        let (mut places, window) = (Vec::new(), self.window as usize);
+        let wanted = if has_paid && self.window > LEAST_READ_AHEAD { 3 * window } else { window };
         for earlier in self.streams_ahead(stream) {
-            let (table, room) = (self.table(earlier), self.window as usize - places.len());
+            let (table, room) = (self.table(earlier), wanted - places.len());
             if room == 0 {
                 break;
             } else if !self.reader.store.has_table(table) {
@@ -256,7 +271,8 @@ impl<'r, 'a> Sweep<'r, 'a> {
             let window = if has_paid { self.window * 2 } else { self.window / 2 };
             self.window = window.clamp(LEAST_READ_AHEAD, MOST_READ_AHEAD);
         }
-        Ok(places)
+        let beyond = places.split_off(window.min(places.len()));
+        Ok([places, beyond])
     }
 
     fn visit(&mut self, records: &Records) {

@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, ops::Range, rc::Rc};
 use contrail_summary::gallop;
 
 use super::{
-    Need, Reader,
+    IfShort, Reader,
     plan::cost_of,
     rows::Rows,
     store::{Place, Table},
@@ -417,7 +417,8 @@ impl Search<'_, '_, '_> {
             }
             let (used, budget) = (self.rows.reader.bytes_of_sets(), self.rows.reader.sets_bytes);
             if used > budget {
-                return self.rows.reader.ask_for_memory(Need::Descendants).map(|()| false);
+                let may_ask = self.rows.reader.if_short != IfShort::CarryOn;
+                return if may_ask { Err(Error::WantsMemory) } else { Ok(false) };
             }
             // Between two segments, the transient unions so far can be used up and forgotten.
             let next_segment = match (step, steps.get(index + 1)) {

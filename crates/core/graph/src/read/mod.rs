@@ -58,13 +58,6 @@ pub enum IfShort {
     Ask,
 }
 
-/// What does not fit in memory.
-#[derive(Clone, Copy)]
-enum Need {
-    Ancestors,
-    Descendants,
-}
-
 /// All that one part knows so far.
 struct Reader<'a> {
     store: Store<'a>,
@@ -104,14 +97,6 @@ impl Reader<'_> {
         let events = [&self.sources, &self.sinks].map(|selection| selection.table(segment));
         let records = Kind::ALL.map(|kind| Table::Records { kind, segment });
         self.store.prefetch_tables(events.into_iter().flatten().chain(records))
-    }
-
-    /// Called before turning to a method that is slower and needs less memory.
-    fn ask_for_memory(&self, need: Need) -> Result<(), Error> {
-        match (self.if_short, need) {
-            (IfShort::CarryOn, _) | (IfShort::AskForDescendants, Need::Ancestors) => Ok(()),
-            _ => Err(Error::WantsMemory),
-        }
     }
 
     fn forget_nodes(&mut self) {

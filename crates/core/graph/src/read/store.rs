@@ -98,35 +98,56 @@ impl<'a> Store<'a> {
     }
 
     /// Reads as many of `places` as fit in one round trip, and at least the first that is missing.
+    /// As many again are expected.
     pub(super) fn prefetch(
         &mut self,
         places: impl IntoIterator<Item = Place>,
     ) -> Result<(), Error> {
-        let (mut wanted, mut seen, mut bytes) = (Vec::new(), FxHashSet::default(), 0);
-        let most_bytes = MOST_BATCH_BYTES.min(self.budget_bytes / 2);
-        for place in places.into_iter().filter(|place| !self.has(place)) {
-            if seen.insert(place.address()) {
-                bytes += place.stored.len as usize;
-                wanted.push(place);
-            }
-            if bytes >= most_bytes || wanted.len() == MOST_BATCH_BLOCKS {
-                break;
-            }
-        }
+        let mut places = places.into_iter();
+        let wanted = self.next_batch(&mut places);
         if wanted.is_empty() {
             return Ok(());
         }
+        let bytes: usize = wanted.iter().map(|place| place.stored.len as usize).sum();
         while self.cached_bytes + bytes > self.budget_bytes
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             self.cached_bytes -= self.cache.remove(&oldest).map_or(0, |bytes| bytes.len());
         }
         self.cached_bytes += bytes;
-        self.fetch(wanted)
+        self.fetch(wanted)?;
+        self.expect(places);
+        Ok(())
     }
 
-    fn fetch(&mut self, mut places: Vec<Place>) -> Result<(), Error> {
-        places.sort_unstable_by_key(Place::address);
+    /// Lets the node fetch one batch of `places` into its cache, while the reader is busy.
+    pub(super) fn expect(&self, mut places: impl Iterator<Item = Place>) {
+        let mut expected = self.next_batch(&mut places);
+        expected.retain(|place| place.is_shared);
+        if !expected.is_empty() {
+            self.objects.expect(self.reads_of(&expected).1);
+        }
+    }
+
+    /// The first of `places` that are missing, in order of address.
+    fn next_batch(&self, places: &mut impl Iterator<Item = Place>) -> Vec<Place> {
+        let (mut batch, mut seen, mut bytes) = (Vec::new(), FxHashSet::default(), 0);
+        let most_bytes = MOST_BATCH_BYTES.min(self.budget_bytes / 2);
+        for place in places.filter(|place| !self.has(place)) {
+            if seen.insert(place.address()) {
+                bytes += place.stored.len as usize;
+                batch.push(place);
+            }
+            if bytes >= most_bytes || batch.len() == MOST_BATCH_BLOCKS {
+                break;
+            }
+        }
+        batch.sort_unstable_by_key(Place::address);
+        batch
+    }
+
+    /// Groups neighbouring places, and gives the read of each group.
+    fn reads_of<'p>(&self, places: &'p [Place]) -> (Vec<&'p [Place]>, Vec<Read>) {
         let are_read_together = |left: &Place, right: &Place| {
             (left.folder, left.stored.object, left.stored.offset + left.stored.len)
                 == right.address()
@@ -139,6 +160,11 @@ impl<'a> Store<'a> {
             len: group.iter().map(|place| place.stored.len).sum(),
             is_shared: group.iter().any(|place| place.is_shared),
         }));
+        (groups, reads)
+    }
+
+    fn fetch(&mut self, places: Vec<Place>) -> Result<(), Error> {
+        let (groups, reads) = self.reads_of(&places);
         let fetched = self.objects.get(&reads)?;
         let lengths = fetched.iter().map(Bytes::len);
         ensure(lengths.eq(reads.iter().map(|read| read.len as usize)), "a read came back short")?;

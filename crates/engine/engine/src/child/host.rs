@@ -194,6 +194,10 @@ impl Objects for TaskHost<'_> {
         Ok(found)
     }
 
+    fn expect(&self, reads: Vec<Read>) {
+        drop(self.front.call(Call::PrefetchGraph(reads), &[]));
+    }
+
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), contrail_graph::Error> {
         let call = self.front.call(Call::WriteGraph { name: name.to_owned() }, &bytes);
         payload(name, block_on(call)).map(drop)
