@@ -34,6 +34,7 @@ The problems that they describe are still real.
 - [Reading the graph: fewer requests, and shorter tails](reading-the-graph.md)
 - [Which passes a query needs](passes.md)
 - [A query's own passes on dense guests](own-passes.md)
+- [Speculating ahead of a slow chain](speculation.md)
 - [Wide frontiers](wide-frontiers.md) ‡ and [cheaper hops](cheaper-hops.md) ‡ The sets and sweeps stand; the way between nodes has changed.
 - [Overlapped hops](overlapped-hops.md) †
 - [Findings that do not fit](findings-within-a-budget.md) †

@@ -142,7 +142,12 @@ impl<'a> Sweep<'a> {
         for visited in sharing.covered.iter().chain(&sharing.visited) {
             admitted &= !visited.in_block(number);
         }
-        if self.marks.block(number).reached & admitted == 0 {
+        let arrived = self.marks.block(number).reached & admitted;
+        // Sweeps that run side by side through one region would otherwise all follow the same edges.
+        if let Some(visited) = sharing.visited.filter(|_| arrived != 0) {
+            admitted &= !visited.add(number, arrived);
+        }
+        if arrived & admitted == 0 {
             return self.marks.close(number, 0);
         }
         self.follow_edges::<ASCENDING>(number, admitted);

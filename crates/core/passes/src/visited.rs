@@ -7,10 +7,10 @@ use std::sync::{
 
 use contrail_summary::BLOCK;
 
-use crate::marks::GROUP;
+use crate::marks::{GROUP, ones};
 
 /// The vertices that sweeps with one and the same label have taken on, so that other sweeps can
-/// leave them alone. Two may take on the same vertex at once, which does no harm.
+/// leave them alone. Two may now and then take on the same vertex, which does no harm.
 #[derive(Debug)]
 pub(crate) struct Visited(Vec<OnceLock<Box<[AtomicU64; GROUP as usize]>>>);
 
@@ -36,11 +36,21 @@ impl Visited {
         group.map_or(0, |group| group[(block % GROUP) as usize].load(Relaxed))
     }
 
+    /// Returns the block's vertices as they were before.
     #[inline]
-    pub(crate) fn add(&self, block: u32, bits: u64) {
+    pub(crate) fn add(&self, block: u32, bits: u64) -> u64 {
         let empty = || Box::new([const { AtomicU64::new(0) }; _]);
         let group = self.0[(block / GROUP) as usize].get_or_init(empty);
-        group[(block % GROUP) as usize].fetch_or(bits, Relaxed);
+        group[(block % GROUP) as usize].fetch_or(bits, Relaxed)
+    }
+
+    pub(crate) fn add_all(&self, vertices: Vertices<'_>) {
+        let mut words = vertices.blocks.iter().copied().map(u64::from_le_bytes);
+        for (group, [present, _]) in (0..).zip(vertices.groups) {
+            for (index, bits) in ones(u64::from_le_bytes(*present)).zip(&mut words) {
+                self.add(group * GROUP + index, bits);
+            }
+        }
     }
 
     /// Empty if it has no vertex. Otherwise it starts with the number of groups.

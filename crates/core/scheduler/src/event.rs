@@ -25,6 +25,10 @@ pub enum Event {
     Reclassified {
         class: Class,
     },
+    /// Epochs are swept from a guess, up to this far ahead of the chain.
+    Speculating {
+        epochs_ahead: usize,
+    },
     Planned {
         span: Span,
         epochs: usize,

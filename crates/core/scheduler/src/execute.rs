@@ -87,6 +87,17 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
         |blobs: &[Blob]| blobs.iter().map(|one| open(one, host)).collect::<Result<Vec<_>, _>>();
     match work {
         Work::Replay { .. } | Work::Inspect { .. } => unreachable!("the caller runs the guest"),
+        Work::Epochs { stage: Stage::Speculate(pass), epochs, carried: Some(earlier) } => {
+            let context = pass_context(job, *pass, host);
+            let mut guess = stages::Guess::new(context, &open(earlier, host)?)?;
+            for (step, epoch) in epochs.iter().enumerate() {
+                let summary = host.open_summary(epoch.summary.ok_or_else(malformed)?)?;
+                let speculated = guess.cross(&summary)?;
+                if step > 0 {
+                    host.emit(OutputKind::Result, &speculated)?;
+                }
+            }
+        }
         Work::Epochs { stage, epochs, carried: Some(carried) } => {
             scan(job, *stage, epochs, &open(carried, host)?, host)?;
         }
@@ -208,8 +219,11 @@ fn scan(
         Stage::Carry(pass) => {
             let mut chain = stages::Chain::new(pass_context(job, pass, host), carried)?;
             cross_all(&mut |epoch, inputs| {
-                let (launched, pruning) = inputs.split_first().ok_or_else(malformed)?;
-                Ok(chain.cross(&summary(epoch)?, launched, pruning.first().copied())?)
+                let &[launched, other] = inputs else { return Err(malformed()) };
+                let is_pruned = pass.is_forward() && job.method != Method::Forward;
+                let (speculated, pruning) =
+                    if is_pruned { (&[][..], Some(other)) } else { (other, None) };
+                Ok(chain.cross(&summary(epoch)?, [launched, speculated], pruning)?)
             })?;
             (chain.pack(), chain.is_empty())
         }

@@ -108,6 +108,8 @@ pub enum Class {
 pub enum Stage {
     /// Takes the epoch's own sources or sinks to its far side.
     Launch(Pass),
+    /// Sweeps the epoch from a guess of the frontier, to spare the next stage that work. It may be left out.
+    Speculate(Pass),
     /// Takes the frontier across the epoch.
     Carry(Pass),
     /// Marks the vertices that some sink uses.
@@ -250,10 +252,15 @@ impl Job {
     pub(crate) fn stages(&self) -> &'static [Stage] {
         use Stage::*;
         match self.method {
-            Method::Backward => &[Launch(Pass::Backward), Carry(Pass::Backward), Sources],
-            Method::Forward => &[Launch(Pass::Forward), Carry(Pass::Forward), Rows],
+            Method::Backward => {
+                &[Launch(Pass::Backward), Speculate(Pass::Backward), Carry(Pass::Backward), Sources]
+            }
+            Method::Forward => {
+                &[Launch(Pass::Forward), Speculate(Pass::Forward), Carry(Pass::Forward), Rows]
+            }
             Method::PruneThenForward | Method::Trail => &[
                 Launch(Pass::Prune),
+                Speculate(Pass::Prune),
                 Carry(Pass::Prune),
                 Prune,
                 Launch(Pass::Forward),
@@ -280,11 +287,11 @@ impl Job {
     pub(crate) fn inputs_of(&self, stage: Stage) -> impl Iterator<Item = usize> + use<> {
         use Stage::*;
         let inputs: &[Stage] = match stage {
-            Summarize | Extract | Launch(Pass::Prune | Pass::Backward) => &[],
+            Summarize | Extract | Speculate(_) | Launch(Pass::Prune | Pass::Backward) => &[],
             Launch(Pass::Forward) => &[Prune],
-            Carry(Pass::Prune) => &[Launch(Pass::Prune)],
-            Carry(Pass::Backward) => &[Launch(Pass::Backward)],
-            Carry(Pass::Forward) => &[Launch(Pass::Forward), Prune],
+            Carry(Pass::Prune) => &[Launch(Pass::Prune), Speculate(Pass::Prune)],
+            Carry(Pass::Backward) => &[Launch(Pass::Backward), Speculate(Pass::Backward)],
+            Carry(Pass::Forward) => &[Launch(Pass::Forward), Speculate(Pass::Forward), Prune],
             Prune => &[Launch(Pass::Prune), Carry(Pass::Prune)],
             Rows => &[Carry(Pass::Forward), Prune],
             Sources => &[Carry(Pass::Backward)],
@@ -374,7 +381,11 @@ impl Stage {
     /// The order in which the epochs are wanted.
     pub(crate) fn direction(self) -> Direction {
         match self {
-            Stage::Launch(pass) | Stage::Carry(pass) if pass.is_forward() => Direction::Forward,
+            Stage::Launch(pass) | Stage::Speculate(pass) | Stage::Carry(pass)
+                if pass.is_forward() =>
+            {
+                Direction::Forward
+            }
             Stage::Rows
             | Stage::NameTransfers
             | Stage::NameExits
@@ -387,6 +398,7 @@ impl Stage {
     pub fn name(self) -> &'static str {
         match self {
             Stage::Launch(_) => "launch",
+            Stage::Speculate(_) => "speculate",
             Stage::Carry(_) => "carry",
             Stage::Prune => "prune",
             Stage::Rows => "rows",
@@ -414,6 +426,14 @@ impl Direction {
     /// The cut at which a pass leaves `span`.
     pub(crate) fn exit(self, span: Span) -> InstructionCount {
         if self == Direction::Forward { span.end } else { span.start }
+    }
+
+    /// What a pass has yet to cross of `whole`, once it has crossed `span`.
+    pub(crate) fn beyond(self, span: Span, whole: Span) -> Span {
+        match self {
+            Direction::Forward => Span { start: span.end, end: whole.end },
+            Direction::Backward => Span { start: whole.start, end: span.start },
+        }
     }
 
     /// Is less for a span that a pass reaches sooner. All of a backward pass comes before a forward one,

@@ -35,7 +35,8 @@ pub enum Work {
         cuts: Vec<InstructionCount>,
         bytes_max: u64,
     },
-    /// Makes one output for each epoch, or text. A serial stage starts from `carried`. A sharded one
+    /// Makes one output for each epoch, or text. A serial stage starts from `carried`. So does a
+    /// speculation, which makes no output for its first epoch. A sharded one
     /// puts all its outputs in one bundle.
     Epochs {
         stage: Stage,

@@ -141,6 +141,19 @@ pub(crate) const EPOCHS_PER_TASK_MAX: usize = 32;
 /// A job keeps this many tasks for each core at a worker, so that no core waits for a message.
 pub(crate) const TASKS_PER_CORE: usize = 2;
 
+// Speculation.
+
+/// It is tried for a chain that would need this much more CPU time.
+pub(crate) const SLOW_CHAIN_LASTS: Duration = Duration::from_secs(1);
+/// A frontier is too large to guess from if it takes longer than a hop to send at this rate.
+pub(crate) const FRONTIER_BYTES_A_SECOND: f64 = 10e6;
+/// One task speculates on this many epochs, after it has crossed one more.
+pub(crate) const EPOCHS_PER_SPECULATION: usize = 4;
+/// It goes on while it spares the chain this part of the work on those epochs.
+pub(crate) const SPECULATION_GAIN_MIN: f64 = 0.4;
+/// Otherwise it is tried again once the chain has come this many times as far.
+pub(crate) const SPECULATION_RETRY_FACTOR: usize = 2;
+
 // Linking.
 
 /// A link has a shard for this many instructions, since its scans cost by those.

@@ -17,6 +17,7 @@ fn every_promise_holds_in_a_storm() {
         "messages repeated",
         "queries cancelled",
         "replays cut short",
+        "speculations",
         "tasks preempted",
         "tasks suspended",
     ] {

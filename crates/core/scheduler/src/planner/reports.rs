@@ -223,7 +223,7 @@ impl Planner {
             let job = self.jobs.get_mut(&job_id).expect("its job exists");
             job.must_plan = true;
             let verdict = match &outcome {
-                Ok(()) => job.dataflow.finish(id, results, &mut self.workers),
+                Ok(()) => job.dataflow.finish((id, cpu), results, &mut self.workers),
                 Err(error) => job.dataflow.fail((id, worker), error, memory, &mut self.workers),
             };
             if let Err(failure) = verdict {

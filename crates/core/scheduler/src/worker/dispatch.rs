@@ -89,7 +89,8 @@ impl Worker {
             };
             if let Some(bytes) = wanted.filter(|_| may_run) {
                 // All later stages wait for a serial one, so it may crowd the tasks beside it.
-                let is_serial = matches!(entry.task.work, Work::Epochs { carried: Some(_), .. });
+                let is_serial =
+                    matches!(entry.task.work, Work::Epochs { stage, .. } if stage.is_serial());
                 let threads = if is_serial { cores } else { 1 + cores.saturating_sub(queue.len()) };
                 may_run = memory_goes_before.is_none_or(|first| priority < first)
                     && self.find_memory((id, bytes), priority, &queue, context);

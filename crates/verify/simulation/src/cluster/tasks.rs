@@ -56,6 +56,7 @@ impl Cluster {
             grant.task.work.span()
         ));
         self.tally.add("tasks", 1);
+        self.tally.add("speculations", usize::from(grant.task.work.name() == "speculate"));
         let task = grant.id;
         let (state, time) = self.begin_task(id, &grant);
         let running = Running {

@@ -9,6 +9,7 @@ mod delivery;
 mod outcomes;
 mod planning;
 mod shards;
+mod speculation;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -42,6 +43,7 @@ pub(super) struct Dataflow {
     /// The spans whose summaries are needed, the soonest first.
     pub(super) wants: Vec<(Span, Direction)>,
     delivery: Delivery,
+    speculation: speculation::Speculation,
     /// For each stage and then for the final steps, what a task that ran out of memory asks for next.
     memory_bytes_min: Vec<u64>,
     /// For the work of a stage at a cut and a shard, or a final step: the worker of each failure, and how often a
@@ -102,6 +104,7 @@ impl Dataflow {
             tasks: BTreeMap::new(),
             wants: Vec::new(),
             delivery: Delivery::default(),
+            speculation: Default::default(),
             memory_bytes_min: vec![0; stages.len() + 1],
             failures: BTreeMap::new(),
         }
@@ -188,7 +191,7 @@ impl Dataflow {
         cell.slots[stage].is_done || self.is_skipped(cell, stage)
     }
 
-    /// Whether the stage is known to make nothing at the cell.
+    /// Whether the stage is known to make nothing at the cell, or can be done without.
     fn is_skipped(&self, cell: &Cell, index: usize) -> bool {
         let (job, stage) = (&self.job, self.stages[index]);
         let has_seeds = || cell.span.overlaps(job.seeds(stage.direction()));
@@ -199,6 +202,7 @@ impl Dataflow {
         match stage {
             Stage::Summarize => cell.summary.is_some(),
             Stage::Launch(_) => !has_seeds(),
+            Stage::Speculate(_) => cell.slots[index].task.is_none(),
             Stage::Prune => nothing_arrives(),
             Stage::Sources => !cell.span.overlaps(job.sources) || nothing_arrives(),
             Stage::Rows if job.method != Method::Trail => {

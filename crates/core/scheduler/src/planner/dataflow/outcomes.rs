@@ -1,5 +1,7 @@
 //! Enters what tasks make in the table, and erases what is lost.
 
+use std::time::Duration;
+
 use contrail_machine::Span;
 
 use super::{Dataflow, Slot, Target};
@@ -20,7 +22,7 @@ impl Dataflow {
     /// `outputs` are all that the task made, except for text.
     pub(in crate::planner) fn finish(
         &mut self,
-        task: TaskId,
+        (task, cpu): (TaskId, Duration),
         mut outputs: Vec<Output>,
         workers: &mut Workers,
     ) -> Result<(), Failure> {
@@ -48,6 +50,9 @@ impl Dataflow {
             self.note_shard(target);
         }
         let (Target::Stage(stage, span), Some(kind)) = (target, kind) else { return Ok(()) };
+        if let Some(Output::Carried { blob, .. }) = &carried {
+            self.judge_chain((stage, span), (cpu, blob), workers);
+        }
         self.delete_spent_inputs(stage, span, workers);
         if let Some(Output::Carried { blob, is_empty }) = carried {
             self.carried[stage].insert(kind.direction().exit(span), blob);
@@ -152,10 +157,10 @@ impl Dataflow {
 
     /// No taint leaves `crossed`. If the pass has no seeds further on, the rest of the run is dropped.
     fn end_pass(&mut self, direction: Direction, crossed: Span, workers: &mut Workers) {
-        let (cut, Span { start, end }) = (direction.exit(crossed), self.span);
-        let (rest, kept) = match direction {
-            Direction::Forward => (Span { start: cut, end }, Span { start, end: cut }),
-            Direction::Backward => (Span { start, end: cut }, Span { start: cut, end }),
+        let (cut, rest) = (direction.exit(crossed), direction.beyond(crossed, self.span));
+        let kept = match direction {
+            Direction::Forward => Span { end: cut, ..self.span },
+            Direction::Backward => Span { start: cut, ..self.span },
         };
         if rest.is_empty() || rest.overlaps(self.job.seeds(direction)) {
             return;

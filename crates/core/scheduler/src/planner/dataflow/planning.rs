@@ -71,6 +71,10 @@ impl Dataflow {
                 self.start_batches(stage, &needs, tiling, workers, context);
                 continue;
             }
+            if let Stage::Speculate(_) = kind {
+                self.start_speculations(stage, &needs, workers, context);
+                continue;
+            }
             let mut step = 0;
             while step < self.cells.len() {
                 let index = kind.direction().index(step, self.cells.len());
@@ -148,7 +152,7 @@ impl Dataflow {
     }
 
     /// What a serial stage brings to the `step`th cell on its way.
-    fn carried_into(&self, stage: usize, step: usize) -> Option<Blob> {
+    pub(super) fn carried_into(&self, stage: usize, step: usize) -> Option<Blob> {
         let direction = self.stages[stage].direction();
         let cut = direction.entry(self.cells[direction.index(step, self.cells.len())].span);
         if step == 0 { Some(Blob::EMPTY) } else { self.carried[stage].get(&cut).cloned() }
@@ -209,7 +213,7 @@ impl Dataflow {
             && self.job.inputs_of(kind).all(|input| self.is_done(cell, input))
     }
 
-    fn input(&self, index: usize, stage: usize) -> EpochInput {
+    pub(super) fn input(&self, index: usize, stage: usize) -> EpochInput {
         let (cell, kind) = (&self.cells[index], self.stages[stage]);
         let mut blobs = Vec::new();
         for input in self.job.inputs_of(kind) {
@@ -269,7 +273,8 @@ impl Dataflow {
             _ => 0,
         };
         let mut instructions = epochs[0].span.len();
-        for step in step + 1..count.min(step + EPOCHS_PER_TASK_MAX) {
+        for step in step + 1..count.min(step + EPOCHS_PER_TASK_MAX.min(self.epochs_to_carry(stage)))
+        {
             let index = direction.index(step, count);
             instructions += self.cells[index].span.len();
             let may_join = instructions <= instructions_max && self.is_ready(index, stage, needs);

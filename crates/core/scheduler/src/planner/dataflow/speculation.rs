@@ -1,0 +1,135 @@
+//! When to sweep epochs ahead of a slow chain, from a guess of its frontier.
+//!
+//! Nothing depends on a speculation: the chain waits for one that is under way, and does without one
+//! that is not. So this is free to try a few epochs, to go on if the chain got faster, and to try again
+//! later if it did not.
+
+use std::time::Duration;
+
+use contrail_machine::Span;
+
+use super::{Dataflow, Target, planning::Needs};
+use crate::{
+    Blob, Event, Stage, Work,
+    peer::Context,
+    planner::workers::Workers,
+    tuning::{
+        EPOCHS_PER_SPECULATION, FRONTIER_BYTES_A_SECOND, SLOW_CHAIN_LASTS, SPECULATION_GAIN_MIN,
+        SPECULATION_RETRY_FACTOR,
+    },
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Speculation {
+    /// How many epochs ahead of the chain it may go. It is zero while nothing is speculated.
+    reach: usize,
+    /// The chain's CPU seconds for each instruction, when it last had no help.
+    unaided_pace: f64,
+    /// Since the trial began, the CPU seconds that the chain was spared, less the least that it should be.
+    surplus: f64,
+    /// The epochs that the chain has crossed, and how many that must be before another trial.
+    crossed: usize,
+    next_trial: usize,
+}
+
+impl Dataflow {
+    /// The most epochs for the next task of a serial stage. Its first tasks are short, so that a slow
+    /// chain is noticed early.
+    pub(super) fn epochs_to_carry(&self, stage: usize) -> usize {
+        match self.is_aided(stage) {
+            true => self.speculation.crossed.max(EPOCHS_PER_SPECULATION / 2),
+            false => usize::MAX,
+        }
+    }
+
+    /// Learns from a task of the chain that has ended.
+    pub(super) fn judge_chain(
+        &mut self,
+        (stage, span): (usize, Span),
+        (cpu, carried): (Duration, &Blob),
+        workers: &mut Workers,
+    ) {
+        if !self.is_aided(stage) {
+            return;
+        }
+        let cells = &self.cells[self.cells_in(span)];
+        let aided = cells.iter().filter(|cell| cell.slots[stage - 1].is_done);
+        let aided_len: u64 = aided.map(|cell| cell.span.len()).sum();
+        let direction = self.stages[stage].direction();
+        let ahead = direction.beyond(span, self.span);
+        let (cpu, state) = (cpu.as_secs_f64(), &mut self.speculation);
+        state.crossed += cells.len();
+        let reach = if aided_len == 0 {
+            state.unaided_pace = cpu / span.len() as f64;
+            state.surplus = if state.reach == 0 { 0.0 } else { state.surplus };
+            // Each task fetches the guess, and a guess knows nothing of the seeds that come after it.
+            let is_worth_a_trial = state.unaided_pace * ahead.len() as f64
+                >= SLOW_CHAIN_LASTS.as_secs_f64()
+                && carried.len() as f64 <= cpu / cells.len() as f64 * FRONTIER_BYTES_A_SECOND
+                && !ahead.overlaps(self.job.seeds(direction))
+                && state.crossed >= state.next_trial;
+            state.reach.max(if is_worth_a_trial { 3 * EPOCHS_PER_SPECULATION } else { 0 })
+        } else {
+            let saved = state.unaided_pace * span.len() as f64 - cpu;
+            state.surplus += saved - SPECULATION_GAIN_MIN * state.unaided_pace * aided_len as f64;
+            state.next_trial = state.crossed * SPECULATION_RETRY_FACTOR;
+            if state.surplus >= 0.0 { usize::MAX } else { 0 }
+        };
+        if std::mem::replace(&mut state.reach, reach) != reach {
+            workers.events.push((self.id, Event::Speculating { epochs_ahead: reach }));
+        }
+    }
+
+    /// The chain is the stage after `stage`.
+    pub(super) fn start_speculations(
+        &mut self,
+        stage: usize,
+        needs: &[Needs],
+        workers: &mut Workers,
+        context: &mut Context,
+    ) {
+        let (kind, chain, count) = (self.stages[stage], stage + 1, self.cells.len());
+        let index = |step: usize| kind.direction().index(step, count);
+        let is_due = |step: &usize| needs[index(*step)] >> chain & 1 == 1;
+        let Some(front) = (0..count).find(is_due).filter(|_| self.speculation.reach > 0) else {
+            return;
+        };
+        let Some(guess) = self.carried_into(chain, front).filter(|blob| !blob.is_empty()) else {
+            return;
+        };
+        // The chain does the nearest epochs as fast by itself.
+        let mut step = front + EPOCHS_PER_SPECULATION;
+        while step < count.min(front.saturating_add(self.speculation.reach)) {
+            // The guess first crosses the epoch before, which must be on the same node.
+            let home = self.cells[index(step - 1)].summary.map(|file| file.node);
+            let is_open = |step: &usize| {
+                let cell = &self.cells[index(*step)];
+                let [own, chain] = [stage, chain].map(|stage| &cell.slots[stage]);
+                is_due(step)
+                    && cell.summary.is_some_and(|file| Some(file.node) == home)
+                    && !own.is_done
+                    && own.task.or(chain.task).is_none()
+            };
+            let end = step + (step..count).take(EPOCHS_PER_SPECULATION).take_while(is_open).count();
+            let may_grow = end < count
+                && end - step < EPOCHS_PER_SPECULATION
+                && self.cells[index(end)].summary.is_none();
+            let worker =
+                self.choose_worker(home.map(|node| (node, false)), false, workers, context);
+            if let Some(worker) = worker.filter(|it| Some(*it) == home && end > step && !may_grow) {
+                let epochs = (step - 1..end).map(|step| self.input(index(step), stage)).collect();
+                let [first, last] = [step, end - 1].map(|step| self.cells[index(step)].span);
+                let span =
+                    Span { start: first.start.min(last.start), end: first.end.max(last.end) };
+                let work = Work::Epochs { stage: kind, epochs, carried: Some(guess.clone()) };
+                let place = (worker, kind.direction().rank(span));
+                self.start(Target::Stage(stage, span), work, place, workers, context);
+            }
+            step = end.max(step + 1);
+        }
+    }
+
+    fn is_aided(&self, stage: usize) -> bool {
+        stage > 0 && matches!(self.stages[stage - 1], Stage::Speculate(_))
+    }
+}
