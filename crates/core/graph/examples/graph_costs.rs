@@ -119,6 +119,61 @@ fn link_all(
     });
     let summaries = Vec::from_iter(summaries.into_iter().flatten());
     let count = summaries.len();
+    let pruned = prune_all(&summaries, &stages);
+    drop(summaries);
+    let (mut transfers, mut evaluated) = (Transfers::default(), Vec::new());
+    for (at, [transfer, _]) in pruned.iter().enumerate() {
+        evaluated.push(stages.time("6 name transfers", || transfers.cross(transfer).unwrap()));
+        if at == count / 2 {
+            stages.time("  one hop of name transfers", || {
+                let packed = transfers.pack();
+                transfers = Transfers::unpack(&packed).unwrap();
+                packed
+            });
+        }
+    }
+    let name_exits = |at: usize| link::name_exits(&pruned[at][1], &evaluated[at]).unwrap();
+    let exits = in_parallel(count, |at| stages.time_all("7 name exits", || name_exits(at)));
+    let entries = in_parallel(SHARDS, |shard| {
+        let mut names = Names::default();
+        let cross = |epoch: &Vec<Vec<u8>>| names.cross(&epoch[shard]).unwrap();
+        stages.time_all("8 name entries", || Vec::from_iter(exits.iter().map(cross)))
+    });
+    let write = |at: usize| {
+        let (pruned, entries) = (pruned[at].each_ref().map(Vec::as_slice), of_epoch(&entries, at));
+        link::write_segment(pruned, &evaluated[at], &entries, &format!("s{at}"), objects)
+    };
+    let written = in_parallel(count, |at| {
+        stages.time_all("9 write segment", || {
+            let link::Written { note, mut references } = write(at).unwrap();
+            references.push(note);
+            references
+        })
+    });
+    let notes = Vec::from_iter(written.iter().map(|written| &written[written.len() - 1][..]));
+    let write = |at: usize| {
+        let mut bucket = link::BucketWriter::new(link::Layout::default());
+        written.iter().for_each(|references| bucket.add(&references[at]).unwrap());
+        bucket.finish(&format!("b{at}"), objects).unwrap()
+    };
+    let buckets =
+        in_parallel(link::buckets(SHARDS), |at| stages.time("write bucket", || write(at)));
+
+    let edges = pruned.iter().map(|pruned| link::edges(&pruned[1])).sum::<Result<u64, _>>()? as f64;
+    println!(
+        "{count} summaries, {} buckets, {:.4} edges an instruction",
+        buckets.len(),
+        edges / end as f64
+    );
+    for (stage, (seconds, longest, bytes)) in &*stages.0.lock().unwrap() {
+        let megabytes = megabytes(*bytes as u64);
+        println!("{stage:30} {seconds:8.3} s, at most {longest:7.3} at once {megabytes:9.2} MB");
+    }
+    link::finish(&notes, &Vec::from_iter(buckets.iter().map(Vec::as_slice)))
+}
+
+fn prune_all(summaries: &[Summary], stages: &Stages) -> Vec<[Vec<u8>; 2]> {
+    let count = summaries.len();
     let extracted = in_parallel(count, |at| {
         stages.time_all("1 extract", || link::extract(&summaries[at], SHARDS))
     });
@@ -147,46 +202,7 @@ fn link_all(
     let prune = |at: usize| link::prune(&summaries[at], [&gathered[at][1], &chained[at]]).unwrap();
     let pruned = in_parallel(count, |at| stages.time_all("5 drop dead", || prune(at)));
     stages.add("  of which transfers", 0.0, pruned.iter().map(|pruned| pruned[0].len()).sum());
-    drop((summaries, extracted, marks));
-    let (mut transfers, mut evaluated) = (Transfers::default(), Vec::new());
-    for (at, [transfer, _]) in pruned.iter().enumerate() {
-        evaluated.push(stages.time("6 name transfers", || transfers.cross(transfer).unwrap()));
-        if at == count / 2 {
-            stages.time("  one hop of name transfers", || {
-                let packed = transfers.pack();
-                transfers = Transfers::unpack(&packed).unwrap();
-                packed
-            });
-        }
-    }
-    let name_exits = |at: usize| link::name_exits(&pruned[at][1], &evaluated[at]).unwrap();
-    let exits = in_parallel(count, |at| stages.time_all("7 name exits", || name_exits(at)));
-    let entries = in_parallel(SHARDS, |shard| {
-        let mut names = Names::default();
-        let cross = |epoch: &Vec<Vec<u8>>| names.cross(&epoch[shard]).unwrap();
-        stages.time_all("8 name entries", || Vec::from_iter(exits.iter().map(cross)))
-    });
-    let write = |at: usize| {
-        let (pruned, entries) = (pruned[at].each_ref().map(Vec::as_slice), of_epoch(&entries, at));
-        link::write_segment(pruned, &evaluated[at], &entries, &format!("s{at}"), objects)
-    };
-    let notes = in_parallel(count, |at| stages.time("9 write segment", || write(at).unwrap()));
-    let notes = Vec::from_iter(notes.iter().map(Vec::as_slice));
-    let write = |at: usize| link::write_bucket(at, &notes, &format!("b{at}"), objects).unwrap();
-    let buckets =
-        in_parallel(link::buckets(&notes), |at| stages.time("write bucket", || write(at)));
-
-    let edges = pruned.iter().map(|pruned| link::edges(&pruned[1])).sum::<Result<u64, _>>()? as f64;
-    println!(
-        "{count} summaries, {} buckets, {:.4} edges an instruction",
-        buckets.len(),
-        edges / end as f64
-    );
-    for (stage, (seconds, longest, bytes)) in &*stages.0.lock().unwrap() {
-        let megabytes = megabytes(*bytes as u64);
-        println!("{stage:30} {seconds:8.3} s, at most {longest:7.3} at once {megabytes:9.2} MB");
-    }
-    link::finish(&notes, &Vec::from_iter(buckets.iter().map(Vec::as_slice)))
+    pruned
 }
 
 fn of_epoch(shards: &[Vec<Vec<u8>>], epoch: usize) -> Vec<&[u8]> {

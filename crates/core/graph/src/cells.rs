@@ -6,9 +6,8 @@
 
 use crate::keys::{Run, TIER_SHIFT, TIERS, number_of};
 
-/// A segment sorts its entries into this many slices, and each bucket takes some of the slices.
-pub(crate) const SLICES: usize = 64;
-/// This many consecutive cells fall into the same slice, so that a short run needs one block.
+pub(crate) const BUCKETS_MAX: usize = 64;
+/// This many consecutive cells fall into the same bucket, so that a short run needs one block.
 const CELLS_TOGETHER: u64 = 64;
 
 /// By tier, the base-2 logarithm of the keys in a cell of level 0.
@@ -41,13 +40,14 @@ pub(crate) fn level_of(run: Run) -> u32 {
     (cells | 1).ilog2() / LEVEL_STEP
 }
 
+/// `count` is a power of two.
 #[inline]
-pub(crate) fn slice_of(cell: u64) -> usize {
-    (cell / CELLS_TOGETHER) as usize % SLICES
+pub(crate) fn bucket_of(cell: u64, count: usize) -> usize {
+    (cell / CELLS_TOGETHER) as usize & (count - 1)
 }
 
 /// The buckets, of `count`, that some of `cells` fall into, each once.
 pub(crate) fn buckets_of(cells: Run, count: usize) -> impl Iterator<Item = usize> {
     let starts = cells.start / CELLS_TOGETHER * CELLS_TOGETHER..cells.end;
-    starts.step_by(CELLS_TOGETHER as usize).take(count).map(move |cell| slice_of(cell) % count)
+    starts.step_by(CELLS_TOGETHER as usize).take(count).map(move |cell| bucket_of(cell, count))
 }

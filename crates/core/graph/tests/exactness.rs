@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Mutex};
 use bytes::Bytes;
 use contrail_graph::{
     Error, InMemory, Manifest, Objects, Read,
-    link::{self, Layout, LiveSet, Names, Transfers},
+    link::{self, BucketWriter, Layout, LiveSet, Names, Transfers, Written},
     read::{self, Budget, Extent, IfShort, Part, Strategy},
 };
 use contrail_machine::{Channel, Event, InstructionCount, Observer, Span, Time};
@@ -93,9 +93,8 @@ fn random_layout(random: &mut StdRng) -> (Layout, usize) {
         object_bytes: *[1, 2000, 32 << 20].choose(random).unwrap(),
         most_inputs_in_union: *[0, 1, 3, 32].choose(random).unwrap(),
         runs_per_part: *[1, 2, 5, 2048].choose(random).unwrap(),
-        bucket_bytes: *[1, 500, 1 << 20].choose(random).unwrap(),
     };
-    (layout, *[1, 2, 3, 7].choose(random).unwrap())
+    (layout, *[1, 2, 3, 7, 40].choose(random).unwrap())
 }
 
 /// A copy at an odd address, as a scheduler may hand it over.
@@ -133,6 +132,7 @@ fn link(
     }
     let (mut transfers, mut names) = (Transfers::default(), vec![Names::default(); shards]);
     let mut notes = Vec::new();
+    let mut buckets = Vec::from_iter((0..link::buckets(shards)).map(|_| BucketWriter::new(layout)));
     for (index, pruned) in pruned.iter().rev().enumerate() {
         if random.random_ratio(1, 3) {
             transfers = Transfers::unpack(&misaligned(transfers.pack())[1..]).unwrap();
@@ -148,20 +148,24 @@ fn link(
         let exits = link::name_exits(pruned, evaluated).unwrap();
         let entries = Vec::from_iter(names.iter_mut().zip(exits).map(cross));
         let (pruned, prefix) = ([transfer, pruned], format!("s{index}"));
-        let note = layout.write_segment(pruned, evaluated, &aligned(&entries), &prefix, objects);
-        notes.push(note.unwrap());
+        let written = layout.write_segment(pruned, evaluated, &aligned(&entries), &prefix, objects);
+        let Written { note, references } = written.unwrap();
+        for (bucket, references) in buckets.iter_mut().zip(references) {
+            bucket.add(&misaligned(references)[1..]).unwrap();
+        }
+        notes.push(note);
     }
     let empty = format!("{names:?} {transfers:?}").matches(" 0 pages)").count();
     assert_eq!(empty, shards + 1, "nothing is live at the end");
     assert!(notes.iter().all(|note| note.len() <= 1024));
     let notes = Vec::from_iter(notes.iter().map(Vec::as_slice));
-    let bucket = |index| layout.write_bucket(index, &notes, &format!("b{index}"), objects).unwrap();
-    let buckets = Vec::from_iter((0..layout.buckets(&notes)).map(bucket));
+    let finish =
+        |(index, bucket): (usize, BucketWriter)| bucket.finish(&format!("b{index}"), objects);
+    let buckets = Vec::from_iter(buckets.into_iter().enumerate().map(finish).map(Result::unwrap));
     let manifest =
         link::finish(&notes, &Vec::from_iter(buckets.iter().map(Vec::as_slice))).unwrap();
 
     let needed = BTreeSet::from_iter(manifest.objects());
-    objects.contents().retain(|name, _| needed.contains(name));
     let stored: usize = objects.contents().values().map(|object| object.len()).sum();
     assert_eq!((objects.contents().len(), stored as u64), (needed.len(), manifest.stored_bytes()));
     Manifest::decode(&manifest.encode()).unwrap()
@@ -391,13 +395,25 @@ fn stages_refuse_what_belongs_to_another_epoch_or_attempt() {
     assert!(is_refused(write([0, 1, 0], "mixed")) && is_refused(write([0, 0, 1], "mixed")));
     let [first, second, again] =
         [(0, "a"), (1, "b"), (1, "c")].map(|(at, prefix)| write([at; 3], prefix).unwrap());
-    let bucket = link::write_bucket(0, &[&first, &second], "d", &objects).unwrap();
-    link::finish(&[&first, &second], &[&bucket]).unwrap();
-    assert!(is_refused(link::finish(&[&first, &again], &[&bucket])));
-    assert!(is_refused(link::finish(&[&second, &first], &[&bucket])));
-    assert!(is_refused(link::finish(&[&first, &second], &[])));
-    objects.contents().retain(|name, _| !name.starts_with("b/references"));
-    assert!(is_refused(link::write_bucket(0, &[&first, &second], "e", &objects)));
+    let entries = entries[1].each_ref().map(Vec::as_slice);
+    let layout = Layout { block_bytes: 1, ..Layout::default() };
+    let other = layout.write_segment(pruned[1], &evaluated[1], &entries, "d", &objects).unwrap();
+    let buckets = [0, 1].map(|index| {
+        let mut bucket = BucketWriter::new(Layout::default());
+        bucket.add(&first.references[index]).unwrap();
+        assert!(is_refused(bucket.add(&second.references[1 - index])));
+        bucket.add(&second.references[index]).unwrap();
+        bucket.finish(&format!("e{index}"), &objects).unwrap()
+    });
+    let [first, second, again, other] = [&first, &second, &again, &other].map(|it| &it.note[..]);
+    let buckets = buckets.each_ref().map(Vec::as_slice);
+    link::finish(&[first, second], &buckets).unwrap();
+    // It has the same blocks as `second`, in another folder.
+    link::finish(&[first, again], &buckets).unwrap();
+    assert!(is_refused(link::finish(&[first, other], &buckets)));
+    assert!(is_refused(link::finish(&[second, first], &buckets)));
+    assert!(is_refused(link::finish(&[first, second], &buckets[..1])));
+    assert!(is_refused(link::finish(&[first, second], &[])));
 }
 
 #[test]

@@ -122,9 +122,12 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
             let budget = read::Budget { bytes, if_short };
             read::answer(&manifest, &job.query, part, host.objects(), budget, &mut text)?;
         }
-        Work::WriteBucket { index, segments } => {
-            let (segments, folder) = (open_all(segments)?, host.fresh_folder());
-            let note = link::write_bucket(*index, &slices(&segments), &folder, host.objects())?;
+        Work::WriteBucket { references } => {
+            let mut bucket = link::BucketWriter::new(link::Layout::default());
+            for share in references {
+                bucket.add(&open(share, host)?)?;
+            }
+            let note = bucket.finish(&host.fresh_folder(), host.objects())?;
             host.emit(OutputKind::Note, &note)?;
         }
         Work::Publish { segments, buckets } => {
@@ -183,8 +186,9 @@ fn map(
         }
         (Stage::WriteSegment, [transfer, pruned, evaluated, entries @ ..]) => {
             let (pruned, folder) = ([*transfer, *pruned], host.fresh_folder());
-            let note = link::write_segment(pruned, evaluated, entries, &folder, host.objects())?;
-            return Ok(host.emit(OutputKind::Note, &note)?);
+            let written = link::write_segment(pruned, evaluated, entries, &folder, host.objects())?;
+            host.emit(OutputKind::Note, &written.note)?;
+            bundle::pack(&written.references)
         }
         _ => return Err(malformed()),
     };

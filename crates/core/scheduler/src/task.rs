@@ -36,38 +36,21 @@ pub enum Work {
         bytes_max: u64,
     },
     /// Makes one output for each epoch, or text. A serial stage starts from `carried`. So does a
-    /// speculation, which makes no output for its first epoch. A sharded one
-    /// puts all its outputs in one bundle.
-    Epochs {
-        stage: Stage,
-        epochs: Vec<EpochInput>,
-        carried: Option<Blob>,
-    },
+    /// speculation, which makes no output for its first epoch. A sharded stage puts all its outputs
+    /// in one bundle. Writing a segment makes two: a note, and a bundle for the buckets.
+    Epochs { stage: Stage, epochs: Vec<EpochInput>, carried: Option<Blob> },
     /// Makes the text of a backward query from the sources of each epoch.
-    Merge {
-        sources: Vec<Blob>,
-    },
+    Merge { sources: Vec<Blob> },
     /// Makes the text of one of the job's parts from the linked graph.
-    Read {
-        part: usize,
-    },
+    Read { part: usize },
     /// Makes the text of one of the job's requests, from the recording or its linked graph.
-    Inspect {
-        request: usize,
-    },
-    WriteBucket {
-        index: usize,
-        segments: Vec<Blob>,
-    },
+    Inspect { request: usize },
+    /// Stores one bucket of the forward index, given each segment's item for it.
+    WriteBucket { references: Vec<Blob> },
     /// Stores the graph's manifest, which makes the graph usable.
-    Publish {
-        segments: Vec<Blob>,
-        buckets: Vec<Blob>,
-    },
+    Publish { segments: Vec<Blob>, buckets: Vec<Blob> },
     /// Stores the verdict that the graph would be too large.
-    GiveUp {
-        reason: String,
-    },
+    GiveUp { reason: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -206,7 +189,7 @@ impl Work {
     pub fn reads(&self) -> impl Iterator<Item = (Stored, Option<u32>)> {
         let (epochs, blobs): (&[EpochInput], [&[Blob]; 2]) = match self {
             Work::Epochs { epochs, carried, .. } => (epochs, [carried.as_slice(), &[]]),
-            Work::Merge { sources: blobs } | Work::WriteBucket { segments: blobs, .. } => {
+            Work::Merge { sources: blobs } | Work::WriteBucket { references: blobs } => {
                 (&[], [blobs, &[]])
             }
             Work::Publish { segments, buckets } => (&[], [segments, buckets]),

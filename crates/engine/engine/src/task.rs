@@ -4,7 +4,12 @@
 //! its own recording, and that recording's graph.
 
 use std::{
-    collections::HashMap, fs::File, io, ops::Range, os::unix::fs::FileExt, sync::Arc,
+    collections::{HashMap, HashSet},
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    sync::Arc,
     time::Duration,
 };
 
@@ -13,7 +18,7 @@ use contrail_executor::{Executor, Exit, Frame};
 use contrail_machine::{InstructionCount, Span};
 use contrail_recording::{InBulk, Recording, RecordingId};
 use contrail_scheduler::{
-    Blob, Failure, Grant, Output, Phase, Position, Stored, TICK, TaskError, Work,
+    Blob, BlobId, Failure, Grant, Output, Phase, Position, Stored, TICK, TaskError, Work,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::GetOptions;
@@ -44,7 +49,7 @@ struct Session {
     executor: Executor,
     nonce: u128,
     recording: Option<Recording>,
-    fetched: Fetched,
+    inputs: Inputs,
     /// The file that the executor is writing.
     created: Option<File>,
     /// Frames on their way, and calls that wait for the store.
@@ -64,9 +69,11 @@ struct Session {
     verdict: Option<TaskError>,
 }
 
-/// Copies of the inputs that lie on other nodes, by node and ID.
+/// The files that a task may open.
 #[derive(Default)]
-struct Fetched {
+struct Inputs {
+    local: HashSet<BlobId>,
+    /// Copies of those that lie on other nodes, by node and ID.
     files: HashMap<(u64, u64), File>,
     /// A task may read thousands of items, so they share one file.
     items: HashMap<(u64, u64, u32), Range<usize>>,
@@ -104,7 +111,7 @@ impl Session {
     fn new(driver: Arc<Driver>, grant: Grant, executor: Executor) -> Session {
         let activity = if grant.task.work.is_replay() { "restore" } else { grant.task.work.name() };
         lock(&driver.statistics).tasks.entry(activity).or_default().count += 1;
-        let (recording, fetched, created, calls) = Default::default();
+        let (recording, inputs, created, calls) = Default::default();
         let (cpu, nonce) = ([executor.usage().cpu; 2], rand::random());
         let unsealed = grant.task.work.span().filter(|_| grant.task.work.is_replay());
         Session {
@@ -113,7 +120,7 @@ impl Session {
             executor,
             nonce,
             recording,
-            fetched,
+            inputs,
             created,
             calls,
             cpu,
@@ -173,7 +180,7 @@ impl Session {
                 early.push(control);
             }
         };
-        (self.recording, self.fetched) = tokio::select! {
+        (self.recording, self.inputs) = tokio::select! {
             inputs = gather_inputs(&self.driver, &self.grant) => inputs?,
             () = killed => return Err(TaskError::Preempted),
         };
@@ -297,7 +304,7 @@ impl Session {
             FromExecutor::Call(number, call) => return self.answer(number, call, payload),
             FromExecutor::Verified(id) => {
                 // A copy of another node's file says nothing of this node's file with the same ID.
-                if !self.fetched.files.keys().any(|&(_, fetched)| fetched == id.0) {
+                if !self.inputs.files.keys().any(|&(_, fetched)| fetched == id.0) {
                     self.driver.files.trust(id);
                 }
                 return;
@@ -418,9 +425,9 @@ impl Session {
 
     fn open_or_create(&mut self, call: &Call) -> (Reply, Option<File>) {
         if let Call::OpenItem(file, index) = *call
-            && let Some(range) = self.fetched.items.get(&(file.node.0, file.id.0, index))
+            && let Some(range) = self.inputs.items.get(&(file.node.0, file.id.0, index))
         {
-            let copy = self.fetched.item_file.as_ref().and_then(|copy| reopen(copy).ok());
+            let copy = self.inputs.item_file.as_ref().and_then(|copy| reopen(copy).ok());
             return (Reply::Item(range.clone()), copy);
         }
         let (Call::Open(file) | Call::OpenItem(file, _)) = call else {
@@ -434,10 +441,11 @@ impl Session {
                 Err(error) => (Reply::Failed(error.to_string()), None),
             };
         };
-        let is_given = || self.grant.task.work.reads().any(|(given, _)| given == *file);
-        let opened = match self.fetched.files.get(&(file.node.0, file.id.0)) {
+        let opened = match self.inputs.files.get(&(file.node.0, file.id.0)) {
             Some(copy) => reopen(copy).ok().map(|copy| (copy, false)),
-            None if file.node == self.driver.id && is_given() => self.driver.files.get(file.id),
+            None if file.node == self.driver.id && self.inputs.local.contains(&file.id) => {
+                self.driver.files.get(file.id)
+            }
             None => None,
         };
         match opened {
@@ -457,7 +465,7 @@ impl Session {
 async fn gather_inputs(
     driver: &Arc<Driver>,
     grant: &Grant,
-) -> Result<(Option<Recording>, Fetched), TaskError> {
+) -> Result<(Option<Recording>, Inputs), TaskError> {
     let recording = match grant.task.work {
         Work::Replay { recording, .. } => Some(recording),
         Work::Inspect { .. } => Some(grant.job.layout.recording),
@@ -465,18 +473,19 @@ async fn gather_inputs(
     };
     if let Some(recording) = recording {
         let recording = driver.library.open(RecordingId(recording)).await;
-        return Ok((Some(recording.map_err(failure)?), Fetched::default()));
+        return Ok((Some(recording.map_err(failure)?), Inputs::default()));
     }
-    let (mut files, mut items) = (Vec::new(), Vec::new());
-    for (file, item) in grant.task.work.reads().filter(|(file, _)| file.node != driver.id) {
+    let (mut local, mut files, mut items) = (HashSet::new(), Vec::new(), Vec::new());
+    for (file, item) in grant.task.work.reads() {
         match item {
+            _ if file.node == driver.id => _ = local.insert(file.id),
             Some(index) => items.push((file, index)),
             None => files.push(file),
         }
     }
     let copies = stream::iter(files).map(|file| copy(driver.clone(), file));
     let files = copies.buffer_unordered(FILES_FETCHED_AT_ONCE).try_collect().await?;
-    let mut fetched = Fetched { files, ..Fetched::default() };
+    let mut inputs = Inputs { local, files, ..Inputs::default() };
     let read = async |(file, index): (Stored, u32)| {
         let item = driver.read_item(file, index).await?;
         Ok::<_, TaskError>(((file.node.0, file.id.0, index), item))
@@ -485,12 +494,12 @@ async fn gather_inputs(
     let mut offset = 0;
     while let Some((key, item)) = items.try_next().await? {
         let range = offset..offset + item.len();
-        let file = fetched.item_file.take().map_or_else(|| driver.files.create(), Ok)?;
-        fetched.item_file = Some(write_at(file, item.into(), offset as u64).await?);
+        let file = inputs.item_file.take().map_or_else(|| driver.files.create(), Ok)?;
+        inputs.item_file = Some(write_at(file, item.into(), offset as u64).await?);
         offset = range.end;
-        fetched.items.insert(key, range);
+        inputs.items.insert(key, range);
     }
-    Ok((None, fetched))
+    Ok((None, inputs))
 }
 
 async fn write_at(file: File, bytes: Bytes, offset: u64) -> io::Result<File> {

@@ -1,75 +1,88 @@
 //! The forward index: each segment sorts its references by cell, and each bucket merges its share
 //! of those from every segment.
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, binary_heap::PeekMut},
-};
+use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Layout,
-    segment::SegmentNote,
     writer::{FolderWriter, StreamWriter},
 };
 use crate::{
-    Error, Objects, Read,
-    cells::{self, SLICES},
-    coding::{Hash, deserialize, hash, serialize},
-    error::ensure,
-    keys::{Run, TIERS, normalize},
-    manifest::{Bucket, Folder, Kind, Stored, Stream},
+    Error, Objects,
+    cells::{self, BUCKETS_MAX},
+    coding::{Hash, deserialize, hash, put_section, serialize, take_section},
+    error::{damaged, ensure},
+    keys::{self, Run, TIERS, normalize},
+    manifest::{Bucket, Kind, Segment, Stream},
     records::{Head, Records, SeriesEncoder},
 };
 
 /// Enough to drop most of a block's repeated references before they are sorted.
 const RECENT_REFERENCES: usize = 1 << 12;
-/// A bucket holds one decoded block of each of thousands of slices, so those blocks are smaller.
-const SLICE_BLOCK_DIVISOR: usize = 8;
-/// A narrow query reads little from a block of the index, so those are smaller too.
+/// A narrow query reads little from a block of the index, so those are smaller.
 const INDEX_BLOCK_DIVISOR: usize = 2;
-/// The most reads that are asked of the store at once.
-const MOST_READS: usize = 1024;
 const KIND_SHIFT: u32 = 30;
+/// A bucket sorts together the cells that differ only in this many bits.
+const GROUP_BITS: u32 = 24;
+/// An entry with this code marks a node of a skeleton. Any other code is twice a block's number, plus
+/// one if that block has transient unions or rows.
+const IN_SKELETON: u32 = u32::MAX;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct BucketNote {
     pub(super) index: usize,
     pub(super) of: usize,
-    /// The hash of the notes that it was made from.
+    /// The hash of the [`fingerprint`]s of the segments that it was made from.
     pub(super) segments: Hash,
     pub(super) bucket: Bucket,
 }
 
 /// The cells that one segment's blocks refer to.
 pub(super) struct References {
-    /// Cells, each with the kind and the index of a block.
-    slices: [Vec<(u64, u32)>; SLICES],
+    /// By bucket: cells, each with the kind and the index of a block.
+    shares: Vec<Vec<(u64, u32)>>,
     recent: Vec<(u64, u32)>,
     levels: u16,
 }
 
-/// One slice of one segment, as it is merged.
-struct Cursor<'a> {
-    series: &'a [u8],
-    records: Records,
-    next: usize,
-    blocks: Blocks,
+/// Comes before a segment's references for one bucket.
+#[derive(Serialize, Deserialize)]
+struct ShareHeader {
+    bucket: (usize, usize),
+    fingerprint: Hash,
+    /// How many blocks the segment has before its transient unions, and in all.
+    blocks: [u64; 2],
 }
 
-/// The numbers of one segment's blocks in the whole graph.
-#[derive(Clone, Copy)]
-struct Blocks {
-    all: Run,
-    transient_and_rows: Run,
+/// Makes one bucket of the forward index.
+#[derive(Debug)]
+pub struct BucketWriter {
+    layout: Layout,
+    /// Its index, and how many buckets there are.
+    bucket: Option<(usize, usize)>,
+    fingerprints: Vec<u8>,
+    blocks: u64,
+    /// By the high bits of a cell: entries with its low bits above a code. A merge of thousands of
+    /// segments would miss the processor's cache at every entry, and sorting a group does not.
+    groups: BTreeMap<u64, Vec<u64>>,
+}
+
+/// How many buckets the forward index of a link with this many shards has.
+pub fn buckets(shards: usize) -> usize {
+    shards.next_power_of_two().min(BUCKETS_MAX)
+}
+
+/// Covers all of a segment's blocks, but not its folder, since it may have been written again.
+pub(super) fn fingerprint(segment: &Segment) -> Hash {
+    hash(&serialize(&(segment.span, segment.nodes, segment.streams)))
 }
 
 impl References {
-    pub(super) fn new() -> References {
-        let slices = std::array::from_fn(|_| Vec::new());
-        References { slices, recent: vec![(u64::MAX, 0); RECENT_REFERENCES], levels: 0 }
+    pub(super) fn new(buckets: usize) -> References {
+        let shares = vec![Vec::new(); buckets];
+        References { shares, recent: vec![(u64::MAX, 0); RECENT_REFERENCES], levels: 0 }
     }
 
     pub(super) fn levels(&self) -> u16 {
@@ -84,7 +97,8 @@ impl References {
             let entry = (cell, (kind as u32) << KIND_SHIFT | block);
             let recent = &mut self.recent[(cell as usize * 5 + kind as usize) % RECENT_REFERENCES];
             if std::mem::replace(recent, entry) != entry {
-                self.slices[cells::slice_of(cell)].push(entry);
+                let bucket = cells::bucket_of(cell, self.shares.len());
+                self.shares[bucket].push(entry);
             }
         }
     }
@@ -96,161 +110,108 @@ impl References {
         }
     }
 
-    /// Stores each slice as a series of records from cells to the segment's own numbers of blocks.
-    pub(super) fn store(
-        self,
-        streams: &[Stream; 4],
-        layout: &Layout,
-        mut folder: FolderWriter<'_>,
-    ) -> Result<(Folder, Stream), Error> {
-        let firsts =
-            Kind::ALL.map(|kind| streams[..kind as usize].iter().map(|it| it.blocks).sum::<u32>());
+    /// For each bucket, a series of records from cells to the segment's own numbers of blocks.
+    pub(super) fn encode(self, segment: &Segment, layout: &Layout) -> Vec<Vec<u8>> {
+        let before =
+            |kind| segment.streams[..kind as usize].iter().map(|it| it.blocks).sum::<u32>();
+        let firsts = Kind::ALL.map(before);
         let number = |code: u32| firsts[(code >> KIND_SHIFT) as usize] + code % (1 << KIND_SHIFT);
-        let (mut table, mut runs, mut bytes) = (Vec::new(), Vec::new(), 0);
-        for mut entries in self.slices {
+        let blocks = [before(Kind::Transient).into(), segment.blocks()];
+        let (of, fingerprint, mut runs) = (self.shares.len(), fingerprint(segment), Vec::new());
+        let encode = |(index, mut entries): (usize, Vec<(u64, u32)>)| {
             entries.sort_unstable_by_key(|entry| entry.0);
-            let mut series =
-                SeriesEncoder::new([0; TIERS], layout.block_bytes / SLICE_BLOCK_DIVISOR);
+            let mut series = SeriesEncoder::new([0; TIERS], layout.block_bytes);
             for same in entries.chunk_by(|left, right| left.0 == right.0) {
                 runs.clear();
                 runs.extend(same.iter().map(|entry| Run::at(number(entry.1).into(), 1)));
                 normalize(&mut runs);
                 series.push(Head::single(same[0].0), &runs);
             }
-            let series = series.finish();
-            bytes += series.len() as u64;
-            table.push((!series.is_empty()).then(|| folder.add(&series)).transpose()?);
-        }
-        let stream = folder.add_table(if bytes == 0 { &[] } else { &table[..] }, bytes)?;
-        Ok((folder.finish()?, stream))
-    }
-}
-
-pub(super) fn hash_of_notes(notes: &[&[u8]]) -> Hash {
-    hash(&notes.concat())
-}
-
-impl Layout {
-    /// See [`super::buckets`]. The count is a power of two.
-    pub fn buckets(&self, segment_notes: &[&[u8]]) -> usize {
-        // Writing any bucket reports a malformed note.
-        let notes = SegmentNote::decode_all(segment_notes).unwrap_or_default();
-        let bytes: u64 = notes.iter().map(|note| note.references.1.bytes).sum();
-        ((bytes / self.bucket_bytes) as usize).next_power_of_two().min(SLICES)
-    }
-
-    /// See [`super::write_bucket`].
-    pub fn write_bucket(
-        &self,
-        index: usize,
-        segment_notes: &[&[u8]],
-        prefix: &str,
-        objects: &dyn Objects,
-    ) -> Result<Vec<u8>, Error> {
-        let (notes, of) = (SegmentNote::decode_all(segment_notes)?, self.buckets(segment_notes));
-        ensure(index < of, "there is no such bucket")?;
-        let (mut tables, mut first_block) = (Vec::new(), 0);
-        for SegmentNote { segment, references: (folder, stream) } in &notes {
-            let all = Run::at(first_block, segment.blocks());
-            let before = segment.stream(Kind::Lists).blocks + segment.stream(Kind::Lasting).blocks;
-            let transient_and_rows = Run { start: all.start + u64::from(before), ..all };
-            tables.extend(
-                stream.table.map(|table| (folder, table, Blocks { all, transient_and_rows })),
+            let mut bytes = Vec::new();
+            put_section(
+                &mut bytes,
+                &serialize(&ShareHeader { bucket: (index, of), fingerprint, blocks }),
             );
-            first_block = all.end;
-        }
-        let mut slices = Vec::new();
-        for (table, &(folder, _, blocks)) in fetch(objects, &tables)?.iter().zip(&tables) {
-            let own =
-                deserialize::<Vec<Option<Stored>>>(table)?.into_iter().skip(index).step_by(of);
-            slices.extend(own.flatten().map(|slice| (folder, slice, blocks)));
-        }
-        let fetched = fetch(objects, &slices)?;
-        let cursors = fetched.iter().zip(&slices).map(|(series, &(.., blocks))| Cursor {
-            series,
-            records: Records::default(),
-            next: 0,
-            blocks,
-        });
-        let mut stream = StreamWriter::new([0; TIERS], self.block_bytes / INDEX_BLOCK_DIVISOR);
-        merge(cursors.collect(), &mut stream)?;
+            bytes.extend(series.finish());
+            bytes
+        };
+        self.shares.into_iter().enumerate().map(encode).collect()
+    }
+}
 
-        let mut folder = FolderWriter::new(objects, prefix, self.object_bytes);
+impl BucketWriter {
+    pub fn new(layout: Layout) -> BucketWriter {
+        let (bucket, fingerprints, blocks, groups) = Default::default();
+        BucketWriter { layout, bucket, fingerprints, blocks, groups }
+    }
+
+    /// Takes the next segment's references for this bucket.
+    pub fn add(&mut self, mut share: &[u8]) -> Result<(), Error> {
+        let ShareHeader { bucket, fingerprint, blocks: [earlier_kinds, all] } =
+            deserialize(take_section(&mut share)?)?;
+        ensure(*self.bucket.get_or_insert(bucket) == bucket, "the buckets are mixed up")?;
+        ensure(self.blocks + all < u64::from(IN_SKELETON / 2), "the graph has too many blocks")?;
+        let code = |block: u64| match block < all {
+            true => (self.blocks + block) << 1 | u64::from(block >= earlier_kinds),
+            false => IN_SKELETON.into(),
+        };
+        let (mut records, mut first) = (Records::default(), 0);
+        while records.decode_next(&mut share)? {
+            let group_of = |head: &Head| head.start >> GROUP_BITS;
+            for heads in records.heads.chunk_by(|left, right| group_of(left) == group_of(right)) {
+                let group = self.groups.entry(group_of(&heads[0])).or_default();
+                for (index, head) in (first..).zip(heads) {
+                    let cell = (head.start % (1 << GROUP_BITS)) << u32::BITS;
+                    for run in records.runs_of(index) {
+                        group.extend(run.iter().map(|block| cell | code(block)));
+                    }
+                }
+                first += heads.len();
+            }
+            first = 0;
+        }
+        self.blocks += all;
+        self.fingerprints.extend(fingerprint);
+        Ok(())
+    }
+
+    /// Stores the bucket as `prefix/...`, and returns a short note of it.
+    pub fn finish(self, prefix: &str, objects: &dyn Objects) -> Result<Vec<u8>, Error> {
+        let (index, of) = self.bucket.ok_or_else(|| damaged("there are no segments"))?;
+        let block_bytes = self.layout.block_bytes / INDEX_BLOCK_DIVISOR;
+        let (mut stream, mut of_skeletons) =
+            (StreamWriter::new([0; TIERS], block_bytes), Records::default());
+        let mut runs = Vec::new();
+        for (group, mut entries) in self.groups {
+            entries.sort_unstable();
+            for same in entries.chunk_by(|left, right| left >> u32::BITS == right >> u32::BITS) {
+                let cell = group << GROUP_BITS | same[0] >> u32::BITS;
+                if blocks_of(same, 0, &mut runs) {
+                    stream.push(Head::single(cell), &runs);
+                }
+                if same[same.len() - 1] as u32 == IN_SKELETON && blocks_of(same, 1, &mut runs) {
+                    of_skeletons.push(Head::single(cells::in_skeleton(cell)), &runs);
+                }
+            }
+        }
+        of_skeletons.iter().for_each(|(head, runs)| _ = stream.push(head, runs));
+
+        let mut folder = FolderWriter::new(objects, prefix, self.layout.object_bytes);
         let stream = stream.finish(&mut folder)?;
         let bucket = Bucket { folder: folder.finish()?, stream };
-        Ok(serialize(&BucketNote { index, of, segments: hash_of_notes(segment_notes), bucket }))
+        Ok(serialize(&BucketNote { index, of, segments: hash(&self.fingerprints), bucket }))
     }
 }
 
-fn fetch(objects: &dyn Objects, wanted: &[(&Folder, Stored, Blocks)]) -> Result<Vec<Bytes>, Error> {
-    let mut fetched = Vec::new();
-    for wanted in wanted.chunks(MOST_READS) {
-        let reads = wanted.iter().map(|&(folder, Stored { object, offset, len, .. }, _)| Read {
-            name: folder.name(object),
-            offset: offset.into(),
-            len,
-            is_shared: false,
-        });
-        fetched.extend(objects.get(&Vec::from_iter(reads))?);
-    }
-    ensure(fetched.len() == wanted.len(), "the store left out a read")?;
-    for ((folder, stored, _), bytes) in wanted.iter().zip(&fetched) {
-        stored.check(folder, bytes)?;
-    }
-    Ok(fetched)
-}
-
-/// The cursors are in the order of their segments, so each cell's blocks come out ascending.
-fn merge(mut cursors: Vec<Cursor<'_>>, stream: &mut StreamWriter) -> Result<(), Error> {
-    let mut heap = BinaryHeap::new();
-    for (index, cursor) in cursors.iter_mut().enumerate() {
-        heap.extend(cursor.cell()?.map(|cell| Reverse((cell, index))));
-    }
-    let (mut runs, mut later_kinds, mut of_skeletons) =
-        (Vec::new(), Vec::new(), Records::default());
-    while let Some(&Reverse((cell, _))) = heap.peek() {
-        runs.clear();
-        later_kinds.clear();
-        let mut is_in_skeleton = false;
-        while let Some(mut top) = heap.peek_mut().filter(|top| top.0.0 == cell) {
-            let cursor = &mut cursors[top.0.1];
-            let Blocks { all, transient_and_rows } = cursor.blocks;
-            for run in cursor.records.runs_of(cursor.next) {
-                let run = Run::at(all.start + run.start, run.len());
-                is_in_skeleton |= run.end > all.end;
-                runs.extend(Some(run.within(all)).filter(|run| !run.is_empty()));
-                later_kinds
-                    .extend(Some(run.within(transient_and_rows)).filter(|run| !run.is_empty()));
-            }
-            cursor.next += 1;
-            match cursor.cell()? {
-                Some(next) => top.0.0 = next,
-                None => _ = PeekMut::pop(top),
-            }
-        }
-        normalize(&mut runs);
-        if !runs.is_empty() {
-            stream.push(Head::single(cell), &runs);
-        }
-        if is_in_skeleton && !later_kinds.is_empty() {
-            of_skeletons.push(Head::single(cells::in_skeleton(cell)), &later_kinds);
+/// Replaces `runs` by the blocks of those sorted entries whose codes have the `required` bits, and
+/// says whether there are any.
+#[inline]
+fn blocks_of(entries: &[u64], required: u32, runs: &mut Vec<Run>) -> bool {
+    runs.clear();
+    for code in entries.iter().map(|&entry| entry as u32) {
+        if code != IN_SKELETON && code & required == required {
+            keys::append(runs, Run::at((code >> 1).into(), 1));
         }
     }
-    of_skeletons.iter().for_each(|(head, runs)| _ = stream.push(head, runs));
-    Ok(())
-}
-
-impl Cursor<'_> {
-    /// The cell of the next record.
-    #[inline]
-    fn cell(&mut self) -> Result<Option<u64>, Error> {
-        if self.next == self.records.len() {
-            if !self.records.decode_next(&mut self.series)? {
-                self.records = Records::default();
-                return Ok(None);
-            }
-            self.next = 0;
-        }
-        Ok(Some(self.records.heads[self.next].start))
-    }
+    !runs.is_empty()
 }

@@ -11,7 +11,7 @@
 //! | [`name_exits`] | epoch | any | says what the epoch leaves in each live location |
 //! | [`Names::cross`] | shard and epoch | first to last | says what the locations that the epoch reads hold |
 //! | [`write_segment`] | epoch | any | stores the epoch's nodes, rows and events |
-//! | [`write_bucket`] | bucket | any | stores a share of the forward index |
+//! | [`BucketWriter`] | bucket | any | stores a share of the forward index |
 //! | [`finish`] | graph | | makes the manifest |
 //!
 //! A *shard* is a share of the locations. No shard needs another, so the scans of all can run at once.
@@ -37,18 +37,19 @@ mod writer;
 
 use std::borrow::Borrow;
 
+pub use bucket::{BucketWriter, buckets};
 use contrail_summary::Summary;
 pub use live::{LiveSet, extract, gather_marks};
 pub use names::Names;
+pub use segment::Written;
 pub use transfer::{Transfers, name_exits};
 
-use self::segment::SegmentNote;
 use crate::{
     Error, Manifest, Objects,
-    coding::deserialize,
+    coding::{deserialize, hash},
     error::ensure,
     events::{INPUTS, OUTPUTS},
-    manifest::Bucket,
+    manifest::{Bucket, Segment},
 };
 
 /// The sizes into which a graph is cut. A reader need not know them. Tests choose tiny ones, so that
@@ -66,8 +67,6 @@ pub struct Layout {
     pub most_inputs_in_union: usize,
     /// A list, or a part of a long union, has about this many runs.
     pub runs_per_part: usize,
-    /// The forward index has one bucket for about this many bytes of the segments' entries.
-    pub bucket_bytes: u64,
 }
 
 impl Default for Layout {
@@ -78,7 +77,6 @@ impl Default for Layout {
             object_bytes: 32 << 20,
             most_inputs_in_union: 32,
             runs_per_part: 2048,
-            bucket_bytes: 1 << 20,
         }
     }
 }
@@ -96,44 +94,29 @@ pub fn edges(pruned: &[u8]) -> Result<u64, Error> {
     pruned::Pruned::decode(pruned).map(|pruned| pruned.header.edges)
 }
 
-/// Stores the epoch's objects as `prefix/...`, and returns a short note of them. No other call may
-/// be given the same prefix.
+/// Stores the epoch's objects as `prefix/...`. No other call may be given the same prefix.
 pub fn write_segment(
     pruned: [&[u8]; 2],
     evaluated: &[u8],
     entries: &[&[u8]],
     prefix: &str,
     objects: &dyn Objects,
-) -> Result<Vec<u8>, Error> {
+) -> Result<Written, Error> {
     Layout::default().write_segment(pruned, evaluated, entries, prefix, objects)
-}
-
-/// How many buckets the forward index has: from 1 to 64. The notes are in the order of the run.
-pub fn buckets(segment_notes: &[&[u8]]) -> usize {
-    Layout::default().buckets(segment_notes)
-}
-
-/// Stores one bucket of the forward index as `prefix/...`, and returns a short note of it.
-pub fn write_bucket(
-    index: usize,
-    segment_notes: &[&[u8]],
-    prefix: &str,
-    objects: &dyn Objects,
-) -> Result<Vec<u8>, Error> {
-    Layout::default().write_bucket(index, segment_notes, prefix, objects)
 }
 
 /// Checks that the notes, each list in order, make up one graph from the start of the run.
 pub fn finish(segment_notes: &[&[u8]], bucket_notes: &[&[u8]]) -> Result<Manifest, Error> {
-    let notes = SegmentNote::decode_all(segment_notes)?;
+    let segments = segment_notes.iter().map(|note| deserialize(note));
+    let segments: Vec<Segment> = segments.collect::<Result<_, _>>()?;
     let mut reached = [0; 4];
-    for SegmentNote { segment, .. } in &notes {
+    for segment in &segments {
         let [inputs, outputs] = [INPUTS, OUTPUTS].map(|side| segment.positions(side));
         let starts = [segment.span.start.0, segment.nodes.start, inputs.start, outputs.start];
         ensure(starts == reached, "the segments do not follow one another")?;
         reached = [segment.span.end.0, segment.nodes.end, inputs.end, outputs.end];
     }
-    let segments_hash = bucket::hash_of_notes(segment_notes);
+    let segments_hash = hash(&Vec::from_iter(segments.iter().flat_map(bucket::fingerprint)));
     let bucket = |(index, note): (usize, &&[u8])| -> Result<Bucket, Error> {
         let note: bucket::BucketNote = deserialize(note)?;
         let fits =
@@ -143,7 +126,7 @@ pub fn finish(segment_notes: &[&[u8]], bucket_notes: &[&[u8]]) -> Result<Manifes
     };
     ensure(!bucket_notes.is_empty(), "the forward index is missing")?;
     Ok(Manifest {
-        segments: notes.into_iter().map(|note| note.segment).collect(),
+        segments,
         buckets: bucket_notes.iter().enumerate().map(bucket).collect::<Result<_, _>>()?,
     })
 }
@@ -160,14 +143,16 @@ pub fn in_sequence(
         pruned.push(prune(summary, [&marks, &transferred.cross_transfer(summary, &seeds)?])?);
     }
     let (mut transfers, mut names, mut notes) = (Transfers::default(), Names::default(), vec![]);
+    let mut bucket = BucketWriter::new(Layout::default());
     for (index, [transfer, pruned]) in pruned.into_iter().rev().enumerate() {
         let evaluated = transfers.cross(&transfer)?;
         let entries = names.cross(&name_exits(&pruned, &evaluated)?[0])?;
         let prefix = format!("{prefix}/segment-{index}");
-        notes.push(write_segment([&transfer, &pruned], &evaluated, &[&entries], &prefix, objects)?);
+        let written =
+            write_segment([&transfer, &pruned], &evaluated, &[&entries], &prefix, objects)?;
+        bucket.add(&written.references[0])?;
+        notes.push(written.note);
     }
-    let notes: Vec<&[u8]> = notes.iter().map(Vec::as_slice).collect();
-    let bucket = |index| write_bucket(index, &notes, &format!("{prefix}/bucket-{index}"), objects);
-    let bucket_notes = (0..buckets(&notes)).map(bucket).collect::<Result<Vec<_>, _>>()?;
-    finish(&notes, &Vec::from_iter(bucket_notes.iter().map(Vec::as_slice)))
+    let bucket = bucket.finish(&format!("{prefix}/bucket"), objects)?;
+    finish(&Vec::from_iter(notes.iter().map(Vec::as_slice)), &[&bucket])
 }

@@ -1,11 +1,10 @@
 //! Turns a pruned epoch's local keys into the graph's, and stores its unions, rows and events.
 
 use contrail_summary::{empty_with_room, prefetch};
-use serde::{Deserialize, Serialize};
 
 use super::{
     Layout,
-    bucket::References,
+    bucket::{References, buckets},
     pieces::{Name, Piece, Slots},
     pruned::{EXPORTED, LASTS, Pruned, SHARED, SLOTS, UNIONS, numbers},
     shards::{Label, take_pieces},
@@ -19,7 +18,7 @@ use crate::{
     error::{damaged, ensure},
     events::{CHANNELS, INPUTS, OUTPUTS, Outline, list_channels},
     keys::{LASTING, LISTS, Run, TIER_SHIFT, TIERS, TRANSIENT, normalize},
-    manifest::{EventBlock, Folder, Kind, Segment, Stored, Stream},
+    manifest::{EventBlock, Kind, Segment, Stored, Stream},
     records::{Head, Records},
 };
 
@@ -36,11 +35,13 @@ const MOST_REMEMBERED: usize = 1 << 16;
 /// A name from here on gives the place in `inlined` of a set that is written out where it is used.
 const INLINED: u64 = (TIERS as u64) << TIER_SHIFT;
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct SegmentNote {
-    pub(super) segment: Segment,
-    /// The temporary objects with its entries for the forward index. The table has each slice.
-    pub(super) references: (Folder, Stream),
+/// What is left to do with a segment once it is stored.
+#[derive(Debug)]
+pub struct Written {
+    /// For [`super::finish`]. It is short.
+    pub note: Vec<u8>,
+    /// For each bucket's [`super::BucketWriter`].
+    pub references: Vec<Vec<u8>>,
 }
 
 struct SegmentWriter<'a> {
@@ -62,12 +63,6 @@ struct SegmentWriter<'a> {
     open_runs: Vec<Run>,
 }
 
-impl SegmentNote {
-    pub(super) fn decode_all(notes: &[&[u8]]) -> Result<Vec<SegmentNote>, Error> {
-        notes.iter().map(|note| deserialize(note)).collect()
-    }
-}
-
 impl Layout {
     /// See [`super::write_segment`].
     pub fn write_segment(
@@ -77,7 +72,7 @@ impl Layout {
         entries: &[&[u8]],
         prefix: &str,
         objects: &dyn Objects,
-    ) -> Result<Vec<u8>, Error> {
+    ) -> Result<Written, Error> {
         let (transfer, pruned) = (Transfer::decode(transfer)?, Pruned::decode(pruned)?);
         let evaluated = Evaluated::decode(evaluated, &pruned.header)?;
         let slots = gather_slots(&pruned, entries)?;
@@ -106,9 +101,6 @@ impl Layout {
         let changes = self.encode_changes(&transfer, &pruned, &evaluated)?;
         let changes = (!changes.is_empty()).then(|| folder.add(&changes)).transpose()?;
         let (span, levels, folder) = (pruned.header.span, references.levels(), folder.finish()?);
-        let temporary = format!("{}/references", folder.prefix);
-        let temporary = FolderWriter::new(objects, &temporary, self.object_bytes);
-        let references = references.store(&streams, self, temporary)?;
         let segment = Segment {
             span,
             folder,
@@ -121,7 +113,7 @@ impl Layout {
             levels,
             changes,
         };
-        Ok(serialize(&SegmentNote { segment, references }))
+        Ok(Written { note: serialize(&segment), references: references.encode(&segment, self) })
     }
 }
 
@@ -196,7 +188,7 @@ impl<'a> SegmentWriter<'a> {
             remembered: vec![(Hash::default(), Name::CLEAN); remembered],
             streams: Kind::ALL.map(|_| StreamWriter::new(recent, layout.block_bytes)),
             skeleton: SkeletonWriter::new(recent, layout),
-            references: References::new(),
+            references: References::new(buckets(pruned.header.shards)),
             first_output: pruned.header.positions[OUTPUTS],
             open_row: None,
             open_runs: Vec::new(),

@@ -68,7 +68,7 @@ struct Cell {
 #[derive(Clone, Debug, Default)]
 struct Slot {
     task: Option<TaskId>,
-    /// One blob, or the parts of a text.
+    /// Usually one blob, or the parts of a text.
     blobs: Vec<Blob>,
     is_done: bool,
 }
@@ -87,6 +87,7 @@ impl Dataflow {
         let (stages, span) = (job.stages(), job.span());
         let finals = match &job.method {
             Method::Backward => 1,
+            Method::Link { shards, .. } => contrail_graph::link::buckets(*shards) + 1,
             _ => job.independent_tasks().unwrap_or(0),
         };
         let whole = (!stages.is_empty() && !span.is_empty()).then(|| Cell::new(span, stages));

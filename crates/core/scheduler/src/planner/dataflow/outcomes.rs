@@ -33,13 +33,16 @@ impl Dataflow {
         if kind.is_some_and(|kind| kind.direction() == Direction::Backward) {
             slots.reverse();
         }
-        let is_well_formed = (outputs.is_empty() || outputs.len() == slots.len())
+        let per_slot = if kind == Some(Stage::WriteSegment) { 2 } else { 1 };
+        let is_well_formed = (outputs.is_empty() || outputs.len() == per_slot * slots.len())
             && carried.is_some() == kind.is_some_and(Stage::is_serial);
         let mut outputs = outputs.into_iter();
         for slot in slots {
             (slot.task, slot.is_done) = (None, true);
-            if let Some(Output::Result(blob)) = outputs.next() {
-                slot.blobs.push(blob);
+            for output in outputs.by_ref().take(per_slot) {
+                if let Output::Result(blob) = output {
+                    slot.blobs.push(blob);
+                }
             }
         }
         if !is_well_formed {
@@ -137,16 +140,19 @@ impl Dataflow {
         }
     }
 
-    /// Deletes the files that only `stage` had yet to read. A link keeps all of its files, since
-    /// a shard that is lost has to cross every epoch again.
+    /// Deletes the files that only `stage` had yet to read. A shard that is lost has to cross every epoch
+    /// again, so a link keeps what that needs, unless it can be made again without a summary.
     fn delete_spent_inputs(&mut self, stage: usize, span: Span, workers: &mut Workers) {
         let (job, kind) = (self.job.clone(), self.stages[stage]);
         let is_read_later = |input: &usize| {
             let mut later = self.stages[stage + 1..].iter();
             later.any(|later| job.inputs_of(*later).any(|other| other == *input))
         };
-        let spent = job.inputs_of(kind).filter(|input| !is_read_later(input));
-        for input in spent.filter(|_| !job.is_link()).collect::<Vec<_>>() {
+        let spent: Vec<usize> = match kind {
+            Stage::WriteSegment => job.inputs_of(Stage::NameEntries).collect(),
+            _ => job.inputs_of(kind).filter(|input| !is_read_later(input)).collect(),
+        };
+        for input in spent {
             for slot in self.slots_of(Target::Stage(input, span)) {
                 if slot.is_done && slot.blobs.iter().any(|blob| blob.stored().is_some()) {
                     std::mem::take(slot).blobs.iter().for_each(|blob| workers.delete(blob));

@@ -297,16 +297,12 @@ impl Dataflow {
     ) {
         let last = self.stages.len().saturating_sub(1);
         let is_open = |slot: &Slot| !slot.is_done && slot.task.is_none();
-        let is_gathering = self.job.is_link() && self.finals.is_empty();
-        if !is_gathering && !self.finals.iter().any(is_open) {
+        if !self.finals.iter().any(is_open) {
             return;
         }
         let outputs = self.cells.iter().map(|cell| self.output(cell, last));
         let Some(mut outputs) = outputs.collect::<Option<Vec<Blob>>>() else { return };
-        if is_gathering {
-            let buckets = contrail_graph::link::buckets(&notes(&outputs));
-            self.finals = vec![Slot::default(); buckets + 1];
-        } else if !self.job.is_link() {
+        if !self.job.is_link() {
             outputs.retain(|sources| !sources.is_empty());
         }
         for index in 0..self.finals.len() {
@@ -316,7 +312,9 @@ impl Dataflow {
             else {
                 continue;
             };
-            let largest = work.files().into_iter().max_by_key(|file| file.bytes);
+            // Each bucket reads a little from every node.
+            let whole = work.reads().filter_map(|(file, item)| item.is_none().then_some(file));
+            let largest = whole.max_by_key(|file| file.bytes);
             let Some(worker) = self.choose_worker(
                 largest.map(|one| (one.node, work.uses_graph())),
                 is_next,
@@ -339,7 +337,8 @@ impl Dataflow {
             (Method::Read { .. }, _) => Work::Read { part: index },
             (Method::Inspect { .. }, _) => Work::Inspect { request: index },
             (Method::Link { .. }, _) if index + 1 < self.finals.len() => {
-                Work::WriteBucket { index, segments: outputs.to_vec() }
+                let bundles = self.cells.iter().filter_map(|cell| cell.slots.last()?.blobs.get(1));
+                Work::WriteBucket { references: bundles.map(|bundle| bundle.item(index)).collect() }
             }
             (Method::Link { .. }, _) => {
                 let note = |slot: &Slot| slot.blobs.first().filter(|_| slot.is_done).cloned();
@@ -407,9 +406,4 @@ impl Dataflow {
             Target::Final(_) => self.stages.len(),
         }
     }
-}
-
-/// A segment's note is small, and so always travels inline.
-fn notes(blobs: &[Blob]) -> Vec<&[u8]> {
-    blobs.iter().map(|blob| if let Blob::Inline(bytes) = blob { &bytes[..] } else { &[] }).collect()
 }

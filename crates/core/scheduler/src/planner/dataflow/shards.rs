@@ -135,7 +135,6 @@ impl Dataflow {
                 .for_each(|(_, blob)| workers.delete(&blob));
         }
         (0..self.finals.len()).for_each(|index| self.erase(Target::Final(index), workers));
-        self.finals.clear();
     }
 
     fn truncate_batches(&mut self, stage: usize, kept: usize, workers: &mut Workers) {
