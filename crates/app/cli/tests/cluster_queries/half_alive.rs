@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use contrail_api::QueryState;
 use contrail_client::Error;
+use contrail_engine::Launcher;
 use contrail_launcher::testing::TestCluster;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, task::block_in_place};
 
-use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
+use crate::harness::{NodeTask, Site, assert_answer, echo, ended, eventually};
 
 /// A port that takes connections and never answers, and its address.
 async fn black_hole() -> (TcpListener, String) {
@@ -16,26 +17,23 @@ async fn black_hole() -> (TcpListener, String) {
     (listener, address)
 }
 
-/// The store is stalled, so the query cannot end by itself and leave its answer for the reader.
+/// The executors of node-0 never answer, and it shares no work with node-1, which has another edition.
+/// So the query cannot end there, though node-0 finds nothing wrong with itself and never lets go.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_takes_the_query_from_a_deaf_coordinator_that_holds_its_lease() {
     let (_hole, nowhere) = black_hole().await;
-    let site = Site::with_settings(2, |settings| {
-        if settings.name == "node-0" {
-            settings.peer.advertise = nowhere.clone();
-        }
-    })
-    .await;
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let [mut deaf, sound] = [0, 1].map(|index| cluster.node_settings(index).unwrap());
+    (deaf.peer.advertise, deaf.limits.generation) = (nowhere, 1);
+    let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});
+    let _nodes = [NodeTask::with_executors(deaf, silent), NodeTask::start(sound)];
+    let site = Site::around(cluster, 2).await;
+
     let (recording, (query, expected)) = (site.record_echo(100).await, echo(100));
-    for node in 0..2 {
-        let client = site.through(node);
-        ended(&client, &client.submit(&recording, &query).await.unwrap().id).await;
-    }
-    site.on(GATEWAYS, TestCluster::pause);
     let id = site.through(0).submit(&recording, &query).await.unwrap().id;
     assert_answer(&site.through(1), &id, &expected).await;
-    site.on(GATEWAYS, TestCluster::resume);
-    assert_eq!(ended(&site.client, &id).await.state, QueryState::Done);
+    let status = ended(&site.client, &id).await;
+    assert_eq!((status.state, &status.coordinator[..]), (QueryState::Done, "node-1"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,6 +6,7 @@ use std::{
 
 use contrail_api::{IssuedToken, NewToken, QueryState, QueryStatus};
 use contrail_client::Client;
+use contrail_engine::Launcher;
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, InstructionCount, Time};
 use contrail_oracle::Plan;
@@ -204,9 +205,13 @@ pub(crate) struct NodeTask {
 
 impl NodeTask {
     pub(crate) fn start(settings: NodeSettings) -> NodeTask {
+        NodeTask::with_executors(settings, executors())
+    }
+
+    pub(crate) fn with_executors(settings: NodeSettings, launcher: Launcher) -> NodeTask {
         let (leave, addresses) =
             (CancellationToken::new(), [settings.api.listen, settings.peer.listen]);
-        let node = contrail_node::run(settings, executors(), leave.clone());
+        let node = contrail_node::run(settings, launcher, leave.clone());
         NodeTask { leave, task: tokio::spawn(async { node.await.unwrap() }), addresses }
     }
 
@@ -226,8 +231,8 @@ impl NodeTask {
     }
 }
 
-fn executors() -> contrail_engine::Launcher {
+fn executors() -> Launcher {
     let program = env!("CARGO_BIN_EXE_contrail").into();
     let arguments = vec!["--as-executor".into(), contrail_engine::EDITION.into()];
-    contrail_engine::Launcher::Process { program, arguments }
+    Launcher::Process { program, arguments }
 }
