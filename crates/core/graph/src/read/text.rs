@@ -146,7 +146,7 @@ fn put_run(text: &mut Vec<u8>, run: Run) {
 fn put_number(text: &mut Vec<u8>, number: u64, then: u8) {
     const ASCII_ZEROS: u128 = u128::from_le_bytes([b'0'; 16]);
     const { assert!(LISTS < 10_u64.pow(15)) };
-    let [high, low] = [number / 100_000_000, number % 100_000_000].map(eight_digits);
+    let (high, low) = (eight_digits(number / 100_000_000), eight_digits(number % 100_000_000));
     let digits = u128::from(high) | u128::from(low) << u64::BITS;
     let zeros = (digits | 1 << 120).trailing_zeros() / 8;
     let word = ((digits | ASCII_ZEROS) >> 8 | u128::from(then) << 120) >> (8 * (zeros - 1));
