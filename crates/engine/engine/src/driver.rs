@@ -260,7 +260,10 @@ impl Driver {
     }
 
     fn measure_disk(self: &Arc<Self>) {
-        let free_bytes = self.files.free_bytes();
+        // The cache of graphs gives its room back when that is needed, so it counts as free.
+        let pages = &self.graphs.reads.cache;
+        pages.give_way();
+        let free_bytes = self.files.free_bytes() + pages.bytes();
         self.with_peer(|peer| {
             let load = peer.load();
             let disk_bytes =

@@ -114,7 +114,7 @@ impl PageCache {
         }
     }
 
-    /// Whoever else is about to write to the disk calls this first.
+    /// Called now and then, and before each other file is made on the disk.
     pub(crate) fn give_way(&self) {
         let bytes = self.bytes();
         if bytes > 0 && self.disk.spare_bytes() < bytes / LEAST_FREE_DIVISOR {
@@ -169,5 +169,26 @@ impl State {
 impl PageCache {
     pub(crate) fn file(&self) -> Option<Arc<File>> {
         lock(&self.state).file.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_a_full_disk_the_cache_stops_growing_and_then_gives_way() {
+        let object: ObjectId = Arc::new((RecordingId([1; 32]), "graph/0".into()));
+        let (mut cache, page) = (PageCache::new(std::env::temp_dir(), 1 << 20), [7; 100]);
+        cache.write(&(object.clone(), 0), &page);
+        cache.give_way();
+        assert_eq!(cache.bytes(), PAGE_BYTES);
+
+        cache.disk = Disk::new(std::env::temp_dir(), Reserve::EVERYTHING);
+        cache.write(&(object.clone(), 1), &page);
+        assert_eq!(cache.bytes(), PAGE_BYTES);
+        cache.give_way();
+        cache.write(&(object.clone(), 2), &page);
+        assert!(cache.bytes() == 0 && cache.file().is_none() && !cache.has(&(object, 1)));
     }
 }
