@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use contrail_query::Observed;
+
 use super::ledger::{Ledger, QueryLife};
 use super::queries::require;
 use super::{Promise, Verdict};
@@ -42,7 +44,9 @@ pub(super) fn check(ledger: &Ledger<'_>, verdict: &mut Verdict) {
 fn sound_graph<'a>(ledger: &Ledger<'a>, life: &QueryLife<'_>) -> Option<&'a Exchange> {
     let (ended, _) = life.end().filter(|(_, status)| status.state == State::Done)?;
     let submission = life.submission;
-    let wanted = ledger.corpus.runs[submission.run].questions[submission.question].query.policy;
+    let query = &ledger.corpus.runs[submission.run].questions[submission.question].query;
+    // A graph holds nothing about the state or the branches.
+    let wanted = (query.observed == Observed::Outputs).then_some(query.policy)?;
     let exchanges = || ledger.recordings[submission.recording.as_str()].iter().copied();
     let is_link = |exchange: &&Exchange| matches!(exchange.request, Request::Link { policy, .. } if policy == wanted);
     let requested = exchanges().find(is_link)?.began;
