@@ -53,3 +53,21 @@ The simulation's summaries are tiny and its passes cost the same at any size, so
 - **A link kept its disk**, and the query beside it failed. A planner now evicts down to the room that it is offered.
 - **A task always ran where its inputs were**, even if that machine had lost the store, had a full disk or crashed every executor. An
   independent fault check found all three.
+
+## What mixes of hard guests then showed
+
+The nine-guest mix at 5e9 on 32 cores, and a cold burst of 50 at 3e11 on 80 real cores, both with faults.
+
+| what was seen | the cause | the change |
+|---|---|---|
+| Five narrow queries on `learner` passed 50 s in three runs of three, where `b36f428` answered them in 30 to 41 s in two runs of three. | An expensive narrow query was `bulk`, beside `index` queries and links, and sank below them. | It is `batch`. Links have a class of their own, last. |
+| The first narrow query on the routing server never ended in the burst. | It was demoted after 0.9 s. Ten ticks of logging *in all* counted as a measurement, which 80 replays reach in their first, slowest tick, and a class could only get worse. | Ten ticks for each replay; waits for the store are not counted; and this one judgement can be reversed. |
+| A warm query about one channel took 7 s, where `b36f428` took 0.2 to 1.2. | A worse class gets one tick in twenty, on each node at another moment, and a pass waits for that at every hop. | A planner's first wide query is served as `interactive` for two core-seconds. A token bucket for each class would have slowed one replay, and so its whole query, by a third. |
+| A linked report took 10 s for 4 s of work, and one to three replays of each cold query ran twice. | An executor that passed its reservation was killed. | It is stopped, and its reservation grows by a quarter. |
+| Summaries of running narrow queries were evicted: 1,011 for one query. | Probably several: after a fault a series has two or three planners, and each counted its files against the others' room; a cheap question put its whole `index` series first; and the cache of graphs counted as used. | All three are changed. The trace did not say which it was, and now gives the room with each eviction. |
+
+Changing the order also sent the simulation down new paths, where it found two hangs that had been there all along. A planner that had declined to adopt another's replay ordered the same
+one, which the worker dropped as a duplicate, for ever. And rows that waited for their reader could hold the memory that a repeated backward task needed, since forward tasks ranked first.
+
+*Short of disk,* most of the time went on restores of tiny epochs. Joining evicted neighbours, and wanting a repeated backward task only when the forward pass arrives, took seed 8300876 from over 900 s to 220.
+Making an excluded worker stay out for as long as the work that it had wasted did nothing for the one seed in 2,000 that still fails, and was dropped.

@@ -61,7 +61,9 @@ pub enum Event {
         worker: NodeId,
         span: Span,
     },
+    /// `room_bytes` is what the worker then offered the series.
     Evicted {
+        room_bytes: u64,
         worker: NodeId,
         span: Span,
     },

@@ -361,7 +361,8 @@ impl Planner {
             self.tiling.remove(span);
         }
         self.workers.delete(&Blob::Stored(file));
-        self.note(span, Event::Evicted { worker: file.node, span });
+        let room_bytes = self.workers.views[&file.node].capacity.summary_bytes;
+        self.note(span, Event::Evicted { room_bytes, worker: file.node, span });
     }
 }
 

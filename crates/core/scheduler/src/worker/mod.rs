@@ -13,6 +13,7 @@ use std::{
 };
 
 use contrail_machine::InstructionCount;
+use contrail_query::Policy;
 
 use self::{
     admission::{Gate, Queue},
@@ -445,22 +446,30 @@ impl Worker {
 
     /// The disk goes by the same order as the cores, but every planner is sure of a part.
     fn room_for(&self, id: SessionId, series: Series) -> u64 {
-        let rank = |(id, session): (&SessionId, &Session)| {
-            let claims =
-                session.jobs.values().map(|claim| (claim.class, claim.tier, claim.arrival));
-            (claims.len() == 0, claims.min(), *id)
+        let rank = |id: SessionId| {
+            // A cheap question must not put all the summaries of its series first, least of all under `index`.
+            let is_index = matches!(id.1, Scope::Series(series) if series.policy == Policy::Index);
+            let best = if is_index { Class::Bulk } else { Class::Interactive };
+            let claims = self.sessions[&id].jobs.values();
+            let claims = claims.map(|claim| (claim.class.max(best), claim.tier.1, claim.arrival));
+            (claims.len() == 0, claims.min(), id)
         };
         let (own, mut room) = (&self.sessions[&id], self.summaries.room_bytes);
         let guaranteed = room / (GUARANTEED_ROOM_DIVISOR * self.series_in_use().len() as u64);
-        for (other_id, other) in self.sessions.iter().filter(|(other, _)| **other != id) {
+        let mut others: Vec<_> = self.sessions.keys().map(|&other| rank(other)).collect();
+        others.sort();
+        // After a fault one series can have several planners, and its files must count only once.
+        let mut counted = BTreeSet::new();
+        for other_rank @ (.., other_id) in others.into_iter().filter(|other| other.2 != id) {
             let Scope::Series(other_series) = other_id.1 else { continue };
             let is_theirs = |file: &Stored| {
-                !other.evicted.contains(&file.id)
+                !self.sessions[&other_id].evicted.contains(&file.id)
                     && (!self.summaries.contains(series, file.id) || own.evicted.contains(&file.id))
+                    && counted.insert(file.id)
             };
             let files = self.summaries.of(other_series).map(|(_, file)| file);
             let held: u64 = files.filter(is_theirs).map(|file| file.bytes).sum();
-            let is_ahead = rank((other_id, other)) < rank((&id, own));
+            let is_ahead = other_rank < rank(id);
             room = room.saturating_sub(if is_ahead { held } else { held.min(guaranteed) });
         }
         room.max(guaranteed)
