@@ -83,7 +83,7 @@ pub(crate) enum ReadError {
 }
 
 /// What is wanted of one page, and where that goes in the reply.
-struct Piece {
+struct PagePiece {
     wanted: Wanted,
     reply_offset: usize,
 }
@@ -133,12 +133,13 @@ impl GraphReads {
             let groups = group(std::mem::take(&mut pieces));
             let is_small = groups.iter().map(|it| cost(it)).sum::<u64>() <= UNQUEUED_COST_MAX;
             let queue = Some(queue).filter(|&queue| queue == Queue::Wide || !is_small);
-            let fetch =
-                |group: Vec<Piece>| async move { (self.fetch(store, &group, queue).await, group) };
+            let fetch = |group: Vec<PagePiece>| async move {
+                (self.fetch(store, &group, queue).await, group)
+            };
             let mut fetches = stream::iter(groups).map(fetch).buffer_unordered(REQUESTS_AT_ONCE);
             while let Some((fetched, mut group)) = fetches.next().await {
                 for (range, bytes) in fetched? {
-                    let is_within = |piece: &mut Piece| {
+                    let is_within = |piece: &mut PagePiece| {
                         range.start <= piece.wanted.bytes.start
                             && piece.wanted.bytes.end <= range.end
                     };
@@ -162,7 +163,7 @@ impl GraphReads {
     ) -> Result<(), ReadError> {
         let (mut pieces, _) = self.cut(wanted);
         pieces.retain(|piece| piece.wanted.is_shared && !self.cache.has(&piece.page()));
-        let fetch = |group: Vec<Piece>| async move {
+        let fetch = |group: Vec<PagePiece>| async move {
             self.fetch(store, &group, Some(queue)).await.map(drop)
         };
         stream::iter(group(pieces))
@@ -173,7 +174,7 @@ impl GraphReads {
     }
 
     /// The pieces in order of their place in the store, and the size of the reply.
-    fn cut(&self, wanted: &[Wanted]) -> (Vec<Piece>, usize) {
+    fn cut(&self, wanted: &[Wanted]) -> (Vec<PagePiece>, usize) {
         let (mut pieces, mut reply_bytes) = (Vec::new(), 0);
         for Wanted { object, bytes, is_shared } in wanted.iter().filter(|it| !it.bytes.is_empty()) {
             for page in bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES) {
@@ -182,7 +183,7 @@ impl GraphReads {
                 let (len, is_shared) =
                     (bytes.end - bytes.start, *is_shared && self.cache.is_enabled());
                 let wanted = Wanted { object: object.clone(), bytes, is_shared };
-                pieces.push(Piece { wanted, reply_offset: reply_bytes });
+                pieces.push(PagePiece { wanted, reply_offset: reply_bytes });
                 reply_bytes += len as usize;
             }
         }
@@ -191,7 +192,7 @@ impl GraphReads {
     }
 
     /// Leaves the pieces that are not in the cache.
-    fn copy_cached(&self, pieces: &mut Vec<Piece>, reply: &mut [u8]) -> Result<(), ReadError> {
+    fn copy_cached(&self, pieces: &mut Vec<PagePiece>, reply: &mut [u8]) -> Result<(), ReadError> {
         let (mut bytes, mut last, mut is_cached) = (Vec::new(), None, false);
         for piece in std::mem::take(pieces) {
             let page = piece.page();
@@ -214,7 +215,7 @@ impl GraphReads {
     async fn fetch(
         self: &Arc<Self>,
         store: &Arc<dyn ObjectStore>,
-        group: &[Piece],
+        group: &[PagePiece],
         queue: Option<Queue>,
     ) -> Result<Vec<Fetched>, ReadError> {
         let turn = match queue.map(|queue| self.queues[queue as usize].clone()) {
@@ -229,7 +230,7 @@ impl GraphReads {
     fn claim(
         self: &Arc<Self>,
         store: &Arc<dyn ObjectStore>,
-        group: &[Piece],
+        group: &[PagePiece],
         turn: Option<OwnedSemaphorePermit>,
     ) -> Vec<Arrival> {
         let (mut arriving, mut arrivals) = (lock(&self.arriving), Vec::<Arrival>::new());
@@ -301,7 +302,7 @@ impl GraphReads {
     }
 }
 
-impl Piece {
+impl PagePiece {
     fn page(&self) -> PageId {
         (self.wanted.object.clone(), self.wanted.bytes.start / PAGE_BYTES)
     }
@@ -321,10 +322,10 @@ impl Piece {
 }
 
 /// Cuts sorted pieces into the groups that one request each will fetch.
-fn group(pieces: Vec<Piece>) -> Vec<Vec<Piece>> {
-    let mut groups = Vec::<Vec<Piece>>::new();
+fn group(pieces: Vec<PagePiece>) -> Vec<Vec<PagePiece>> {
+    let mut groups = Vec::<Vec<PagePiece>>::new();
     for piece in pieces {
-        let may_join = |group: &&mut Vec<Piece>| {
+        let may_join = |group: &&mut Vec<PagePiece>| {
             let (first, last, next) =
                 (&group[0].wanted, &group[group.len() - 1].wanted, &piece.wanted);
             last.object == next.object
@@ -339,7 +340,7 @@ fn group(pieces: Vec<Piece>) -> Vec<Vec<Piece>> {
     groups
 }
 
-fn cost(group: &[Piece]) -> u64 {
+fn cost(group: &[PagePiece]) -> u64 {
     REQUEST_COST_BYTES + group[group.len() - 1].wanted.bytes.end - group[0].wanted.bytes.start
 }
 
