@@ -17,6 +17,7 @@ The problems that they describe are still real.
 - [A first burst](first-burst.md) ‡ Admission still counts recordings.
 - [Making `--memory` true](memory-limit.md) ‡ What it found about the allocator stands.
 - [Executors: the sandbox and the limit on memory](executors.md)
+- [The front runs no guest, and its pools add up](inspections.md)
 - [Warm queries whose summaries pass their share of memory](warm-summaries.md) †
 - [When summaries outgrow memory and disk](waves.md) †
 - [Spilling without filling the disk](disk-reserve.md) ‡ The disk's reserve stands.
@@ -38,7 +39,7 @@ The problems that they describe are still real.
 - [Wide frontiers](wide-frontiers.md) ‡ and [cheaper hops](cheaper-hops.md) ‡ The sets and sweeps stand; the way between nodes has changed.
 - [Overlapped hops](overlapped-hops.md) †
 - [Findings that do not fit](findings-within-a-budget.md) †
-- [Explaining a flow](explain.md)
+- [Explaining a flow](explain.md), and [doing so from the linked graph](linked-explanations.md)
 - [Look-ups, the state and branches](questions.md)
 
 ## Recordings and the store

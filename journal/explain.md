@@ -63,7 +63,7 @@ The remedy is designed and not built: a watchpoint, which keeps one page's store
 the last store to a leg's end, and the tracer stops there. At the other end it can start shortly before the sink if the leg's start was
 not overwritten, and fall back to the whole leg if that finds no path.
 
-At first only the node that was asked traced legs. A value that moves in every epoch would then take half an hour at 3e12 on eight
+Legs have since become [tasks of the scheduler](inspections.md). At first only the node that was asked traced legs. A value that moves in every epoch would then take half an hour at 3e12 on eight
 cores, by extrapolation. Now other nodes take legs while they have room. The token above took 8.9 s on two cores, and 2.7 s on four
 nodes of two.
 
