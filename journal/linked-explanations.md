@@ -42,3 +42,5 @@ A linked explanation costs by the length of its few segments, and by the changes
 
 **A wrong guess:** that changes might dwarf their segment, and should then be left out. With that rule the routing server's explanations all fell back on a replay, and keeping every segment's changes
 added 0.3 MiB to its 46. They are now always kept, and the budget of linking, which counts the same lists, bounds them.
+
+**Random guests missed a planted bug** in which no name ever ended. A guest that puts an equal byte in a moved one's old place now tests that.

@@ -19,6 +19,26 @@ const MEDDLER: &str = "#include <contrail.h>
         contrail_send((void *)kept, 3, 1);
     }";
 
+/// It moves two bytes away, and puts the same numbers, made from no input, where they were. Each output
+/// reads both places, as either operand.
+const SWAPPER: &str = "#include <contrail.h>
+    volatile unsigned char kept[2], moved[2], sent[2];
+    static void idle(void) { for (volatile int round = 0; round < 100000; round++); }
+    int main(void) {
+        contrail_random((void *)kept, 2);
+        idle();
+        for (int index = 0; index < 2; index++) {
+            volatile unsigned char equal = 0;
+            moved[index] = kept[index];
+            while (equal != moved[index]) equal++;
+            kept[index] = equal;
+        }
+        idle();
+        sent[0] = kept[0] - moved[0];
+        sent[1] = moved[1] - kept[1];
+        contrail_send((void *)sent, 2, 1);
+    }";
+
 /// A folder with `rec`, and the mistyped request and the slow route that it caused.
 fn incident() -> (Folder, [Value; 2]) {
     let folder = Folder::new();
@@ -92,22 +112,38 @@ fn events_may_stand_for_their_bytes_and_mistakes_are_named() {
     );
 }
 
-#[test]
-fn a_byte_that_is_changed_where_it_lies_is_not_said_to_rest() {
+/// Each input byte reaches the output byte at its position by so many stores, with a graph and without.
+fn assert_stores(source: &str, stores_wanted: &[usize]) {
     let (folder, kit) =
         (Folder::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../../guests/kit"));
-    folder.write("guest.c", MEDDLER);
+    folder.write("guest.c", source);
     folder.ok(&format!(
         "'{kit}/build' -o guest.elf guest.c && printf TRAFFIC1 | \
          contrail record guest.elf --traffic - --out rec --checkpoint-every 20000"
     ));
     let instructions = folder.json("contrail info rec --json")["instructions"].as_u64().unwrap();
-    for (position, stores_wanted) in [(0, 2), (1, 1), (2, 0)] {
-        let explanation = folder.json(&format!(
-            "contrail explain rec --input-position {position} --output-position {position} --jobs 32 --json"
-        ));
-        let steps = explanation["steps"].as_array().unwrap();
-        assert_eq!(steps.iter().filter(|step| step["kind"] == "store").count(), stores_wanted);
-        assert!(explanation["instructions_traced"].as_u64().unwrap() < instructions / 2);
+    for is_linked in [false, true] {
+        if is_linked {
+            folder.ok("contrail link rec --jobs 2 --epoch-instructions 60000");
+        }
+        for (position, &wanted) in stores_wanted.iter().enumerate() {
+            let explanation = folder.json(&format!(
+                "contrail explain rec --input-position {position} --output-position {position} --jobs 32 --json"
+            ));
+            let steps = explanation["steps"].as_array().unwrap();
+            let stores = steps.iter().filter(|step| step["kind"] == "store").count();
+            assert_eq!(stores, wanted, "byte {position}, linked: {is_linked}");
+            assert!(explanation["instructions_traced"].as_u64().unwrap() < instructions / 2);
+        }
     }
+}
+
+#[test]
+fn a_byte_that_is_changed_where_it_lies_is_not_said_to_rest() {
+    assert_stores(MEDDLER, &[2, 1, 0]);
+}
+
+#[test]
+fn a_byte_that_has_moved_is_not_taken_for_an_equal_one_in_its_old_place() {
+    assert_stores(SWAPPER, &[2, 2]);
 }
