@@ -39,7 +39,29 @@ For `why` the last call is the request itself. A call is nearly always followed 
 The tests fail if either the rule for calls or the lead-in is taken out.
 
 On SQLite at 1e10 instructions and six cores, in CPU seconds, from two runs each: a cold narrow query took 26 to 30 under `data` and
-32 to 38 under `table`; `sources --fault` took 35 to 36, and `why` 35. A second `why` with a cache took 33, which is a miss.
+32 to 38 under `table`; `sources --fault` took 35 to 36, and `why` 35. A second `why` with a cache took 33, since summaries were kept under the whole question.
+
+## Sharing summaries between questions
+
+| option | why not |
+|---|---|
+| one job in the series of ordinary queries, with summaries of its own at the end | A planner would have two kinds of epoch, each with its own placement and eviction. |
+| two jobs, of which the first hands its frontier to the second | Their cut must be one that the existing summaries have, and a forward or pruned pass needs three. |
+| **a series of its own, which has the ordinary summaries that end by its lead-in** | chosen: only a worker's list of summaries changes, and two planners could already overlap |
+
+A replay logs under the ordinary sinks up to the lead-in, and ends a summary there. So a question also warms later queries, and they it.
+
+Core-seconds from `contrail-bench questions --jobs 32`, one run each, in a development build held to four or six cores of a busy machine. The first question of each kind is about the end of the run, and
+the second about a random moment in its later half. A cold query checked the answers; the oracle does so in the tests, on short runs.
+
+| guest | narrow, `data` | narrow, `table` | state | a second | branches | a second |
+|---|---|---|---|---|---|---|
+| `sqlite`, 1e11 | 339 | 365 | 398 | 34.8 | 388 | 44.3 |
+| `sqlite`, 1e10 | 50.2 | 58.6 | 62.2 | 9.9 | 64.0 | 24.6 |
+| `routing`, 1e10 | 54.6 | 63.5 | 71.9 | 0.9 | 63.6 | 5.5 |
+
+On SQLite a second question costs far more than the part of one epoch that it replays. A trace at 1e10 shows why: the planner took the 32 cores for idle, and cut that part into 34 replays, each of which
+spent about 0.7 s before it logged anything, probably compiling the guest.
 
 A question about all of memory looks only at pages in use. A delta checkpoint used to leave out a page that had been written with
 nothing but zeros, and zeros can be tainted, so it now lists such a page. Selections of up to 1 MiB do not depend on that.
