@@ -76,7 +76,7 @@ async fn a_large_answer_resumes_at_any_cursor_in_bounded_memory() {
 #[tokio::test]
 async fn a_long_row_leaves_its_thread_to_others_while_it_is_written() {
     let (part_store, rows) = (stalled_folder(), rows([1, PART_BYTES as u64 / 6, 1]));
-    let mut writer = Writer::new(part_store, u64::MAX, SpareParts::new(0));
+    let mut writer = Writer::new(part_store, u64::MAX, SpareParts::new(4 * PART_BYTES as u64));
     let (answer, expected) = (writer.answer(), canonical_text(&rows));
     let mut appending = Box::pin(writer.append(expected.as_bytes()));
     assert!(futures::poll!(&mut appending).is_pending());
