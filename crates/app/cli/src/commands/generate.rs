@@ -33,7 +33,8 @@ pub(crate) struct Arguments {
     /// A number of instructions, or a span of time [default: 30s, or less often below 1e11]
     #[arg(long, value_name = "N", value_parser = values::cadence)]
     checkpoint_every: Option<Cadence>,
-    /// Save each planted incident here, as NAME.query.json, NAME.answer and NAME.txt
+    /// Save each planted incident here: its story as NAME.txt, a query about its symptom as
+    /// NAME.query.json, and that query's exact answer as NAME.answer
     #[arg(long, value_name = "FOLDER")]
     incidents: Option<PathBuf>,
     /// Also save the run's traffic file
