@@ -364,6 +364,11 @@ impl Stage {
         matches!(self, Stage::MarkLive | Stage::NameEntries)
     }
 
+    /// Whether it is a short step that a scan waits for, and so must not queue behind the long ones.
+    pub(crate) fn feeds_scan(self) -> bool {
+        matches!(self, Stage::GatherMarks | Stage::NameExits)
+    }
+
     /// The items that it reads of `input`'s bundle, if that has one for a chain and one for the rest.
     pub(crate) fn items_of(self, input: Stage) -> Option<&'static [usize]> {
         matches!(input, Stage::GatherMarks | Stage::DropDead).then_some(match self {

@@ -1,17 +1,18 @@
-//! What the front does with an executor that a guest has taken over.
+//! What the front does with an executor that a guest has taken over, and how it reads a task's items.
 
-use std::time::Duration;
+use std::{io::Write, time::Duration};
 
 use contrail_executor::{Channel, Frame};
 use contrail_machine::{InstructionCount, Span};
 use contrail_query::Query;
-use contrail_recording::{Options, TrafficReader, record_in_memory};
-use contrail_scheduler::{BlobId, Failure, OutputKind, Phase, Position};
+use contrail_recording::{Options, RecordingId, TrafficReader, record_in_memory};
+use contrail_scheduler::{BlobId, Failure, OutputKind, Phase, Position, TaskError};
 use contrail_testkit::Guest;
 use object_store::ObjectStoreExt;
 
 use crate::{
     Config, Engine, Launcher, QueryId, Source,
+    files::PIECE_BYTES,
     protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
 };
 
@@ -48,7 +49,7 @@ fn write_empty_summary(channel: &Channel, span: Span, bytes: u64) -> Option<Stri
     tell(channel, &FromExecutor::Written { content: Content::Summary(span), bytes, hash: 0 })
 }
 
-async fn failure_under(executor: fn(Channel)) -> Failure {
+async fn engine_with(executor: fn(Channel)) -> (RecordingId, Engine) {
     let guest = Guest::random(1, 20_000);
     let mut traffic = TrafficReader::new(&guest.traffic[..]).unwrap();
     let messages = std::iter::from_fn(|| traffic.read_message().unwrap());
@@ -64,7 +65,11 @@ async fn failure_under(executor: fn(Channel)) -> Failure {
         epoch_instructions: None,
         launcher: Launcher::Thread(executor),
     };
-    let (id, engine) = (recording.id(), Engine::local(config, recording, None).unwrap());
+    (recording.id(), Engine::local(config, recording, None).unwrap())
+}
+
+async fn failure_under(executor: fn(Channel)) -> Failure {
+    let (id, engine) = engine_with(executor).await;
     let ask = async {
         engine.admit(QueryId(0), id, Query::default(), Source::Replay).await?.next().await
     };
@@ -103,4 +108,22 @@ async fn an_executor_that_lies_fails_its_own_query_and_nothing_else() {
         let failure = failure_under(liar).await;
         assert!(matches!(failure, Failure::Crashed(_)), "liar {number}: {failure}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_item_is_read_whole_however_many_pieces_it_takes() {
+    let lengths = [5, 0, PIECE_BYTES, 2 * PIECE_BYTES + 1];
+    let items = lengths.map(|len| Vec::from_iter((0..len).map(|at| (at % 251) as u8)));
+    // The last offset makes a fifth item that runs past the end of the file.
+    let mut offsets = vec![6 * size_of::<u64>() as u64];
+    lengths.iter().chain([&9]).for_each(|len| offsets.push(offsets[offsets.len() - 1] + len));
+    let table = Vec::from_iter(offsets.iter().flat_map(|offset| offset.to_le_bytes()));
+    let (bundle, Engine(driver)) = ([table, items.concat()].concat(), &engine_with(drop).await.1);
+    let mut file = driver.files.create().unwrap();
+    file.write_all(&bundle).unwrap();
+    let file = driver.files.keep(file, bundle.len() as u64, 0, None);
+    for (index, item) in (0..).zip(items) {
+        assert!(driver.read_item(file, index).await.unwrap() == item);
+    }
+    assert_eq!(driver.read_item(file, 4).await, Err(TaskError::Missing(file)));
 }

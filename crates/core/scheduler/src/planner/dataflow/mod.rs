@@ -251,6 +251,12 @@ impl Dataflow {
     }
 }
 
+impl Slot {
+    fn has_begun(&self) -> bool {
+        self.is_done || self.task.is_some()
+    }
+}
+
 impl Cell {
     fn new(span: Span, stages: &[Stage]) -> Cell {
         let slots = vec![Slot::default(); stages.len()];

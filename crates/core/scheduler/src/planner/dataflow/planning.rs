@@ -1,5 +1,7 @@
 //! Works out what is needed, and starts what is ready.
 
+use std::collections::BTreeSet;
+
 use contrail_machine::Span;
 
 use super::{Cell, Dataflow, Slot, Target};
@@ -66,6 +68,7 @@ impl Dataflow {
         self.skip_empty_sections();
         let unread_max = context.limits.unread_text_bytes.saturating_mul(workers.cores(context));
         let may_write_ahead = self.unread_bytes() < unread_max;
+        let (done, mut busy) = (self.stages_where(Dataflow::is_done), BTreeSet::new());
         for (stage, kind) in self.stages.iter().enumerate() {
             if kind.is_sharded() {
                 self.start_batches(stage, &needs, tiling, workers, context);
@@ -75,15 +78,17 @@ impl Dataflow {
                 self.start_speculations(stage, &needs, workers, context);
                 continue;
             }
-            let mut step = 0;
-            while step < self.cells.len() {
+            let inputs = self.inputs(stage);
+            for step in 0..self.cells.len() {
                 let index = kind.direction().index(step, self.cells.len());
+                if needs[index] >> stage & 1 == 0 || inputs & !done[index] != 0 {
+                    continue;
+                }
                 let is_held_back =
                     *kind == Stage::Rows && !may_write_ahead && !self.is_next_section(index);
                 if !is_held_back && self.is_ready(index, stage, &needs) {
-                    self.start_stage(stage, step, &needs, workers, context);
+                    self.start_stage((stage, step), &needs, &mut busy, workers, context);
                 }
-                step += 1;
             }
         }
         self.start_finals(may_write_ahead, workers, context);
@@ -112,37 +117,48 @@ impl Dataflow {
 
     fn needs(&self) -> Vec<Needs> {
         let mut needs = vec![0; self.cells.len()];
-        let has_begun = |slot: &Slot| slot.is_done || slot.task.is_some();
-        let is_gathered = self.finals.last().is_some_and(has_begun) || self.verdict.is_some();
+        let is_gathered = self.finals.last().is_some_and(Slot::has_begun) || self.verdict.is_some();
         let Some(last) = self.stages.len().checked_sub(1).filter(|_| !is_gathered) else {
             return needs;
         };
-        for (cell, needs) in self.cells.iter().zip(&mut needs) {
-            *needs = Needs::from(!cell.is_delivered && !self.is_done(cell, last)) << last;
+        let done = self.stages_where(Dataflow::is_done);
+        let running = self.stages_where(|_, cell, stage| cell.slots[stage].task.is_some());
+        for ((cell, needs), done) in self.cells.iter().zip(&mut needs).zip(&done) {
+            *needs = (Needs::from(!cell.is_delivered) << last) & !done;
         }
         for (stage, &kind) in self.stages.iter().enumerate().rev() {
             if kind.is_sharded() {
-                self.need_batches(stage, &mut needs);
+                self.need_batches(stage, &done, &mut needs);
                 continue;
             }
             let (direction, count) = (kind.direction(), self.cells.len());
-            let inputs: Vec<usize> = self.job.inputs_of(kind).collect();
+            let (inputs, is_serial) = (self.inputs(stage), kind.is_serial());
             for step in (0..count).rev() {
                 let index = direction.index(step, count);
-                let cell = &self.cells[index];
-                if cell.slots[stage].task.is_some() {
+                if running[index] >> stage & 1 == 1 {
                     needs[index] |= 1 << stage;
                 } else if needs[index] >> stage & 1 == 1 {
-                    for &input in inputs.iter().filter(|&&input| !self.is_done(cell, input)) {
-                        needs[index] |= 1 << input;
-                    }
-                    if kind.is_serial() && self.carried_into(stage, step).is_none() {
+                    needs[index] |= inputs & !done[index];
+                    if is_serial && self.carried_into(stage, step).is_none() {
                         needs[direction.index(step - 1, count)] |= 1 << stage;
                     }
                 }
             }
         }
         needs
+    }
+
+    /// For each cell, a bit for each stage that passes the test. A job is planned again after every task,
+    /// and with thousands of cells it is far quicker to go through these than through the table.
+    fn stages_where(&self, test: impl Fn(&Dataflow, &Cell, usize) -> bool) -> Vec<Needs> {
+        let bit = |cell, stage| Needs::from(test(self, cell, stage)) << stage;
+        let bits = |cell| (0..self.stages.len()).fold(0, |bits, stage| bits | bit(cell, stage));
+        self.cells.iter().map(bits).collect()
+    }
+
+    /// A bit for each stage whose output this one reads.
+    pub(super) fn inputs(&self, stage: usize) -> Needs {
+        self.job.inputs_of(self.stages[stage]).fold(0, |bits, input| bits | 1 << input)
     }
 
     /// The first of the needed stages that reads the summary.
@@ -242,11 +258,12 @@ impl Dataflow {
     }
 
     /// Starts a task at the `step`th cell, if it can. It takes later cells too while they are on its node.
+    /// `busy` has the homes that have been found to take no more for now.
     fn start_stage(
         &mut self,
-        stage: usize,
-        step: usize,
+        (stage, step): (usize, usize),
         needs: &[Needs],
+        busy: &mut BTreeSet<Option<(NodeId, bool)>>,
         workers: &mut Workers,
         context: &mut Context,
     ) {
@@ -256,9 +273,15 @@ impl Dataflow {
             Some(None) => return,
             carried => carried.flatten(),
         };
-        let is_urgent = kind.is_serial() || kind == Stage::Rows && self.is_next_section(first);
+        let is_urgent = kind.is_serial()
+            || kind.feeds_scan()
+            || kind == Stage::Rows && self.is_next_section(first);
         let home_now = self.home(first, stage).map(|node| (node, kind == Stage::WriteSegment));
+        if !is_urgent && busy.contains(&home_now) {
+            return;
+        }
         let Some(worker) = self.choose_worker(home_now, is_urgent, workers, context) else {
+            busy.insert(home_now);
             return;
         };
         let mut epochs = vec![self.input(first, stage)];
@@ -285,7 +308,11 @@ impl Dataflow {
         }
         let work = Work::Epochs { stage: kind, epochs, carried };
         let span = work.span().expect("it has an epoch");
-        let rank = if kind.is_serial() { 0 } else { direction.rank(span) };
+        let rank = match kind {
+            _ if kind.is_serial() => 0,
+            _ if kind.feeds_scan() => 1,
+            _ => direction.rank(span),
+        };
         self.start(Target::Stage(stage, span), work, (worker, rank), workers, context);
     }
 

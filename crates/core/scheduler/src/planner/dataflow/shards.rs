@@ -30,18 +30,16 @@ pub(super) struct Batch {
 impl Dataflow {
     /// Given the cells at which a later stage needs this one, marks instead those that a scan has yet
     /// to cross for them, and asks for their inputs.
-    pub(super) fn need_batches(&self, stage: usize, needs: &mut [Needs]) {
-        let inputs = Vec::from_iter(self.job.inputs_of(self.stages[stage]));
+    pub(super) fn need_batches(&self, stage: usize, done: &[Needs], needs: &mut [Needs]) {
+        let inputs = self.inputs(stage);
         let batches = self.batches[stage].iter().map(|batch| self.cells_in(batch.span));
         let mut is_needed = false;
         for cells in batches.chain([self.unbatched(stage)]).rev().filter(|cells| !cells.is_empty())
         {
             is_needed |= needs[cells.clone()].iter().any(|needs| needs >> stage & 1 == 1);
-            is_needed &= !self.is_done(&self.cells[cells.start], stage);
+            is_needed &= done[cells.start] >> stage & 1 == 0;
             for index in cells.filter(|_| is_needed) {
-                let missing =
-                    inputs.iter().filter(|&&input| !self.is_done(&self.cells[index], input));
-                needs[index] |= missing.fold(1 << stage, |bits, input| bits | 1 << input);
+                needs[index] |= 1 << stage | inputs & !done[index];
             }
         }
     }
@@ -67,7 +65,8 @@ impl Dataflow {
         }
         for index in 0..self.batches[stage].len() {
             let span = self.batches[stage][index].span;
-            if !self.cells_in(span).all(|cell| self.is_ready(cell, stage, needs)) {
+            let has_begun = self.batches[stage][index].shards.iter().all(Slot::has_begun);
+            if has_begun || !self.cells_in(span).all(|cell| self.is_ready(cell, stage, needs)) {
                 continue;
             }
             for shard in 0..self.job.shards() {
@@ -189,7 +188,7 @@ impl Dataflow {
         let (batches, kind) = (&self.batches[stage], self.stages[stage]);
         let slot = &batches[index].shards[shard];
         let carried = match index.checked_sub(1) {
-            _ if slot.is_done || slot.task.is_some() => return None,
+            _ if slot.has_begun() => return None,
             Some(before) => batches[before].shards[shard].blobs.get(1)?.clone(),
             None => Blob::EMPTY,
         };
