@@ -32,6 +32,7 @@ The problems that they describe are still real.
 ## Passes and questions
 
 - [The linked graph: linking it, storing it and reading it](linked-graph.md)
+- [Linking in parallel](parallel-linking.md)
 - [Reading the graph: fewer requests, and shorter tails](reading-the-graph.md)
 - [Which passes a query needs](passes.md)
 - [A query's own passes on dense guests](own-passes.md)

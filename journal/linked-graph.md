@@ -40,6 +40,8 @@ seventh of a byte an edge, so `blowup` looks small and is slow to read. Edges te
 
 ## Linking
 
+The scans have [since been sharded](parallel-linking.md).
+
 **What the forward scan evaluates.** Only a union that no input of its own epoch reaches can turn out clean or a copy. So only those, where a live exit needs them, are on the chain:
 about 10,000 an epoch on routing. All the others get their keys in `prune`, with gaps where a union later vanishes.
 
