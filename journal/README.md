@@ -77,6 +77,7 @@ The problems that they describe are still real.
 - [The oracle's sets](oracle-sets.md), and [random guests](property-tests.md)
 - [The simulation](simulation.md) ‡ The bugs that it lists were the first scheduler's.
 - [The fault checker](fault-checker.md)
+- [The test suite: its time, and its flaky tests](test-suite.md)
 - [One benchmark program](one-benchmark-program.md), [checking its answers](bench-oracle.md), and [checking beyond the oracle's reach](checking-at-full-size.md)
 
 ## Measurements of the first scheduler
