@@ -201,10 +201,9 @@ tests:
               summary: More than a fifth of all submissions are refused as busy.
               runbook: queries are refused as `busy`
 
-  - name: an answer that is too large, and then a crash
+  - name: a query fails
     interval: 1m
     input_series:
-      - { series: 'contrail_queries_failed_total{code="answer_too_large"}', values: 0x2 1x40 }
       - { series: 'contrail_queries_failed_total{code="crashed"}', values: 0x9 1x33 }
     alert_rule_test:
       - { alertname: ContrailQueriesFailed, eval_time: 8m, exp_alerts: [] }

@@ -128,7 +128,7 @@ groups:
           runbook: queries are refused as `busy`
 
       - alert: ContrailQueriesFailed
-        expr: sum by (code) (increase(contrail_queries_failed_total{code!="answer_too_large"}[15m])) > 0
+        expr: sum by (code) (increase(contrail_queries_failed_total[15m])) > 0
         labels: { severity: warning }
         annotations:
           summary: "A query failed with {{ $labels.code }}."

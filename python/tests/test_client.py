@@ -73,6 +73,21 @@ def test_a_table_says_what_the_canonical_answer_and_the_events_say(link: str, ru
     assert (event.time, event.channel) == (last.source_time.value, last.source_channel)
 
 
+@pytest.mark.parametrize(("last", "on_demand"), [(9050, False), (12000, True)])
+def test_an_answer_tells_its_size_and_is_read_in_ranges(
+    link: str, run: Run, last: int, on_demand: bool
+) -> None:
+    query: contrail.Query = {"sinks": [{"events": (9000, last)}]}
+    answer = contrail.connect(link).recording("morning").query(query)
+    expected = run("query", "morning", "--spec", "-", "--sequential", input=json.dumps(query))
+    assert canonical(list(answer.rows())) == expected
+    size = answer.size()
+    assert size.on_demand == on_demand
+    assert on_demand or (size.rows, size.bytes) == (expected.count("\n"), len(expected))
+    parts = [canonical(list(part.rows())) for part in answer.split(3)]
+    assert all(parts) and len(parts) == 3 and "".join(parts) == expected
+
+
 def test_a_search_turns_pages_and_keeps_to_its_limits(link: str, run: Run) -> None:
     morning = contrail.connect(link).recording("morning")
     found = list(morning.search("BOOKED", side="output", since=datetime(2026, 3, 2, 9)))

@@ -4,7 +4,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect, type Page } from "@playwright/test";
 import { asyncBufferFromFile, parquetReadObjects } from "hyparquet";
-import { button, PROGRAM, run, test } from "./harness";
+import { button, PROGRAM, run, serve, test } from "./harness";
 
 /** The hostile message, a dense stretch of events, and some that are far apart. */
 const sinks = [[0, 1], [200, 400], ...[7000, 19_000, 30_001].map((one) => [one, one])].map(
@@ -61,4 +61,15 @@ test("a table that is too large is left to the command line", async ({ page, uiL
   await open(page, uiLink, {});
   await button(page, "CSV").click();
   await expect(page.getByRole("alert")).toContainText(/contrail results \w+ --format csv/);
+});
+
+test("an answer that is too large to store says so, and shows its rows", ({ page, echo }) => {
+  const look = async (link: string) => {
+    await open(page, link, {});
+    await expect(page.getByText(/It has an estimated [\d.]+ MiB/)).toBeVisible();
+    await expect(page.getByText(/about [\d,]+ rows in/)).toBeVisible();
+    await expect(page.getByRole("link", { name: "Next outputs" })).toBeVisible();
+    await page.goto("about:blank");
+  };
+  return serve(echo, look, ["--answer-size", "5MB"]);
 });

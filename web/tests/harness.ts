@@ -62,8 +62,12 @@ function recordShop(folder: string): Promise<string> {
 }
 
 /** Runs `contrail ui` for as long as `use` does. */
-async function serve(recording: string, use: (link: string) => Promise<void>) {
-  const server = spawn(PROGRAM, ["ui", recording, "--jobs", "2"], {
+export async function serve(
+  recording: string,
+  use: (link: string) => Promise<void>,
+  options: string[] = [],
+) {
+  const server = spawn(PROGRAM, ["ui", recording, "--jobs", "2", ...options], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const exit = once(server, "exit");

@@ -4,7 +4,7 @@ from contrail.answer import Answer
 from contrail.client import Client, connect
 from contrail.recording import Recording
 from contrail.transport import ContrailError
-from contrail.values import Event, Grain, Policy, Query, Row, Side, Step, Term
+from contrail.values import Event, Grain, Policy, Query, Row, Side, Size, Step, Term
 
 __all__ = [
     "Answer",
@@ -17,6 +17,7 @@ __all__ = [
     "Recording",
     "Row",
     "Side",
+    "Size",
     "Step",
     "Term",
     "connect",

@@ -1,5 +1,6 @@
 """Reading an answer, as rows or as a table. docs/users/tables.md defines the columns."""
 
+import copy
 import hashlib
 import json
 import time
@@ -11,7 +12,7 @@ import pyarrow as pa
 
 from contrail.lookup import EventIndex
 from contrail.transport import STREAM_SILENCE_SECONDS, ContrailError, Transport
-from contrail.values import Event, Grain, Row
+from contrail.values import Event, Grain, Row, Size
 
 if TYPE_CHECKING:
     import duckdb
@@ -27,6 +28,8 @@ EVENT_COLUMNS: dict[str, pa.DataType] = {
     "text": pa.string(),
 }
 
+STATUS_SECONDS = 0.2
+
 Record = tuple[int | str, ...]
 
 
@@ -38,6 +41,8 @@ class Answer:
         self._recording: str = status["recording"]
         self._grain: Grain = status["query"].get("grain", "byte")
         self._sinks_are_outputs = not {"state", "branches"} & status["query"].keys()
+        self._after: int | None = None
+        self._through: int | None = None
         self.id: str = status["id"]
 
     def __repr__(self) -> str:
@@ -47,12 +52,40 @@ class Answer:
         """`running`, `done`, `failed` or `cancelled`."""
         return str(self._transport.call("GET", f"/v1/queries/{self.id}")["state"])
 
+    def size(self) -> Size:
+        """Of the whole answer's canonical text. It waits for the query, but reads no row."""
+        while True:
+            status = self._transport.call("GET", f"/v1/queries/{self.id}")
+            if status["error"]:
+                raise ContrailError.from_json(status["error"])
+            if answer := status["answer"]:
+                return Size(int(answer["rows"]), int(answer["bytes"]), answer["on_demand"])
+            time.sleep(STATUS_SECONDS)
+
+    def between(self, after: int | None, through: int | None) -> "Answer":
+        """The rows whose sink is above `after` and at most `through`. None leaves an end open."""
+        part = copy.copy(self)
+        part._after = max((end for end in (after, self._after) if end is not None), default=None)
+        ends = (end for end in (through, self._through) if end is not None)
+        part._through = min(ends, default=None)
+        return part
+
+    def split(self, count: int) -> list["Answer"]:
+        """At most `count` ranges that hold each row once, in order. Threads may read one each."""
+        path = f"/v1/queries/{self.id}/ranges"
+        ranges = self._transport.call("GET", path, params={"count": count})["ranges"]
+        return [
+            self.between(None if one["after"] is None else int(one["after"]), int(one["through"]))
+            for one in ranges
+        ]
+
     def cancel(self) -> None:
         self._transport.call("POST", f"/v1/queries/{self.id}/cancel")
 
     def rows(self) -> Iterator[Row]:
         """The rows as they become final, with no gap or repeat if a node fails meanwhile."""
-        digest, after, failing_since = hashlib.sha256(), None, None
+        digest, after, failing_since = hashlib.sha256(), self._after, None
+        is_whole = self._after is None and self._through is None
         while True:
             try:
                 for line in self._lines(after):
@@ -65,9 +98,9 @@ class Answer:
                     note = json.loads(line[1:])
                     if "error" in note:
                         raise ContrailError.from_json(note["error"])
-                    if "end" in note and note["end"]["sha256"] != digest.hexdigest():
-                        raise ContrailError("internal", "the rows do not match their SHA-256")
                     if "end" in note:
+                        if is_whole and note["end"]["sha256"] not in (None, digest.hexdigest()):
+                            raise ContrailError("internal", "the rows do not match their SHA-256")
                         return
                     failing_since = None
                 raise ContrailError("unavailable", "the answer's stream ended early")
@@ -103,7 +136,8 @@ class Answer:
 
     def _lines(self, after: int | None) -> Iterator[bytes]:
         """One stream's whole lines. An unfinished last line is dropped."""
-        path, params = f"/v1/queries/{self.id}/results", {"format": "canonical", "after": after}
+        path = f"/v1/queries/{self.id}/results"
+        params = {"format": "canonical", "after": after, "through": self._through}
         with self._transport.open("GET", path, params, timeout=STREAM_SILENCE_SECONDS) as reply:
             unfinished: list[bytes] = []
             for piece in reply.iter_bytes():

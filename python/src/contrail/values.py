@@ -43,6 +43,14 @@ class Row(NamedTuple):
     sources: list[Range]
 
 
+class Size(NamedTuple):
+    """Exact, unless the answer is `on_demand`: too large to store, and computed as it is read."""
+
+    rows: int
+    bytes: int
+    on_demand: bool
+
+
 @dataclass(frozen=True, slots=True)
 class Event:
     """An input or an output. `data` is the part of it that begins at `offset`."""

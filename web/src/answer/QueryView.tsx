@@ -6,10 +6,10 @@ import { type Question, questionOf, sentence } from "../api/question";
 import { State, secondsTaken } from "../lists/QueryTable";
 import { useAsk } from "../parts/Asking";
 import { Choice, PolicyChoice } from "../parts/Choice";
-import { Awaiting, Problem } from "../parts/Notice";
+import { Awaiting, Notice, Problem } from "../parts/Notice";
 import { sideIn } from "../recording/filter";
 import { useRecording } from "../recording/RecordingView";
-import { counted, duration } from "../words";
+import { counted, duration, size } from "../words";
 import { Answer } from "./Answer";
 import { Decisions } from "./Decisions";
 import { Details } from "./Details";
@@ -60,7 +60,8 @@ function Heading({ status }: { status: QueryStatus }) {
   const { progress, answer, attempts } = status;
   const facts = [
     `asked by ${status.user}`,
-    answer && `${counted(answer.rows, "row")} in ${duration(secondsTaken(status))}`,
+    answer &&
+      `${answer.on_demand ? "about " : ""}${counted(answer.rows, "row")} in ${duration(secondsTaken(status))}`,
     answer && progress && `${progress.warmth}, ${progress.core_seconds.toFixed(1)} core-seconds`,
     attempts > 1 && `taken over ${counted(attempts - 1, "time")}`,
   ];
@@ -124,13 +125,23 @@ function Outcome({ status }: { status: QueryStatus }) {
       {label}
     </button>
   );
-  if (status.error) {
-    const isCoarserBetter = status.error.code === "answer_too_large" && question.grain === "byte";
-    const next = isCoarserBetter
-      ? offer("Ask about whole events", { grain: "event" })
-      : offer("Ask again", {});
-    return <Problem thrown={status.error} actions={next} />;
-  }
+  if (status.error) return <Problem thrown={status.error} actions={offer("Ask again", {})} />;
+  const coarser = question.grain === "byte" && offer("Ask about whole events", { grain: "event" });
+  return (
+    <>
+      {status.answer?.on_demand && (
+        <Notice title="This answer is too large to store" actions={coarser}>
+          It has an estimated {size(status.answer.bytes)} of text, and each part is computed as you
+          look at it. The command line reads all of it: contrail expand {status.id} --out FOLDER
+        </Notice>
+      )}
+      <Rows status={status} />
+    </>
+  );
+}
+
+function Rows({ status }: { status: QueryStatus }) {
+  const question = questionOf(status);
   if (status.answer?.rows === "0") return <Empty status={status} />;
   if (question.sinks) return <OfOutputs status={status} />;
   if (!status.answer) return null;

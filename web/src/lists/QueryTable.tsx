@@ -103,7 +103,10 @@ function Rows({ queries }: { queries: QueryStatus[] }) {
               <State status={status} />
             </td>
             <td className="number">{duration(secondsTaken(status))}</td>
-            <td className="number">{status.answer && digits(status.answer.rows)}</td>
+            <td className="number">
+              {status.answer?.on_demand && "about "}
+              {status.answer && digits(status.answer.rows)}
+            </td>
           </tr>
         ))}
       </tbody>

@@ -30,7 +30,6 @@ const ADVICE: Partial<Record<Failure["code"], [title: string, next: string]>> = 
     "This server cannot answer now",
     "Saved queries carry on, and the same link works on any other node.",
   ],
-  answer_too_large: ["The answer is too large", `${NARROW} Whole events take less than bytes.`],
   over_budget: ["The query needs too much memory", NARROW],
   cancelled: ["The query was cancelled", "Asking again reuses what it had replayed."],
   bad_recording: ["The recording is damaged", "`contrail replay` checks it. Upload it again."],

@@ -32,7 +32,7 @@ pub(crate) struct Form {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-enum Format {
+pub(crate) enum Format {
     /// A line for each sink: the sink, a tab, and its sources
     Canonical,
     /// One object, which is closed only once the answer is complete
@@ -58,7 +58,22 @@ enum Encoder {
 
 const JSON_OPENING: &str = "{\"rows\": [\n";
 
+impl Format {
+    pub(crate) fn extension(self) -> &'static str {
+        match self {
+            Format::Canonical => "txt",
+            Format::Json => "json",
+            Format::Csv => "csv",
+            Format::Parquet => "parquet",
+        }
+    }
+}
+
 impl Form {
+    pub(crate) fn of_file(format: Format, path: PathBuf) -> Form {
+        Form { format, json: false, out: Some(path), with_events: false }
+    }
+
     /// `events` are given exactly if `with_events` is set.
     pub(crate) fn printer(&self, events: Option<Events>) -> anyhow::Result<Printer> {
         let format = if self.json { Format::Json } else { self.format };

@@ -1,12 +1,13 @@
 //! Answering a query on a cluster.
 
 use anyhow::Context;
-use contrail_api::Progress;
+use bytesize::ByteSize;
+use contrail_api::{AnswerSummary, Progress};
 use contrail_client::{Client, Piece, Results};
 use contrail_query::{Query, Row};
 use contrail_recording::RecordingId;
 
-use crate::{exit::ClosedPipe, progress};
+use crate::{exit::ClosedPipe, progress, words};
 
 /// Takes whole lines of a canonical answer, some at a time.
 pub(crate) type DeliverText<'a> = &'a mut dyn FnMut(&[u8]) -> anyhow::Result<()>;
@@ -79,4 +80,15 @@ pub(crate) fn describe(progress: &Progress) -> String {
         .into_iter()
         .filter_map(|(name, crossed)| Some(format!(", {name} pass {}", crossed?)));
     format!("{epochs_done} of {epochs} epochs ({}){}", warmth.name(), passes.collect::<String>())
+}
+
+pub(crate) fn describe_answer(answer: &AnswerSummary) -> String {
+    let (rows, size) = (words::counted(answer.rows.0, "row"), ByteSize(answer.bytes.0));
+    match &answer.sha256 {
+        Some(sha256) => format!("{rows}, {size}, SHA-256 {sha256}"),
+        None => format!(
+            "an estimated {rows} and {size}. It is too large to store, so any range of it is \
+             computed as it is read, for as long as the recording is kept"
+        ),
+    }
 }

@@ -1,7 +1,7 @@
 //! Cuts a stream of text into whole rows, each passed on exactly once.
 
 use bytes::{Bytes, BytesMut};
-use memchr::{memchr, memrchr};
+use memchr::{memchr, memchr_iter, memrchr};
 
 /// Remembers the last sink that it let through, so that a stream can be started over from any
 /// earlier row with no gap and no repeat. It holds at most one unfinished row.
@@ -19,6 +19,10 @@ impl Cursor {
     /// Prepares for a new stream, which must begin with a row and reach back to the returned sink.
     pub fn restart(&mut self) -> Option<u64> {
         self.unfinished.clear();
+        self.last_sink
+    }
+
+    pub fn last_sink(&self) -> Option<u64> {
         self.last_sink
     }
 
@@ -48,6 +52,22 @@ impl Cursor {
         }
         rows.freeze()
     }
+}
+
+/// Those of some whole rows whose sink is at most `last`, and whether no later row can be such.
+pub fn rows_through(rows: Bytes, last: u64) -> (Bytes, bool) {
+    let last_row = memrchr(b'\n', &rows[..rows.len().saturating_sub(1)]).map_or(0, |end| end + 1);
+    if sink(&rows[last_row..]) < Some(last) {
+        return (rows, false);
+    }
+    let mut starts = std::iter::once(0).chain(memchr_iter(b'\n', &rows).map(|end| end + 1));
+    let first_beyond = starts.find(|&start| sink(&rows[start..]) > Some(last));
+    (rows.slice(..first_beyond.unwrap_or(rows.len())), true)
+}
+
+/// The last sink that follows a newline in some text, which may be cut anywhere.
+pub fn last_sink_in(text: &[u8]) -> Option<u64> {
+    sink(&text[memrchr(b'\n', &text[..memrchr(b'\t', text)?])? + 1..])
 }
 
 fn sink(row: &[u8]) -> Option<u64> {

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use crate::compact::{Compactor, Expander, MalformedRow};
-pub use crate::cursor::Cursor;
+pub use crate::cursor::{Cursor, last_sink_in, rows_through};
 pub use crate::part_store::PartStore;
 pub use crate::reader::{PartMemory, Reader, Reservation};
 pub use crate::writer::{SpareParts, Writer};
@@ -53,8 +53,6 @@ struct Index {
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the answer is larger than the limit of {0} bytes; select fewer sources or sinks")]
-    TooLarge(u64),
     /// Only computing it again will help.
     #[error("the stored answer is {0}")]
     Lost(&'static str),

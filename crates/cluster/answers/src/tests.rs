@@ -33,7 +33,7 @@ async fn write(part_store: &PartStore, rows: &[Row]) -> Writer {
 }
 
 async fn write_with(part_store: &PartStore, rows: &[Row], spare: &SpareParts) -> Writer {
-    let mut writer = Writer::new(part_store.clone(), u64::MAX, spare.clone());
+    let mut writer = Writer::new(part_store.clone(), spare.clone());
     // A prime, so that the cuts fall anywhere in a row.
     for piece in canonical_text(rows).as_bytes().chunks(99_991) {
         writer.append(piece).await.unwrap();
@@ -76,13 +76,13 @@ async fn a_large_answer_resumes_at_any_cursor_in_bounded_memory() {
 #[tokio::test]
 async fn a_long_row_leaves_its_thread_to_others_while_it_is_written() {
     let (part_store, rows) = (stalled_folder(), rows([1, PART_BYTES as u64 / 6, 1]));
-    let mut writer = Writer::new(part_store, u64::MAX, SpareParts::new(4 * PART_BYTES as u64));
+    let mut writer = Writer::new(part_store, SpareParts::new(4 * PART_BYTES as u64));
     let (answer, expected) = (writer.answer(), canonical_text(&rows));
     let mut appending = Box::pin(writer.append(expected.as_bytes()));
     assert!(futures::poll!(&mut appending).is_pending());
     assert!(answer.bytes() < expected.len() as u64 * 2 / 3);
     appending.await.unwrap();
-    assert_eq!(writer.close().sha256, hex::encode(Sha256::digest(&expected)));
+    assert_eq!(writer.close().sha256.unwrap(), hex::encode(Sha256::digest(&expected)));
     assert!(read(&answer, None).await.unwrap() == expected);
 }
 
@@ -129,15 +129,10 @@ async fn spare_parts_carry_one_large_answer_past_a_stalled_store_and_come_back()
 
 #[tokio::test]
 async fn a_cut_answer_does_not_look_whole() {
-    let rows = rows([1, 1, 1]);
-    let limit = canonical_text(&rows[..2]).len() as u64;
-    let mut writer = Writer::new(stalled_folder(), limit, SpareParts::new(0));
+    let rows = rows([1, 1]);
+    let mut writer = Writer::new(stalled_folder(), SpareParts::new(0));
     let answer = writer.answer();
-    writer.append(canonical_text(&rows[..2]).as_bytes()).await.unwrap();
-    assert!(matches!(
-        writer.append(canonical_text(&rows[2..]).as_bytes()).await,
-        Err(Error::TooLarge(_))
-    ));
+    writer.append(canonical_text(&rows).as_bytes()).await.unwrap();
     drop(writer);
     assert!(matches!(read(&answer, None).await, Err(Error::Abandoned)));
 }

@@ -32,7 +32,6 @@ pub struct Writer {
     put_slots: Arc<Semaphore>,
     spare: SpareParts,
     borrowed: Vec<OwnedSemaphorePermit>,
-    bytes_max: u64,
     rows: u64,
     /// Where the unfinished row begins, and its first bytes.
     row_offset: u64,
@@ -56,7 +55,7 @@ impl SpareParts {
 }
 
 impl Writer {
-    pub fn new(part_store: PartStore, bytes_max: u64, spare: SpareParts) -> Writer {
+    pub fn new(part_store: PartStore, spare: SpareParts) -> Writer {
         Writer {
             part_store,
             text: watch::Sender::default(),
@@ -64,7 +63,6 @@ impl Writer {
             put_slots: Arc::new(Semaphore::new(PUTS_AT_ONCE)),
             spare,
             borrowed: Vec::new(),
-            bytes_max,
             rows: 0,
             row_offset: 0,
             row_head: Vec::new(),
@@ -81,9 +79,6 @@ impl Writer {
     /// Takes the next bytes of canonical text, cut anywhere. It waits only while the store is behind.
     /// After an error the writer must be dropped.
     pub async fn append(&mut self, mut rest: &[u8]) -> Result<(), Error> {
-        if self.bytes() + rest.len() as u64 > self.bytes_max {
-            return Err(Error::TooLarge(self.bytes_max));
-        }
         while !rest.is_empty() {
             if self.text.borrow().index.tail.len() == PART_BYTES {
                 self.seal().await?;
@@ -129,7 +124,8 @@ impl Writer {
         AnswerSummary {
             rows: self.rows.into(),
             bytes: self.bytes().into(),
-            sha256: hex::encode(self.digest.clone().finalize()),
+            sha256: Some(hex::encode(self.digest.clone().finalize())),
+            on_demand: false,
         }
     }
 
@@ -144,6 +140,15 @@ impl Writer {
         }
         self.is_stored = true;
         Ok(self.text.borrow().index.encode())
+    }
+
+    /// Deletes what was written of an answer that will not be stored. A part that is still on its way
+    /// would outlast the deletion, so those are waited for.
+    pub async fn discard(&mut self) -> Result<(), Error> {
+        while !self.puts.is_empty() {
+            _ = self.finish_oldest_put().await;
+        }
+        self.part_store.delete().await
     }
 
     /// Makes a part of the tail, and starts to store it.

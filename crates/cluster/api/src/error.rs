@@ -52,8 +52,9 @@ pub enum ErrorCode {
     Unavailable,
     /// The recording is damaged, or its replay diverges.
     BadRecording,
-    AnswerTooLarge,
     /// The query needs more memory than a worker may use.
+    // A query that an earlier release saved may have ended with the other name.
+    #[serde(alias = "answer_too_large")]
     OverBudget,
     /// The query kept crashing the nodes that worked on it.
     Crashed,
@@ -61,7 +62,7 @@ pub enum ErrorCode {
     StoreFailed,
     /// The store has no room for the upload or the answer. Deleting recordings makes room.
     StoreFull,
-    /// The stored answer is lost, and so is the recording from which to compute it again.
+    /// The answer is not in the store, and cannot be computed, as when its recording is deleted.
     AnswerLost,
     Cancelled,
     Internal,
@@ -93,7 +94,7 @@ impl ErrorCode {
             }
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-            BadRecording | AnswerTooLarge | OverBudget => StatusCode::UNPROCESSABLE_ENTITY,
+            BadRecording | OverBudget => StatusCode::UNPROCESSABLE_ENTITY,
             StoreFull => StatusCode::INSUFFICIENT_STORAGE,
             AnswerLost => StatusCode::GONE,
             Crashed | StoreFailed | Internal => StatusCode::INTERNAL_SERVER_ERROR,
@@ -107,12 +108,7 @@ impl ErrorCode {
             || self.status().is_client_error()
                 && !matches!(
                     self,
-                    Busy | RecordingInUse
-                        | Unauthenticated
-                        | Forbidden
-                        | Cancelled
-                        | AnswerTooLarge
-                        | OverBudget
+                    Busy | RecordingInUse | Unauthenticated | Forbidden | Cancelled | OverBudget
                 )
     }
 }

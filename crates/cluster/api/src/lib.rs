@@ -27,7 +27,7 @@ pub use number::Big;
 pub use queries::{
     AnswerSummary, COMPACT_ROWS, EpochList, EpochProgress, Held, IDEMPOTENCY_KEY, JobKind, JsonRow,
     NOTE_MARK, NewQuery, Note, Progress, QueryFilter, QueryPage, QueryState, QueryStatus,
-    ResultsFormat, ResultsRequest, Warmth,
+    RangeList, RangesRequest, ResultsFormat, ResultsRequest, SinkRange, Warmth,
 };
 pub use recordings::{
     ClaimChange, ClaimChoice, NewUpload, Readers, Rebuild, RecordingFilter, RecordingList,

@@ -146,12 +146,41 @@ pub enum Warmth {
     Linked,
 }
 
-/// Describes the whole canonical text, wherever a stream of it began.
+/// Describes the whole canonical text, wherever a stream of it began or ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AnswerSummary {
+    /// Exact for a stored answer, and an estimate for one that is `on_demand`.
     pub rows: Big,
+    /// The same holds as for `rows`.
     pub bytes: Big,
-    pub sha256: String,
+    /// Only a stored answer has one.
+    pub sha256: Option<String>,
+    /// The answer is too large to store, so each range of it is computed when it is read.
+    #[serde(default)]
+    pub on_demand: bool,
+}
+
+/// Some of an answer's rows. An absent end is open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SinkRange {
+    /// The range begins with the next sink after this.
+    pub after: Option<Big>,
+    /// The last sink in the range.
+    pub through: Option<Big>,
+}
+
+/// In ascending order. Each row of the answer lies in exactly one.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RangeList {
+    pub ranges: Vec<SinkRange>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RangesRequest {
+    /// From 1 to 4,096. A query with few sinks gets fewer.
+    pub count: u32,
 }
 
 /// A line of a results stream that is not a row. The last line is an `end` or an `error`; a
@@ -178,6 +207,8 @@ pub struct JsonRow {
 pub struct ResultsRequest {
     /// The last sink that the client has. Only later rows are sent.
     pub after: Option<Big>,
+    /// The last sink that it wants.
+    pub through: Option<Big>,
     #[serde(default)]
     #[param(inline, required = false)]
     pub format: ResultsFormat,

@@ -2,7 +2,7 @@
 
 use contrail_api::{
     ClusterView, Explanation, ExplanationRequest, Graph, GraphList, IDEMPOTENCY_KEY, NewQuery,
-    QueryFilter, QueryPage, QueryStatus, Spec,
+    QueryFilter, QueryPage, QueryStatus, RangeList, RangesRequest, SinkRange, Spec,
 };
 use contrail_query::{Policy, Query};
 use contrail_recording::RecordingId;
@@ -46,6 +46,13 @@ impl Client {
 
     pub async fn status(&self, id: &str) -> Result<QueryStatus, Error> {
         self.json(|node| node.request(Method::GET, &query_path(id, ""))).await
+    }
+
+    /// At most `count` ranges, which together hold each row of the query's answer once.
+    pub async fn ranges(&self, id: &str, count: u32) -> Result<Vec<SinkRange>, Error> {
+        let (path, request) = (query_path(id, "/ranges"), RangesRequest { count });
+        let list = self.json::<RangeList>(|node| node.request(Method::GET, &path).query(&request));
+        Ok(list.await?.ranges)
     }
 
     /// A query that has already ended stays as it is.

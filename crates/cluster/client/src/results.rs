@@ -6,7 +6,7 @@ use bytes::Bytes;
 use contrail_answers::{Cursor, Expander};
 use contrail_api::{
     AnswerSummary, Big, COMPACT_ROWS, ErrorCode, NOTE_MARK, Note, Progress, ResultsFormat,
-    ResultsRequest,
+    ResultsRequest, SinkRange,
 };
 use memchr::memchr;
 use reqwest::Response;
@@ -31,6 +31,7 @@ const PIECE_BYTES: usize = 256 << 10;
 pub struct Results {
     client: Client,
     path: String,
+    through: Option<Big>,
     /// With the node that it comes from.
     response: Option<(Response, usize)>,
     /// How often another node has overtaken the one that was being read.
@@ -44,7 +45,7 @@ pub struct Results {
     expander: Option<Expander>,
     /// Whole lines that the cursor has let through, and that have not been handed out.
     rows: Bytes,
-    /// Of all rows, if the stream began with the first.
+    /// Of all rows, if the stream is of all.
     digest: Option<Sha256>,
     progress: Option<Progress>,
     /// When the first connection failed, of those since the query was last seen to move.
@@ -63,19 +64,25 @@ pub enum Piece {
 impl Client {
     /// The rows whose sink is above `after`. Nothing is sent before the first [`Results::next`].
     pub fn results(&self, id: &str, after: Option<u64>) -> Results {
+        self.results_in(id, SinkRange { after: after.map(Big), through: None })
+    }
+
+    /// The same for any range of sinks.
+    pub fn results_in(&self, id: &str, range: SinkRange) -> Results {
         Results {
             client: self
                 .clone()
                 .with_retry_timeout(self.retry_timeout().saturating_mul(RETRY_TIMEOUT_FACTOR)),
             path: query_path(id, "/results"),
+            through: range.through,
             response: None,
             moves: 0,
             unread: Bytes::new(),
             note: Vec::new(),
-            cursor: Cursor::after(after),
+            cursor: Cursor::after(range.after.map(|sink| sink.0)),
             expander: None,
             rows: Bytes::new(),
-            digest: after.is_none().then(Sha256::new),
+            digest: (range == SinkRange::default()).then(Sha256::new),
             progress: None,
             failing_since: None,
         }
@@ -95,11 +102,22 @@ impl Client {
 }
 
 impl Results {
-    /// Fails if the query failed or was cancelled, or if no node could serve it for a long time.
+    /// Fails if the query failed or was cancelled, or if for a long time no node could serve it, or
+    /// none had room to compute an on-demand answer.
     pub async fn next(&mut self) -> Result<Piece, Error> {
         loop {
             let problem = match self.next_on_this_connection().await {
                 Err(Error::Unreachable(problem)) => problem,
+                Err(Error::Api(refusal)) if refusal.code == ErrorCode::Busy => {
+                    self.response = None;
+                    let waited = self.failing_since.get_or_insert_with(Instant::now).elapsed();
+                    if waited >= self.client.retry_timeout() {
+                        return Err(refusal.into());
+                    }
+                    sleep(Duration::from_secs(refusal.retry_after_seconds.unwrap_or(1).into()))
+                        .await;
+                    continue;
+                }
                 Ok(Piece::Progress(progress)) => {
                     if self.progress.replace(progress.clone()).as_ref() != Some(&progress) {
                         self.failing_since = None;
@@ -156,7 +174,11 @@ impl Results {
             None => {
                 self.note.clear();
                 let after = self.cursor.restart().map(Big);
-                let request = ResultsRequest { after, format: ResultsFormat::Canonical };
+                let request = ResultsRequest {
+                    after,
+                    through: self.through,
+                    format: ResultsFormat::Canonical,
+                };
                 let build = |node: &Node| {
                     node.stream(&self.path).query(&request).header(ACCEPT, COMPACT_ROWS)
                 };
@@ -198,11 +220,11 @@ impl Results {
             }
             Note::Error(error) => Err(error.into()),
             Note::End(summary) => {
-                match self.digest.clone().map(|digest| hex::encode(digest.finalize())) {
-                    Some(sha256) if sha256 != summary.sha256 => Err(Error::Garbled(format!(
-                        "its SHA-256 is {sha256}, and should be {}",
-                        summary.sha256
-                    ))),
+                let digest = self.digest.clone().map(|digest| hex::encode(digest.finalize()));
+                match digest.zip(summary.sha256.clone()) {
+                    Some((found, told)) if found != told => {
+                        Err(Error::Garbled(format!("its SHA-256 is {found}, and should be {told}")))
+                    }
                     _ => Ok(Piece::End(summary)),
                 }
             }

@@ -17,7 +17,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use contrail_api::{
     ApiError, ClusterView, EpochList, ErrorCode, LoadPage, LoadedNode, NodeView, QueryFilter,
-    QueryPage, QueryStatus, SavedRecording, Token,
+    QueryPage, QueryStatus, SavedRecording, SinkRange, Token,
 };
 use contrail_engine::{Config, Engine, QueryId};
 use contrail_query::{Policy, Query};
@@ -47,6 +47,8 @@ pub struct Machine {
     pub config: Config,
     /// Where its linked graphs are kept, if anywhere.
     pub graph_store: Option<Arc<dyn ObjectStore>>,
+    /// A larger answer is not kept, but computed as it is read.
+    pub answer_bytes_max: u64,
 }
 
 /// A server that is listening, and not yet answering.
@@ -69,7 +71,7 @@ struct LocalService {
 impl LocalServer {
     /// Port 0 stands for any that is free.
     pub async fn listen(machine: Machine, port: u16) -> anyhow::Result<LocalServer> {
-        let Machine { recording, name, config, graph_store } = machine;
+        let Machine { recording, name, config, graph_store, answer_bytes_max } = machine;
         let listener = crate::listen((Ipv4Addr::LOCALHOST, port).into()).await?;
         let node = NodeView {
             name: NAME.into(),
@@ -95,8 +97,10 @@ impl LocalServer {
         let quotas = Quotas::new(&MemoryPlan::of(config.memory_bytes), &Default::default());
         let engine = Engine::local(config, recording.clone(), graph_store)
             .context("cannot start the engine")?;
-        let queries =
-            Arc::new(LocalQueries::new(engine.clone(), NAME).context("cannot keep answers")?);
+        let queries = Arc::new(
+            LocalQueries::new(engine.clone(), NAME, answer_bytes_max)
+                .context("cannot keep answers")?,
+        );
         let secret = Secret::generate();
         let service = LocalService {
             engine,
@@ -268,11 +272,12 @@ impl Service for LocalService {
 
     async fn results(
         &self,
+        _: &Token,
         id: QueryId,
-        after: Option<u64>,
+        range: SinkRange,
         memory: StreamMemory,
     ) -> Result<Pieces, ApiError> {
-        self.queries.results(id, after, memory)
+        self.queries.results(id, range, memory)
     }
 }
 

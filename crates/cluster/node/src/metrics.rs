@@ -35,8 +35,7 @@ pub(crate) struct QueryMetrics {
 pub(crate) struct FailureCounts(Family<Label, Counter>);
 
 /// The codes that an operator may have to act on. The rest are counted as `other`.
-const FAILURE_CODES: [(ErrorCode, &str); 6] = [
-    (ErrorCode::AnswerTooLarge, "answer_too_large"),
+const FAILURE_CODES: [(ErrorCode, &str); 5] = [
     (ErrorCode::BadRecording, "bad_recording"),
     (ErrorCode::Crashed, "crashed"),
     (ErrorCode::Internal, "internal"),

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use contrail_api::{
     ApiError, ClusterView, EpochList, ErrorCode, LoadPage, QueryFilter, QueryPage, QueryStatus,
-    SavedRecording, Token,
+    SavedRecording, SinkRange, Token,
 };
 use contrail_engine::{Engine, QueryId};
 use contrail_peers::Piece;
@@ -69,11 +69,12 @@ pub(crate) trait Service: Send + Sync {
     /// JSON in the Trace Event format.
     async fn trace(&self, id: QueryId) -> Result<Bytes, ApiError>;
     async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError>;
-    /// The rows whose sinks are above `after`.
+    /// The rows of the range, and perhaps later ones. If they must be computed, `reader` pays.
     async fn results(
         &self,
+        reader: &Token,
         id: QueryId,
-        after: Option<u64>,
+        range: SinkRange,
         memory: StreamMemory,
     ) -> Result<Pieces, ApiError>;
 }
@@ -221,11 +222,12 @@ impl Service for Node {
 
     async fn results(
         &self,
+        reader: &Token,
         id: QueryId,
-        after: Option<u64>,
+        range: SinkRange,
         memory: StreamMemory,
     ) -> Result<Pieces, ApiError> {
-        Ok(Box::new(self.queries.results(id, after, memory).await?))
+        Ok(Box::new(self.queries.results(reader, id, range, memory).await?))
     }
 }
 

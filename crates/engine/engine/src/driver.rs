@@ -64,6 +64,12 @@ const FRONT_BYTES: u64 = 24 << 20;
 const FRONT_MEMORY_DIVISOR: u64 = 16;
 /// Summaries may take this much of the disk's free room, and each job's other files the rest.
 const SUMMARY_DISK_PERCENT: u64 = 60;
+/// The text that nobody has taken yet may fill one part in this many of the room for a job's files, in
+/// equal shares for the cores. Parts are taken in order, so whatever one has beyond its share is made
+/// while all other cores wait.
+const UNREAD_TEXT_DIVISOR: u64 = 4;
+const UNREAD_TEXT_BYTES_MIN: u64 = 64 << 20;
+const UNREAD_TEXT_BYTES_MAX: u64 = 1 << 30;
 /// A node that has not sent a piece of a file in this time is taken to be out of reach.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
 const PIECES_AT_ONCE: usize = 4;
@@ -84,9 +90,14 @@ impl Driver {
             pool_bytes -= files_bytes_max;
         }
         let disk_bytes = files.free_bytes().min(files_bytes_max);
+        let scratch_bytes = disk_bytes / 100 * (100 - SUMMARY_DISK_PERCENT);
+        let unread_text_bytes =
+            scratch_bytes / UNREAD_TEXT_DIVISOR / u64::from(config.cores.max(1));
         let limits = Limits {
             memory_bytes: pool_bytes,
-            scratch_bytes: disk_bytes / 100 * (100 - SUMMARY_DISK_PERCENT),
+            scratch_bytes,
+            unread_text_bytes: unread_text_bytes
+                .clamp(UNREAD_TEXT_BYTES_MIN, UNREAD_TEXT_BYTES_MAX),
             ..Limits::new(config.cores.max(1), config.cores_per_query.max(1), config.cache_bytes)
         };
         let mut peer = Peer::new(id, limits);

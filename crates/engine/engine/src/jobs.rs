@@ -50,8 +50,19 @@ impl Prepared {
     pub(crate) async fn query(
         driver: &Driver,
         id: RecordingId,
+        query: Query,
+        source: Source,
+    ) -> Result<Option<Prepared>, Failure> {
+        Prepared::for_cores(driver, id, query, source, driver.cores_for_query()).await
+    }
+
+    /// The same, with a read of the graph cut for so many cores.
+    pub(crate) async fn for_cores(
+        driver: &Driver,
+        id: RecordingId,
         mut query: Query,
         source: Source,
+        cores: u32,
     ) -> Result<Option<Prepared>, Failure> {
         if query.sources.terms.len() + query.sinks.terms.len() > TERMS_MAX {
             return Err(Failure::OverBudget(format!("it has more than {TERMS_MAX} terms")));
@@ -105,13 +116,7 @@ impl Prepared {
             (Lookup::Linked(graph), Source::GraphIfLinked) => {
                 let [sources, sinks] =
                     ends.map(|Extent { span, events, bytes }| read::Extent { span, events, bytes });
-                let parts = read::plan(
-                    &graph.manifest,
-                    &own_passes.query,
-                    sources,
-                    sinks,
-                    driver.cores_for_query(),
-                );
+                let parts = read::plan(&graph.manifest, &own_passes.query, sources, sinks, cores);
                 let (manifest, manifest_bytes) = (graph.name.clone(), graph.bytes);
                 let mut job = own_passes.clone();
                 job.method = Method::Read { manifest, manifest_bytes, parts };

@@ -108,6 +108,9 @@ pub trait Transport: Send + Sync {
 /// A hash of the engine's source. Engines may exchange messages and files only if theirs agree.
 pub const EDITION: &str = env!("CONTRAIL_EDITION");
 
+/// Ranges differ in cost, and the readers of half of them at a time are to keep every core busy.
+const RANGE_CORES_FACTOR: f64 = 2.0;
+
 impl Engine {
     /// Must be called within a multi-threaded tokio runtime.
     pub fn start(
@@ -139,6 +142,23 @@ impl Engine {
     ) -> Result<Run, Failure> {
         let prepared = Prepared::query(&self.0, recording, query, source).await?;
         Run::start(self.0.clone(), (id, 0), prepared, Admission::Ask).admitted().await
+    }
+
+    /// Like [`Engine::admit`] for a query that selects a `fraction` of a larger one's sinks. Each part
+    /// of a read goes through the graph's history again, so ranges that are read side by side are cut
+    /// into few more parts than the whole would be.
+    pub async fn admit_range(
+        &self,
+        id: QueryId,
+        recording: RecordingId,
+        (query, fraction): (Query, f64),
+        source: Source,
+        admission: Admission,
+    ) -> Result<Run, Failure> {
+        let all = self.0.cores_for_query();
+        let cores = (f64::from(all) * fraction * RANGE_CORES_FACTOR).ceil() as u32;
+        let prepared = Prepared::for_cores(&self.0, recording, query, source, cores.min(all));
+        Run::start(self.0.clone(), (id, 0), prepared.await?, admission).admitted().await
     }
 
     /// Like [`Engine::admit`] for a query of one source and one sink, but each row is a [`Leg`].
@@ -323,7 +343,8 @@ impl Engine {
     }
 }
 
-fn failure(error: contrail_recording::Error) -> Failure {
+/// What it means to a job that its recording cannot be read.
+pub fn failure(error: contrail_recording::Error) -> Failure {
     let reason = with_causes(&error);
     if error.is_transient() { Failure::Unavailable(reason) } else { Failure::Recording(reason) }
 }

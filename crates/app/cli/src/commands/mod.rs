@@ -5,6 +5,7 @@ mod bench;
 mod cluster;
 mod completions;
 mod events;
+mod expand;
 mod explain;
 mod generate;
 mod guest;
@@ -67,9 +68,11 @@ pub(crate) enum Command {
     Status(queries::OneQuery),
     /// Print a query's answer as it becomes final, to its end
     Results(queries::Results),
+    /// Read every row of a large answer once, in ranges side by side; count them, or write files
+    Expand(expand::Arguments),
     /// Print a trace of a query's tasks, which Perfetto opens
     Trace(queries::OneQuery),
-    /// Stop a running query
+    /// Stop a running query or link
     Cancel(queries::OneQuery),
     /// List a cluster's queries, the newest first
     Queries(queries::List),
@@ -115,6 +118,7 @@ impl Command {
             Command::Submit(arguments) => queries::submit(arguments).await,
             Command::Status(arguments) => queries::status(arguments).await,
             Command::Results(arguments) => queries::results(arguments).await,
+            Command::Expand(arguments) => expand::run(arguments).await,
             Command::Cancel(arguments) => queries::cancel(arguments).await,
             Command::Queries(arguments) => queries::list(arguments).await,
             Command::Nodes(arguments) => nodes::run(arguments).await,

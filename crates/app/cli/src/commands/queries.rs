@@ -1,7 +1,9 @@
 //! `contrail submit`, `status`, `results`, `trace`, `cancel` and `queries`
 
 use bytesize::ByteSize;
-use contrail_api::{Big, Held, JobKind, QueryFilter, QueryPage, QueryState, QueryStatus};
+use contrail_api::{
+    Big, Held, JobKind, QueryFilter, QueryPage, QueryState, QueryStatus, SinkRange,
+};
 use contrail_machine::Time;
 use contrail_recording::Recording;
 
@@ -47,6 +49,9 @@ pub(crate) struct Results {
     /// Print only the rows after this sink
     #[arg(long, value_name = "SINK")]
     after: Option<u64>,
+    /// Print only the rows up to and including this sink
+    #[arg(long, value_name = "SINK")]
+    through: Option<u64>,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -96,7 +101,7 @@ pub(crate) async fn cancel(OneQuery { query, json, cluster }: OneQuery) -> anyho
 }
 
 pub(crate) async fn results(
-    Results { query, form, after, cluster }: Results,
+    Results { query, form, after, through, cluster }: Results,
 ) -> anyhow::Result<()> {
     let (client, mut events) = (cluster.client()?, None);
     if form.with_events {
@@ -106,7 +111,8 @@ pub(crate) async fn results(
         events = Some(Events::new(recording, &status.query.parse()?));
     }
     let mut printer = form.printer(events)?;
-    let outcome = remote::follow(client.results(&query, after), "tracing", &mut |text| {
+    let range = SinkRange { after: after.map(Big), through: through.map(Big) };
+    let outcome = remote::follow(client.results_in(&query, range), "tracing", &mut |text| {
         printer.print_text(text)
     })
     .await;
@@ -150,10 +156,8 @@ fn print(status: &QueryStatus, json: bool) -> anyhow::Result<()> {
     let progress = status.progress.as_ref();
     let seconds_left = progress.and_then(|progress| progress.seconds_left);
     let took = |ended: Big| ended.0.saturating_sub(submitted.0) as f64 / 1000.0;
-    let answer = status.answer.as_ref().filter(|_| status.kind == JobKind::Query).map(|answer| {
-        let (rows, size) = (words::counted(answer.rows.0, "row"), ByteSize(answer.bytes.0));
-        format!("{rows}, {size}, SHA-256 {}", answer.sha256)
-    });
+    let answer = status.answer.as_ref().filter(|_| status.kind == JobKind::Query);
+    let answer = answer.map(remote::describe_answer);
     let held = progress.filter(|_| status.state == QueryState::Running).map(|progress| {
         let Held { tasks, memory_bytes, disk_bytes } = progress.held;
         let (memory, disk) = (ByteSize(memory_bytes.0), ByteSize(disk_bytes.0));

@@ -2,11 +2,10 @@
 
 use std::{collections::HashSet, time::Instant};
 
-use bytesize::ByteSize;
 use contrail_api::{ApiError, ErrorCode, QueryFilter, QueryState, Warmth};
 use contrail_client::{Client, Error, Method, Node};
 use contrail_launcher::testing::TestCluster;
-use contrail_query::{Policy, Query};
+use contrail_query::Policy;
 use contrail_recording::MANIFEST_NAME;
 use contrail_settings::Limits;
 use contrail_store::Gateways;
@@ -24,17 +23,11 @@ const MANIFEST_HEADER_BYTES: usize = 12;
 #[tokio::test(flavor = "multi_thread")]
 async fn the_api_keeps_its_rules() {
     // Without graphs, a repeated query is warm.
-    let limits = Limits {
-        queries_per_user: 2,
-        answer_size: ByteSize::mb(2),
-        link_after_queries: false,
-        ..Limits::default()
-    };
+    let limits = Limits { queries_per_user: 2, link_after_queries: false, ..Limits::default() };
     let site = Site::with_limits(2, limits).await;
     let recording = site.record_echo(300).await;
     one_key_makes_one_query(&site, &recording).await;
     bad_requests_get_specific_errors(&site, &recording).await;
-    an_answer_over_the_limit_fails(&site, &recording).await;
     a_replay_that_diverges_fails_its_query(&site, &recording).await;
     json_has_no_number_that_javascript_would_round(&site, &recording).await;
     rows_are_compact_only_for_a_reader_that_accepts_that(&site, &recording).await;
@@ -109,19 +102,6 @@ async fn emptied_caches_make_a_recording_cold(site: &Site, recording: &str) {
     assert_eq!(warmth().await, Warmth::Cold);
 }
 
-async fn an_answer_over_the_limit_fails(site: &Site, recording: &str) {
-    let id = site.client.submit(recording, &Query::default()).await.unwrap().id;
-    assert_eq!(code(site.client.answer(&id).await), ErrorCode::AnswerTooLarge);
-    let status = ended(&site.client, &id).await;
-    assert_eq!((status.state, status.answer), (QueryState::Failed, None));
-    let coordinator = site.through(status.coordinator["node-".len()..].parse().unwrap());
-    let count = "contrail_queries_failed_total{code=\"answer_too_large\"} 1\n";
-    eventually("the failure is counted", async || {
-        coordinator.metrics().await.unwrap().contains(count)
-    })
-    .await;
-}
-
 /// The forged manifest is well-formed, but says that the run used one page fewer than it does.
 async fn a_replay_that_diverges_fails_its_query(site: &Site, honest: &str) {
     let (honest, store) = (honest.parse().unwrap(), InMemory::new());
@@ -136,8 +116,16 @@ async fn a_replay_that_diverges_fails_its_query(site: &Site, honest: &str) {
     store.put(&name, manifest.into()).await.unwrap();
 
     let id = site.client.submit(&site.upload(&store).await, &echo(1).0).await.unwrap().id;
-    let error = ended(&site.client, &id).await.error.unwrap();
+    let status = ended(&site.client, &id).await;
+    let error = status.error.unwrap();
     assert!(error.code == ErrorCode::BadRecording && error.message.contains("diverged"), "{error}");
+    assert_eq!((status.state, status.answer), (QueryState::Failed, None));
+    let coordinator = site.through(status.coordinator["node-".len()..].parse().unwrap());
+    let count = "contrail_queries_failed_total{code=\"bad_recording\"} 1\n";
+    eventually("the failure is counted", async || {
+        coordinator.metrics().await.unwrap().contains(count)
+    })
+    .await;
     assert_eq!(site.run(&format!("results {id}"), "").await.status.code(), Some(2));
 }
 

@@ -15,6 +15,7 @@ mod greedy_users;
 mod half_alive;
 mod harness;
 mod links;
+mod on_demand;
 mod rotation;
 mod stalls;
 mod strangers;

@@ -1,6 +1,7 @@
 //! Routes that submit, watch and cancel queries, and stream their answers.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
@@ -8,10 +9,11 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use contrail_answers::Compactor;
+use contrail_answers::{Compactor, rows_through};
 use contrail_api::{
-    ApiError, COMPACT_ROWS, EpochList, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK, NewQuery,
-    Note, QueryFilter, QueryPage, QueryStatus, ResultsFormat, ResultsRequest,
+    ApiError, Big, COMPACT_ROWS, EpochList, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK,
+    NewQuery, Note, QueryFilter, QueryPage, QueryStatus, RangeList, RangesRequest, ResultsFormat,
+    ResultsRequest, SinkRange,
 };
 use contrail_engine::QueryId;
 use contrail_peers::Piece;
@@ -25,10 +27,11 @@ use super::admission::Allowance;
 use super::audit::AuditNote;
 use super::extract::{Caller, JsonBody, Parameters, Path, malformed};
 use super::{Shared, SharedRoutes};
-use crate::queries::{PAGE_MEMORY_BYTES, unknown_query};
-use crate::service::Pieces;
+use crate::queries::{PAGE_MEMORY_BYTES, Sinks, unknown_query};
+use crate::service::{PieceSource, Pieces, Service, unless_deleted, unreadable};
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
+const RANGES_MAX: u32 = 4096;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(450);
 /// A longer row would hold up the other tasks of its thread, heartbeats among them.
 const MOST_BYTES_CONVERTED_AT_ONCE: usize = 8 << 20;
@@ -42,6 +45,15 @@ struct Lines {
     progress_sent_at: Option<Instant>,
 }
 
+/// An answer's rows up to a last sink. Its `end` still says that the whole query is done.
+struct Bounded {
+    service: Arc<dyn Service>,
+    id: QueryId,
+    /// `None` once the last sink has been passed.
+    rows: Option<Pieces>,
+    last: u64,
+}
+
 pub(super) fn routes() -> SharedRoutes {
     SharedRoutes::new()
         .routes(routes!(submit_query, list_queries))
@@ -49,6 +61,7 @@ pub(super) fn routes() -> SharedRoutes {
         .routes(routes!(query_epochs))
         .routes(routes!(query_trace))
         .routes(routes!(cancel_query))
+        .routes(routes!(query_ranges))
         .routes(routes!(query_results))
 }
 
@@ -146,6 +159,25 @@ async fn cancel_query(
     Ok(Json(service.cancel(parse_id(&id)?, &token).await?))
 }
 
+/// Divides a query's sinks into ranges of the same length, whose rows can be read side by side.
+#[utoipa::path(get, path = "/v1/queries/{id}/ranges", tag = "queries",
+    params(("id" = String, Path), RangesRequest),
+    responses((status = OK, body = RangeList), (status = "default", body = ApiError)))]
+async fn query_ranges(
+    State(service): Shared,
+    Path(id): Path<String>,
+    Parameters(RangesRequest { count }): Parameters<RangesRequest>,
+) -> Result<Json<RangeList>, ApiError> {
+    if !(1..=RANGES_MAX).contains(&count) {
+        return Err(malformed(format!("`count` may be from 1 to {RANGES_MAX}")));
+    }
+    let status = service.status(parse_id(&id)?).await?;
+    let recording = super::recordings::parse("recording ID", &status.recording)?;
+    let query = status.query.parse().map_err(malformed)?;
+    let sinks = Sinks::find(service.open(recording).await?, query).await.map_err(unreadable);
+    Ok(Json(RangeList { ranges: unless_deleted(&*service, recording, sinks).await?.split(count) }))
+}
+
 /// Streams the rows as they become final, and then an `end` or `error` note.
 #[utoipa::path(get, path = "/v1/queries/{id}/results", tag = "queries",
     params(("id" = String, Path), ResultsRequest),
@@ -158,10 +190,14 @@ async fn query_results(
     Caller(token): Caller,
     Path(id): Path<String>,
     headers: HeaderMap,
-    Parameters(ResultsRequest { after, format }): Parameters<ResultsRequest>,
+    Parameters(ResultsRequest { after, through, format }): Parameters<ResultsRequest>,
 ) -> Result<Response, ApiError> {
     let memory = service.quotas().open_stream(&token.user)?;
-    let results = service.results(parse_id(&id)?, after.map(|sink| sink.0), memory).await?;
+    let id = parse_id(&id)?;
+    let mut results = service.results(&token, id, SinkRange { after, through }, memory).await?;
+    if let Some(Big(last)) = through {
+        results = Box::new(Bounded { service, id, rows: Some(results), last });
+    }
     let accepted = headers.get(header::ACCEPT).and_then(|types| types.to_str().ok());
     let is_compact = format == ResultsFormat::Canonical
         && accepted.is_some_and(|types| types.split(',').any(|one| one.trim() == COMPACT_ROWS));
@@ -179,6 +215,31 @@ async fn query_results(
     };
     let headers = [(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::from_stream(body)).into_response())
+}
+
+#[async_trait::async_trait]
+impl PieceSource for Bounded {
+    async fn next(&mut self) -> Piece {
+        if let Some(pieces) = &mut self.rows {
+            let rows = match pieces.next().await {
+                Piece::Text(rows) => rows,
+                note => return note,
+            };
+            let (rows, is_past) = rows_through(rows, self.last);
+            self.rows.take_if(|_| is_past);
+            if !rows.is_empty() {
+                return Piece::Text(rows);
+            }
+        }
+        Piece::Note(match self.service.status(self.id).await {
+            Ok(QueryStatus { answer: Some(summary), .. }) => Note::End(summary),
+            Ok(QueryStatus { error: Some(error), .. }) | Err(error) => Note::Error(error),
+            Ok(running) => {
+                tokio::time::sleep(PROGRESS_INTERVAL).await;
+                Note::Progress(running.progress.unwrap_or_default())
+            }
+        })
+    }
 }
 
 impl Lines {

@@ -4,7 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use contrail_api::{
     AnswerPage, AnswerPageRequest, ApiError, Big, ErrorCode, EventPage, EventSearch, EventSide,
-    Excerpt, ExcerptRequest, Note, Picture, PictureRequest, QueryState, Timeline, TimelineRequest,
+    Excerpt, ExcerptRequest, Note, Picture, PictureRequest, QueryState, SinkRange, Timeline,
+    TimelineRequest, Token,
 };
 use contrail_machine::EventNumber;
 use contrail_peers::Piece;
@@ -27,7 +28,7 @@ const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
 /// waiting hold none.
 pub(super) struct Turn {
     slot: Permit,
-    user: String,
+    token: Token,
 }
 
 /// An answer, from some row on, and what is needed to tell it in events.
@@ -168,13 +169,14 @@ impl Reading {
         turn: &Turn,
     ) -> Result<Reading, ApiError> {
         let id = parse_id(id)?;
-        let memory = service.quotas().open_stream(&turn.user)?;
+        let memory = service.quotas().open_stream(&turn.token.user)?;
         let status = service.status(id).await?;
+        let after = first_sink.and_then(|first| first.0.checked_sub(1)).map(Big);
         Ok(Reading {
             recording: service.open(parse("recording ID", &status.recording)?).await?,
             query: status.query.parse().map_err(malformed)?,
             pieces: service
-                .results(id, first_sink.and_then(|first| first.0.checked_sub(1)), memory)
+                .results(&turn.token, id, SinkRange { after, through: None }, memory)
                 .await?,
             is_running: status.state == QueryState::Running,
         })
@@ -220,7 +222,7 @@ impl Turn {
     ) -> Result<Turn, ApiError> {
         let slot = service.quotas().views.empty_permit(&token.user);
         slot.resize(1).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
-        Ok(Turn { slot, user: token.user })
+        Ok(Turn { slot, token })
     }
 
     /// The thread keeps the turn even if the client goes away.

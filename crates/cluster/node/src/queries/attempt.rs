@@ -78,6 +78,14 @@ impl Attempt {
         });
     }
 
+    /// The text of an on-demand answer is not here, so its readers are sent to look again.
+    pub(super) fn end(&self, outcome: Result<AnswerSummary, ApiError>) {
+        match outcome {
+            Ok(summary) if summary.on_demand => self.abandon(),
+            outcome => self.enter(Phase::Ended(outcome)),
+        }
+    }
+
     pub(super) fn weigh(&self, lease: &Lease, silence_max: Duration) {
         let next =
             if lease.confirmed_within(silence_max) { Phase::Running } else { Phase::Doubtful };

@@ -12,11 +12,12 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
-use super::Queries;
 use super::attempt::{Attempt, Phase};
 use super::leases::LEASE_LIFE;
 use super::query_store::{Claim, QuerySnapshot};
 use super::record::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT, Record, state_of, unix_milliseconds};
+use super::writing::{WriteError, write_answer};
+use super::{Dependencies, Queries};
 use crate::health::HealthCondition;
 use crate::stored::unavailable;
 
@@ -48,6 +49,8 @@ enum Stop {
         summary: AnswerSummary,
         index: Vec<u8>,
     },
+    /// The answer is too large to store.
+    OnDemand(AnswerSummary),
     Failed(ApiError),
     /// The store is out of reach. A later attempt may do better.
     TransientFailure(ApiError),
@@ -115,8 +118,7 @@ impl Queries {
     }
 
     pub(super) fn coordinate(self: &Arc<Self>, claim: Claim, start: Start) {
-        let (limit, spare) = (self.parts.limits.answer_size, self.parts.spare_parts.clone());
-        let writer = Writer::new(self.part_store(claim.id), limit.as_u64(), spare);
+        let writer = Writer::new(self.part_store(claim.id), self.parts.spare_parts.clone());
         let attempt = Arc::new(Attempt::new(writer.answer()));
         if let Some(older) = self.attempts.lock().unwrap().insert(claim.id, attempt.clone()) {
             older.abandon();
@@ -149,7 +151,13 @@ impl Coordinator {
             () = leave.cancelled() => Stop::LetGo,
         };
         match stop {
-            Stop::Answered { summary, index } => self.finish(Ok(summary), Some(&index)).await,
+            Stop::Answered { summary, index } => _ = self.finish(Ok(summary), Some(&index)).await,
+            Stop::OnDemand(summary) => {
+                if self.finish(Ok(summary), None).await {
+                    // Parts that are left behind go when the query expires.
+                    _ = leave.run_until_cancelled(writer.discard()).await;
+                }
+            }
             // Its user has been promised an answer, so other nodes get a try.
             Stop::Failed(error) if self.record().is_owed_another_try() => self.suffer(error).await,
             Stop::Failed(error) => {
@@ -180,17 +188,21 @@ impl Coordinator {
 
     async fn produce(&self, run: Option<Run>, writer: &mut Writer) -> Result<Stop, Stop> {
         let Claim { id, record, .. } = &self.claim;
-        let mut run = match run {
+        let run = match run {
             Some(run) => run,
             None => record.resume(&self.queries.parts.engine, *id).await?,
         };
         self.attempt.attach(run.monitor());
-        while let Some(text) = run.next().await? {
-            writer.append(&text).await?;
+        // An answer whose digest has been told is stored, whatever the limit has become since.
+        let is_promised = record.repairing || record.committed_digest.is_some();
+        let Dependencies { engine, limits, .. } = &self.queries.parts;
+        let bytes_max = if is_promised { u64::MAX } else { limits.answer_size.as_u64() };
+        // The workers are free once the run is released, however long the store takes.
+        let release = |run| self.queries.link_after(record, run);
+        let summary = write_answer(engine, record, (run, release), writer, bytes_max).await?;
+        if summary.on_demand {
+            return Ok(Stop::OnDemand(summary));
         }
-        // The workers are free from here on, however long the store takes.
-        self.queries.link_after(record, run);
-        let summary = writer.close();
         if record.ending.as_ref().is_some_and(|first| first.outcome.as_ref() != Ok(&summary))
             || record.committed_digest.as_ref().is_some_and(|first| *first != summary)
         {
@@ -260,7 +272,8 @@ impl Coordinator {
         }
     }
 
-    async fn finish(&self, outcome: Result<AnswerSummary, ApiError>, index: Option<&[u8]>) {
+    /// False if the claim was over.
+    async fn finish(&self, outcome: Result<AnswerSummary, ApiError>, index: Option<&[u8]>) -> bool {
         let Queries { query_store, metrics, .. } = &*self.queries;
         let progress = self.attempt.progress();
         let record = self.record().ended(outcome.clone(), Some(progress.clone()));
@@ -276,7 +289,8 @@ impl Coordinator {
         };
         if !is_saved {
             tracing::info!("lost the claim at the very end");
-            return self.attempt.abandon();
+            self.attempt.abandon();
+            return false;
         }
         let milliseconds = unix_milliseconds().saturating_sub(record.submitted_unix_milliseconds);
         tracing::info!(
@@ -292,7 +306,8 @@ impl Coordinator {
             metrics.count_ending(record.state());
             metrics.measure(&progress, Duration::from_millis(milliseconds));
         }
-        self.attempt.enter(Phase::Ended(outcome.map_err(|error| record.told_to_readers(error))));
+        self.attempt.end(outcome.map_err(|error| record.told_to_readers(error)));
+        true
     }
 
     async fn suffer(&self, error: ApiError) {
@@ -305,7 +320,8 @@ impl Coordinator {
             failures.transient_failures
         };
         if transient_failures >= TRANSIENT_FAILURES_MAX {
-            return self.finish(Err(ApiError::new(ErrorCode::StoreFailed, error)), None).await;
+            self.finish(Err(ApiError::new(ErrorCode::StoreFailed, error)), None).await;
+            return;
         }
         sleep(TRANSIENT_FAILURE_PAUSE).await;
         self.let_go().await;
@@ -335,12 +351,18 @@ impl From<Failure> for Stop {
     }
 }
 
+impl From<WriteError> for Stop {
+    fn from(error: WriteError) -> Stop {
+        match error {
+            WriteError::Engine(failure) => failure.into(),
+            WriteError::Store(error) => error.into(),
+        }
+    }
+}
+
 impl From<contrail_answers::Error> for Stop {
     fn from(error: contrail_answers::Error) -> Stop {
         match error {
-            contrail_answers::Error::TooLarge(_) => {
-                Stop::Failed(ApiError::new(ErrorCode::AnswerTooLarge, error))
-            }
             contrail_answers::Error::StoreFull => {
                 Stop::Failed(ApiError::new(ErrorCode::StoreFull, error))
             }

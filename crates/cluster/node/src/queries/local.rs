@@ -7,25 +7,27 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use contrail_answers::{Cursor, PartStore, SpareParts, Writer};
 use contrail_api::{
-    AnswerSummary, ApiError, EpochList, ErrorCode, Note, QueryFilter, QueryPage, QueryStatus,
+    AnswerSummary, ApiError, Big, EpochList, ErrorCode, Note, QueryFilter, QueryPage, QueryStatus,
+    SinkRange,
 };
 use contrail_engine::{Engine, Failure, QueryId, Run};
 use contrail_peers::Piece;
 use contrail_query::{Policy, Query};
 use contrail_recording::RecordingId;
-use contrail_settings::Limits;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 
-use super::attempt::{Attempt, Feed, Phase};
+use super::attempt::{Attempt, Feed};
 use super::coordinator::explain;
+use super::on_demand::OnDemand;
 use super::query_store::{idempotency_key, link_key};
 use super::record::{Record, new_id};
 use super::status_view::epochs_of;
 use super::submit::{busy, repeated};
 use super::unknown_query;
+use super::writing::{WriteError, write_answer};
 use crate::quota::StreamMemory;
 use crate::service::{PieceSource, Pieces};
 use crate::stored::unavailable;
@@ -38,6 +40,8 @@ pub(crate) struct LocalQueries {
     engine: Engine,
     /// Stands for both the user and the node.
     name: &'static str,
+    /// A larger answer is computed as it is read.
+    answer_bytes_max: u64,
     /// The newest first.
     entries: Mutex<BTreeMap<QueryId, Arc<Entry>>>,
     /// Held from looking for an idempotency key until its query is listed.
@@ -53,19 +57,28 @@ struct Entry {
 }
 
 struct LocalResults {
+    engine: Engine,
+    entry: Arc<Entry>,
+    through: Option<Big>,
     feed: Feed,
+    /// Takes over from the feed once the answer has turned out too large to store.
+    on_demand: Option<OnDemand>,
     cursor: Cursor,
-    memory: StreamMemory,
+    memory: Arc<StreamMemory>,
 }
 
 impl LocalQueries {
-    pub(crate) fn new(engine: Engine, name: &'static str) -> anyhow::Result<LocalQueries> {
+    pub(crate) fn new(
+        engine: Engine,
+        name: &'static str,
+        answer_bytes_max: u64,
+    ) -> anyhow::Result<LocalQueries> {
         let _folder = tempfile::Builder::new()
             .prefix("contrail-answers-")
             .tempdir_in(contrail_engine::temporary_folder())?;
         let store = Arc::new(LocalFileSystem::new_with_prefix(&_folder)?);
         let (entries, admission) = Default::default();
-        Ok(LocalQueries { engine, name, entries, admission, store, _folder })
+        Ok(LocalQueries { engine, name, answer_bytes_max, entries, admission, store, _folder })
     }
 
     pub(crate) async fn submit(
@@ -109,8 +122,7 @@ impl LocalQueries {
             Err(Failure::Busy) => return Err(busy("this machine is busy")),
             other => other.map_err(explain)?,
         };
-        let limit = Limits::default().answer_size.as_u64();
-        let writer = Writer::new(PartStore::new(self.store.clone(), id), limit, SpareParts::new(0));
+        let writer = Writer::new(PartStore::new(self.store.clone(), id), SpareParts::new(0));
         let attempt = Arc::new(Attempt::new(writer.answer()));
         attempt.attach(run.monitor());
         let cancellation = CancellationToken::new();
@@ -158,18 +170,20 @@ impl LocalQueries {
     pub(crate) fn results(
         &self,
         id: QueryId,
-        after: Option<u64>,
+        SinkRange { after, through }: SinkRange,
         memory: StreamMemory,
     ) -> Result<Pieces, ApiError> {
-        let feed = Feed::new(self.entry(id)?.attempt.clone(), after, memory.parts.clone());
-        Ok(Box::new(LocalResults { feed, cursor: Cursor::after(after), memory }))
+        let (engine, entry, after) = (self.engine.clone(), self.entry(id)?, after.map(|at| at.0));
+        let feed = Feed::new(entry.attempt.clone(), after, memory.parts.clone());
+        let (cursor, memory) = (Cursor::after(after), Arc::new(memory));
+        Ok(Box::new(LocalResults { engine, entry, through, feed, on_demand: None, cursor, memory }))
     }
 
     /// See [`Queries::link_after`](super::Queries::link_after).
-    fn link_after(self: Arc<Self>, query: &Record, run: Run) {
-        let policy = query.query.policy;
+    fn link_after(self: &Arc<Self>, query: &Record, run: Run) {
+        let (queries, policy) = (self.clone(), query.query.policy);
         if let Some(recording) = run.missing_graph() {
-            tokio::spawn(async move { (self.link(recording, policy).await, run) });
+            tokio::spawn(async move { (queries.link(recording, policy).await, run) });
         }
     }
 
@@ -181,7 +195,8 @@ impl LocalQueries {
                 self.entries.lock().unwrap().remove(id);
                 PartStore::new(self.store.clone(), id).delete().await.map_err(unavailable)?;
             }
-            newer_bytes += ending.progress.as_ref().map_or(0, |progress| progress.answer_bytes.0);
+            let stored = ending.progress.as_ref().filter(|_| !record.is_on_demand());
+            newer_bytes += stored.map_or(0, |progress| progress.answer_bytes.0);
         }
         Ok(())
     }
@@ -197,21 +212,23 @@ impl LocalQueries {
 }
 
 impl Entry {
-    async fn answer(self: Arc<Self>, queries: Arc<LocalQueries>, mut run: Run, mut writer: Writer) {
-        let unwritable = |error| match error {
-            contrail_answers::Error::TooLarge(_) => ApiError::new(ErrorCode::AnswerTooLarge, error),
-            _ => ApiError::new(ErrorCode::StoreFailed, error),
-        };
+    async fn answer(self: Arc<Self>, queries: Arc<LocalQueries>, run: Run, mut writer: Writer) {
+        let (record, bytes_max) = (self.record.lock().unwrap().clone(), queries.answer_bytes_max);
+        let unwritable = |error| ApiError::new(ErrorCode::StoreFailed, error);
         let produce = async {
-            while let Some(text) = run.next().await.map_err(explain)? {
-                writer.append(&text).await.map_err(unwritable)?;
+            let run = (run, |run| queries.link_after(&record, run));
+            match write_answer(&queries.engine, &record, run, &mut writer, bytes_max).await {
+                Ok(summary) if summary.on_demand => Ok(summary),
+                Ok(summary) => writer.store().await.map(|_| summary).map_err(unwritable),
+                Err(WriteError::Engine(failure)) => Err(explain(failure)),
+                Err(WriteError::Store(error)) => Err(unwritable(error)),
             }
-            queries.link_after(&self.record.lock().unwrap(), run);
-            let summary = writer.close();
-            writer.store().await.map(|_| summary).map_err(unwritable)
         };
         if let Some(outcome) = self.cancellation.run_until_cancelled(produce).await {
             self.end(outcome);
+        }
+        if self.record.lock().unwrap().is_on_demand() {
+            _ = writer.discard().await;
         }
     }
 
@@ -220,7 +237,7 @@ impl Entry {
         let mut record = self.record.lock().unwrap();
         if record.ending.is_none() {
             *record = record.clone().ended(outcome.clone(), Some(self.attempt.progress()));
-            self.attempt.enter(Phase::Ended(outcome));
+            self.attempt.end(outcome);
         }
     }
 }
@@ -231,13 +248,31 @@ fn holder_of<'a>(key: &str, records: &'a [(QueryId, Record)]) -> Option<&'a (Que
     records.iter().find(|(_, saved)| saved.idempotency_key == key && holds_key(saved))
 }
 
+impl LocalResults {
+    /// The only user needs no share.
+    fn read_on_demand(&self) -> OnDemand {
+        let (engine, record) = (self.engine.clone(), self.entry.record.lock().unwrap().clone());
+        let range = SinkRange { after: self.cursor.last_sink().map(Big), through: self.through };
+        OnDemand::start(engine, record, range, self.memory.clone(), |computation| {
+            computation.run(async |_| Ok(()))
+        })
+    }
+}
+
 #[async_trait::async_trait]
 impl PieceSource for LocalResults {
     async fn next(&mut self) -> Piece {
         loop {
+            if let Some(rows) = &mut self.on_demand {
+                return rows.next().await;
+            }
             let rows = match self.feed.next().await {
                 Some(Piece::Text(text)) => self.cursor.feed(&text),
                 Some(note) => return note,
+                None if self.entry.record.lock().unwrap().is_on_demand() => {
+                    self.on_demand = Some(self.read_on_demand());
+                    continue;
+                }
                 None => {
                     let reason = "the answer's temporary files are gone; ask again";
                     return Piece::Note(Note::Error(ApiError::new(ErrorCode::AnswerLost, reason)));

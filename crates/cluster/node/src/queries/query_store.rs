@@ -6,6 +6,7 @@
 //! | `keys/HASH` | likewise | the ID that a user's idempotency key made |
 //! | `links/RECORDING/POLICY` | while that is being linked | the link's ID, so there is one at a time |
 //! | `running/USER/ID` | while it needs a coordinator | its [`Share`] |
+//! | `running/USER/read-LEASE` | while a range of an on-demand answer is read, under that lease | likewise |
 //! | `owners/ID` | while it has one, under a lease | the [`Owner`] |
 //! | `ended/ID` | while it needs none | its user; the revision orders expiry |
 //! | `ended-links/ID` | the same for a link, so that links displace no query | likewise |
@@ -165,7 +166,7 @@ impl QueryStore {
     pub(super) async fn preconditions(&self, record: &Record) -> Result<Preconditions, ApiError> {
         let gets = [
             TxnOp::get(record.idempotency_key.as_str(), None),
-            TxnOp::get(running_prefix(record), Some(GetOptions::new().with_prefix())),
+            TxnOp::get(running_prefix(&record.user), Some(GetOptions::new().with_prefix())),
         ];
         let exists = [contrail_catalog::exists(record.recording)];
         let response =
@@ -186,6 +187,36 @@ impl QueryStore {
         })
     }
 
+    /// Those of all that the user is running, and the revision at which they were read.
+    pub(super) async fn shares_of(&self, user: &str) -> Result<(Vec<Share>, i64), ApiError> {
+        let get = TxnOp::get(running_prefix(user), Some(GetOptions::new().with_prefix()));
+        let response = self.txn(Txn::new().and_then([get])).await?;
+        let [running] = found(&response);
+        Ok((running.iter().map(decode).collect::<Result<_, _>>()?, revision(&response)))
+    }
+
+    /// False if the user has started something else since the revision `seen`.
+    pub(super) async fn begin_read(
+        &self,
+        user: &str,
+        lease: &Lease,
+        share: Share,
+        seen: i64,
+    ) -> Result<bool, ApiError> {
+        let key = read_key(user, lease.id());
+        let (put, look) =
+            (TxnOp::put(&*key, encode(&share), lease.attach()), TxnOp::get(key, None));
+        let txn =
+            Txn::new().when([has_started_nothing(user, seen)]).and_then([put]).or_else([look]);
+        let response = self.txn(txn).await?;
+        // An earlier copy of this write may have got through.
+        Ok(response.succeeded() || !found::<1>(&response)[0].is_empty())
+    }
+
+    pub(super) async fn end_read(&self, user: &str, lease: LeaseId) -> Result<(), ApiError> {
+        self.txn(Txn::new().and_then([TxnOp::delete(read_key(user, lease), None)])).await.map(drop)
+    }
+
     /// Saves a new query with `me` as its owner, and returns the revision of that; or `None` if
     /// its key is taken, its recording is gone, or the user has started another since `shares_seen`.
     pub(super) async fn create(
@@ -202,14 +233,7 @@ impl QueryStore {
             Compare::create_revision(key(QUERIES, id), CompareOp::Equal, 0),
             contrail_catalog::exists(record.recording),
         ];
-        conditions.extend(shares_seen.map(|preconditions| {
-            Compare::mod_revision(
-                running_prefix(record),
-                CompareOp::Less,
-                preconditions.revision + 1,
-            )
-            .with_prefix()
-        }));
+        conditions.extend(shares_seen.map(|seen| has_started_nothing(&record.user, seen.revision)));
         let mut changes = start(id, record);
         changes.push(TxnOp::put(idempotency_key, encode(&id.to_string()), None));
         if is_large(record) {
@@ -432,7 +456,7 @@ pub(crate) fn unknown_query(id: impl std::fmt::Display) -> ApiError {
 /// A link does not keep its recording from being deleted.
 fn start(id: QueryId, record: &Record) -> Vec<TxnOp> {
     let mut changes = vec![
-        TxnOp::put(key(&running_prefix(record), id), encode(&record.share), None),
+        TxnOp::put(key(&running_prefix(&record.user), id), encode(&record.share), None),
         TxnOp::delete(key(ended_prefix(record), id), None),
     ];
     changes.extend((!record.is_link()).then(|| contrail_catalog::pin(record.recording, id)));
@@ -442,7 +466,7 @@ fn start(id: QueryId, record: &Record) -> Vec<TxnOp> {
 fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
     vec![
         TxnOp::put(key(QUERIES, id), encode(record), None),
-        TxnOp::delete(key(&running_prefix(record), id), None),
+        TxnOp::delete(key(&running_prefix(&record.user), id), None),
         TxnOp::delete(key(OWNERS, id), None),
         TxnOp::put(key(ended_prefix(record), id), record.user.as_str(), None),
         match record.is_link() {
@@ -456,8 +480,17 @@ fn key(prefix: &str, name: impl std::fmt::Display) -> String {
     format!("{prefix}{name}")
 }
 
-fn running_prefix(record: &Record) -> String {
-    format!("{RUNNING}{}/", record.user)
+fn running_prefix(user: &str) -> String {
+    format!("{RUNNING}{user}/")
+}
+
+/// It does not end in an ID, so no reaper takes it for an orphan.
+fn read_key(user: &str, lease: LeaseId) -> String {
+    format!("{}read-{:x}", running_prefix(user), lease.0)
+}
+
+fn has_started_nothing(user: &str, since: i64) -> Compare {
+    Compare::mod_revision(running_prefix(user), CompareOp::Less, since + 1).with_prefix()
 }
 
 fn ended_prefix(record: &Record) -> &'static str {

@@ -67,7 +67,8 @@ impl Bench {
     }
 
     async fn finish(&self, claim: &Claim) -> bool {
-        let summary = AnswerSummary { rows: 0.into(), bytes: 0.into(), sha256: String::new() };
+        let summary =
+            AnswerSummary { rows: 0.into(), bytes: 0.into(), sha256: None, on_demand: false };
         let record = claim.record.clone().ended(Ok(summary), None);
         self.query_store.finish(claim, &record, Some(b"index")).await.unwrap()
     }

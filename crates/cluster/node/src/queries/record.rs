@@ -13,6 +13,7 @@ use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
 
 use super::query_store::link_key;
+use super::sinks::Sinks;
 
 /// From this many deaths on, a query gets a coordinator that has no other suspect, so that a
 /// guilty one cannot take an innocent one down with it to the end.
@@ -140,6 +141,16 @@ impl Record {
             }
             JobKind::Link => engine.resume_link(id, recording, query.policy).await,
         }
+    }
+
+    pub(super) async fn sinks(&self, engine: &Engine) -> Result<Sinks, Failure> {
+        let found = Sinks::find(engine.open(self.recording).await?, self.query.clone()).await;
+        found.map_err(contrail_engine::failure)
+    }
+
+    pub(super) fn is_on_demand(&self) -> bool {
+        let answer = self.ending.as_ref().and_then(|ending| ending.outcome.as_ref().ok());
+        answer.is_some_and(|answer| answer.on_demand)
     }
 
     pub(super) fn source(&self) -> Source {

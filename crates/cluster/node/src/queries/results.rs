@@ -1,4 +1,4 @@
-//! Serving an answer from wherever it is: this node, its coordinator, or the store.
+//! Serving an answer from wherever it is: this node, its coordinator, the store, or on demand.
 //!
 //! When a source fails the stream does not: it looks in etcd for the next, and its cursor skips
 //! what the client has. If the query has no coordinator that serves it well, this node becomes it,
@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use contrail_answers::{Answer, Cursor, Reader};
-use contrail_api::{AnswerSummary, ApiError, ErrorCode, Note, Progress};
+use contrail_api::{AnswerSummary, ApiError, Big, ErrorCode, Note, Progress, SinkRange, Token};
 use contrail_engine::{NodeId, QueryId};
 use contrail_peers::{Following, Piece};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Queries;
 use super::attempt::{Feed, HEARTBEAT};
+use super::on_demand::OnDemand;
 use super::query_store::QuerySnapshot;
 use super::relay::Relay;
 use crate::health::HealthCondition;
@@ -35,6 +36,9 @@ const STORELESS_HEARTBEATS_MAX: u32 = 10;
 pub(crate) struct Results {
     queries: Arc<Queries>,
     id: QueryId,
+    reader: Token,
+    /// Rows beyond it may come, but none is computed for this reader.
+    through: Option<Big>,
     cursor: Cursor,
     source: Option<Source>,
     /// With the coordinator that etcd last named, unless that is in `source`.
@@ -43,21 +47,23 @@ pub(crate) struct Results {
     is_lost: bool,
     repairs: u32,
     storeless_heartbeats: u32,
-    memory: StreamMemory,
+    memory: Arc<StreamMemory>,
 }
 
 enum Source {
     Local(Feed),
     Remote(Box<Following>, Relay),
     Stored(Reader, AnswerSummary, Progress),
+    OnDemand(OnDemand),
 }
 
 impl Queries {
     /// Fails at once for a query that is unknown, failed or cancelled.
     pub(crate) async fn results(
         self: &Arc<Self>,
+        reader: &Token,
         id: QueryId,
-        after: Option<u64>,
+        SinkRange { after, through }: SinkRange,
         memory: StreamMemory,
     ) -> Result<Results, ApiError> {
         // Our own coordinator may not have heard yet of a cancellation that the client has.
@@ -66,17 +72,19 @@ impl Queries {
         {
             ending.outcome?;
         }
-        let (queries, cursor) = (self.clone(), Cursor::after(after));
+        let (queries, cursor) = (self.clone(), Cursor::after(after.map(|sink| sink.0)));
         let mut results = Results {
             queries,
             id,
+            reader: reader.clone(),
+            through,
             cursor,
             source: None,
             relay: None,
             is_lost: false,
             repairs: 0,
             storeless_heartbeats: 0,
-            memory,
+            memory: Arc::new(memory),
         };
         self.metrics.streams.inc();
         results.source = Some(results.search(Instant::now() + SEARCH_TIMEOUT).await?);
@@ -111,7 +119,10 @@ impl Results {
                 }
                 continue;
             };
-            self.source = Some(source);
+            if let Source::OnDemand(_) = self.source.insert(source) {
+                // It gives whole rows, and no source follows it.
+                return Ok(piece);
+            }
             let Piece::Text(text) = piece else { return Ok(piece) };
             let rows = self.cursor.feed(&text);
             self.memory.cover_row(self.cursor.unfinished_bytes())?;
@@ -132,6 +143,13 @@ impl Results {
             Source::Local(feed) => feed.next().await,
             Source::Remote(following, relay) => {
                 relay.next(&self.queries, following, deadline).await
+            }
+            Source::OnDemand(rows) => {
+                let piece = rows.next().await;
+                if let Piece::Note(Note::Progress(_)) = piece {
+                    self.note_wait_for_store()?;
+                }
+                Some(piece)
             }
             Source::Stored(reader, summary, progress) => {
                 match timeout(HEARTBEAT, reader.next()).await {
@@ -199,6 +217,12 @@ impl Results {
             return Ok(None);
         };
         let summary = ending.outcome?;
+        if summary.on_demand {
+            let range = SinkRange { after: after.map(Big), through: self.through };
+            let (reader, record) = (self.reader.clone(), snapshot.record.clone());
+            let rows = self.queries.read_on_demand(reader, record, range, self.memory.clone());
+            return Ok(Some(Source::OnDemand(rows)));
+        }
         match Answer::open(self.queries.part_store(self.id), &snapshot.index) {
             Ok(answer) => {
                 let progress = ending.progress.unwrap_or_default();

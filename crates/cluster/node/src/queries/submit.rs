@@ -149,7 +149,7 @@ impl Queries {
         if !record.by_administrator
             && !fits(&self.parts.limits, &preconditions.shares, record.share)
         {
-            return Err(busy("your running queries and links fill your share of the cluster"));
+            return Err(share_is_full());
         }
         let most = self.parts.limits.large_queries_per_user;
         if !record.by_administrator
@@ -185,11 +185,15 @@ pub(super) fn repeated(
 }
 
 /// A user's first query always fits, or a small cluster would serve nobody.
-fn fits(limits: &Limits, running: &[Share], new: Share) -> bool {
+pub(super) fn fits(limits: &Limits, running: &[Share], new: Share) -> bool {
     let total = running.iter().map(|share| share.0).sum::<f64>() + new.0;
     running.is_empty()
         || running.len() < limits.queries_per_user as usize
             && total * 100.0 <= f64::from(limits.share_per_user_percent)
+}
+
+pub(super) fn share_is_full() -> ApiError {
+    busy("your running queries, links and reads fill your share of the cluster")
 }
 
 pub(super) fn busy(reason: &str) -> ApiError {

@@ -1,0 +1,172 @@
+//! `contrail expand`
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, anyhow, ensure};
+use bytesize::ByteSize;
+use contrail_api::{AnswerSummary, Big, QueryStatus, SinkRange};
+use contrail_client::{Client, Piece};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use sha2::{Digest, Sha256};
+use tokio::task::block_in_place;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    cluster::Cluster,
+    exit::bad_input,
+    output,
+    printer::{Form, Format},
+    progress, remote, words,
+};
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  contrail expand $ID --out answer --format parquet    a folder of files, for DuckDB or Spark
+  contrail expand $ID --ranges 64 --shard 2/4 --json   the second of four machines' shares")]
+pub(crate) struct Arguments {
+    /// The query's ID
+    query: String,
+    /// How many ranges to read at once; each counts in your share as a query does
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
+    jobs: u32,
+    /// How many ranges to divide the answer into [default: twice --jobs, for each shard]
+    #[arg(long, value_name = "N")]
+    ranges: Option<u32>,
+    /// Read only every Nth range, from the Ith on
+    #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = shard)]
+    shard: (u32, u32),
+    /// Write a file for each range into this folder; without it the rows are only counted and hashed
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// How to write each file
+    #[arg(long, default_value = "canonical", requires = "out")]
+    format: Format,
+    /// Print one JSON object, with each range's rows, bytes and SHA-256
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// All of it is exact, and about canonical text.
+#[derive(Debug, Serialize)]
+struct Report {
+    rows: Big,
+    bytes: Big,
+    /// From when the query was seen to be done.
+    seconds: f64,
+    ranges: Vec<RangeReport>,
+}
+
+#[derive(Debug, Serialize)]
+struct RangeReport {
+    number: usize,
+    #[serde(flatten)]
+    range: SinkRange,
+    rows: Big,
+    bytes: Big,
+    sha256: String,
+}
+
+pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { query, jobs, ranges, shard: (shard, shards), out, format, json, cluster } =
+        arguments;
+    let client = cluster.client()?;
+    let summary = await_answer(&client, &query).await?;
+    eprintln!("The answer has {}.", remote::describe_answer(&summary));
+    let began = Instant::now();
+    let count = ranges.unwrap_or(jobs.saturating_mul(shards).saturating_mul(2));
+    let all = client.ranges(&query, count).await?.into_iter().enumerate();
+    let own: Vec<_> = all.skip(shard as usize - 1).step_by(shards as usize).collect();
+    if let Some(folder) = &out {
+        prepare(folder, shards)
+            .with_context(|| format!("cannot use {}", folder.display()))
+            .map_err(bad_input)?;
+    }
+
+    let bar = progress::bar("expanding", Some(own.len() as u64));
+    let start = |(lane, (number, range)): (usize, (usize, SinkRange))| {
+        let name = format!("part-{number:05}.{}", format.extension());
+        let form = out.as_ref().map(|folder| Form::of_file(format, folder.join(name)));
+        let reading = read_range(client.spread(lane), query.clone(), number, range, form);
+        async { AbortOnDropHandle::new(tokio::spawn(reading)).await? }
+    };
+    let reads = stream::iter(own).enumerate().map(start).buffer_unordered(jobs as usize);
+    let mut ranges: Vec<RangeReport> = reads.inspect_ok(|_| bar.inc(1)).try_collect().await?;
+    drop(bar);
+    ranges.sort_by_key(|range| range.number);
+
+    let rows = Big(ranges.iter().map(|range| range.rows.0).sum());
+    let bytes = Big(ranges.iter().map(|range| range.bytes.0).sum());
+    let must_match = !summary.on_demand && shards == 1;
+    ensure!(
+        !must_match || (rows, bytes) == (summary.rows, summary.bytes),
+        "the ranges do not add up"
+    );
+    let seconds = began.elapsed().as_secs_f64();
+    if json {
+        return output::json(&Report { rows, bytes, seconds, ranges });
+    }
+    let (rows, size) = (words::counted(rows.0, "row"), ByteSize(bytes.0));
+    let ranges = words::counted(ranges.len() as u64, "range");
+    output::line(format!("{rows}, {size}, in {ranges} and {seconds:.1} s"))
+}
+
+async fn await_answer(client: &Client, id: &str) -> anyhow::Result<AnswerSummary> {
+    loop {
+        match client.status(id).await? {
+            QueryStatus { answer: Some(summary), .. } => return Ok(summary),
+            QueryStatus { error: Some(error), .. } => Err(contrail_client::Error::from(error))?,
+            _ => tokio::time::sleep(STATUS_INTERVAL).await,
+        }
+    }
+}
+
+/// Files of an earlier run would pass for parts of this answer. Shards may share a folder.
+fn prepare(folder: &std::path::Path, shards: u32) -> anyhow::Result<()> {
+    std::fs::create_dir_all(folder)?;
+    ensure!(shards > 1 || folder.read_dir()?.next().is_none(), "it is not empty");
+    Ok(())
+}
+
+async fn read_range(
+    client: Client,
+    query: String,
+    number: usize,
+    range: SinkRange,
+    form: Option<Form>,
+) -> anyhow::Result<RangeReport> {
+    let mut printer = form.map(|form| form.printer(None)).transpose()?;
+    let (mut results, mut digest) = (client.results_in(&query, range), Sha256::new());
+    let (mut rows, mut bytes) = (0, 0);
+    loop {
+        match results.next().await.with_context(|| format!("range {number}"))? {
+            Piece::Rows(text) => {
+                rows += memchr::memchr_iter(b'\n', &text).count() as u64;
+                bytes += text.len() as u64;
+                digest.update(&text);
+                if let Some(printer) = &mut printer {
+                    block_in_place(|| printer.print_text(&text))?;
+                }
+            }
+            Piece::Progress(_) => {}
+            Piece::End(_) => break,
+        }
+    }
+    printer.map(|printer| printer.finish(Ok(()))).transpose()?;
+    let sha256 = hex::encode(digest.finalize());
+    Ok(RangeReport { number, range, rows: Big(rows), bytes: Big(bytes), sha256 })
+}
+
+fn shard(text: &str) -> anyhow::Result<(u32, u32)> {
+    let numbers =
+        text.split_once('/').and_then(|(own, all)| own.parse().ok().zip(all.parse().ok()));
+    let is_sound = |&(own, all): &(u32, u32)| (1..=all).contains(&own);
+    numbers.filter(is_sound).ok_or_else(|| anyhow!("give I/N, with I from 1 to N"))
+}

@@ -1,0 +1,272 @@
+//! Computing a range of an answer that is too large to store, for one reader.
+//!
+//! Nothing about such a read is saved but its place in its user's share. The node that serves the reader
+//! is the engine's client, and if that node fails the reader asks another from its cursor.
+//!
+//! The range is computed in *slices*, one job each. Tasks whose text is not taken keep their memory, so
+//! a slice is as long as its reader takes in some seconds, and is dropped if the reader needs longer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use contrail_answers::Cursor;
+use contrail_api::{AnswerSummary, ApiError, ErrorCode, Note, Progress, SinkRange};
+use contrail_engine::{Admission, Engine, Failure, Run};
+use contrail_peers::Piece;
+use contrail_query::Range;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::attempt::HEARTBEAT;
+use super::coordinator::explain;
+use super::record::{Record, new_id};
+use super::sinks::{Sinks, count};
+use super::submit::busy;
+use crate::quota::StreamMemory;
+use crate::service::{PieceSource, unreadable};
+use crate::stored::unavailable;
+
+/// A reader that names no last sink may want only a screenful.
+const FIRST_SLICE_BYTES: f64 = (4 << 20) as f64;
+const SLICE_GROWTH_MAX: f64 = 16.0;
+/// A slice may wait this long for its reader in all, and for a multiple of the time that it has
+/// waited for the workers, which bounds what is lost by starting again.
+const READER_WAIT_MAX: Duration = Duration::from_secs(20);
+const READER_WAIT_PER_WORKER_WAIT: u32 = 4;
+/// [`StreamMemory`] covers a few pieces of this size.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// The reader's end. Dropping it stops the work.
+pub(super) struct OnDemand {
+    rows: mpsc::Receiver<Bytes>,
+    computing: AbortOnDropHandle<Result<(), ApiError>>,
+    summary: AnswerSummary,
+    progress: Progress,
+}
+
+/// The engine's end.
+pub(super) struct Computation {
+    engine: Engine,
+    record: Record,
+    range: SinkRange,
+    /// Of the whole answer, as estimated.
+    answer_bytes: u64,
+    cursor: Cursor,
+    memory: Arc<StreamMemory>,
+    rows: mpsc::Sender<Bytes>,
+    /// [`READER_WAIT_MAX`], except in a test.
+    reader_wait_max: Duration,
+}
+
+impl OnDemand {
+    /// `record` is that of a query that is done. `drive` must call [`Computation::run`].
+    pub(super) fn start<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
+        engine: Engine,
+        record: Record,
+        range: SinkRange,
+        memory: Arc<StreamMemory>,
+        drive: impl FnOnce(Computation) -> F,
+    ) -> OnDemand {
+        let ending = record.ending.clone().expect("the query is done");
+        let summary = ending.outcome.expect("the query is done");
+        let (sender, rows) = mpsc::channel(1);
+        let (answer_bytes, cursor) = (summary.bytes.0, Cursor::after(range.after.map(|at| at.0)));
+        let computation = Computation {
+            engine,
+            record,
+            range,
+            answer_bytes,
+            cursor,
+            memory,
+            rows: sender,
+            reader_wait_max: READER_WAIT_MAX,
+        };
+        let computing = AbortOnDropHandle::new(tokio::spawn(drive(computation)));
+        OnDemand { rows, computing, summary, progress: ending.progress.unwrap_or_default() }
+    }
+}
+
+#[async_trait::async_trait]
+impl PieceSource for OnDemand {
+    async fn next(&mut self) -> Piece {
+        Piece::Note(match timeout(HEARTBEAT, self.rows.recv()).await {
+            Err(_) => Note::Progress(self.progress.clone()),
+            Ok(Some(rows)) => return Piece::Text(rows),
+            Ok(None) => match (&mut self.computing).await {
+                Ok(Ok(())) => Note::End(self.summary.clone()),
+                Ok(Err(error))
+                    if matches!(error.code, ErrorCode::Busy | ErrorCode::Unavailable) =>
+                {
+                    Note::Error(error)
+                }
+                Ok(Err(error)) => Note::Error(lost(error)),
+                Err(panic) => Note::Error(lost(panic)),
+            },
+        })
+    }
+}
+
+impl Computation {
+    /// Once the first slice is admitted, `take_share` is given the part of the cluster's room that it
+    /// took. What that returns is kept to the end. The rows may go on to the end of `through`'s event.
+    pub(super) async fn run<Held, F: Future<Output = Result<Held, ApiError>>>(
+        mut self,
+        take_share: impl FnOnce(f64) -> F,
+    ) -> Result<(), ApiError> {
+        let sinks = self.record.sinks(&self.engine).await.map_err(explain)?;
+        let through = self.range.through.map_or(u64::MAX, |sink| sink.0);
+        let (first, last) = (self.next_event(&sinks), sinks.event_of(through));
+        let (first, last) = tokio::try_join!(first, last).map_err(unreadable)?;
+        let (mut rest, mut take_share, mut _held) = (Range { first, last }, Some(take_share), None);
+        let mut events = match self.range.through {
+            Some(_) => f64::INFINITY,
+            None => count(sinks.events()) * FIRST_SLICE_BYTES / self.answer_bytes as f64,
+        };
+        while rest.first <= rest.last {
+            let slice = Range { last: rest.first.saturating_add(events as u64).min(last), ..rest };
+            let admission = if take_share.is_some() { Admission::Ask } else { Admission::Granted };
+            let run = self.admit(&sinks, slice, admission).await?;
+            if let Some(take_share) = take_share.take() {
+                _held = Some(take_share(run.share()).await?);
+            }
+            let reads_graph = run.monitor().reads_graph();
+            match self.deliver(run).await? {
+                Some(growth) => {
+                    rest.first = slice.last + 1;
+                    // Without a graph, the shortest slice costs a pass over all that came before it.
+                    events = if reads_graph { count(slice) * growth } else { f64::INFINITY };
+                }
+                None => {
+                    rest.first =
+                        self.next_event(&sinks).await.map_err(unreadable)?.max(slice.first);
+                    events = (rest.first - slice.first) as f64 / 2.0;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The first that may have a row which the reader lacks.
+    async fn next_event(&self, sinks: &Sinks) -> Result<u64, contrail_recording::Error> {
+        sinks.event_of(self.cursor.last_sink().map_or(0, |sink| sink.saturating_add(1))).await
+    }
+
+    async fn admit(
+        &self,
+        sinks: &Sinks,
+        slice: Range,
+        admission: Admission,
+    ) -> Result<Run, ApiError> {
+        let (recording, source) = (self.record.recording, self.record.source());
+        let query = sinks.within(&[slice]);
+        match self.engine.admit_range(new_id(), recording, query, source, admission).await {
+            Err(Failure::Busy) => Err(busy("there is no room to compute these rows now")),
+            other => other.map_err(explain),
+        }
+    }
+
+    /// Sends the slice's rows, and returns how many times longer the next slice may be. `None` if the
+    /// reader was too slow, and has only the rows up to the cursor.
+    async fn deliver(&mut self, mut run: Run) -> Result<Option<f64>, ApiError> {
+        let (began, mut waited, least) = (Instant::now(), Duration::ZERO, self.reader_wait_max);
+        let allowed = |waited: Duration| {
+            least + began.elapsed().saturating_sub(waited) * READER_WAIT_PER_WORKER_WAIT
+        };
+        self.cursor.restart();
+        while let Some(text) = run.next().await.map_err(explain)? {
+            for piece in text.chunks(PIECE_BYTES) {
+                let rows = self.cursor.feed(piece);
+                self.memory.cover_row(self.cursor.unfinished_bytes())?;
+                if rows.is_empty() {
+                    continue;
+                }
+                let (since, left) = (Instant::now(), allowed(waited).saturating_sub(waited));
+                let Ok(room) = timeout(left, self.rows.reserve()).await else {
+                    drop(run);
+                    _ = self.rows.send(rows).await;
+                    return Ok(None);
+                };
+                waited += since.elapsed();
+                room.map_err(|_| unavailable("the reader has gone"))?.send(rows);
+            }
+        }
+        Ok(Some((allowed(waited).div_duration_f64(waited) / 2.0).clamp(0.5, SLICE_GROWTH_MAX)))
+    }
+}
+
+/// A query that is done cannot fail any more.
+fn lost(reason: impl std::fmt::Display) -> ApiError {
+    let message = format!("the answer is computed as it is read, and that failed: {reason}");
+    ApiError::new(ErrorCode::AnswerLost, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fmt::Write;
+
+    use contrail_api::Big;
+    use contrail_engine::{Config, Launcher};
+    use contrail_machine::{Channel, Time};
+    use contrail_query::Query;
+    use contrail_recording::{Message, Options, record_in_memory};
+    use tokio::task::block_in_place;
+
+    use super::*;
+    use crate::memory::MemoryPlan;
+    use crate::quota::Quotas;
+
+    /// Each has rows for several pieces, so slices are dropped in the middle of an event.
+    const MESSAGES: u64 = 5;
+    const MESSAGE_BYTES: u64 = 60_000;
+    const STALLS: usize = 3;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_stalled_reader_holds_no_job_and_then_gets_each_row_once() {
+        let bytes = vec![0; MESSAGE_BYTES as usize];
+        let message =
+            |time| Message { time: Time(time), channel: Channel(1), bytes: bytes.clone() };
+        let elf = contrail_testkit::echo_elf(MESSAGE_BYTES as u32);
+        let (messages, options) = ((0..MESSAGES).map(message), Options::checkpoint_every(MESSAGES));
+        let recording = block_in_place(|| record_in_memory(&elf, messages, &options)).unwrap();
+        let config = Config {
+            cores: 2,
+            memory_bytes: 1 << 40,
+            cache: None,
+            cache_bytes: 0,
+            graph_cache_bytes: 0,
+            cores_per_query: 2,
+            epoch_instructions: None,
+            launcher: Launcher::Thread(contrail_engine::serve),
+        };
+        let summary = AnswerSummary { rows: Big(1), bytes: Big(1), sha256: None, on_demand: true };
+        let record = Record::new("ann".into(), String::new(), recording.id(), Query::default());
+        let engine = Engine::local(config, recording, None).unwrap();
+        let memory =
+            Quotas::new(&MemoryPlan::of(1 << 30), &Default::default()).open_stream("ann").unwrap();
+        let (record, range) = (record.ended(Ok(summary), None), SinkRange::default());
+        let mut reader = OnDemand::start(engine.clone(), record, range, memory.into(), |usual| {
+            Computation { reader_wait_max: Duration::ZERO, ..usual }.run(async |_| Ok(()))
+        });
+
+        let (mut text, mut pieces) = (Vec::new(), 0);
+        let read = async {
+            loop {
+                match reader.next().await {
+                    Piece::Text(rows) => text.extend_from_slice(&rows),
+                    Piece::Note(Note::Progress(_)) => continue,
+                    Piece::Note(note) => break assert!(matches!(note, Note::End(_)), "{note:?}"),
+                }
+                pieces += 1;
+                while pieces <= STALLS && engine.statistics().load.jobs > 0 {
+                    tokio::time::sleep(HEARTBEAT).await;
+                }
+            }
+        };
+        timeout(Duration::from_secs(300), read).await.expect("the job waits for its reader");
+        let mut expected = String::new();
+        (0..MESSAGES * MESSAGE_BYTES).for_each(|at| writeln!(expected, "{at}\t{at}").unwrap());
+        assert!(text == expected.as_bytes(), "{} bytes came, of {}", text.len(), expected.len());
+    }
+}

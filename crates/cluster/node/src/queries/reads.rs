@@ -1,0 +1,89 @@
+//! A read of an on-demand answer on a cluster, which takes a place in its user's share as a query does.
+
+use std::sync::Arc;
+
+use contrail_api::{ApiError, ErrorCode, SinkRange, Token};
+use contrail_etcd::Lease;
+
+use super::on_demand::OnDemand;
+use super::query_store::QueryStore;
+use super::record::{Record, Share};
+use super::submit::{fits, share_is_full};
+use super::{CONFLICTS_MAX, Queries, contended};
+use crate::quota::StreamMemory;
+use crate::stored::unavailable;
+
+/// Is given back when it is dropped, or else when its lease runs out.
+struct Place {
+    query_store: QueryStore,
+    user: String,
+    lease: Lease,
+}
+
+impl Queries {
+    pub(super) fn read_on_demand(
+        self: &Arc<Self>,
+        reader: Token,
+        record: Record,
+        range: SinkRange,
+        memory: Arc<StreamMemory>,
+    ) -> OnDemand {
+        let (queries, recording, policy) = (self.clone(), record.recording, record.query.policy);
+        OnDemand::start(
+            self.parts.engine.clone(),
+            record,
+            range,
+            memory,
+            async move |computation| {
+                let check_recording =
+                    async || match queries.query_store.recording_exists(recording).await? {
+                        true => Ok(()),
+                        false => Err(ApiError::new(
+                            ErrorCode::AnswerLost,
+                            "its recording has been deleted",
+                        )),
+                    };
+                let ((), has_workers) =
+                    tokio::try_join!(check_recording(), queries.find_workers(recording, policy))?;
+                if !has_workers {
+                    return Err(unavailable("too few nodes run this node's edition; ask another"));
+                }
+                let outcome = computation.run(|share| queries.take_place(&reader, share)).await;
+                // A recording that is deleted under the read looks damaged to the engine.
+                if outcome.is_err() {
+                    check_recording().await?;
+                }
+                outcome
+            },
+        )
+    }
+
+    /// `None` for an administrator, who has no share.
+    async fn take_place(&self, reader: &Token, share: f64) -> Result<Option<Place>, ApiError> {
+        if reader.administrator {
+            return Ok(None);
+        }
+        let (share, lease) =
+            (Share(share * self.parts.roster.coverage()), self.leases.take().await?);
+        let (query_store, user) = (self.query_store.clone(), reader.user.clone());
+        let place = Place { query_store, user, lease };
+        for _ in 0..CONFLICTS_MAX {
+            let (running, revision) = self.query_store.shares_of(&place.user).await?;
+            if !fits(&self.parts.limits, &running, share) {
+                return Err(share_is_full());
+            }
+            if self.query_store.begin_read(&place.user, &place.lease, share, revision).await? {
+                return Ok(Some(place));
+            }
+        }
+        Err(contended())
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let (query_store, user, lease) =
+            (self.query_store.clone(), self.user.clone(), self.lease.id());
+        tokio::spawn(async move { query_store.end_read(&user, lease).await });
+    }
+}

@@ -1,0 +1,131 @@
+//! Writing a run's text into a stored answer, or finding that it is too large for that.
+//!
+//! Nothing tells an answer's size before it is computed, and first rows must not wait. So every answer
+//! is begun as a stored one. If its beginning forecasts too much, and it comes from the linked graph,
+//! a sample of all its sinks is computed beside it, and settles the matter.
+
+use contrail_answers::{Writer, last_sink_in};
+use contrail_api::AnswerSummary;
+use contrail_engine::{Admission, Engine, Failure, Run};
+use contrail_query::Range;
+use futures::future::{Fuse, FusedFuture, FutureExt};
+use memchr::memchr_iter;
+
+use super::record::{Record, new_id};
+use super::sinks::{Sinks, count};
+
+/// A forecast is believed once it rests on one part in this many of the largest stored answer.
+const FORECAST_BASIS_DIVISOR: u64 = 32;
+/// A sample has as many sinks as the beginning had, in at most this many stripes.
+const STRIPES_MAX: usize = 64;
+/// Each stripe repeats the terms of the query's sinks, and a job may have only so many.
+const SAMPLE_TERMS_MAX: usize = 10_000;
+
+#[derive(Debug)]
+pub(super) enum WriteError {
+    Engine(Failure),
+    Store(contrail_answers::Error),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Size {
+    rows: u64,
+    bytes: u64,
+}
+
+/// Returns the summary of the closed answer, or else of an on-demand one, in which case what was
+/// written is of no more use. `release` gets the run as soon as no more text is wanted of it.
+pub(super) async fn write_answer(
+    engine: &Engine,
+    record: &Record,
+    (mut run, release): (Run, impl FnOnce(Run)),
+    writer: &mut Writer,
+    bytes_max: u64,
+) -> Result<AnswerSummary, WriteError> {
+    let (mut beginning, mut forecast, mut last_sink) = (Size::default(), Size::default(), 0);
+    let (mut sinks, mut sampled, mut is_sampling) = (None, None, false);
+    let mut sample = std::pin::pin!(Fuse::terminated());
+    while beginning.bytes <= bytes_max && sampled.is_none_or(|size: Size| size.bytes <= bytes_max) {
+        let text = tokio::select! {
+            text = run.next() => text.map_err(WriteError::Engine)?,
+            size = &mut sample => {
+                sampled = size;
+                continue;
+            }
+        };
+        let Some(text) = text else {
+            release(run);
+            return Ok(writer.close());
+        };
+        beginning.add(&text);
+        if beginning.bytes <= bytes_max {
+            writer.append(&text).await.map_err(WriteError::Store)?;
+        }
+        last_sink = last_sink_in(&text).unwrap_or(last_sink);
+        if beginning.bytes <= bytes_max / FORECAST_BASIS_DIVISOR {
+            continue;
+        }
+        let sinks = match &sinks {
+            Some(sinks) => sinks,
+            None => sinks.insert(record.sinks(engine).await.map_err(WriteError::Engine)?),
+        };
+        let fraction = sinks.fraction_through(last_sink);
+        forecast = beginning.extrapolated(fraction);
+        if forecast.bytes > bytes_max && !is_sampling && run.monitor().reads_graph() {
+            is_sampling = true;
+            sample.set(take_sample(engine, record, sinks.clone(), fraction, bytes_max).fuse());
+        }
+    }
+    // The run's tasks would keep their memory, which the sample may be waiting for.
+    release(run);
+    if !sample.is_terminated() {
+        sampled = sample.await;
+    }
+    let Size { rows, bytes } = sampled.filter(|size| size.bytes > bytes_max).unwrap_or(forecast);
+    Ok(AnswerSummary { rows: rows.into(), bytes: bytes.into(), sha256: None, on_demand: true })
+}
+
+/// Estimates the whole answer from a `fraction` of its sinks. `None` if they cannot be computed.
+async fn take_sample(
+    engine: &Engine,
+    record: &Record,
+    sinks: Sinks,
+    fraction: f64,
+    bytes_max: u64,
+) -> Option<Size> {
+    let most = (SAMPLE_TERMS_MAX / record.query.sinks.terms.len().max(1)).clamp(1, STRIPES_MAX);
+    let (query, fraction) = sinks.within(&stripes(sinks.events(), most as u64, fraction));
+    let (recording, source) = (record.recording, record.source());
+    let run = engine.admit_range(new_id(), recording, (query, 1.0), source, Admission::Granted);
+    let (mut run, mut size) = (run.await.ok()?, Size::default());
+    while size.bytes <= bytes_max
+        && let Some(text) = run.next().await.ok()?
+    {
+        size.add(&text);
+    }
+    Some(size.extrapolated(fraction))
+}
+
+/// One in each of `most` equal parts of `events`, at a random place, since traffic is often periodic.
+fn stripes(events: Range, most: u64, fraction: f64) -> Vec<Range> {
+    let period = (count(events) as u64 / most).max(1);
+    let length = ((period as f64 * fraction) as u64).clamp(1, period);
+    let stripe = |part: u64| {
+        let first = events.first + part * period + rand::random_range(0..=period - length);
+        Range { first, last: first + length - 1 }
+    };
+    (0..most.min(count(events) as u64)).map(stripe).collect()
+}
+
+impl Size {
+    fn add(&mut self, text: &[u8]) {
+        self.rows += memchr_iter(b'\n', text).count() as u64;
+        self.bytes += text.len() as u64;
+    }
+
+    /// The size of the whole, if this is that of a `fraction` of the sinks.
+    fn extrapolated(self, fraction: f64) -> Size {
+        let [rows, bytes] = [self.rows.max(1), self.bytes].map(|part| part as f64 / fraction);
+        Size { rows: rows as u64, bytes: bytes as u64 }
+    }
+}
