@@ -71,3 +71,6 @@ one, which the worker dropped as a duplicate, for ever. And rows that waited for
 
 *Short of disk,* most of the time went on restores of tiny epochs. Joining evicted neighbours, and wanting a repeated backward task only when the forward pass arrives, took seed 8300876 from over 900 s to 220.
 Making an excluded worker stay out for as long as the work that it had wasted did nothing for the one seed in 2,000 that still fails, and was dropped.
+
+*Levels by what a job had used* let every later job overtake an accepted one for its first seconds: with two later `index` queries of its own size, one took 44 s in the simulation where it took 20 alone.
+A level now counts the expected replays too, and that wait is within a fifth of 20. Splitting late replays also while epochs wait for room took the worst wait of twelve cramped runs from 2.2 times the roomy one to 1.85.

@@ -632,6 +632,30 @@ fn a_cheap_wide_query_does_not_wait_for_a_cold_narrow_one() {
 }
 
 #[test]
+fn an_accepted_index_query_is_not_slowed_by_later_ones_of_its_size() {
+    check(4, |seed| {
+        let run = |later_queries: usize| {
+            let (mut cluster, nodes) = cluster(seed, 2, 2);
+            (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(16), 1.0);
+            cluster.pace.index_factor = 5;
+            let questions = [(); 3].map(|()| {
+                subject(&mut cluster, 8).whole_question(Policy::Index, Strategy::Backward)
+            });
+            let mut queries = Vec::new();
+            for question in &questions[..=later_queries] {
+                queries.push(admit(&mut cluster, nodes[0], question));
+                cluster.run_for(Duration::from_secs(3));
+            }
+            cluster.await_endings(DEADLINE);
+            (cluster.wait(queries[0]).unwrap(), finish_with_answers(cluster, &queries))
+        };
+        let [(alone, _), (crowded, tally)] = [0, 2].map(run);
+        assert!(crowded <= alone.mul_f64(1.2), "{crowded:?} against {alone:?}");
+        tally
+    });
+}
+
+#[test]
 fn a_cheap_index_query_does_not_wait_for_an_endless_one() {
     check(4, |seed| {
         let (mut cluster, nodes) = cluster(seed, 2, 2);

@@ -70,7 +70,8 @@ impl Planner {
         self.runners(pace).iter().filter(|runner| runner.ticks_left() <= ticks).count()
     }
 
-    /// Call it only when every wanted epoch has a worker. Returns whether some no longer has.
+    /// Call it after placing, when a core is idle only for want of epochs or of room. Returns whether
+    /// an epoch has lost its worker.
     pub(super) fn balance(&mut self, context: &Context) -> bool {
         let replays = || self.workers.assignments.values().filter_map(|one| one.replay.as_ref());
         let is_pending = |split: &Split| context.now.since(split.asked_at) < CONFIRMATION_LASTS;

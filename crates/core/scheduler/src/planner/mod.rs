@@ -297,9 +297,8 @@ impl Planner {
                 && self.has_summaries()
                 && self.is_surveyed(context)
             {
-                let is_all_placed = self.place(context);
-                if is_all_placed && std::mem::take(&mut self.must_balance) && self.balance(context)
-                {
+                self.place(context);
+                if std::mem::take(&mut self.must_balance) && self.balance(context) {
                     self.must_place = true;
                 }
             }
@@ -466,8 +465,9 @@ impl Planner {
         if class != job.class && job.phase == Phase::Running {
             self.workers.events.push((id, Event::Reclassified { class }));
         }
-        let cpu = job.pass_cpu.saturating_add(job.shared_cpu);
-        let turns = cpu.div_duration_f64(FIRST_LEVEL_LASTS) as u64 / self.workers.cores(context);
+        // With what is expected counted in, a later job of the same size starts at the same level, and so behind.
+        let size = passes + job.shared_cpu.as_secs_f64() + expected;
+        let turns = (size / FIRST_LEVEL_LASTS.as_secs_f64()) as u64 / self.workers.cores(context);
         let level = match class {
             Class::Lookup | Class::Interactive => 0,
             _ => turns.checked_ilog(LEVEL_FACTOR).map_or(0, |log| log + 1),

@@ -49,8 +49,7 @@ struct Rank {
 }
 
 impl Planner {
-    /// Returns whether every wanted epoch has a worker.
-    pub(super) fn place(&mut self, context: &mut Context) -> bool {
+    pub(super) fn place(&mut self, context: &mut Context) {
         let jobs = self.jobs_in_order();
         jobs.iter().for_each(|&job| self.plan_gaps(job, context));
         let (mut planned, ranks) = self.rank_wants(&jobs);
@@ -65,10 +64,9 @@ impl Planner {
             self.deal(&mut queue, true, &ranks, context);
             self.deal(&mut queue, false, &ranks, context);
             if !queue.is_empty() {
-                return false;
+                return;
             }
         }
-        true
     }
 
     /// Cuts the parts of the run that the job wants and that have no tile.
