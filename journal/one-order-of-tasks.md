@@ -72,5 +72,9 @@ one, which the worker dropped as a duplicate, for ever. And rows that waited for
 *Short of disk,* most of the time went on restores of tiny epochs. Joining evicted neighbours, and wanting a repeated backward task only when the forward pass arrives, took seed 8300876 from over 900 s to 220.
 Making an excluded worker stay out for as long as the work that it had wasted did nothing for the one seed in 2,000 that still fails, and was dropped.
 
+*In a second cold burst,* five narrow series and their links still needed more than the 11 GB that a worker offered, and the queries were charged 11,500 core-seconds where 5,200 would do. Letting a series take
+only free room from another of its class was tried in the simulation, with four series at 150% and 250% of the room. It replayed 1.12 and 1.47 times the run, against 1.09 and 1.44, and was dropped.
+Summaries may now have 85% of the disk while jobs have few other files.
+
 *Levels by what a job had used* let every later job overtake an accepted one for its first seconds: with two later `index` queries of its own size, one took 44 s in the simulation where it took 20 alone.
 A level now counts the expected replays too, and that wait is within a fifth of 20. Splitting late replays also while epochs wait for room took the worst wait of twelve cramped runs from 2.2 times the roomy one to 1.85.

@@ -64,6 +64,8 @@ const FRONT_BYTES: u64 = 24 << 20;
 const FRONT_MEMORY_DIVISOR: u64 = 16;
 /// Summaries may take this much of the disk's free room, and each job's other files the rest.
 const SUMMARY_DISK_PERCENT: u64 = 60;
+/// While those other files are few, summaries may fill up to this much together with them.
+const FILES_DISK_PERCENT: u64 = 85;
 /// The text that nobody has taken yet may fill one part in this many of the room for a job's files, in
 /// equal shares for the cores. Parts are taken in order, so whatever one has beyond its share is made
 /// while all other cores wait.
@@ -279,7 +281,12 @@ impl Driver {
             let load = peer.load();
             let disk_bytes =
                 (free_bytes + load.summary_bytes + load.scratch_bytes).min(self.files_bytes_max);
-            peer.set_summary_room(disk_bytes / 100 * SUMMARY_DISK_PERCENT);
+            let [least, most] =
+                [SUMMARY_DISK_PERCENT, FILES_DISK_PERCENT].map(|it| disk_bytes / 100 * it);
+            // Files in memory must keep to their limit even between two measurements.
+            let spare =
+                if self.files.is_in_memory() { 0 } else { most.saturating_sub(load.scratch_bytes) };
+            peer.set_summary_room(spare.max(least));
             peer.set_scratch_room(disk_bytes / 100 * (100 - SUMMARY_DISK_PERCENT));
         });
     }
