@@ -26,7 +26,7 @@ pub(crate) struct Guest {
 
 /// In the order of their popularity in the mix.
 const GUESTS: &[Guest] = &[
-    Guest { name: "routing", report: "REPORT", is_dense: false },
+    Guest { name: "routing", report: "REPORT ", is_dense: false },
     Guest { name: "sqlite", report: "REPORT", is_dense: false },
     Guest { name: "compactor", report: "HASH", is_dense: false },
     Guest { name: "duktape", report: "INVOICE", is_dense: false },
