@@ -18,6 +18,7 @@ Figures are for the routing server at 1e10, on three local nodes of two cores, i
 So the coordinator can pass about 1 GB/s, which is not what held all-to-all to 42 MB/s. **Back-pressure did.** A task was suspended after 64 MiB of text that nobody had
 taken, and a part has 130 to 400 MB. Parts are taken in order, so the rest of each was made on one core while all others waited, and one core makes 20 to 40 MB/s.
 That text is in files, so the bound is now a core's share of a quarter of the scratch disk, up to 1 GiB.
+We infer this from the rates and the idle cores. The change has not been timed on a quiet machine.
 
 | option | |
 |---|---|
