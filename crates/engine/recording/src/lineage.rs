@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Ending, Manifest, RecordingId};
 
 /// A milestone is this many times as long as the one before, at least. So linking every milestone
-/// costs at most twice as much as linking the last.
-const MILESTONE_GROWTH: u64 = 2;
+/// costs at most a third more than linking the last (`journal/growing-runs.md`).
+const MILESTONE_GROWTH: u64 = 4;
 /// For this long a length is taken to be what the name of a live run means, soon to be replaced.
 const RECENT_FOR: Duration = Duration::from_secs(300);
 
@@ -29,7 +29,7 @@ pub struct Lineage {
 }
 
 /// One of the few lengths of a run that are worth linking: the first, the last, and each that has
-/// doubled it.
+/// made it four times as long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Milestone {
     pub id: RecordingId,

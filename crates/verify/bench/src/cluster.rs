@@ -271,6 +271,14 @@ impl Cluster {
         }
     }
 
+    /// The core-seconds of the engine's tasks since the nodes started: of replays, and of all others.
+    pub(crate) async fn task_seconds(&self) -> Result<[f64; 2]> {
+        let sheets = try_join_all(self.node_clients()?.iter().map(Client::metrics)).await?.concat();
+        let of_phase = |phase| metric(&sheets, &format!("{TASK_CPU_METRIC}{{phase=\"{phase}\"}}"));
+        let replays: f64 = ["restore", "log", "seal"].map(of_phase).iter().sum();
+        Ok([replays, metric(&sheets, TASK_CPU_METRIC) - replays])
+    }
+
     /// Also returns the core-seconds that the nodes spent meanwhile, by their metrics. They are
     /// read every second, so that a node that starts again loses little.
     pub(crate) async fn metered<T>(&self, work: impl Future<Output = T>) -> Result<(T, f64)> {

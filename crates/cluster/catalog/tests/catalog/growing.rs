@@ -69,7 +69,7 @@ async fn lengths_are_kin_only_if_the_catalog_saw_one_continue_the_other() {
     }
     assert!(lineages.iter().all(|lineage| lineage.run == lineages[0].run));
     let milestones = Vec::from_iter(lineages.iter().map(|lineage| lineage.milestone.id));
-    assert_eq!(milestones, [0, 1, 1, 3, 3, 3].map(|place| lengths[place].id));
+    assert_eq!(milestones, [0, 0, 0, 3, 3, 3].map(|place| lengths[place].id));
 
     // Whoever has a copy can go on from it, but not in the same run.
     let copy = begin(catalog).await;

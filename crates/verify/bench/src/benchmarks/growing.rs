@@ -59,7 +59,12 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
     let (outcomes, core_seconds) = cluster.metered(subject.grow(bench, &cluster)).await?;
     let [newest, older] = outcomes?;
     let run_seconds = subject.whole.facts.instructions as f64 / DESIGN_RATE;
-    let from = format!("{core_seconds:.0} core-seconds, uploads and queries included");
+    let [replays, others] = cluster.task_seconds().await?;
+    bench.report.line(format_args!(
+        "core-seconds: {replays:.0} to replay, {others:.0} to link and answer, {:.0} in the nodes themselves",
+        core_seconds - replays - others
+    ));
+    let from = format!("{core_seconds:.0} core-seconds / {run_seconds:.0} s");
     bench.report.figure(
         name,
         "cores to keep up",
