@@ -5,8 +5,41 @@
 ## What a query is about
 
 1. *One ID whose length grows.* Every cache, pin and stored answer would need the length beside the ID.
-2. *An immutable manifest, and so an ID, for each length.* The engine needs nothing new. Chosen. The price is that the engine sees no
-   kinship between two lengths, so it reuses nothing.
+2. *An immutable manifest, and so an ID, for each length.* Answers, pins and access need nothing new. Chosen. The price is that
+   the engine must be told of the kinship between two lengths, or it reuses nothing.
+
+## Keeping up with the run
+
+**Problem.** A query on a new length replayed the run from its start, and `link_on_upload` linked every length. The targets are two cores beside a run of 3e12 instructions
+in six hours, which is 14 ns for each instruction, and an answer about the newest checkpoint within 10 s.
+
+| option | cores at that rate | |
+|---|---|---|
+| link each length afresh | 28 after twelve minutes, and 830 after six hours | That is one measured link, 832 core-seconds at 1e11, for every 30 s. |
+| extend a graph that is not pruned | not built | Pruning needs the future, so this graph keeps all that may yet be used. The routing server's summaries are three times its recording, and the store holds four copies. It also needs a second way to link. |
+| share summaries, and link at each doubling | 3.1 | measured |
+| **share summaries, and link at each fourfold length** | **1.6** | measured: 273 core-seconds to replay, 138 to link and answer, and 31 in the nodes |
+
+The last two are from `contrail-bench growing --instructions 3.9e10 --nodes 2 --cores-per-node 4`: nine lengths in 281 s, the queries and the final link included. Each is one run of a development
+build, at a load of 100 to 150 on 32 cores, where plain replay was about half as fast as on a quiet machine. Linking's scans were rewritten between them, so the step is not all the milestones' doing:
+these only cut the instructions to link from 2.6 times the run to 1.5. At worst, when a run ends just after a milestone, that is 2.3.
+
+| the wait from a length's acknowledgement, for the sources of ten outputs | first run | second run |
+|---|---|---|
+| the newest outputs, five queries | 6.1 to 8.8 s | 8.3 to **10.9** s |
+| those of a minute earlier, four queries | 0.11 to 0.19 s | 0.25 to 0.37 s |
+
+Recording with `--continuous` took 1.00 and 1.11 times plain replay.
+
+**One epoch for each length.** The newest 30 s take one core about 15 s, so that alone misses the target. Splitting every span among idle cores would meet it, but each part first replays plainly from the
+checkpoint: a span that a query had split took 31 to 53 core-seconds. It also leaves more summaries for every later pass to cross. So a followed span is split only once a query waits for it. Checkpoints every
+10 s would shorten that wait, for a larger recording.
+
+**Who vouches for kinship.** *Wrong guess:* that it is enough for the longer manifest to contain the shorter. It could append a checkpoint, or an input, that lies before the shorter one's end. A summary made from
+that would have poisoned the shorter length's answers and its graph, which everybody with a claim on that ID shares. So the catalog refuses such a manifest. A hash of the run's beginning could not name the
+series either, since anybody with a copy can continue it in another way. The name is random, and etcd keeps it beside each length.
+
+**A summary that passes a length's end** has outputs that the length does not. Clipping each query's selectors would have left links and explanations to mend too. Making the end a cut costs one replay, and only when an old length is asked about.
 
 ## What is stored for each length
 
