@@ -58,15 +58,15 @@ In that test the pool grew from 2 to 6 workers within 2 s of the demand, with th
 ## A cold query on a pool that grows
 
 `make test-kubernetes` times one cold narrow query on three runs of 1e10 instructions, with one core for each worker. For the second, the autoscaler is given the workers' own `contrail_cores_wanted`.
-These are two runs of a development build, at a load of 60 to 130 on 32 cores.
+These are three runs of a development build, at a load of 60 to 130 on 32 cores, and of up to 220 for the last.
 
-| workers | seconds | core-seconds |
+| workers | seconds | core-seconds, in the first two |
 |---|---|---|
-| 2 | 18.9, 18.8 | 37, 36 |
-| 2, growing to 6 | 8.1, 8.9 | 37, 35 |
-| 6 | 6.8, 6.9 | 33, 37 |
+| 2 | 18.9, 18.8, 18.6 | 37, 36 |
+| 2, growing to 6 | 8.1, 8.9, 12.5 | 37, 35 |
+| 6 | 6.8, 6.9, 10.9 | 33, 37 |
 
-The new workers were listed 1.4 and 2.6 s after the query, which took over epochs for them at once. So growing costs about what the pods take to start. A real pool adds Prometheus's interval, and the time to boot machines.
+The new workers were listed 1.4 to 3.8 s after the query, which took over epochs for them at once. So growing costs about what the pods take to start. A real pool adds Prometheus's interval, and the time to boot machines.
 
 ## Backing up etcd
 

@@ -21,7 +21,8 @@ SMALL = {"resources": {"requests": {"cpu": "100m", "memory": "1Gi"}, "limits": {
 BACK_UP = "contrail cluster backup --dir /etc/contrail".split()
 VALUES = {
     "image": {"tag": "test"},
-    "workers": {"cores": CORES, "memoryGiB": 4, "diskGiB": 0, "standing": STANDING, "drainSeconds": 2},
+    # A pod's disk is a tmpfs here, so its files come out of its memory. With 4 GiB, three cannot hold the link's.
+    "workers": {"cores": CORES, "memoryGiB": 12, "diskGiB": 0, "standing": STANDING, "drainSeconds": 2},
     "autoscaling": {"most": MOST, "idleSeconds": 0},
     "service": {"type": "ClusterIP"},
 }
