@@ -6,7 +6,10 @@
 use std::{
     collections::HashMap,
     fmt, io,
-    sync::{Arc, Mutex, Weak},
+    sync::{
+        Arc, Mutex, Weak,
+        mpsc::{Receiver, SyncSender, sync_channel},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -14,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use contrail_executor::Executor;
 use contrail_scheduler::{
-    Effect, Event, ExecutorId, JobId, Limits, NodeId, Peer, QueryId, Series, Stored, TICK,
+    Effect, Event, ExecutorId, JobId, Limits, Message, NodeId, Peer, QueryId, Series, Stored, TICK,
     TaskError, TaskId,
 };
 use futures::{Stream, StreamExt, stream};
@@ -48,6 +51,8 @@ pub(crate) struct Driver {
     pub(crate) running: Mutex<HashMap<TaskId, mpsc::UnboundedSender<Control>>>,
     /// Who waits for news of each job.
     pub(crate) wakers: Mutex<HashMap<JobId, Arc<Notify>>>,
+    /// Other nodes' messages, on their way to the peer.
+    pub(crate) inbox: SyncSender<(NodeId, Message)>,
     peer: Mutex<Peer>,
     transport: Arc<dyn Transport>,
     /// Tasks, and executors and files on their way out.
@@ -74,6 +79,8 @@ const UNREAD_TEXT_BYTES_MIN: u64 = 64 << 20;
 const UNREAD_TEXT_BYTES_MAX: u64 = 1 << 30;
 /// A node that has not sent a piece of a file in this time is taken to be out of reach.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Further messages are dropped, and their senders repeat them.
+const INBOX_MESSAGES_MAX: usize = 4096;
 const PIECES_AT_ONCE: usize = 4;
 const UNRESPONSIVE_AFTER: Duration = Duration::from_secs(3);
 
@@ -111,6 +118,7 @@ impl Driver {
         let graph_cache_bytes = if files.is_in_memory() { 0 } else { config.graph_cache_bytes };
         let pages = PageCache::new(files.folder().to_owned(), graph_cache_bytes);
         let (statistics, idle, running, wakers, chores) = Default::default();
+        let (inbox, messages) = sync_channel(INBOX_MESSAGES_MAX);
         let driver = Arc::new(Driver {
             id,
             graphs: Graphs::new(library.clone(), front_bytes / 8, pages),
@@ -123,6 +131,7 @@ impl Driver {
             idle,
             running,
             wakers,
+            inbox,
             peer: Mutex::new(peer),
             transport,
             chores,
@@ -132,7 +141,7 @@ impl Driver {
         });
         driver.measure_disk();
         let weak = Arc::downgrade(&driver);
-        thread::Builder::new().name("ticker".into()).spawn(move || tick(&weak))?;
+        thread::Builder::new().name("scheduler".into()).spawn(move || feed(&weak, &messages))?;
         Ok(driver)
     }
 
@@ -305,16 +314,29 @@ fn log(query: QueryId, event: &Event) {
     }
 }
 
-fn tick(driver: &Weak<Driver>) {
+/// Gives the peer its messages and its ticks. A planner works through its tables after any news, so all the
+/// messages that have come meanwhile are given at once.
+fn feed(driver: &Weak<Driver>, inbox: &Receiver<(NodeId, Message)>) {
     const TICKS_PER_DISK_MEASUREMENT: u64 = 10;
-    for count in 1.. {
-        thread::sleep(TICK);
+    let (mut ticks, mut next_tick) = (0, Instant::now() + TICK);
+    loop {
+        let first = inbox.recv_timeout(next_tick.saturating_duration_since(Instant::now())).ok();
         let Some(driver) = driver.upgrade() else { return };
-        driver.with_peer(Peer::tick);
-        *lock(&driver.ticked_at) = Instant::now();
-        if count % TICKS_PER_DISK_MEASUREMENT == 0 {
-            // A stalled disk must not stop the heartbeats.
-            driver.runtime.clone().spawn_blocking(move || driver.measure_disk());
+        let is_due = Instant::now() >= next_tick;
+        driver.with_peer(|peer| {
+            let messages = first.into_iter().chain(inbox.try_iter().take(INBOX_MESSAGES_MAX));
+            messages.for_each(|(from, message)| peer.receive(from, message));
+            if is_due {
+                peer.tick();
+            }
+        });
+        if is_due {
+            (ticks, next_tick) = (ticks + 1, Instant::now() + TICK);
+            *lock(&driver.ticked_at) = Instant::now();
+            if ticks % TICKS_PER_DISK_MEASUREMENT == 0 {
+                // A stalled disk must not stop the heartbeats.
+                driver.runtime.clone().spawn_blocking(move || driver.measure_disk());
+            }
         }
     }
 }

@@ -312,7 +312,7 @@ impl Engine {
 
     pub fn deliver(&self, from: NodeId, message: Bytes) {
         match Message::decode(&message) {
-            Some(message) => self.0.with_peer(|peer| peer.receive(from, message)),
+            Some(message) => _ = self.0.inbox.try_send((from, message)),
             None => tracing::warn!(%from, "ignoring a malformed message"),
         }
     }
