@@ -36,6 +36,8 @@ pub(crate) const PLANNERS_TRIED_MAX: usize = 2;
 pub(crate) const LOOKUP_COST_MAX: Duration = Duration::from_secs(1);
 /// A job that costs this many times an ordinary replay of its span is expensive, and is demoted.
 pub(crate) const BULK_COST_FACTOR: f64 = 4.0;
+/// No job is [`Class::Bulk`] until it has used, or is expected to use, all its cores for this long.
+pub(crate) const BULK_LASTS_MIN: Duration = Duration::from_millis(500);
 /// A job of `Batch` or a later class sinks a level once it has used, or is expected to use, all its cores for this long, and again each
 /// time that grows by the factor. Their costs differ a thousandfold, so the first must not hold up all.
 pub(crate) const FIRST_LEVEL_LASTS: Duration = Duration::from_secs(2);

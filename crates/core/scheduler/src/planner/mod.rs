@@ -29,9 +29,9 @@ use crate::{
     message::{Body, JobOrder, Request, Scope},
     peer::Context,
     tuning::{
-        BULK_COST_FACTOR, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR, LIGHT_PASS_TICKS,
-        LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX, MOVES_REMEMBERED, ORPHAN_LASTS, SURVEY_LASTS,
-        SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
+        BULK_COST_FACTOR, BULK_LASTS_MIN, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR,
+        LIGHT_PASS_TICKS, LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX, MOVES_REMEMBERED, ORPHAN_LASTS,
+        SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
     },
     units::Tick,
 };
@@ -171,7 +171,11 @@ impl Planner {
             self.evict(span, file);
         }
         let is_tiny = self.has_summaries() && job.layout.usual_replay_time < LOOKUP_COST_MAX;
-        let class = if is_tiny { Class::Lookup } else { job.best_class };
+        let class = match job.best_class {
+            _ if is_tiny => Class::Lookup,
+            Class::Bulk => Class::Batch,
+            best => best,
+        };
         let entry = JobEntry {
             job: job.clone(),
             phase: Phase::Surveying(Admission::Ask),
@@ -444,18 +448,24 @@ impl Planner {
     /// A job's class follows from what it has cost so far and what its replays are expected to cost.
     fn classify(&mut self, id: JobId, context: &Context) {
         let unsealed = self.unsealed_instructions(id);
-        let (factor, job) = (self.cost_factor(), self.jobs.get_mut(&id).expect("it is listed"));
+        let (factor, job) =
+            (self.cost_factor(context), self.jobs.get_mut(&id).expect("it is listed"));
         let seconds_for =
             |instructions: u64| instructions as f64 * self.layout.usual_pace() * TICK.as_secs_f64();
         let (expected, passes) = (seconds_for(unsealed) * factor, job.pass_cpu.as_secs_f64());
         let is_small =
             expected + passes + job.replay_cpu.as_secs_f64() < LOOKUP_COST_MAX.as_secs_f64();
+        // With what is expected counted in, a later job of the same size starts at the same level, and so behind.
+        let size = passes + job.shared_cpu.as_secs_f64() + expected;
+        let size = size / self.workers.cores(context) as f64;
+        let worst = if size < BULK_LASTS_MIN.as_secs_f64() { Class::Batch } else { Class::Bulk };
         let is_index = self.series.policy == Policy::Index;
         let class_if = |is_expensive: bool| match job.job.best_class {
             _ if is_small && !job.dataflow.has_outgrown_memory() => Class::Lookup,
-            best if !is_expensive => best.max(Class::Interactive),
+            Class::Background => Class::Background,
+            best if !is_expensive => best.clamp(Class::Interactive, worst),
             Class::Lookup if !is_index => Class::Batch,
-            best => best.max(Class::Bulk),
+            _ => worst,
         };
         let has_costly_passes = passes > BULK_COST_FACTOR * seconds_for(job.job.span().len());
         let floor = job.floor.max(class_if(has_costly_passes || (is_index && unsealed > 0)));
@@ -465,9 +475,7 @@ impl Planner {
         if class != job.class && job.phase == Phase::Running {
             self.workers.events.push((id, Event::Reclassified { class }));
         }
-        // With what is expected counted in, a later job of the same size starts at the same level, and so behind.
-        let size = passes + job.shared_cpu.as_secs_f64() + expected;
-        let turns = (size / FIRST_LEVEL_LASTS.as_secs_f64()) as u64 / self.workers.cores(context);
+        let turns = (size / FIRST_LEVEL_LASTS.as_secs_f64()) as u64;
         let level = match class {
             Class::Lookup | Class::Interactive => 0,
             _ => turns.checked_ilog(LEVEL_FACTOR).map_or(0, |log| log + 1),
@@ -495,10 +503,10 @@ impl Planner {
     }
 
     /// How many ordinary replays one of this series costs.
-    fn cost_factor(&self) -> f64 {
+    fn cost_factor(&self, context: &Context) -> f64 {
         let [ticks, instructions] = self.logged;
         let prior = if self.series.policy == Policy::Index { INDEX_COST_FACTOR } else { 1.0 };
-        let replays = self.restores.len().min(self.workers.assignments.len()).max(1) as u64;
+        let replays = (self.restores.len() as u64).clamp(1, self.workers.cores(context));
         match ticks >= LOGGING_MEASURED_AFTER * replays && instructions > 0 {
             true => {
                 ticks as f64 / instructions as f64 / self.layout.usual_pace().max(f64::MIN_POSITIVE)

@@ -234,8 +234,8 @@ impl Planner {
         let Some(want) = queue.front_mut() else { return false };
         let pieces = self.expected_bytes(want.span, share).div_ceil(share);
         // An epoch must be worth the plain replay that leads up to it.
-        let shortest =
-            Cutter::new(want.span, &self.layout).shortest() as f64 / self.cost_factor().max(1.0);
+        let shortest = Cutter::new(want.span, &self.layout).shortest() as f64
+            / self.cost_factor(context).max(1.0);
         let len = want.span.len().div_ceil(pieces.max(1)).max(shortest as u64).min(want.span.len());
         let Span { start, end } = want.span;
         let (span, rest) = match want.direction {
