@@ -68,7 +68,7 @@ pub(crate) struct Planner {
 #[derive(Debug)]
 struct JobEntry {
     job: Arc<Job>,
-    phase: Phase,
+    phase: JobPhase,
     class: Class,
     /// The best class that it can still have. Only the measured pace of the series can improve again.
     floor: Class,
@@ -103,7 +103,7 @@ struct JobEntry {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-enum Phase {
+enum JobPhase {
     /// Its cost is not known until the workers have said what they hold.
     Surveying(Admission),
     /// This worker decides whether it is admitted.
@@ -178,7 +178,7 @@ impl Planner {
         };
         let entry = JobEntry {
             job: job.clone(),
-            phase: Phase::Surveying(Admission::Ask),
+            phase: JobPhase::Surveying(Admission::Ask),
             class,
             floor: class,
             ticket: 0,
@@ -232,9 +232,9 @@ impl Planner {
             Subscription { heard_at, last_request: sequence, trace_taken, wants_epochs },
         );
         if request.admission == Admission::Granted
-            && matches!(job.phase, Phase::Surveying(_) | Phase::Asking(_))
+            && matches!(job.phase, JobPhase::Surveying(_) | JobPhase::Asking(_))
         {
-            job.phase = Phase::Surveying(Admission::Granted);
+            job.phase = JobPhase::Surveying(Admission::Granted);
             job.is_inherited = !request.abandoned.is_empty();
         }
         job.dataflow.deliver(request.bytes_taken, &mut self.workers);
@@ -292,7 +292,7 @@ impl Planner {
                 let job = self.jobs.get_mut(&id).expect("it is listed");
                 if std::mem::take(&mut job.must_plan)
                     || has_new_summaries
-                    || job.phase != Phase::Running
+                    || job.phase != JobPhase::Running
                 {
                     self.advance(id, context);
                 }
@@ -326,7 +326,7 @@ impl Planner {
 
     /// One core for each epoch or part that is left, up to what a query may have.
     pub(crate) fn cores_wanted(&self, context: &Context) -> u64 {
-        let is_cold = self.jobs.values().any(|job| job.phase == Phase::Running && job.is_cold);
+        let is_cold = self.jobs.values().any(|job| job.phase == JobPhase::Running && job.is_cold);
         let useful = match is_cold {
             true => self.layout.checkpoints.len().max(self.workers.assignments.len()),
             false => self.workers.assignments.len(),
@@ -352,7 +352,7 @@ impl Planner {
         }
         for (id, assignment) in &self.workers.assignments {
             let job = &self.jobs[&assignment.job];
-            assert!(job.phase == Phase::Running, "a task of a job that is {:?}", job.phase);
+            assert!(job.phase == JobPhase::Running, "a task of a job that is {:?}", job.phase);
             assert_eq!(assignment.replay.is_none(), job.dataflow.owns(*id));
         }
         self.jobs.values().for_each(|job| job.dataflow.check_invariants(&self.workers));
@@ -361,18 +361,18 @@ impl Planner {
     /// Moves one job on: through admission, and then through its stages.
     fn advance(&mut self, id: JobId, context: &mut Context) {
         let job = self.jobs.get_mut(&id).expect("it is listed");
-        if matches!(job.phase, Phase::Failed(_)) {
+        if matches!(job.phase, JobPhase::Failed(_)) {
             return;
         }
-        if job.phase != Phase::Running {
+        if job.phase != JobPhase::Running {
             job.dataflow.refresh(&self.tiling, &mut self.workers);
             self.admit(id, context);
         }
         let has_turn = self.has_turn(id);
         let job = self.jobs.get_mut(&id).expect("it is listed");
-        if job.phase == Phase::Running && !has_turn {
+        if job.phase == JobPhase::Running && !has_turn {
             job.dataflow.wants.clear();
-        } else if job.phase == Phase::Running {
+        } else if job.phase == JobPhase::Running {
             job.has_begun = true;
             let wants = job.dataflow.wants.clone();
             job.dataflow.plan(&self.tiling, &mut self.workers, context);
@@ -388,7 +388,7 @@ impl Planner {
     /// A wide query's passes keep files on every worker, so only a few begin at a time, in order.
     fn has_turn(&self, id: JobId) -> bool {
         let takes_turns = |job: &JobEntry| {
-            job.phase == Phase::Running && job.job.method == Method::PruneThenForward
+            job.phase == JobPhase::Running && job.job.method == Method::PruneThenForward
         };
         let own = &self.jobs[&id];
         let is_ahead = |job: &&JobEntry| {
@@ -418,12 +418,12 @@ impl Planner {
         let judge =
             if job.class == Class::Lookup || job.job.is_one_task() { context.id } else { first };
         let verdict = match job.phase {
-            Phase::Surveying(Admission::Granted) => Some(true),
-            Phase::Asking(asked) if self.workers.is_live(asked) => {
+            JobPhase::Surveying(Admission::Granted) => Some(true),
+            JobPhase::Asking(asked) if self.workers.is_live(asked) => {
                 self.workers.views[&asked].jobs.get(&id).copied()
             }
             _ => {
-                job.phase = Phase::Asking(judge);
+                job.phase = JobPhase::Asking(judge);
                 self.workers.view(judge).must_send = true;
                 None
             }
@@ -431,8 +431,8 @@ impl Planner {
         let (class, workers) = (job.class, self.workers.live().count());
         let (phase, event) = match verdict {
             None => return,
-            Some(true) => (Phase::Running, Event::Admitted { class, workers }),
-            Some(false) => (Phase::Failed(Failure::Busy), Event::Refused { class }),
+            Some(true) => (JobPhase::Running, Event::Admitted { class, workers }),
+            Some(false) => (JobPhase::Failed(Failure::Busy), Event::Refused { class }),
         };
         (job.phase, job.must_report) = (phase, true);
         self.workers.events.push((id, event));
@@ -472,7 +472,7 @@ impl Planner {
         let by_pace = if unsealed > 0 { class_if(factor > BULK_COST_FACTOR) } else { job.class };
         let class = floor.max(by_pace);
         job.floor = floor;
-        if class != job.class && job.phase == Phase::Running {
+        if class != job.class && job.phase == JobPhase::Running {
             self.workers.events.push((id, Event::Reclassified { class }));
         }
         let turns = (size / FIRST_LEVEL_LASTS.as_secs_f64()) as u64;
@@ -534,7 +534,7 @@ impl Planner {
 
     /// The running jobs, in the order in which they are served.
     fn jobs_in_order(&self) -> Vec<JobId> {
-        let running = self.jobs.iter().filter(|(_, job)| job.phase == Phase::Running);
+        let running = self.jobs.iter().filter(|(_, job)| job.phase == JobPhase::Running);
         let mut jobs: Vec<_> =
             running.map(|(&id, job)| (job.class, job.level, job.ticket, id)).collect();
         jobs.sort();
@@ -565,7 +565,7 @@ impl Planner {
             }
             failure => {
                 job.dataflow.stop(&mut self.workers);
-                job.phase = Phase::Failed(failure.clone());
+                job.phase = JobPhase::Failed(failure.clone());
                 self.workers.events.push((id, Event::Failed { failure }));
                 self.workers.notify_all();
             }
@@ -599,7 +599,7 @@ impl Planner {
     /// Tells the running jobs that `span` concerns.
     fn note(&mut self, span: Span, event: Event) {
         for (&id, job) in &self.jobs {
-            if job.phase == Phase::Running && job.job.span().overlaps(span) {
+            if job.phase == JobPhase::Running && job.job.span().overlaps(span) {
                 self.workers.events.push((id, event.clone()));
             }
         }
@@ -631,8 +631,8 @@ impl Planner {
 impl JobEntry {
     fn order_for(&self, id: JobId, worker: NodeId) -> Option<JobOrder> {
         let admission = match self.phase {
-            Phase::Running => Admission::Granted,
-            Phase::Asking(judge) if judge == worker => Admission::Ask,
+            JobPhase::Running => Admission::Granted,
+            JobPhase::Asking(judge) if judge == worker => Admission::Ask,
             _ => return None,
         };
         let JobEntry { class, level, ticket, is_cold, .. } = *self;

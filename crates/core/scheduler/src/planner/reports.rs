@@ -3,7 +3,7 @@
 use contrail_machine::Span;
 
 use super::{
-    JobEntry, Move, Planner,
+    JobEntry, JobPhase, Move, Planner,
     tiling::{Tile, TileState},
     workers::{Assignment, Replay, State},
 };
@@ -90,7 +90,7 @@ impl Planner {
         self.workers.view(from).foreign = foreign;
         self.adopt_replays(from, context);
         for id in superseded {
-            if self.jobs.get(&id).is_some_and(|job| job.phase == super::Phase::Running) {
+            if self.jobs.get(&id).is_some_and(|job| job.phase == JobPhase::Running) {
                 self.fail_job(id, Failure::Superseded, false);
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use contrail_machine::Span;
 
 use super::{
-    JobEntry, Move, Phase, Planner,
+    JobEntry, JobPhase, Move, Planner,
     tiling::{Tile, TileState},
 };
 use crate::{
@@ -21,9 +21,9 @@ impl Planner {
         let job = self.jobs.get_mut(&id).expect("it is planned here");
         let (parts, bytes) = job.dataflow.parts();
         let state = match (&job.phase, bytes) {
-            (Phase::Failed(failure), _) => JobState::Failed(failure.clone()),
-            (Phase::Running, Some(bytes)) => JobState::Complete { bytes },
-            (Phase::Running, None) => JobState::Running,
+            (JobPhase::Failed(failure), _) => JobState::Failed(failure.clone()),
+            (JobPhase::Running, Some(bytes)) => JobState::Complete { bytes },
+            (JobPhase::Running, None) => JobState::Running,
             _ => JobState::Asking,
         };
         if let JobState::Complete { bytes } = state
@@ -103,7 +103,7 @@ impl Planner {
         let replayed = epochs.iter().map(|epoch| epoch.instructions_replayed).sum();
         let ticks_left = self.ticks_left(span).min(f64::from(u32::MAX));
         Progress {
-            class: (job.phase == Phase::Running).then_some(job.class),
+            class: (job.phase == JobPhase::Running).then_some(job.class),
             epochs: epochs.len() as u64,
             epochs_sealed: count(|epoch| epoch.sealed),
             epochs_reused: count(|epoch| epoch.reused),
