@@ -139,6 +139,21 @@ impl Subject {
         self.question(Query { sources, sinks, policy, ..Query::default() }, strategy, [0; 2])
     }
 
+    /// All inputs against the outputs of an earlier length of the run, which ends with the first output
+    /// after a `fraction` of it. `None` if no input comes before that.
+    pub fn question_on_length(
+        self: &Rc<Self>,
+        fraction: f64,
+        strategy: Strategy,
+    ) -> Option<Question> {
+        let mut question = self.question_between([[0.0, fraction]; 2], Policy::Data, strategy)?;
+        let (end, layout) = (question.job.span().end, &mut question.job.layout);
+        layout.recording[..size_of::<u64>()].copy_from_slice(&end.0.to_le_bytes());
+        layout.checkpoints.retain(|&checkpoint| checkpoint < end);
+        layout.instructions = end;
+        Some(question)
+    }
+
     pub fn random_question(self: &Rc<Self>, random: &mut StdRng, policy: Policy) -> Question {
         let strategy = Strategy::ALL[random.random_range(0..Strategy::ALL.len())];
         let draw = || {

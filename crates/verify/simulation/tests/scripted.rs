@@ -430,6 +430,19 @@ fn wide_queries_take_turns_and_none_is_refused_or_left_waiting() {
 }
 
 #[test]
+fn the_lengths_of_a_run_are_answered_together_and_none_is_replayed_past_its_end() {
+    check(60, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2, 2);
+        let subject = Subject::with_checkpoints(&mut cluster.random, 2000, 40);
+        let strategy = Strategy::ALL[seed as usize % Strategy::ALL.len()];
+        let lengths = (10..=20).map(|twentieths| f64::from(twentieths) / 20.0);
+        let questions = lengths.filter_map(|length| subject.question_on_length(length, strategy));
+        let queries = Vec::from_iter(questions.map(|question| cluster.submit(nodes[0], &question)));
+        finish_with_answers(cluster, &queries)
+    });
+}
+
+#[test]
 fn pages_that_queue_on_a_slow_link_move_no_work() {
     const EPOCHS: u64 = 40;
     let tally = check(12, |seed| {

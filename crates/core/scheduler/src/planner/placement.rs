@@ -273,9 +273,12 @@ impl Planner {
             let (head, next) = (queue[0], queue[1]);
             let start = head.span.start.min(next.span.start);
             let span = Span { start, end: head.span.end.max(next.span.end) };
-            let usual = (self.jobs[&head.job].job.span().len() / cores).min(EPOCH_INSTRUCTIONS_MAX);
+            let job = &self.jobs[&head.job].job;
+            let usual = (job.span().len() / cores).min(EPOCH_INSTRUCTIONS_MAX);
             let touches = head.direction.exit(head.span) == head.direction.entry(next.span);
-            if !touches || span.len() > usual || self.expected_bytes(span, share) > share {
+            // The next epoch may be wanted for a longer length of the run than the one that is replayed.
+            let may_join = touches && span.end <= job.layout.instructions;
+            if !may_join || span.len() > usual || self.expected_bytes(span, share) > share {
                 return;
             }
             self.tiling.insert(span, TileState::Planned);

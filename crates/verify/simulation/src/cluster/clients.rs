@@ -233,7 +233,7 @@ impl Cluster {
 
     /// Its replays take as long as the pace now says.
     pub(super) fn layout_of(&self, question: &Question) -> Layout {
-        Layout { usual_replay_time: self.pace.replay, ..question.subject.layout() }
+        Layout { usual_replay_time: self.pace.replay, ..question.job.layout.clone() }
     }
 
     fn coordinate(&mut self, node: NodeId, query: QueryId, admission: Admission) {

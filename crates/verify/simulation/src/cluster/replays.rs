@@ -54,6 +54,11 @@ impl Replay {
 impl Cluster {
     pub(super) fn begin_replay(&mut self, id: NodeId, grant: &Grant) -> (State, Duration) {
         let (series, span) = (grant.job.series, grant.task.work.span().expect("a replay has one"));
+        let layout = &grant.job.layout;
+        if matches!(grant.task.work, Work::Replay { recording, .. } if recording == layout.recording)
+        {
+            assert!(span.end <= layout.instructions, "limit: a replay passes its recording's end");
+        }
         if let Some(replays) = &mut self.replays {
             let mut sealed = self.nodes.values().flat_map(|node| node.disk.summaries());
             let is_needless =
