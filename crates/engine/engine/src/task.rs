@@ -9,6 +9,7 @@ use std::{
     io,
     ops::Range,
     os::unix::fs::FileExt,
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -20,7 +21,7 @@ use contrail_recording::{InBulk, Recording, RecordingId};
 use contrail_scheduler::{
     Blob, BlobId, Failure, Grant, Output, Phase, Position, Stored, TICK, TaskError, Work,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use object_store::GetOptions;
 use tokio::{sync::mpsc, task::JoinSet};
 
@@ -138,8 +139,11 @@ impl Session {
         mut self,
         controls: &mut mpsc::UnboundedReceiver<Control>,
     ) -> (Result<(), TaskError>, Option<Executor>) {
-        let outcome = match self.begin(controls).await {
-            Ok(()) => self.converse(controls).await,
+        let outcome = match self.prepare(controls).await {
+            Ok(early) => {
+                let later = stream::poll_fn(|context| controls.poll_recv(context));
+                self.converse(stream::iter(early).chain(later)).await
+            }
             Err(error) => Some(Err(error)),
         };
         self.report(None);
@@ -167,11 +171,11 @@ impl Session {
         (Err(error), None)
     }
 
-    /// Gets the inputs, and sends the order. The controls that come meanwhile are applied after it.
-    async fn begin(
+    /// Gets the inputs, and returns the controls that have come meanwhile.
+    async fn prepare(
         &mut self,
         controls: &mut mpsc::UnboundedReceiver<Control>,
-    ) -> Result<(), TaskError> {
+    ) -> Result<Vec<Control>, TaskError> {
         let mut early = Vec::new();
         let killed = async {
             while let Some(control) =
@@ -184,27 +188,30 @@ impl Session {
             inputs = gather_inputs(&self.driver, &self.grant) => inputs?,
             () = killed => return Err(TaskError::Preempted),
         };
+        Ok(early)
+    }
+
+    /// Sends the order, and serves the executor to the task's end. `None` if it has died or must die.
+    async fn converse(
+        &mut self,
+        mut controls: impl Stream<Item = Control> + Unpin,
+    ) -> Option<Result<(), TaskError>> {
         let Grant { job, task, memory_bytes, threads, .. } = self.grant.clone();
         let requests_at_once = self.recording.as_ref().map_or(0, Recording::requests_at_once);
         let order = Order { nonce: self.nonce, job, task, memory_bytes, threads, requests_at_once };
         self.executor.set_memory_limit(memory_bytes);
-        // If the executor has died, the conversation finds out why.
-        _ = self.executor.send(frame(&ToExecutor::Run(order), &[], None)).await;
-        early.into_iter().for_each(|control| self.obey(control));
-        Ok(())
-    }
-
-    /// `None` if the executor has died or must die.
-    async fn converse(
-        &mut self,
-        controls: &mut mpsc::UnboundedReceiver<Control>,
-    ) -> Option<Result<(), TaskError>> {
+        // An executor may stop at its limit before it has read all of a large order, so the order is
+        // sent within the loop. It is polled first, so that no other frame overtakes it.
+        let executor = self.executor.clone();
+        let mut sending = pin!(executor.send(frame(&ToExecutor::Run(order), &[], None)).fuse());
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;
-                control = controls.recv() => match control? {
+                // If the executor has died, receiving finds out why.
+                _ = &mut sending => {}
+                control = controls.next() => match control? {
                     Control::Kill => return None,
                     control => self.obey(control),
                 },
@@ -510,7 +517,7 @@ async fn write_at(file: File, bytes: Bytes, offset: u64) -> io::Result<File> {
 async fn copy(driver: Arc<Driver>, file: Stored) -> Result<((u64, u64), File), TaskError> {
     driver.graphs.reads.cache.give_way();
     let (mut copy, mut offset) = (driver.files.create()?, 0);
-    let mut pieces = std::pin::pin!(driver.read_file(file));
+    let mut pieces = pin!(driver.read_file(file));
     while let Some(piece) = pieces.try_next().await? {
         let at = offset;
         offset += piece.len() as u64;

@@ -4,15 +4,16 @@ use std::{io::Write, time::Duration};
 
 use contrail_executor::{Channel, Frame};
 use contrail_machine::{InstructionCount, Span};
-use contrail_query::Query;
+use contrail_query::{Query, Range, Selector, Term};
 use contrail_recording::{Options, RecordingId, TrafficReader, record_in_memory};
-use contrail_scheduler::{BlobId, Failure, OutputKind, Phase, Position, TaskError};
+use contrail_scheduler::{BlobId, Failure, OutputKind, Phase, Position, TICK, TaskError};
 use contrail_testkit::Guest;
 use object_store::ObjectStoreExt;
 
 use crate::{
     Config, Engine, Launcher, QueryId, Source,
     files::PIECE_BYTES,
+    lock,
     protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
 };
 
@@ -108,6 +109,33 @@ async fn an_executor_that_lies_fails_its_own_query_and_nothing_else() {
         let failure = failure_under(liar).await;
         assert!(matches!(failure, Failure::Crashed(_)), "liar {number}: {failure}");
     }
+}
+
+/// So it is with a process that passes its limit on memory while its order is on the way.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_executor_that_does_not_take_all_of_its_order_can_still_be_ended() {
+    let (id, engine) = engine_with(|_channel| {
+        loop {
+            std::thread::park()
+        }
+    })
+    .await;
+    // Far more than a socket's buffer holds.
+    let far = |number: u64| Range::only(u64::MAX / 2 + 2 * number);
+    let terms = (0..19_000).map(|number| Term { events: far(number), ..Term::EVERYTHING });
+    let sinks = Selector { terms: terms.chain([Term::EVERYTHING]).collect() };
+    let query = Query { sinks, ..Query::default() };
+    let run = engine.admit(QueryId(0), id, query, Source::Replay).await.unwrap();
+    let await_tasks = async |count| {
+        while lock(&engine.0.running).len() != count {
+            tokio::time::sleep(TICK).await;
+        }
+    };
+    await_tasks(1).await;
+    tokio::time::sleep(5 * TICK).await;
+    drop(run);
+    // The limit only turns a hang into a failure.
+    tokio::time::timeout(Duration::from_secs(60), await_tasks(0)).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
