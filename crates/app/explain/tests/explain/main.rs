@@ -6,7 +6,7 @@ mod witness;
 use std::sync::Arc;
 
 use contrail_api::{Big, Explanation, ExplanationRequest, Place, StepKind};
-use contrail_engine::{Config, Engine, QueryId};
+use contrail_engine::{Config, Engine, Failure, QueryId};
 use contrail_explain::{Error, Explainer};
 use contrail_machine::Event;
 use contrail_query::{Policy, Query, Row};
@@ -33,13 +33,17 @@ struct Bench {
 
 impl Bench {
     fn new(guest: &Guest, stride: u64, moves_max: usize) -> Bench {
+        Bench::with_memory(guest, stride, moves_max, 1 << 40)
+    }
+
+    fn with_memory(guest: &Guest, stride: u64, moves_max: usize, memory_bytes: u64) -> Bench {
         let mut traffic = TrafficReader::new(&guest.traffic[..]).unwrap();
         let messages = std::iter::from_fn(|| traffic.read_message().unwrap());
         let options = Options::checkpoint_every(700.max(stride));
         let recording = record_in_memory(&guest.elf, messages, &options).unwrap();
         let config = Config {
             cores: 3,
-            memory_bytes: 1 << 40,
+            memory_bytes,
             cache: None,
             cache_bytes: 0,
             graph_cache_bytes: 0,
@@ -232,11 +236,13 @@ fn a_flow_that_only_table_finds_goes_through_a_look_up() {
 }
 
 #[test]
-fn a_byte_that_is_not_there_is_an_error() {
+fn a_byte_that_is_not_there_and_too_little_memory_are_errors() {
     let guest = Guest::random(1, 6000);
     let rows = contrail_oracle::rows(&Query::default(), |pass| _ = guest.run(pass));
-    let source = rows[0].sources[0].first;
-    let bench = Bench::new(&guest, 1000, MOVES_MAX);
+    let (source, sink) = (rows[0].sources[0].first, rows[0].sink);
+    let bench = Bench::with_memory(&guest, 1000, MOVES_MAX, 32 << 20);
+    let outcome = bench.explain(source, sink, Policy::Data);
+    assert!(matches!(outcome, Err(Error::Engine(Failure::OverBudget(_)))), "{outcome:?}");
     let past_end = bench.recording.facts().output_bytes;
     assert!(matches!(bench.explain(source, past_end, Policy::Data), Err(Error::NoSuchByte { .. })));
 }
