@@ -75,6 +75,8 @@ impl Replayer {
         cuts: &[InstructionCount],
         bytes_max: u64,
     ) -> Result<(), TaskError> {
+        // Past the end the guest would stand still, and so would the loops below.
+        assert!(span.end <= self.recording.facts().instructions, "{span} is not in the recording");
         let taken_bytes = order.job.layout.guest_bytes.saturating_add(OVERHEAD_BYTES);
         let graph_bytes =
             order.memory_bytes.saturating_sub(taken_bytes) / 100 * GRAPH_BUDGET_PERCENT;

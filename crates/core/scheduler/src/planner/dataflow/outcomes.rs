@@ -82,6 +82,10 @@ impl Dataflow {
         self.forget_task(task, workers);
         let column = self.column(target);
         let failure = match error {
+            _ if matches!(self.stages.get(column), Some(Stage::Speculate(_))) => {
+                self.speculation.pause();
+                return Ok(());
+            }
             TaskError::Preempted | TaskError::Unreachable(_) => return Ok(()),
             TaskError::OutOfMemory if memory_bytes < memory_bytes_max => {
                 let bytes = &mut self.memory_bytes_min[column];

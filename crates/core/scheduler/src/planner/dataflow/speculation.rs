@@ -32,6 +32,13 @@ pub(super) struct Speculation {
     next_trial: usize,
 }
 
+impl Speculation {
+    /// For a task that has failed. The chain does without it, and so its job cannot fail by it.
+    pub(super) fn pause(&mut self) {
+        self.reach = 0;
+    }
+}
+
 impl Dataflow {
     /// The most epochs for the next task of a serial stage. Its first tasks are short, so that a slow
     /// chain is noticed early.
