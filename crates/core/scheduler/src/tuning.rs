@@ -147,8 +147,13 @@ pub(crate) const TASKS_PER_CORE: usize = 2;
 
 /// It is tried for a chain that would need this much more CPU time.
 pub(crate) const SLOW_CHAIN_LASTS: Duration = Duration::from_secs(1);
-/// A frontier is too large to guess from if it takes longer than a hop to send at this rate.
-pub(crate) const FRONTIER_BYTES_A_SECOND: f64 = 10e6;
+/// And only once a task of the chain has lasted this long, and cost this part of an ordinary replay of its span.
+pub(crate) const SLOW_HOP_LASTS: Duration = Duration::from_millis(100);
+pub(crate) const SLOW_HOP_COST_FACTOR: f64 = 0.2;
+/// What one node may have to send, if a task on every core fetches the guess.
+pub(crate) const GUESS_BYTES_MAX: u64 = 64 << 20;
+/// Each task of the chain that it has helped lets it go this many times as far ahead.
+pub(crate) const SPECULATION_GROWTH: usize = 8;
 /// One task speculates on this many epochs, after it has crossed one more.
 pub(crate) const EPOCHS_PER_SPECULATION: usize = 4;
 /// It goes on while it spares the chain this part of the work on those epochs.

@@ -53,9 +53,7 @@ impl Dataflow {
             self.note_shard(target);
         }
         let (Target::Stage(stage, span), Some(kind)) = (target, kind) else { return Ok(()) };
-        if let Some(Output::Carried { blob, .. }) = &carried {
-            self.judge_chain((stage, span), (cpu, blob), workers);
-        }
+        self.judge_chain((stage, span), cpu, workers);
         self.delete_spent_inputs(stage, span, workers);
         if let Some(Output::Carried { blob, is_empty }) = carried {
             self.carried[stage].insert(kind.direction().exit(span), blob);

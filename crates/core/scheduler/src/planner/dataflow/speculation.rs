@@ -10,12 +10,12 @@ use contrail_machine::Span;
 
 use super::{Dataflow, Target, planning::Needs};
 use crate::{
-    Blob, Event, Stage, Work,
+    Blob, Event, Stage, TICK, Work,
     peer::Context,
     planner::workers::Workers,
     tuning::{
-        EPOCHS_PER_SPECULATION, FRONTIER_BYTES_A_SECOND, SLOW_CHAIN_LASTS, SPECULATION_GAIN_MIN,
-        SPECULATION_RETRY_FACTOR,
+        EPOCHS_PER_SPECULATION, GUESS_BYTES_MAX, SLOW_CHAIN_LASTS, SLOW_HOP_COST_FACTOR,
+        SLOW_HOP_LASTS, SPECULATION_GAIN_MIN, SPECULATION_GROWTH, SPECULATION_RETRY_FACTOR,
     },
 };
 
@@ -53,7 +53,7 @@ impl Dataflow {
     pub(super) fn judge_chain(
         &mut self,
         (stage, span): (usize, Span),
-        (cpu, carried): (Duration, &Blob),
+        cpu: Duration,
         workers: &mut Workers,
     ) {
         if !self.is_aided(stage) {
@@ -69,10 +69,11 @@ impl Dataflow {
         let reach = if aided_len == 0 {
             state.unaided_pace = cpu / span.len() as f64;
             state.surplus = if state.reach == 0 { 0.0 } else { state.surplus };
-            // Each task fetches the guess, and a guess knows nothing of the seeds that come after it.
-            let is_worth_a_trial = state.unaided_pace * ahead.len() as f64
-                >= SLOW_CHAIN_LASTS.as_secs_f64()
-                && carried.len() as f64 <= cpu / cells.len() as f64 * FRONTIER_BYTES_A_SECOND
+            // Only sweeps are spared. A chain that is slow for its many hops or its large frontier gains nothing.
+            let usual_pace = self.job.layout.usual_pace() * TICK.as_secs_f64();
+            let is_worth_a_trial = cpu >= SLOW_HOP_LASTS.as_secs_f64()
+                && state.unaided_pace >= SLOW_HOP_COST_FACTOR * usual_pace
+                && state.unaided_pace * ahead.len() as f64 >= SLOW_CHAIN_LASTS.as_secs_f64()
                 && !ahead.overlaps(self.job.seeds(direction))
                 && state.crossed >= state.next_trial;
             state.reach.max(if is_worth_a_trial { 3 * EPOCHS_PER_SPECULATION } else { 0 })
@@ -80,7 +81,7 @@ impl Dataflow {
             let saved = state.unaided_pace * span.len() as f64 - cpu;
             state.surplus += saved - SPECULATION_GAIN_MIN * state.unaided_pace * aided_len as f64;
             state.next_trial = state.crossed * SPECULATION_RETRY_FACTOR;
-            if state.surplus >= 0.0 { usize::MAX } else { 0 }
+            if state.surplus >= 0.0 { state.reach.saturating_mul(SPECULATION_GROWTH) } else { 0 }
         };
         if std::mem::replace(&mut state.reach, reach) != reach {
             workers.events.push((self.id, Event::Speculating { epochs_ahead: reach }));
@@ -101,7 +102,10 @@ impl Dataflow {
         let Some(front) = (0..count).find(is_due).filter(|_| self.speculation.reach > 0) else {
             return;
         };
-        let Some(guess) = self.carried_into(chain, front).filter(|blob| !blob.is_empty()) else {
+        // Every task fetches the guess from one node.
+        let fits =
+            |blob: &Blob| (1..=GUESS_BYTES_MAX / workers.cores(context)).contains(&blob.len());
+        let Some(guess) = self.carried_into(chain, front).filter(fits) else {
             return;
         };
         // The chain does the nearest epochs as fast by itself.
