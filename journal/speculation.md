@@ -23,13 +23,16 @@ instruction, which would be a quarter of an hour at 3e11 however many nodes ther
 Two inputs were tried. In the engine the speculation costs 1.25 times the chain's CPU, where the threads cost about twice. On 16 cores at 2e9 the wait is the same as before,
 8 to 9 s, since the replay is most of it and the trial costs a second. The gain grows with the run and with the nodes.
 
-**When.** The planner tries twelve epochs once the chain is expected to take another second, if the frontier is small beside a hop's cost and no seeds lie ahead. It goes on if the chain
+**When.** The planner tries twelve epochs once the chain is expected to take another second, if a hop costs a fifth of an ordinary replay of its span, the frontier is small, and no seeds lie ahead. It goes on if the chain
 got faster, and otherwise tries again when the chain has come twice as far.
 
 **Wrong guesses.**
 
 - *That one summary would wash a wrong guess out.* A register that is tainted at the guess's cut is a pointer or a counter at another, and taints those for good. A whole task of four then
   missed. The guess now leaves out the registers, and all short runs if arrays have most of the taint.
+- *That any chain of a second is worth it, and that a trial which helped should open the whole run.* At 3e12 on 800 cores the routing server's thousand cheap hops add up to that. The trial seemed
+  to help by chance, and 700 useless tasks followed. They stalled the planner until it was replaced, and for a report they all fetched 1.3 MB from one node, so that 89 of 100 workers were taken
+  for unreachable. No smaller run had shown it. The cost of a hop for each instruction now decides, the guess must be small for the number of cores, and the reach grows in steps.
 - *That a miss should withdraw the speculations under way.* The next ones were good. The planner now judges by the sum since the trial began.
 
 **What it does not help.** A forward pass after pruning, whose sets change at every input. A backward pass over two buffers that take turns has not been tried.

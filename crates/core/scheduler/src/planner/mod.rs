@@ -297,7 +297,10 @@ impl Planner {
                     self.advance(id, context);
                 }
             }
+            // Placing goes through every epoch. While no replay is wanted it only evicts, which can wait for a tick.
+            let may_place = self.must_balance || self.jobs.values().any(|job| job.is_cold);
             if std::mem::take(&mut self.must_place)
+                && may_place
                 && self.has_summaries()
                 && self.is_surveyed(context)
             {
