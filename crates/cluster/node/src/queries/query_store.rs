@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `queries/ID` | until the query expires | its [`Record`] |
 //! | `keys/HASH` | likewise | the ID that a user's idempotency key made |
-//! | `links/RECORDING/POLICY` | while that is being linked | the link's ID, so there is one at a time |
+//! | `links/RECORDING/POLICY` | while that is being linked | the link's ID, so there is one at a time; void once that has ended |
 //! | `running/USER/ID` | while it needs a coordinator | its [`Share`] |
 //! | `running/USER/read-LEASE` | while a range of an on-demand answer is read, under that lease | likewise |
 //! | `owners/ID` | while it has one, under a lease | the [`Owner`] |
@@ -89,6 +89,8 @@ pub(super) struct Claim {
 pub(super) struct Preconditions {
     /// The query that has the idempotency key already.
     pub(super) earlier: Option<QueryId>,
+    /// When the key was written, if it names a link that has ended. Otherwise 0, as for no key.
+    void_key_revision: i64,
     pub(super) recording_exists: bool,
     /// Of the user's running queries.
     pub(super) shares: Vec<Share>,
@@ -132,7 +134,16 @@ impl QueryStore {
         policy: Policy,
     ) -> Result<Option<QueryId>, ApiError> {
         let entry = self.etcd.get(&link_key(recording, policy)).await.map_err(unavailable)?;
-        entry.map(|entry| decode(&entry).and_then(id_from)).transpose()
+        self.link_if_running(entry.as_ref()).await
+    }
+
+    /// The link that `entry` names, unless it has ended or expired. A node of a release that knows no
+    /// saved links ends a link as a query, and so leaves its key behind.
+    async fn link_if_running(&self, entry: Option<&KeyValue>) -> Result<Option<QueryId>, ApiError> {
+        let Some(id) = entry.map(id_under).transpose()? else { return Ok(None) };
+        let record = self.etcd.get(&key(QUERIES, id)).await.map_err(unavailable)?;
+        let record: Option<Record> = record.as_ref().map(decode).transpose()?;
+        Ok(record.is_some_and(|record| record.ending.is_none()).then_some(id))
     }
 
     pub(super) async fn recording_exists(&self, recording: RecordingId) -> Result<bool, ApiError> {
@@ -171,7 +182,12 @@ impl QueryStore {
         let exists = [contrail_catalog::exists(record.recording)];
         let response =
             self.txn(Txn::new().when(exists).and_then(gets.clone()).or_else(gets)).await?;
-        let [earlier, running] = found(&response);
+        let [key_entry, running] = found(&response);
+        let earlier = match record.is_link() {
+            true => self.link_if_running(key_entry.first()).await?,
+            false => key_entry.first().map(id_under).transpose()?,
+        };
+        let void_key = key_entry.first().filter(|_| earlier.is_none());
         // Counted after the running queries were read, so `create` notices any that this misses.
         let mut large_queries = None;
         if is_large(record) {
@@ -179,7 +195,8 @@ impl QueryStore {
             large_queries = Some(LargeQueries { of_user, of_everyone: self.count(LARGE).await? });
         }
         Ok(Preconditions {
-            earlier: earlier.first().map(|entry| decode(entry).and_then(id_from)).transpose()?,
+            earlier,
+            void_key_revision: void_key.map_or(0, KeyValue::mod_revision),
             recording_exists: response.succeeded(),
             shares: running.iter().map(decode).collect::<Result<_, _>>()?,
             large_queries,
@@ -218,22 +235,24 @@ impl QueryStore {
     }
 
     /// Saves a new query with `me` as its owner, and returns the revision of that; or `None` if
-    /// its key is taken, its recording is gone, or the user has started another since `shares_seen`.
+    /// its key is taken, its recording is gone, or a user who is held to a share has started another since `seen`.
     pub(super) async fn create(
         &self,
         id: QueryId,
         record: &Record,
         (me, lease): (&Peer, &Lease),
-        shares_seen: Option<&Preconditions>,
+        seen: &Preconditions,
     ) -> Result<Option<i64>, ApiError> {
         let idempotency_key = record.idempotency_key.as_str();
         let mut conditions = vec![
-            Compare::create_revision(idempotency_key, CompareOp::Equal, 0),
+            Compare::mod_revision(idempotency_key, CompareOp::Equal, seen.void_key_revision),
             // A link's key is free again once it has ended, and a late copy must not revive it.
             Compare::create_revision(key(QUERIES, id), CompareOp::Equal, 0),
             contrail_catalog::exists(record.recording),
         ];
-        conditions.extend(shares_seen.map(|seen| has_started_nothing(&record.user, seen.revision)));
+        if !record.by_administrator {
+            conditions.push(has_started_nothing(&record.user, seen.revision));
+        }
         let mut changes = start(id, record);
         changes.push(TxnOp::put(idempotency_key, encode(&id.to_string()), None));
         if is_large(record) {
@@ -416,10 +435,8 @@ impl QueryStore {
         let large = large_prefix(&snapshot.record);
         let keys = [QUERIES, ended_prefix(&snapshot.record), ANSWERS, &large]
             .map(|prefix| key(prefix, snapshot.id));
-        let Record { idempotency_key, .. } = &snapshot.record;
-        let own_key = (!snapshot.record.is_link()).then(|| idempotency_key.clone());
-        let keys = keys.into_iter().chain(own_key);
-        let deletes: Vec<TxnOp> = keys.map(|key| TxnOp::delete(key, None)).collect();
+        let mut deletes = Vec::from(keys.map(|key| TxnOp::delete(key, None)));
+        deletes.push(free_key(snapshot.id, &snapshot.record));
         self.txn(Txn::new().when(snapshot.unchanged()).and_then(deletes)).await.map(drop)
     }
 
@@ -470,10 +487,17 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
         TxnOp::delete(key(OWNERS, id), None),
         TxnOp::put(key(ended_prefix(record), id), record.user.as_str(), None),
         match record.is_link() {
-            true => TxnOp::delete(record.idempotency_key.as_str(), None),
+            true => free_key(id, record),
             false => contrail_catalog::unpin(record.recording, id),
         },
     ]
+}
+
+/// Deletes the record's idempotency key, unless a later link has taken it.
+fn free_key(id: QueryId, record: &Record) -> TxnOp {
+    let key = record.idempotency_key.as_str();
+    let is_its_own = Compare::value(key, CompareOp::Equal, encode(&id.to_string()));
+    TxnOp::txn(Txn::new().when([is_its_own]).and_then([TxnOp::delete(key, None)]))
 }
 
 fn key(prefix: &str, name: impl std::fmt::Display) -> String {
@@ -512,6 +536,11 @@ fn read_owner(entry: &KeyValue) -> Result<Owner, ApiError> {
 fn id_in(entry: &KeyValue) -> Result<QueryId, ApiError> {
     let key = String::from_utf8_lossy(entry.key());
     id_from(key.rsplit('/').next().unwrap_or_default().into())
+}
+
+/// The ID that an idempotency key or a link's key has as its value.
+fn id_under(entry: &KeyValue) -> Result<QueryId, ApiError> {
+    id_from(decode(entry)?)
 }
 
 fn id_from(text: String) -> Result<QueryId, ApiError> {

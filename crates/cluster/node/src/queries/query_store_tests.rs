@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use contrail_api::{AnswerSummary, ApiError, ErrorCode, QueryState};
+use contrail_api::{AnswerSummary, ApiError, ErrorCode, JobKind, QueryState};
 use contrail_etcd::{Etcd, Lease, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_peers::{Peer, PeerId};
-use contrail_query::Query;
+use contrail_query::{Policy, Query};
 use contrail_recording::RecordingId;
 
 use super::query_store::{Claim, QueryStore, idempotency_key};
@@ -51,17 +51,22 @@ impl Bench {
 
     async fn create_as(&self, user: &str, key: &str) -> Option<Claim> {
         let key = idempotency_key(user, key.as_bytes());
-        let record = Record::new(user.into(), key, RECORDING, Query::default());
+        self.save(Record::new(user.into(), key, RECORDING, Query::default())).await
+    }
+
+    async fn save(&self, record: Record) -> Option<Claim> {
         let (id, lease) = (new_id(), self.lease().await);
+        let seen = self.query_store.preconditions(&record).await.unwrap();
         let revision =
-            self.query_store.create(id, &record, (&self.peer, &lease), None).await.unwrap()?;
+            self.query_store.create(id, &record, (&self.peer, &lease), &seen).await.unwrap()?;
         Some(Claim { id, record, revision, lease })
     }
 
     /// What a paused member of etcd does when it wakes.
     async fn create_again(&self, claim: &Claim) -> Option<i64> {
+        let seen = self.query_store.preconditions(&claim.record).await.unwrap();
         self.query_store
-            .create(claim.id, &claim.record, (&self.peer, &claim.lease), None)
+            .create(claim.id, &claim.record, (&self.peer, &claim.lease), &seen)
             .await
             .unwrap()
     }
@@ -137,4 +142,32 @@ async fn a_flood_of_queries_expires_only_those_of_its_own_user() {
         ids.push(claim.id);
     }
     assert_eq!(bench.query_store.expired(0, 3).await.unwrap(), ids[1..3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_replaces_one_that_ended_or_expired_and_left_its_key() {
+    let bench = Bench::start().await;
+    let (query_store, link) =
+        (&bench.query_store, Record::link("ann".into(), RECORDING, Policy::Data));
+    let holders = async || {
+        let earlier = query_store.preconditions(&link).await.unwrap().earlier;
+        [earlier, query_store.running_link(RECORDING, Policy::Data).await.unwrap()]
+    };
+
+    // A node of a release that knows no saved links ends one as a query.
+    let mut first = bench.save(link.clone()).await.unwrap();
+    first.record.kind = JobKind::Query;
+    assert!(bench.finish(&first).await);
+    assert_eq!(holders().await, [None; 2]);
+    let second = bench.save(link.clone()).await.unwrap();
+    assert!(bench.save(link.clone()).await.is_none());
+
+    query_store.forget(&query_store.read(first.id).await.unwrap()).await.unwrap();
+    assert_eq!(holders().await, [Some(second.id); 2]);
+
+    let expiry = TxnOp::delete(format!("/contrail/queries/{}", second.id), None);
+    bench.etcd.txn(Txn::new().and_then([expiry])).await.unwrap();
+    assert_eq!(holders().await, [None; 2]);
+    let third = bench.save(link.clone()).await.unwrap();
+    assert_eq!(holders().await, [Some(third.id); 2]);
 }

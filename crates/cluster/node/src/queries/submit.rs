@@ -118,8 +118,8 @@ impl Queries {
             // If the outcome is unknown the run and the lease are dropped. Should the query have
             // been saved after all, it is then an orphan, and the client's retry finds its key.
             let owner = (&self.parts.roster.me().peer, &lease);
-            let shares_seen = (!record.by_administrator).then_some(&preconditions);
-            if let Some(revision) = self.query_store.create(id, &record, owner, shares_seen).await?
+            if let Some(revision) =
+                self.query_store.create(id, &record, owner, &preconditions).await?
             {
                 let Record { user, recording, kind, .. } = &record;
                 tracing::info!(user, %recording, ?kind, "accepted");
