@@ -76,6 +76,7 @@ pub(crate) enum Request {
     Results {
         query: String,
         after: Option<u64>,
+        through: Option<u64>,
     },
     ListQueries,
     Explain(Inquiry),

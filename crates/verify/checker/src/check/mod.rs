@@ -109,6 +109,9 @@ impl Report {
         count("requests", ledger.history.len());
         for exchange in ledger.history {
             match (&exchange.request, &exchange.reply) {
+                (Request::Results { through: Some(_), .. }, Reply::Rows(rows)) => {
+                    count("ranges of answers read", rows.is_complete().into())
+                }
                 (Request::Results { after: Some(_), .. }, Reply::Rows(_)) => {
                     count("streams resumed by cursor", 1)
                 }

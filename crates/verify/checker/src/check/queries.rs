@@ -14,10 +14,10 @@ pub(super) fn check(ledger: &Ledger<'_>, verdict: &mut Verdict) {
             |promise, outcome| verdict.judge(promise, &format!("query {query}"), outcome);
         let whole = Digest::of(life.oracle.as_bytes());
         for exchange in &life.exchanges {
-            if let (Request::Results { after, .. }, Reply::Rows(rows)) =
+            if let (Request::Results { after, through, .. }, Reply::Rows(rows)) =
                 (&exchange.request, &exchange.reply)
             {
-                let outcome = rows_are_exact(life.oracle, &whole, *after, rows);
+                let outcome = rows_are_exact(life.oracle, &whole, *after, *through, rows);
                 judge(Promise::ExactAnswer, outcome.map_err(|problem| blame(problem, exchange)));
             }
         }
@@ -46,16 +46,20 @@ pub(super) fn blame(problem: impl std::fmt::Display, exchange: &Exchange) -> Str
     format!("{problem}: {}", serde_json::to_string(exchange).expect("an exchange is JSON"))
 }
 
-/// Every connection must deliver a beginning of the oracle's rows past its cursor. That leaves no
-/// room for a gap, a repeat or a revision, within one connection or between any two.
+/// Every connection must deliver a beginning of the oracle's rows past its cursor, and none beyond
+/// `through`. That leaves no room for a gap, a repeat or a revision, within one connection or between any two.
 fn rows_are_exact(
     oracle: &str,
     whole: &Digest,
     after: Option<u64>,
+    through: Option<u64>,
     rows: &Rows,
 ) -> Result<(), String> {
-    let skipped = oracle.split_inclusive('\n').take_while(|line| sink_of(line) <= after);
-    let rest = &oracle.as_bytes()[skipped.map(str::len).sum()..];
+    let bytes_through = |sink| -> usize {
+        oracle.split_inclusive('\n').take_while(|line| sink_of(line) <= sink).map(str::len).sum()
+    };
+    let end = if through.is_some() { bytes_through(through) } else { oracle.len() };
+    let rest = &oracle.as_bytes()[bytes_through(after).min(end)..end];
     let length = rows.text.bytes.parse().unwrap_or(usize::MAX);
     if rest.get(..length).map(Digest::of).as_ref() != Some(&rows.text) {
         return Err("its rows are not the oracle's".into());

@@ -120,7 +120,7 @@ fn watch(query: &str) -> Request {
 }
 
 fn results(query: &str, after: Option<u64>) -> Request {
-    Request::Results { query: query.into(), after }
+    Request::Results { query: query.into(), after, through: None }
 }
 
 fn fetch(hash: &str) -> Request {
@@ -177,6 +177,20 @@ fn a_row_that_is_missing_repeated_changed_or_later_revised_is_found() {
     let wrong_marker = rows(ANSWER, Ending::End(Digest::of(b"")));
     Trial::sound().with(AUDIT_ROWS, wrong_marker).breaks(&[ExactAnswer]);
     Trial::sound().with(AUDIT_ROWS, rows("3\t1-2\n", Ending::Exited)).breaks(&[ExactAnswer]);
+}
+
+#[test]
+fn a_range_must_have_its_own_rows_and_no_others() {
+    let read = |after, through, text| {
+        let request = Request::Results { query: "q".into(), after, through: Some(through) };
+        Trial::sound().then(request, rows(text, end()))
+    };
+    read(None, 4, "3\t1-2\n").breaks(&[]);
+    read(Some(3), 5, "5\t7\n").breaks(&[]);
+    read(Some(5), 5, "").breaks(&[]);
+    for text in ["", "3\t1-2\n5\t7\n", "5\t7\n9\t1,4\n"] {
+        read(Some(3), 5, text).breaks(&[ExactAnswer]);
+    }
 }
 
 #[test]

@@ -73,8 +73,8 @@ impl Shell<'_> {
             Some(Reply::Rows(Rows::new(&output.stdout, ending)))
         };
         let arguments = ["results", &query, "--format", "canonical"];
-        let reading =
-            self.call(Request::Results { query: query.clone(), after: None }, &arguments, rows);
+        let request = Request::Results { query: query.clone(), after: None, through: None };
+        let reading = self.call(request, &arguments, rows);
         tokio::join!(reading, querier::watch(&self.client, &query, self.scene)).0?;
         self.scene.query_ended(&query);
         Ok(())

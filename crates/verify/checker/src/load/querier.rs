@@ -29,6 +29,8 @@ const CANCEL_ONE_IN: u32 = 10;
 const CANCEL_MILLISECONDS_MAX: u64 = 1500;
 /// One submission in this many goes to two nodes at once, and as many are repeated at the end.
 const REPEAT_ONE_IN: u32 = 5;
+/// Of one answer in this many, a range is read again afterwards.
+const RANGE_ONE_IN: u32 = 4;
 /// The audit reads every large answer again, so there must not be too many.
 const LARGE_QUERY_PAUSE: Duration = Duration::from_secs(1);
 /// Each large question is asked once for each of these, which says whether it is cold.
@@ -73,10 +75,16 @@ pub(super) async fn ask(client: &Client, scene: &Scene, submission: &Submission)
     };
     let query = &status.id;
     let reading = results::follow(client, query, |node| scene.streams_from(query, node));
-    if tokio::join!(reading, watch(client, query, scene), maybe_cancel(client, query)).0 {
+    let (is_answered, ..) =
+        tokio::join!(reading, watch(client, query, scene), maybe_cancel(client, query));
+    if is_answered {
         scene.answered(submitted);
     }
     scene.query_ended(query);
+    if is_answered && rand::random_ratio(1, RANGE_ONE_IN) {
+        let question = &scene.corpus.runs[submission.run].questions[submission.question];
+        results::read_some_range(client, query, &question.answer).await;
+    }
     if rand::random_ratio(1, REPEAT_ONE_IN) {
         client.attempt(&call, http::patience(0)).await;
     }

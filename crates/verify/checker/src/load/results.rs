@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use contrail_query::{Range, Row};
+use rand::seq::IteratorRandom;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
 use super::http::{self, Call, Client, GAVE_UP, Pending, RETRY_PAUSE, SILENCE};
-use crate::history::{Digest, Ending, Refusal, Reply, Request, Rows};
+use crate::history::{Digest, Ending, Refusal, Reply, Request, Rows, sink_of};
 
 /// A client that hangs up on purpose does so after at most this many bytes of rows.
 const HANG_UP_BYTES_MAX: usize = 1 << 20;
@@ -49,13 +50,35 @@ struct Connection<'a> {
 /// the connections are dropped midway, and the cursor then resumes on any node. `connected` is told
 /// each node in turn.
 pub(super) async fn follow(client: &Client, query: &str, connected: impl Fn(&str)) -> bool {
-    let (mut after, mut silences) = (None, 0);
+    follow_range(client, query, None, None, connected).await
+}
+
+/// Reads the rows between two sinks of `oracle`, the answer that the query should have. Each bound
+/// is the sink of some row, or the number before it.
+pub(super) async fn read_some_range(client: &Client, query: &str, oracle: &str) {
+    let draw = || {
+        let sink = oracle.lines().choose(&mut rand::rng()).and_then(sink_of).unwrap_or_default();
+        sink.saturating_sub(rand::random_range(0..=1))
+    };
+    let (one, other) = (draw(), draw());
+    let after = rand::random::<bool>().then_some(one.min(other));
+    follow_range(client, query, after, Some(one.max(other)), |_| {}).await;
+}
+
+async fn follow_range(
+    client: &Client,
+    query: &str,
+    mut after: Option<u64>,
+    through: Option<u64>,
+    connected: impl Fn(&str),
+) -> bool {
+    let mut silences = 0;
     loop {
         let node = client.any_node();
         connected(node);
         let scale = HANG_UP_BYTES_MAX >> rand::random_range(0..HANG_UP_BYTES_MAX.ilog2());
         let mut connection = Connection {
-            pending: client.begin(node, Request::Results { query: query.into(), after }),
+            pending: client.begin(node, Request::Results { query: query.into(), after, through }),
             format: if rand::random() { Format::Canonical } else { Format::Ndjson },
             patience: http::patience(silences),
             hang_up_bytes: match rand::random() {
@@ -64,7 +87,7 @@ pub(super) async fn follow(client: &Client, query: &str, connected: impl Fn(&str
             },
             text: Vec::new(),
         };
-        let reply = connection.read(client, node, query, after).await;
+        let reply = connection.read(client, node, query, after, through).await;
         connection.close(reply.clone());
         match &reply {
             reply if !reply.is_open() => {
@@ -87,11 +110,13 @@ impl Connection<'_> {
         node: &str,
         query: &str,
         after: Option<u64>,
+        through: Option<u64>,
     ) -> Reply {
         let format = format!("{:?}", self.format).to_lowercase();
         let cursor = after.map(|sink| format!("&after={sink}")).unwrap_or_default();
-        let path = format!("/v1/queries/{query}/results?format={format}{cursor}");
-        let call = Call::get(Request::Results { query: query.into(), after }, path);
+        let bound = through.map(|sink| format!("&through={sink}")).unwrap_or_default();
+        let path = format!("/v1/queries/{query}/results?format={format}{cursor}{bound}");
+        let call = Call::get(Request::Results { query: query.into(), after, through }, path);
         let opening = async { http::accept(client.build(node, &call).send().await).await };
         let mut response = match timeout(self.patience, opening).await {
             Ok(Ok(response)) => response,
