@@ -96,7 +96,8 @@ pub(crate) async fn of_events(
             inputs,
             outputs,
             format!(
-                "`contrail sinks {rec} --input {number} --compared` shows where branches read it."
+                "`contrail sinks {rec} --input {number} --compared --from TIME` shows where \
+                 branches read it.\nFor TIME, give the time of the request that went wrong."
             ),
         ),
         Side::Outputs => (

@@ -153,7 +153,7 @@ fn a_range_with_too_many_branches_is_refused_with_a_remedy() {
 fn an_empty_answer_says_what_was_not_followed_and_what_to_ask_next() {
     let folder = shop(&DAY, "true");
     for (command, wanted, unwanted) in [
-        ("sinks rec --input 4", "sinks rec --input 4 --compared", "index"),
+        ("sinks rec --input 4", "sinks rec --input 4 --compared --from TIME", "index"),
         ("sources rec --output 1", "why rec --output 1", "index"),
         ("sources rec --output 0 --policy data", "--policy table", "index"),
         ("sinks rec --input 7", "nothing flows backward", "`contrail"),
