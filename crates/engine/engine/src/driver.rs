@@ -318,11 +318,13 @@ fn log(query: QueryId, event: &Event) {
 /// messages that have come meanwhile are given at once.
 fn feed(driver: &Weak<Driver>, inbox: &Receiver<(NodeId, Message)>) {
     const TICKS_PER_DISK_MEASUREMENT: u64 = 10;
+    const LONG_STEP: Duration = Duration::from_millis(5);
     let (mut ticks, mut next_tick) = (0, Instant::now() + TICK);
     loop {
         let first = inbox.recv_timeout(next_tick.saturating_duration_since(Instant::now())).ok();
         let Some(driver) = driver.upgrade() else { return };
-        let is_due = Instant::now() >= next_tick;
+        let began_at = Instant::now();
+        let is_due = began_at >= next_tick;
         driver.with_peer(|peer| {
             let messages = first.into_iter().chain(inbox.try_iter().take(INBOX_MESSAGES_MAX));
             messages.for_each(|(from, message)| peer.receive(from, message));
@@ -330,8 +332,12 @@ fn feed(driver: &Weak<Driver>, inbox: &Receiver<(NodeId, Message)>) {
                 peer.tick();
             }
         });
+        // The lock is not fair, and the threads that wait for it also keep the leases.
+        if began_at.elapsed() >= LONG_STEP {
+            thread::sleep(began_at.elapsed().min(TICK / 2));
+        }
         if is_due {
-            (ticks, next_tick) = (ticks + 1, Instant::now() + TICK);
+            (ticks, next_tick) = (ticks + 1, began_at + TICK);
             *lock(&driver.ticked_at) = Instant::now();
             if ticks % TICKS_PER_DISK_MEASUREMENT == 0 {
                 // A stalled disk must not stop the heartbeats.
