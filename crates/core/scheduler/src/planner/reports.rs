@@ -341,7 +341,9 @@ impl Planner {
             };
             if self.clear_way(span, report.logged()) {
                 let mut assignment = Assignment::new(worker, (job, 0), context.now);
-                (assignment.first_sent, assignment.cpu) = (Some(0), task.cpu);
+                // It counts as lost only once orders that name it have been heeded. Reports from before then
+                // could otherwise have it adopted and lost in turn, for ever.
+                assignment.cpu = task.cpu;
                 let recording = self.jobs[&job].job.layout.recording;
                 assignment.replay =
                     Some(Replay { recording, span, report: Some(report), split: None });
