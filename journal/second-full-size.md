@@ -1,0 +1,63 @@
+# The second design at full size
+
+Ten queries at once was the most that had run at 3e12 instructions, and only with the first scheduler. This round ran the bundle on up to 160 virtual machines for two and a half hours,
+first at a tenth of the size and then for 24 minutes on 800 cores. Faults were mended as they showed.
+[benchmarks.md](../docs/internals/benchmarks.md#on-real-machines) has the machines and the latest figures. Each figure is from one run.
+
+Recording 3e12 instructions into the store took 56 minutes, where [the first time](full-size.md) took 36. We do not know whether the machine or the code was slower.
+
+## Rehearsals at a tenth
+
+| routing server, 80 cores; seconds | `1b1ebc7` | `3cea98b` | `c462235` | `2886ec8` | `f8958dd` |
+|---|---|---|---|---|---|
+| narrow, cold, under `copy` | 23.3 | | 20.4 | | |
+| linking, from cold | 178 | 153, beside two other links | | 50.9 | 61.0 |
+| a report of 370 MB, linked | 10.2 | 4.9 | | 4.1 | |
+| a window of 65 MB, linked | 5.6 | 3.0 | | 2.3 | |
+| all-to-all, linked: what 30 s gave | 1.3 GB | 1.8 GB | | | |
+| one output under `index`, cold | | | stopped at 130, with 28% replayed | | |
+
+Under `data` the cold query took 23.7 s (`1d45fb2`). The cold queries on `sqlite`, `mixer` and `compactor` are from `1b1ebc7`, and `compactor`'s second from `1d45fb2`.
+The links are from `f8958dd`, `3cea98b` and `2886ec8`, in that order, and `learner`'s query from `2886ec8`: its summaries outgrew the disks. A linked explanation on routing took 26 s (`f8958dd`).
+
+The linked mix at 240 a minute under `data`, with three faults, had a narrow median of 0.28 s and a p99 of 11 s, and refused none of 360 (`3cea98b`).
+[With 16 storage hosts and no cache of graphs](tenth-size.md) that p99 had been 102 s. The slowest were replies to STATS, which the benchmark then took for reports. It now takes only REPORT replies,
+so **later mixes are easier:** a reply to STATS has an answer that grows with the run.
+
+The cold burst ran on routing, `sqlite` and `mixer` under all policies, with three faults and a limit of 120 s. Each core had nearly twice the narrow work that it has in the burst at full size.
+
+| commit | narrow: median, longest | stopped, of 50 | what the traces showed |
+|---|---|---|---|
+| `1b1ebc7` | 31 s, stopped | 17 | The first narrow query sank to Bulk within a second, and starved behind `index`. |
+| `c462235` | 38 s, 95 s | 16 | Running narrow queries lost their summaries: one was evicted 1,011 times. |
+| `3d7c8a1` | 78 s, stopped | 21 | Five narrow series replayed at once, and evicted each other's summaries. Here routing had no graph under `copy`, as it had before. |
+
+Summaries were then given more of the disk (`e6cd130`). That burst has not been run again at a tenth.
+
+## What only 100 workers showed
+
+| fault, at `bcd51bd` | how it showed | the change |
+|---|---|---|
+| A planner's steps kept its node from everything else. | It was taken for dead in all three cold queries, and 27 times in the link. In the burst one planner gave up workers as silent 2,293 times, and queries had up to 15 coordinators. | `2b3e3df`, `39b05e7`: no takeover in the next burst |
+| Speculation began on a chain that was slow only for the network. | For a report, 700 tasks fetched one guess from one node. It fell silent, and the planner gave up 89 workers, 74 of them for failing to reach it. | `da60813` starts it less often |
+| A pass's hop waits for a busy worker (`39b05e7`). | In the burst each hop waited 0.2 to 0.9 s for 0.01 s of work, with some 750 epochs to cross. | |
+
+The hosts of etcd had one core each, and took up to 0.9 s for a read during the first burst. That will have added to its takeovers.
+
+A rolling upgrade also showed a fault. A node from before saved links took one over and ended it, after which that recording could not be linked. `c16e515` mends it.
+
+## Where the time goes, and what would halve it
+
+| wait | where it goes | what would halve it |
+|---|---|---|
+| a cold narrow query, 30 s | All cores are busy for 17 s: 8,000 core-seconds log, 3,100 restore and 2,200 seal. Replays end by 25 s. The pass takes 4.5 s, at 18 ms for each hop to another node. | Nothing alone. Cheaper logging, and fewer changes of node in the pass. |
+| linking, 224 s | Replays take 33 s, and changes of planner 55 s. The two serial chains take 75 s and 40 s, while nine cores in ten are idle. | The planner's cure, and shorter chains. |
+| a linked window, 28 s | Its 800 parts all take about 15 s, a quarter of it computing, and the first row waits for the first part. Then 1.9 GB go through one coordinator. | Small first parts, so that delivery overlaps the reading. |
+| linked all-to-all | None of its 800 parts had ended after 25 s, and they had used a tenth of the cores. We did not find out what they wait for. | |
+| one output under `index` | Replays end by 72 s, in 15,800 epochs. The pass then crosses 20 a second, so it would take 13 minutes. | Hops that overlap, as the first scheduler had, or longer epochs. |
+
+## Wrong guesses
+
+- We expected a tenth of the size to show every failure, since each core has the same work. It does not: a planner has ten times the epochs and ten times the workers, and a pass ten times the hops.
+- We first blamed speculation for the lost planners. The link, which does not speculate, lost them too.
+- The first rehearsals' cold query on routing was an incident under `copy`, which we took for one under `data`.
