@@ -51,7 +51,7 @@ pub struct Space {
 /// What one node knows of the store's space.
 #[derive(Debug)]
 pub(crate) struct SpaceTracker {
-    reading: tokio::sync::Mutex<Option<(Instant, Option<Space>)>>,
+    reading: Mutex<Option<(Instant, Option<Space>)>>,
     /// The times and sizes of this node's writes within [`REPORT_LAG`].
     unreported: Mutex<VecDeque<(Instant, u64)>>,
     bytes_by_user: moka::future::Cache<String, u64>,
@@ -81,7 +81,7 @@ impl SpaceTracker {
     pub(crate) fn new() -> SpaceTracker {
         let users = moka::future::Cache::builder().max_capacity(USERS_CACHED_MAX);
         SpaceTracker {
-            reading: tokio::sync::Mutex::default(),
+            reading: Mutex::default(),
             unreported: Mutex::default(),
             bytes_by_user: users.time_to_live(READING_LIFETIME).build(),
         }
@@ -104,15 +104,21 @@ impl SpaceTracker {
 impl Catalog {
     /// `None` if no storage daemon reports.
     pub async fn space(&self) -> Option<Space> {
-        let mut reading = self.space.reading.lock().await;
-        if reading.is_none_or(|(time, _)| time.elapsed() >= READING_LIFETIME) {
-            let space = match timeout(READING_TIMEOUT, self.read_space()).await {
-                Ok(Ok(space)) => space,
-                _ => reading.and_then(|(_, space)| space),
-            };
-            *reading = Some((Instant::now(), space));
+        // No lock is held while etcd is asked, so that a request that stands still holds up no other.
+        let reading = || self.space.reading.lock().expect("no holder panics");
+        let (last, asked_at) = (*reading(), Instant::now());
+        if let Some((_, space)) = last.filter(|(time, _)| time.elapsed() < READING_LIFETIME) {
+            return space;
         }
-        reading.and_then(|(_, space)| space)
+        let space = match timeout(READING_TIMEOUT, self.read_space()).await {
+            Ok(Ok(space)) => space,
+            _ => last.and_then(|(_, space)| space),
+        };
+        let mut kept = reading();
+        if kept.is_none_or(|(time, _)| time < asked_at) {
+            *kept = Some((Instant::now(), space));
+        }
+        space
     }
 
     /// The whole store, for the answers of queries. A put for which there is no room fails in the
