@@ -669,6 +669,37 @@ fn an_accepted_index_query_is_not_slowed_by_later_ones_of_its_size() {
 }
 
 #[test]
+fn the_hops_of_a_warm_query_do_not_each_kill_a_replay() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2, 2);
+        let warm = subject(&mut cluster, 8).whole_question(Policy::Data, Strategy::Backward);
+        let first = admit(&mut cluster, nodes[0], &warm);
+        cluster.await_endings(DEADLINE);
+        // Replays of three classes, the worst first, so that each finds others to suspend.
+        cluster.pace.replay = Duration::from_secs(2000);
+        let mut neighbours = Vec::new();
+        for (policy, strategy) in [
+            (Policy::Index, Strategy::Backward),
+            (Policy::Data, Strategy::PruneThenForward),
+            (Policy::Data, Strategy::Backward),
+        ] {
+            let question = subject(&mut cluster, 8).whole_question(policy, strategy);
+            neighbours.push(admit(&mut cluster, nodes[0], &question));
+            cluster.run_for(Duration::from_secs(6));
+        }
+        cluster.pace.step = Duration::from_millis(400);
+        let preempted = cluster.tally.count("tasks preempted");
+        let query = admit(&mut cluster, nodes[1], &warm);
+        assert!(cluster.run_until(DEADLINE, |cluster| cluster.ending(query).is_some()));
+        let kills = cluster.tally.count("tasks preempted") - preempted;
+        // A hop that finds other passes on all the cores may still need one.
+        assert!(kills <= 1, "{kills} replays were killed");
+        neighbours.into_iter().for_each(|neighbour| cluster.cancel(neighbour));
+        finish_with_answers(cluster, &[first, query])
+    });
+}
+
+#[test]
 fn a_cheap_index_query_does_not_wait_for_an_endless_one() {
     check(4, |seed| {
         let (mut cluster, nodes) = cluster(seed, 2, 2);

@@ -157,7 +157,11 @@ impl Worker {
         queue: &[(Priority, TaskId)],
         context: &mut Context,
     ) -> bool {
-        if self.pool.fits(bytes, priority.class, &[own]) {
+        let fits = |leaving: &[TaskId]| {
+            self.pool.fits(bytes, priority.class, leaving)
+                && (!priority.is_replay || self.pool.spares_passes(bytes, leaving))
+        };
+        if fits(&[own]) {
             return true;
         }
         let is_dying = |id: &TaskId| self.tasks[id].state == State::Dying;
@@ -178,7 +182,7 @@ impl Worker {
         // Later jobs of the same class go first, or a queue of them would keep a worse class from ever
         // finishing a task.
         victims.sort_by_key(|&(other, id)| (is_queued_behind(&other), other, id));
-        while !self.pool.fits(bytes, priority.class, &leaving) {
+        while !fits(&leaving) {
             let Some((_, victim)) = victims.pop() else { return false };
             leaving.push(victim);
         }

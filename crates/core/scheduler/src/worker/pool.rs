@@ -25,6 +25,7 @@ pub(super) struct Reservation {
     pub(super) executor: ExecutorId,
     pub(super) bytes: u64,
     is_lookup: bool,
+    is_replay: bool,
 }
 
 #[derive(Debug)]
@@ -75,6 +76,16 @@ impl Pool {
             && (class == Class::Lookup || others <= self.task_bytes_max())
     }
 
+    /// Whether a replay of `bytes` would still leave the passes their shares. Suspended replays of several classes
+    /// could otherwise fill the pool, and each hop of a pass would have to kill one and wait for its memory.
+    pub(super) fn spares_passes(&self, bytes: u64, leaving: &[TaskId]) -> bool {
+        let staying = self.reservations.iter().filter(|(id, _)| !leaving.contains(id));
+        let replays = staying.filter(|(_, held)| held.is_replay).map(|(_, held)| held.bytes);
+        let spared = self.task_bytes_max() / SHARES_PER_CORE;
+        replays.clone().count() < self.limits.cores as usize
+            || replays.sum::<u64>() + bytes + spared <= self.task_bytes_max()
+    }
+
     /// The bytes must [fit](Pool::fits). Idle executors are ended as far as that takes.
     pub(super) fn reserve(
         &mut self,
@@ -92,7 +103,16 @@ impl Pool {
             (_, true) => self.idle.remove(reusable - 1).id,
             (_, false) => self.idle.remove(0).id,
         };
-        self.hold(id, Reservation { executor, bytes, is_lookup: class == Class::Lookup }, context)
+        self.hold(
+            id,
+            Reservation {
+                executor,
+                bytes,
+                is_lookup: class == Class::Lookup,
+                is_replay: task.work.is_replay(),
+            },
+            context,
+        )
     }
 
     /// The bytes must fit in place of the task's own.
