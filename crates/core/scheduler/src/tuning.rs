@@ -138,6 +138,8 @@ pub(crate) const SUMMARY_SIZE_MARGIN: f64 = 1.05;
 /// How many restores a planner judges by, and how many moves it can show.
 pub(crate) const RESTORES_REMEMBERED: usize = 1024;
 pub(crate) const MOVES_REMEMBERED: usize = 1024;
+/// With no news of its own, a job is planned at about this many of its epochs for each tick.
+pub(crate) const CELLS_PLANNED_PER_TICK: usize = 512;
 /// One task takes at most this many epochs, so that later stages can follow.
 pub(crate) const EPOCHS_PER_TASK_MAX: usize = 32;
 /// A job keeps this many tasks for each core at a worker, so that no core waits for a message.

@@ -24,8 +24,8 @@ use self::{
     workers::{State, Workers},
 };
 use crate::{
-    Admission, Class, Event, Failure, Job, JobId, Layout, Method, NodeId, Part, Series, TICK,
-    TraceEntry,
+    Admission, Class, Event, Failure, Job, JobId, Layout, Method, NodeId, Part, Progress, Series,
+    TICK, TraceEntry,
     message::{Body, JobOrder, Request, Scope},
     peer::Context,
     tuning::{
@@ -100,6 +100,8 @@ struct JobEntry {
     trace_start: Duration,
     must_plan: bool,
     must_report: bool,
+    /// As it was last worked out, unless that is due again.
+    progress: Option<Progress>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -201,6 +203,7 @@ impl Planner {
             trace_start: context.trace_time,
             must_plan: true,
             must_report: true,
+            progress: None,
         };
         self.jobs.insert(id, entry);
     }
@@ -237,8 +240,10 @@ impl Planner {
             job.phase = JobPhase::Surveying(Admission::Granted);
             job.is_inherited = !request.abandoned.is_empty();
         }
+        job.must_plan |= job.dataflow.ticks_between_plans() == 1
+            || request.bytes_taken > job.dataflow.bytes_delivered();
         job.dataflow.deliver(request.bytes_taken, &mut self.workers);
-        (job.must_plan, job.must_report) = (true, true);
+        job.must_report = true;
         if let Some(error) = &request.fetch_error {
             self.blame(error, (from == context.id).then_some(from), context);
         }
@@ -266,7 +271,9 @@ impl Planner {
         }
         for job in self.jobs.values_mut() {
             job.clients.retain(|_, client| now.since(client.heard_at) < ORPHAN_LASTS);
-            job.must_plan = true;
+            if (now.0 + job.arrival).is_multiple_of(job.dataflow.ticks_between_plans()) {
+                (job.must_plan, job.progress) = (true, None);
+            }
             job.pass_ticks += job.dataflow.task_count() as u64;
         }
         self.workers.notify_all();
@@ -287,11 +294,13 @@ impl Planner {
         let ids: Vec<JobId> = self.jobs.keys().copied().collect();
         loop {
             let has_new_summaries = std::mem::take(&mut self.tiling.has_new_summaries);
-            self.must_place |= has_new_summaries;
+            let has_lost_summaries = std::mem::take(&mut self.tiling.has_lost_summaries);
+            self.must_place |= has_new_summaries || has_lost_summaries;
             for &id in &ids {
                 let job = self.jobs.get_mut(&id).expect("it is listed");
                 if std::mem::take(&mut job.must_plan)
-                    || has_new_summaries
+                    || (has_new_summaries && job.is_cold)
+                    || has_lost_summaries
                     || job.phase != JobPhase::Running
                 {
                     self.advance(id, context);
@@ -309,7 +318,8 @@ impl Planner {
                     self.must_place = true;
                 }
             }
-            if !self.must_place && !self.tiling.has_new_summaries {
+            if !self.must_place && !self.tiling.has_new_summaries && !self.tiling.has_lost_summaries
+            {
                 break;
             }
         }
@@ -380,11 +390,12 @@ impl Planner {
             let wants = job.dataflow.wants.clone();
             job.dataflow.plan(&self.tiling, &mut self.workers, context);
             job.dataflow.deliver(0, &mut self.workers);
-            self.must_place |= wants != job.dataflow.wants;
+            let (wants_changed, was_cold) = (wants != job.dataflow.wants, job.is_cold);
             let (parts, bytes) = job.dataflow.parts();
             let answer = (parts.last().map(Part::end), bytes);
             job.must_report |= std::mem::replace(&mut job.answer, answer) != answer;
             self.classify(id, context);
+            self.must_place |= wants_changed && (was_cold || self.jobs[&id].is_cold);
         }
     }
 

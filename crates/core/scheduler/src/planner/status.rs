@@ -33,8 +33,17 @@ impl Planner {
             self.record_events(context);
         }
         let job = &self.jobs[&id];
-        let epochs = self.epochs(job);
-        let progress = self.progress(id, job, &epochs);
+        let is_watched = job.clients.values().any(|client| client.wants_epochs);
+        let may_lag = state == JobState::Running && job.dataflow.ticks_between_plans() > 1;
+        let (progress, epochs) = match job.progress.filter(|_| may_lag && !is_watched) {
+            Some(progress) => (progress, Vec::new()),
+            None => {
+                let epochs = self.epochs(job);
+                (self.progress(id, job, &epochs), epochs)
+            }
+        };
+        self.jobs.get_mut(&id).expect("it is planned here").progress = may_lag.then_some(progress);
+        let job = &self.jobs[&id];
         for (&client, subscription) in &job.clients {
             let first = subscription.trace_taken.min(job.trace.len());
             // The last status may be the only one that the client waits for.

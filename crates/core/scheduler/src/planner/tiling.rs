@@ -13,8 +13,9 @@ use crate::{NodeId, Stored, TaskId};
 #[derive(Debug, Default)]
 pub(super) struct Tiling {
     tiles: BTreeMap<InstructionCount, Tile>,
-    /// Set whenever a sealed tile comes or goes.
+    /// Set whenever a sealed tile comes, and whenever one goes.
     pub(super) has_new_summaries: bool,
+    pub(super) has_lost_summaries: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -76,7 +77,7 @@ impl Tiling {
     pub(super) fn remove(&mut self, span: Span) {
         if !span.is_empty() {
             let tile = self.tiles.remove(&span.start).filter(|tile| tile.span == span);
-            self.has_new_summaries |= tile.expect("it is a tile").summary().is_some();
+            self.has_lost_summaries |= tile.expect("it is a tile").summary().is_some();
         }
     }
 

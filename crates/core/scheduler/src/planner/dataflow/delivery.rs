@@ -51,6 +51,10 @@ impl Dataflow {
         }
     }
 
+    pub(in crate::planner) fn bytes_delivered(&self) -> u64 {
+        self.delivery.client_offset
+    }
+
     /// The next parts, and the length of the whole answer if all of it has been made.
     pub(in crate::planner) fn parts(&self) -> (Vec<Part>, Option<u64>) {
         if self.job.is_link() {

@@ -17,7 +17,10 @@ use contrail_machine::{InstructionCount, Span};
 
 use self::{delivery::Delivery, shards::Batch};
 use super::workers::Workers;
-use crate::{Blob, Job, JobId, Method, NodeId, Stage, Stored, TaskId, job::Direction};
+use crate::{
+    Blob, Job, JobId, Method, NodeId, Stage, Stored, TaskId, job::Direction,
+    tuning::CELLS_PLANNED_PER_TICK,
+};
 
 #[derive(Debug)]
 pub(super) struct Dataflow {
@@ -139,6 +142,12 @@ impl Dataflow {
 
     pub(super) fn has_outgrown_memory(&self) -> bool {
         self.memory_bytes_min.iter().any(|&bytes| bytes > 0)
+    }
+
+    /// Planning goes through every cell, and while it does no other job's pass moves on. So a long table
+    /// is planned when its own tasks end, and otherwise only now and then.
+    pub(super) fn ticks_between_plans(&self) -> u64 {
+        1 + (self.cells.len() / CELLS_PLANNED_PER_TICK) as u64
     }
 
     pub(super) fn task_count(&self) -> usize {
