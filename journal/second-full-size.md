@@ -40,7 +40,7 @@ Summaries were then given more of the disk (`e6cd130`). That burst has not been 
 |---|---|---|
 | A planner's steps kept its node from everything else. | It was taken for dead in all three cold queries, and 27 times in the link. In the burst one planner gave up workers as silent 2,293 times, and queries had up to 15 coordinators. | `2b3e3df`, `39b05e7`: no takeover in the next burst |
 | Speculation began on a chain that was slow only for the network. | For a report, 700 tasks fetched one guess from one node. It fell silent, and the planner gave up 89 workers, 74 of them for failing to reach it. | `da60813` starts it less often |
-| A pass's hop waits for a busy worker (`39b05e7`). | In the burst each hop waited 0.2 to 0.9 s for 0.01 s of work, with some 750 epochs to cross. | |
+| A pass's hop waits for a busy worker (`39b05e7`). | In the burst each hop waited 0.2 to 0.9 s for 0.01 s of work, with some 750 epochs to cross. | `c04fad8`, untimed |
 
 The hosts of etcd had one core each, and took up to 0.9 s for a read during the first burst. That will have added to its takeovers.
 
@@ -54,6 +54,7 @@ A rolling upgrade also showed a fault. A node from before saved links took one o
 | linking, 224 s | Replays take 33 s, and changes of planner 55 s. The two serial chains take 75 s and 40 s, while nine cores in ten are idle. | The planner's cure, and shorter chains. |
 | a linked window, 28 s | Its 800 parts all take about 15 s, a quarter of it computing, and the first row waits for the first part. Then 1.9 GB go through one coordinator. | Small first parts, so that delivery overlaps the reading. |
 | linked all-to-all | None of its 800 parts had ended after 25 s, and they had used a tenth of the cores. We did not find out what they wait for. | |
+| the narrow p99 of the linked mix, 23 s | A heavy forward query is one task of 7 to 19 core-seconds, and beside wide queries takes two to three times that. A failure starts it again. | Sharing one forward query among cores. |
 | one output under `index` | Replays end by 72 s, in 15,800 epochs. The pass then crosses 20 a second, so it would take 13 minutes. | Hops that overlap, as the first scheduler had, or longer epochs. |
 
 ## Wrong guesses
