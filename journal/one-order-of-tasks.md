@@ -78,3 +78,35 @@ Summaries may now have 85% of the disk while jobs have few other files.
 
 *Levels by what a job had used* let every later job overtake an accepted one for its first seconds: with two later `index` queries of its own size, one took 44 s in the simulation where it took 20 alone.
 A level now counts the expected replays too, and that wait is within a fifth of 20. Splitting late replays also while epochs wait for room took the worst wait of twelve cramped runs from 2.2 times the roomy one to 1.85.
+
+## The first timings of the mix
+
+    contrail-bench mix --seed 50311 --instructions 5e9 --queries 72 --rate 144 --fault-every 10 --timeout 50
+
+That is one unlinked recording of each of the nine guests, and a node killed or paused every 10 s. It is an overload: about 50 s of
+work for all cores arrive in 30 s. **The rebuilt scheduler is worse at it than the first, `b36f428`.** The first two columns ran in turn,
+and the third later, on another machine of the same kind. Each cell lists its runs. A class has so few queries that its p99 is its longest wait.
+
+| seconds | `b36f428` | `38f7fd4` | `b2ef316` |
+|---|---|---|---|
+| narrow (42 queries), median | 0.23, 0.22 | 0.38, 0.77, 0.40 | 0.72, 0.37, 0.64 |
+| narrow, longest | 9.6, 9.1 | all failed | failed, failed, 29 |
+| narrow follow-ups, median | 0.08, 0.08 | 0.17, 0.15, 0.16 | 0.20, 0.18, 0.19 |
+| narrow follow-ups, longest | 1.9, 1.6 | 2.2, 1.6, 1.6 | 5.0, 2.2, 1.7 |
+| window (11), median | 0.59, 0.55 | 2.5, 1.1, 1.9 | 4.5, 1.1, 1.2 |
+| window, longest | 18, 19 | all failed | failed, 18, failed |
+| channel (4), median | 0.24, 1.2 | 31, 6.9, 7.7 | 4.2, 6.6, 7.3 |
+| channel, longest | 4.4, 5.6 | 39, 15, 44 | all failed |
+| all-to-all (1) | 4.5, 3.7 | 34, failed, 34 | failed, 23, failed |
+| `index` (14), median | 14, 13 | 46, failed, 32 | failed, 29, 32 |
+| `index`, longest | both failed | all failed | all failed |
+| queries that failed, of 72 | 2, 3 | **8, 14, 7** | **13, 7, 5** |
+| queries that were refused | 0, 0 | 5, 0, 5 | 1, 0, 0 |
+| core-seconds in all | 1,572, 1,465 | 1,686, 1,726, 1,636 | 1,872, 1,694, 1,846 |
+
+*Failed* means that the query in that place passed 50 s or ended in an error. At `b36f428` all were time-outs, on `learner` under `index`.
+At `b2ef316` at least 6, 6 and 3 were errors, whose text was not kept. The later fixes, `44de8cb` to `72480fa`, have not been timed against the baseline.
+One run of `72480fa` at 2e9 instructions, in a development build on a busy machine, had no failure: a narrow median of 0.31 s, and a longest narrow wait of 13.6 s.
+
+No answer was found wrong, but the check is weak: the oracle gave only five answers of a run in time, and was not asked in the third column.
+The rest were compared with a repeated query of the same version, a `--cold` one where it has that. The tally of `b2ef316`'s second run was lost.

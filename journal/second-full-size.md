@@ -40,7 +40,7 @@ Summaries were then given more of the disk (`e6cd130`). That burst has not been 
 |---|---|---|
 | A planner's steps kept its node from everything else. | It was taken for dead in all three cold queries, and 27 times in the link. In the burst one planner gave up workers as silent 2,293 times, and queries had up to 15 coordinators. | `2b3e3df`, `39b05e7`: no takeover in the next burst |
 | Speculation began on a chain that was slow only for the network. | For a report, 700 tasks fetched one guess from one node. It fell silent, and the planner gave up 89 workers, 74 of them for failing to reach it. | `da60813` starts it less often |
-| A pass's hop waits for a busy worker (`39b05e7`). | In the burst each hop waited 0.2 to 0.9 s for 0.01 s of work, with some 750 epochs to cross. | `c04fad8`, untimed |
+| A pass's hop waits for a busy planner (`39b05e7`). | In the burst each hop waited 0.2 to 0.9 s for 0.01 s of work, with some 750 epochs to cross. All the ends of a query's tasks fell on moments about 0.25 s apart. | A long job is planned only on news of its own. Not timed at this size |
 
 The hosts of etcd had one core each, and took up to 0.9 s for a read during the first burst. That will have added to its takeovers.
 
@@ -61,4 +61,5 @@ A rolling upgrade also showed a fault. A node from before saved links took one o
 
 - We expected a tenth of the size to show every failure, since each core has the same work. It does not: a planner has ten times the epochs and ten times the workers, and a pass ten times the hops.
 - We first blamed speculation for the lost planners. The link, which does not speculate, lost them too.
+- We first took the hops' wait for want of memory on full workers, and made replays leave room for passes. The simulation shows that fault too, but the traces point to the planner.
 - The first rehearsals' cold query on routing was an incident under `copy`, which we took for one under `data`.
