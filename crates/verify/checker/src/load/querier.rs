@@ -36,10 +36,23 @@ const LARGE_QUERY_PAUSE: Duration = Duration::from_secs(1);
 /// Each large question is asked once for each of these, which says whether it is cold.
 const LARGE_QUESTION_IS_COLD: [bool; 3] = [true, true, false];
 
+/// Ranges are read beside the next queries, so that they take nothing from the load.
 pub(super) async fn run(client: Client, scene: &Scene, cold: bool) {
-    while let Some(submission) = scene.next_submission(cold).await {
-        ask(&client, scene, &submission).await;
-    }
+    let (client, (sender, answered)) = (&client, futures::channel::mpsc::unbounded());
+    let asking = async move {
+        while let Some(submission) = scene.next_submission(cold).await {
+            let query = ask(client, scene, &submission).await;
+            if let Some(query) = query.filter(|_| rand::random_ratio(1, RANGE_ONE_IN)) {
+                _ = sender.unbounded_send((query, submission));
+            }
+        }
+    };
+    let reading =
+        answered.for_each_concurrent(None, async |(query, submission): (String, Submission)| {
+            let question = &scene.corpus.runs[submission.run].questions[submission.question];
+            results::read_some_range(client, &query, &question.answer).await;
+        });
+    tokio::join!(asking, reading);
 }
 
 /// Asks for large answers, on recordings of its own. It then deletes each, so that
@@ -62,7 +75,8 @@ pub(super) async fn ask_much(client: Client, scene: &Scene) -> Result<()> {
     Ok(())
 }
 
-pub(super) async fn ask(client: &Client, scene: &Scene, submission: &Submission) {
+/// Returns the query's ID if it was answered.
+pub(super) async fn ask(client: &Client, scene: &Scene, submission: &Submission) -> Option<String> {
     let (call, submitted) = (submit_call(&scene.corpus, submission), history::now());
     let twin = async {
         if rand::random_ratio(1, REPEAT_ONE_IN) {
@@ -71,7 +85,8 @@ pub(super) async fn ask(client: &Client, scene: &Scene, submission: &Submission)
     };
     let ((reply, _), ()) = tokio::join!(client.insist(&call), twin);
     let Reply::Query(status) = reply else {
-        return sleep(BUSY_PAUSE).await;
+        sleep(BUSY_PAUSE).await;
+        return None;
     };
     let query = &status.id;
     let reading = results::follow(client, query, |node| scene.streams_from(query, node));
@@ -81,13 +96,10 @@ pub(super) async fn ask(client: &Client, scene: &Scene, submission: &Submission)
         scene.answered(submitted);
     }
     scene.query_ended(query);
-    if is_answered && rand::random_ratio(1, RANGE_ONE_IN) {
-        let question = &scene.corpus.runs[submission.run].questions[submission.question];
-        results::read_some_range(client, query, &question.answer).await;
-    }
     if rand::random_ratio(1, REPEAT_ONE_IN) {
         client.attempt(&call, http::patience(0)).await;
     }
+    is_answered.then_some(status.id)
 }
 
 /// Submits a tiny query at a steady rate, and waits for nothing. The other clients are all held up
