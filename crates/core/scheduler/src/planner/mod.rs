@@ -532,7 +532,11 @@ impl Planner {
     fn unsealed_instructions(&self, id: JobId) -> u64 {
         let unsealed_in = |&(span, _): &(Span, _)| {
             let sealed = self.tiling.overlapping(span).filter(|tile| tile.summary().is_some());
-            span.len().saturating_sub(sealed.map(|tile| tile.span.len()).sum())
+            let within = |tile: Span| Span {
+                start: tile.start.max(span.start),
+                end: tile.end.min(span.end),
+            };
+            span.len() - sealed.map(|tile| within(tile.span).len()).sum::<u64>()
         };
         self.jobs[&id].dataflow.wants.iter().map(unsealed_in).sum()
     }
