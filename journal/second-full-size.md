@@ -34,6 +34,10 @@ The cold burst ran on routing, `sqlite` and `mixer` under all policies, with thr
 
 Summaries were then given more of the disk (`e6cd130`). That burst has not been run again at a tenth.
 
+The last runs were at `c04fad8`, on 64 cores whose disks earlier work had used. A cold narrow query on routing took 36 s, beside the end of a link. With a query under `index` and a link beside them, three follow-ups
+had to replay again: one was stopped at 15 s, and the others took 3 and 11 s. No task of theirs waited more than 0.15 s for a worker. A link of routing, whose coordinator was killed after 28 s, was stopped at 130 s:
+it had lost 592 summaries for lack of room.
+
 ## What only 100 workers showed
 
 | fault, at `bcd51bd` | how it showed | the change |
