@@ -6,6 +6,7 @@ mod assembler;
 pub mod conformance;
 mod echo;
 mod funnel;
+mod open_bug;
 mod program;
 mod queries;
 mod soup;
@@ -19,6 +20,7 @@ use rand::{SeedableRng, rngs::StdRng};
 
 pub use echo::{echo_elf, padded_echo_elf};
 pub use funnel::{FUNNEL_HALF, funnel_elf};
+pub use open_bug::open_bug;
 pub use queries::random_query;
 pub use tally::{TALLIES, tally_elf};
 pub use traffic::TrafficWorld;
