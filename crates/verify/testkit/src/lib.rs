@@ -6,6 +6,7 @@ mod assembler;
 pub mod conformance;
 mod echo;
 mod funnel;
+mod glutton;
 mod open_bug;
 mod program;
 mod queries;
@@ -20,6 +21,7 @@ use rand::{SeedableRng, rngs::StdRng};
 
 pub use echo::{echo_elf, padded_echo_elf};
 pub use funnel::{FUNNEL_HALF, funnel_elf};
+pub use glutton::glutton_elf;
 pub use open_bug::open_bug;
 pub use queries::random_query;
 pub use tally::{TALLIES, tally_elf};

@@ -8,7 +8,7 @@ use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Time};
 use contrail_query::Policy;
 use contrail_recording::{ChunkHash, Message, Messages, Options, RecordingId, record};
-use contrail_testkit::{echo_elf, padded_echo_elf};
+use contrail_testkit::{echo_elf, glutton_elf, padded_echo_elf};
 use object_store::{ObjectStoreExt, memory::InMemory};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use tokio::task::block_in_place;
@@ -118,6 +118,25 @@ async fn nobody_unlinks_the_graph_of_another_or_passes_their_count_of_recordings
     upload(&eve, &echo_of_noise(3, 3), "second").await.unwrap();
     assert_eq!(code(upload(&eve, &echo_of_noise(2, 3), "third").await), ErrorCode::StoreFull);
     upload(&bob, &echo_of_noise(2, 3), "second").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_of_a_guest_that_fits_no_executor_is_refused_and_stops_nobody() {
+    const NODE_MIB: u32 = 600;
+    let site = Site::with_settings(1, |settings| {
+        settings.memory = bytesize::ByteSize::mib(NODE_MIB.into());
+    })
+    .await;
+    let eve = user(&site, "eve").await;
+    let bob = Bystander { client: user(&site, "bob").await, uploads: 0.into() };
+    let view = async |guest_mib| {
+        let run = run_on_noise(&glutton_elf(guest_mib), 1, 0);
+        let route = format!("/v1/recordings/{}/crash", upload(&eve, &run, "viewed").await.unwrap());
+        eve.json::<serde_json::Value>(|node| node.request(Method::GET, &route)).await
+    };
+    assert_eq!(code(view(NODE_MIB).await), ErrorCode::OverBudget);
+    assert!(view(1).await.unwrap().is_object());
+    bob.uploads_and_queries().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
