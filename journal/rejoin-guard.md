@@ -40,6 +40,7 @@ no report has changed.
 The cost is availability. After losing a quorum, the cluster waits for every member. No rule can do better without trusting a disk:
 the missing member and one bad disk may be exactly the two that acknowledged the last write. So going on is left to an
 operator (`accept-loss`), whose decision raises a generation number, lest the abandoned member return with a longer log and win.
+The number alone did not stop a member that only woke: see [L5](bugs/l5-given-up-member-wakes.md).
 
 Storage daemons need no guard, since Ceph compares their logs before they serve. A wiped one comes back under a *new* number. Reusing the
 old would mean declaring it lost, and three hosts that booted with their disks unmounted would then destroy data for good.

@@ -85,7 +85,11 @@ impl Incident {
 }
 
 fn kill(pid: u64) {
-    succeed(Command::new("sh").args(["-c", &format!("kill -KILL {pid}")]));
+    signal("KILL", pid);
+}
+
+fn signal(name: &str, pid: u64) {
+    succeed(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]));
 }
 
 fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
@@ -301,6 +305,51 @@ fn tokens_and_queries_come_back_from_a_backup_after_every_disk_of_etcd_is_lost()
     let mut replay = contrail();
     replay.args(["replay", later.trim()]).env("CONTRAIL_CLUSTER", &client_file);
     eventually("the token work", || replay.output().unwrap().status.success());
+}
+
+#[test]
+fn a_frozen_monitor_that_was_given_up_wakes_and_rejoins_by_itself() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage gateway";
+    assert!(init(&scratch, &hosts(5, &[core, core, core, "storage"])).status.success());
+    let cluster = Folder(scratch.path().join("cluster"));
+    let start = |names: &[&str]| {
+        let start = |name| cluster.command(&format!("start monitor-{name}")).spawn().unwrap();
+        let starts = Vec::from_iter(names.iter().map(start));
+        assert!(starts.into_iter().all(|mut start| start.wait().unwrap().success()));
+    };
+    let monitor = |name: &str| {
+        let name = format!("monitor-{name}");
+        cluster.processes().into_iter().find(|process| process["name"] == name).unwrap()
+    };
+    let is_ready = |name: &&str| monitor(name)["state"] == "ready";
+    let ceph = |words: &[&str]| {
+        let works = || cluster.command("ceph").args(words).output().unwrap().status.success();
+        eventually(words[0], works);
+    };
+    start(&["h0", "h1", "h2"]);
+    eventually("a quorum", || ["h0", "h1", "h2"].iter().all(is_ready));
+    kill(cluster.pid("monitor-h1").unwrap());
+    (0..20).for_each(|n| ceph(&["config-key set", &format!("key=lost-{n}"), "val=x"]));
+
+    let daemon = cluster.pid("monitor-h0").unwrap();
+    let status = fs::read_to_string(format!("/proc/{daemon}/status")).unwrap();
+    let parent = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap();
+    let frozen = [parent.trim().parse().unwrap(), daemon];
+    frozen.iter().for_each(|&pid| signal("STOP", pid));
+    kill(cluster.pid("monitor-h2").unwrap());
+    eventually("its end", || monitor("h2")["detail"] == "killed");
+    fs::remove_dir_all(monitor("h2")["data"].as_str().unwrap()).unwrap();
+    start(&["h1", "h2"]);
+    eventually("the question", || monitor("h1")["detail"].to_string().contains("accept-loss"));
+    cluster.must("accept-loss monitor-h1");
+    ceph(&["config-key set", "key=later", "val=x"]);
+
+    frozen.iter().for_each(|&pid| signal("CONT", pid));
+    let is_new = || cluster.pid("monitor-h0").is_some_and(|pid| pid != daemon);
+    eventually("it rejoin", || is_new() && ["h0", "h1", "h2"].iter().all(is_ready));
+    kill(cluster.pid("monitor-h1").unwrap());
+    ceph(&["config-key get", "key=later"]);
 }
 
 #[test]

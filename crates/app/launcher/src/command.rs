@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
-use crate::ceph;
 use crate::cluster_file::{ClusterFile, FILE_NAME, Role};
 use crate::etcd::{self, backup};
 use crate::host_config::{self, CLIENT_FILE, HOSTS_FOLDER, HostConfig, IDENTITY_FILE};
 use crate::local::{self, Shape};
-use crate::process::{Order, Process, State, Status};
+use crate::process::{Process, State, Status};
 use crate::site::{self, Misuse, Site};
 use crate::supervisor::{Guarding, Supervisor};
+use crate::{ceph, guard};
 
 /// Far more than a start takes, even on two busy cores.
 const READY_LIMIT: Duration = Duration::from_secs(300);
@@ -175,7 +175,7 @@ fn up(folder: &Path, shape: &Shape) -> Result<()> {
             site::wait_until_ready(processes, READY_LIMIT)
         })
     });
-    if outcome.is_err() && was_down && !site.processes.iter().any(is_held_by_guard) {
+    if outcome.is_err() && was_down && !site.processes.iter().any(guard::is_holding_back) {
         down(folder)?;
     }
     outcome?;
@@ -291,12 +291,6 @@ fn rotate_certificates(folder: &Path) -> Result<()> {
 }
 
 fn accept_loss(process: &Process) -> Result<()> {
-    let problem = format!("{} is not an etcd member or a monitor that is waiting", process.name);
-    ensure!(is_held_by_guard(process), Misuse(problem));
-    process.give(Order::AcceptLoss)?;
+    guard::accept_loss(process)?;
     start(process)
-}
-
-fn is_held_by_guard(process: &Process) -> bool {
-    matches!(process.role, Role::Etcd | Role::Monitor) && process.status().state == State::Waiting
 }

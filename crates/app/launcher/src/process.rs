@@ -62,8 +62,6 @@ pub(crate) struct Progress {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Order {
     Stop,
-    /// The operator accepts that what only lost members held is gone.
-    AcceptLoss,
 }
 
 impl Process {
@@ -160,7 +158,6 @@ impl Process {
     fn order_path(&self, order: Order) -> PathBuf {
         self.run_folder().join(match order {
             Order::Stop => "stop",
-            Order::AcceptLoss => "accept-loss",
         })
     }
 }

@@ -14,10 +14,10 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::local::{self, Shape};
-use crate::process::{Order, Process};
+use crate::process::Process;
 use crate::site::{self, Site};
 use crate::supervisor::{Guarding, POLL, Supervisor};
-use crate::{Role, Status, ceph, etcd, host_config, node};
+use crate::{Role, Status, ceph, etcd, guard, host_config, node};
 
 const READY_LIMIT: Duration = Duration::from_secs(300);
 const CORES_PER_NODE: u32 = 2;
@@ -194,7 +194,7 @@ impl TestCluster {
 
     /// What `contrail cluster accept-loss` does.
     pub fn accept_loss(&self, name: &str) -> Result<()> {
-        self.site.find(name)?.give(Order::AcceptLoss)
+        guard::accept_loss(self.site.find(name)?)
     }
 
     /// What `contrail cluster ceph` does, such as `("osd pool set", ["pool=...", ...])`.

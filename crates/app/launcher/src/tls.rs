@@ -18,6 +18,10 @@ use serde::{Deserialize, Serialize};
 
 /// Certificates are valid from long ago, so that a clock set back breaks no connection.
 const VALIDITY: time::Duration = time::Duration::days(3650);
+/// What precedes the 32 bytes of an Ed25519 key in PKCS #8 (RFC 8410).
+const ED25519_KEY_HEADER: [u8; 16] = [
+    0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20,
+];
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Authority {
@@ -30,8 +34,17 @@ pub(crate) struct Authority {
 
 impl Authority {
     pub(crate) fn generate() -> Result<Authority> {
-        let key = generate_key()?;
-        let certificate = Authority::parameters(false).self_signed(&key)?.pem();
+        Authority::with_key(&generate_key()?)
+    }
+
+    /// All authorities of one seed have the same name and key, and so accept each other's work.
+    pub(crate) fn from_seed(seed: &[u8; 32]) -> Result<Authority> {
+        let key = KeyPair::try_from([&ED25519_KEY_HEADER[..], seed].concat())?;
+        Authority::with_key(&key)
+    }
+
+    fn with_key(key: &KeyPair) -> Result<Authority> {
+        let certificate = Authority::parameters(false).self_signed(key)?.pem();
         Ok(Authority { certificate, key: Secret::new(key.serialize_pem()), is_delegate: false })
     }
 

@@ -121,10 +121,14 @@ impl Setup {
     }
 }
 
-/// A cephx key: its type (AES), a creation time that nothing reads, its length, and 16 bytes.
 pub(crate) fn generate_key() -> Secret {
+    encode_key(&rand::random())
+}
+
+/// A cephx key: its type (AES), a creation time that nothing reads, its length, and 16 bytes.
+fn encode_key(bytes: &[u8; 16]) -> Secret {
     let header = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 16, 0];
-    Secret::new(BASE64_STANDARD.encode([&header[..], &rand::random::<[u8; 16]>()].concat()))
+    Secret::new(BASE64_STANDARD.encode([&header[..], bytes].concat()))
 }
 
 fn keyring(name: &str, key: &Secret, permissions: &[(&str, &str)]) -> String {

@@ -12,9 +12,9 @@ use std::sync::mpsc;
 use anyhow::{Context, Result};
 use serde_json::json;
 
-use super::{ADMINISTRATOR, Setup, keyring, needed, pools};
+use super::{ADMINISTRATOR, Setup, encode_key, keyring, needed, pools};
 use crate::cluster_file::{Port, Role};
-use crate::guard::{self, Position, Reports, Voter};
+use crate::guard::{self, Position, Reports, Store, Voter, generation};
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
 
 /// The monitor's own data, inside a store.
@@ -42,9 +42,9 @@ impl Monitor<'_> {
         command
     }
 
-    fn start_empty(&self, store: &Path) -> Result<Command> {
+    fn start_empty(&self, store: &Store) -> Result<Command> {
         let config = &self.supervisor.process.config;
-        let (map, keys) = (store.join("first-map"), store.join("first-keys"));
+        let (map, keys) = (store.folder.join("first-map"), store.folder.join("first-keys"));
         let mut write_map = supervisor::program("monmaptool");
         write_map.args(["--create", "--fsid", &config.identity.cluster_id]).arg(&map);
         for host in config.cluster.hosts_with(Role::Monitor) {
@@ -60,10 +60,21 @@ impl Monitor<'_> {
                 &everything,
             );
         contrail_settings::write_private(&keys, text.as_bytes())?;
-        let mut format = self.with_store(self.setup.program("ceph-mon"), store);
+        let mut format = self.with_store(self.setup.program("ceph-mon"), &store.folder);
         format.arg("--mkfs").arg("--monmap").arg(map).arg("--keyring").arg(keys);
         self.supervisor.run_tool(format)?;
         self.resume(store)
+    }
+
+    /// Monitors authenticate each other by the key `mon.`, which each reads from a file beside its
+    /// database. Clients and storage daemons have other keys, and notice no change.
+    fn write_peer_key(&self, store: &Store) -> Result<()> {
+        let shared = needed(&self.supervisor.process.config.identity.monitor_key)?;
+        let derived = generation::key(store.generation, shared);
+        let key = derived.map(|bytes| encode_key(&std::array::from_fn(|index| bytes[index])));
+        let text = keyring("mon.", key.as_ref().unwrap_or(shared), &[("mon", "allow *")]);
+        let path = store.folder.join(DATA_FOLDER).join("keyring");
+        Ok(contrail_settings::write_private(&path, text.as_bytes())?)
     }
 
     /// A monitor that was frozen may claim a quorum that is long gone. A write cannot lie.
@@ -118,23 +129,24 @@ impl Voter for Monitor<'_> {
         self.commit_something()
     }
 
-    fn found(&self, store: &Path) -> Result<Command> {
+    fn found(&self, store: &Store) -> Result<Command> {
         self.start_empty(store)
     }
 
-    fn resume(&self, store: &Path) -> Result<Command> {
-        Ok(self.with_store(self.setup.daemon("ceph-mon"), store))
+    fn resume(&self, store: &Store) -> Result<Command> {
+        self.write_peer_key(store)?;
+        Ok(self.with_store(self.setup.daemon("ceph-mon"), &store.folder))
     }
 
-    fn second(&self, store: &Path, _: &str) -> Result<Command> {
+    fn second(&self, store: &Store, _: &str) -> Result<Command> {
         self.start_empty(store)
     }
 
-    fn rejoin(&self, store: &Path, _: &Reports) -> Result<Command> {
+    fn rejoin(&self, store: &Store, _: &Reports) -> Result<Command> {
         self.start_empty(store)
     }
 
-    fn electorate(&self, _: &Path) -> Result<Vec<String>> {
+    fn electorate(&self, _: &Store) -> Result<Vec<String>> {
         self.has_quorum()?;
         let monitors = self.supervisor.process.config.cluster.hosts_with(Role::Monitor);
         Ok(monitors.map(|host| host.process_name(Role::Monitor)).collect())

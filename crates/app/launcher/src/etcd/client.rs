@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use contrail_settings::TlsFiles;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -71,6 +72,12 @@ impl Client {
         let settings = node::etcd_settings(config);
         let http = tls::https_client(&settings.tls.unwrap_or(config.tls_files()), CALL_LIMIT)?;
         Ok(Client { http, endpoints: settings.endpoints, last_answered: 0.into() })
+    }
+
+    /// For the members' peer ports, with the credentials that the members show each other.
+    pub(super) fn for_peers(files: &TlsFiles) -> Result<Client> {
+        let http = tls::https_client(files, CALL_LIMIT)?;
+        Ok(Client { http, endpoints: Vec::new(), last_answered: 0.into() })
     }
 
     pub(super) fn connect(&self, url: String) -> Connection<'_> {

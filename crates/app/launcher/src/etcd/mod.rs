@@ -8,15 +8,16 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use contrail_settings::{TlsFiles, write_private};
 
 pub(crate) use self::client::Client;
 use self::client::{Connection, Listed};
 use self::log::Log;
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
-use crate::guard::{Phase, Position, Reports, Voter};
+use crate::guard::{Phase, Position, Reports, Store, Voter, generation};
 use crate::process::Process;
 use crate::supervisor::{self, Supervisor};
-use crate::tls;
+use crate::{host_config, tls};
 
 /// The file in a store that says on which port its incarnation hears from its peers.
 const PEER_PORT_FILE: &str = "peer-port";
@@ -64,11 +65,14 @@ impl Member<'_> {
         self.client.connect(host.url(Port::EtcdClient))
     }
 
-    /// A serving member that has just answered a linearizable read.
+    /// A member that serves in the latest generation, and has just answered a linearizable read.
     fn sponsor(&self, reports: &Reports) -> Option<Connection<'_>> {
-        let is_serving = |host: &&Host| {
-            matches!(reports[&host.process_name(Role::Etcd)], Some(Phase::Serving { .. }))
+        let generation = |host: &Host| match reports[&host.process_name(Role::Etcd)] {
+            Some(Phase::Serving { generation }) => Some(generation),
+            _ => None,
         };
+        let latest = self.hosts().filter_map(generation).max()?;
+        let is_serving = |host: &&Host| generation(host) == Some(latest);
         let mut serving = self.hosts().filter(is_serving).map(|host| self.connect(host));
         serving.find(Connection::has_quorum)
     }
@@ -84,13 +88,13 @@ impl Member<'_> {
         Ok((host.process_name(Role::Etcd), port))
     }
 
-    fn start_empty(&self, store: &Path, members: &[Listed], state: &str) -> Result<Command> {
+    fn start_empty(&self, store: &Store, members: &[Listed], state: &str) -> Result<Command> {
         let mut cluster = Vec::new();
         for member in members {
             let (name, port) = self.identify(member)?;
             if name == self.process.name {
                 let text = port.to_string();
-                contrail_settings::write_private(&store.join(PEER_PORT_FILE), text.as_bytes())?;
+                write_private(&store.folder.join(PEER_PORT_FILE), text.as_bytes())?;
             }
             cluster.push(format!("{name}={}", member.urls.join(",")));
         }
@@ -100,17 +104,44 @@ impl Member<'_> {
         Ok(command)
     }
 
-    fn command(&self, store: &Path) -> Result<Command> {
-        let (host, tls) = (self.process.host(), self.process.config.tls_files());
-        let (listen, port) = (host.listen(Port::EtcdClient), peer_port(store)?);
+    /// The seed of the authority that the peers of `store` trust, if it is not the cluster's. The
+    /// store's key is the one secret that every host config has.
+    fn peer_seed(&self, store: &Store) -> Option<[u8; 32]> {
+        generation::key(store.generation, &self.process.config.identity.store_key)
+    }
+
+    fn peer_tls_files(&self, store: &Store) -> TlsFiles {
+        match self.peer_seed(store) {
+            Some(_) => host_config::tls_files(&self.process.run_folder()),
+            None => self.process.config.tls_files(),
+        }
+    }
+
+    /// Only while no daemon runs, since etcd reads the files again for each connection.
+    fn write_peer_tls_files(&self, store: &Store) -> Result<TlsFiles> {
+        let (host, files) = (self.process.host(), self.peer_tls_files(store));
+        if let Some(seed) = self.peer_seed(store) {
+            let authority = tls::Authority::from_seed(&seed)?;
+            let (certificate, key) = authority.issue(&host.name, vec![host.certified_address()])?;
+            write_private(&files.ca, authority.certificate.as_bytes())?;
+            write_private(&files.certificate, certificate.as_bytes())?;
+            write_private(&files.key, key.reveal().as_bytes())?;
+        }
+        Ok(files)
+    }
+
+    fn command(&self, store: &Store) -> Result<Command> {
+        let (host, config) = (self.process.host(), &self.process.config);
+        let (listen, port) = (host.listen(Port::EtcdClient), peer_port(&store.folder)?);
         let mut command = supervisor::program("etcd");
         command.args(FIXED_FLAGS).args(["--name", &self.process.name]);
-        command.arg("--data-dir").arg(store.join(DATA_FOLDER));
+        command.arg("--data-dir").arg(store.folder.join(DATA_FOLDER));
         command.args(["--listen-client-urls", &format!("https://{listen}")]);
         command.args(["--advertise-client-urls", &host.url(Port::EtcdClient)]);
         command.args(["--listen-peer-urls", &format!("https://{}:{port}", listen.ip())]);
         command.args(["--initial-advertise-peer-urls", &peer_url(host, port)]);
-        for side in ["", "peer-"] {
+        for (side, tls) in [("", config.tls_files()), ("peer-", self.write_peer_tls_files(store)?)]
+        {
             command.arg(format!("--{side}trusted-ca-file")).arg(&tls.ca);
             command.arg(format!("--{side}cert-file")).arg(&tls.certificate);
             command.arg(format!("--{side}key-file")).arg(&tls.key);
@@ -131,7 +162,7 @@ impl Voter for Member<'_> {
         self.sponsor(reports).is_some()
     }
 
-    fn found(&self, store: &Path) -> Result<Command> {
+    fn found(&self, store: &Store) -> Result<Command> {
         let founder = |host| Listed {
             urls: vec![peer_url(host, host.port(Port::EtcdPeer))],
             ..Listed::default()
@@ -139,37 +170,38 @@ impl Voter for Member<'_> {
         self.start_empty(store, &self.hosts().map(founder).collect::<Vec<_>>(), "new")
     }
 
-    fn resume(&self, store: &Path) -> Result<Command> {
-        Log::read(&store.join(DATA_FOLDER))?.commit_promotion()?;
+    fn resume(&self, store: &Store) -> Result<Command> {
+        Log::read(&store.folder.join(DATA_FOLDER))?.commit_promotion()?;
         let mut command = self.command(store)?;
         command.arg("--initial-cluster-state=existing");
         Ok(command)
     }
 
-    fn second(&self, store: &Path, leader: &str) -> Result<Command> {
+    fn second(&self, store: &Store, leader: &str) -> Result<Command> {
         let host = self.hosts().find(|host| host.process_name(Role::Etcd) == leader);
         let host = host.context("the leader is not in the cluster file")?;
+        let peers = Client::for_peers(&self.write_peer_tls_files(store)?)?;
         let (url, members) = peer_ports(host)
             .map(|port| peer_url(host, port))
-            .find_map(|url| Some((url.clone(), self.client.members_from_peer(&url).ok()?)))
+            .find_map(|url| Some((url.clone(), peers.members_from_peer(&url).ok()?)))
             .with_context(|| format!("{leader} does not list its members"))?;
-        if self.client.has_had_leader(&url)? {
+        if peers.has_had_leader(&url)? {
             return self.start_empty(store, &members, "existing");
         }
         // The leader's log may list this member as started, although no version was ever decided.
         // Etcd then refuses to start as `existing`, and also as `new` if it can ask the leader. So
         // it writes its first entries while it trusts no peer, and then starts on those.
         let mut isolated = self.start_empty(store, &members, "new")?;
-        isolated.arg("--peer-trusted-ca-file").arg(write_foreign_authority(store)?);
+        isolated.arg("--peer-trusted-ca-file").arg(write_foreign_authority(&store.folder)?);
         let mut daemon = self.supervisor.spawn(isolated)?;
-        while !Log::read(&store.join(DATA_FOLDER))?.has_commit() {
+        while !Log::read(&store.folder.join(DATA_FOLDER))?.has_commit() {
             daemon.watch()?;
         }
         drop(daemon);
         self.resume(store)
     }
 
-    fn rejoin(&self, store: &Path, reports: &Reports) -> Result<Command> {
+    fn rejoin(&self, store: &Store, reports: &Reports) -> Result<Command> {
         let sponsor = self.sponsor(reports).context("the others have lost their quorum")?;
         let ports = peer_ports(self.process.host());
         let mut port = rand::random_range(ports.clone());
@@ -190,9 +222,9 @@ impl Voter for Member<'_> {
         self.start_empty(store, &members, "existing")
     }
 
-    fn electorate(&self, store: &Path) -> Result<Vec<String>> {
-        let url = peer_url(self.process.host(), peer_port(store)?);
-        let members = self.client.members_from_peer(&url)?;
+    fn electorate(&self, store: &Store) -> Result<Vec<String>> {
+        let url = peer_url(self.process.host(), peer_port(&store.folder)?);
+        let members = Client::for_peers(&self.peer_tls_files(store))?.members_from_peer(&url)?;
         let voters = members.iter().filter(|member| !member.is_learner);
         voters.map(|member| Ok(self.identify(member)?.0)).collect()
     }

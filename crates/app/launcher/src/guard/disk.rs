@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use super::generation::Generation;
 use super::report::{Holding, Log, Position};
 use crate::host_config::create_private_folder;
 use crate::process::Process;
@@ -28,11 +29,13 @@ pub(super) struct Disk {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Store {
+pub(crate) struct Store {
     pub folder: PathBuf,
-    /// How often an operator has accepted a loss. A later generation outranks any earlier log, so
-    /// that a member which was given up cannot undo what has happened since.
-    pub generation: u32,
+    pub generation: Generation,
+    /// Where the log ended that this store was made to copy. A shorter copy has acknowledged
+    /// nothing, and does not count: by its generation it could outrank a whole log.
+    #[serde(default)]
+    pub counts_from: Position,
 }
 
 #[derive(Debug)]
@@ -66,10 +69,10 @@ impl Disk {
         for store in stores {
             let (generation, is_established) = (store.generation, is_established(&store));
             match position(&store.folder) {
-                Ok(Some(position)) => {
+                Ok(Some(position)) if position >= store.counts_from => {
                     logs.push((Log { generation, position, is_established }, store));
                 }
-                Ok(None) => {}
+                Ok(_) => {}
                 Err(error) => damage = Some(format!("{error:#}")),
             }
         }
@@ -83,13 +86,17 @@ impl Disk {
     }
 
     /// Makes a store, and deletes those that are neither established nor the furthest.
-    pub(super) fn create_empty(&self, generation: u32, contents: &Contents) -> Result<Store> {
+    pub(super) fn create_empty(
+        &self,
+        generation: Generation,
+        contents: &Contents,
+    ) -> Result<Store> {
         create_private_folder(&self.folder)?;
         let kept = Vec::from_iter(contents.furthest.iter().cloned().chain(self.established()));
         self.remove_all_but(&kept)?;
         let folder = self.folder.join(format!("{STORE_PREFIX}{:08x}", rand::random::<u32>()));
         create_private_folder(&folder)?;
-        Ok(Store { folder, generation })
+        Ok(Store { folder, generation, counts_from: Position::default() })
     }
 
     /// Must return before a daemon runs on `store`.
@@ -127,5 +134,38 @@ impl Disk {
             fs::remove_dir_all(folder)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn disk(folder: &Path) -> Disk {
+        Disk { folder: folder.join("data"), served_mark: folder.join("has-served") }
+    }
+
+    fn establish_first_store(disk: &Disk) -> Store {
+        let store = disk.create_empty(0, &disk.read(|_| Ok(None))).unwrap();
+        disk.mark_started(&store).unwrap();
+        disk.establish(&store).unwrap();
+        store
+    }
+
+    #[test]
+    fn a_half_copied_log_does_not_outrank_a_whole_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, leaders_log) = (disk(folder.path()), Position(2, 100));
+        let whole = establish_first_store(&disk);
+        let read = |copied| {
+            disk.read(|store| {
+                Ok(Some(if store == whole.folder { Position(2, 90) } else { copied }))
+            })
+        };
+        let copy = disk.create_empty(1, &read(Position::default())).unwrap();
+        let copy = Store { counts_from: leaders_log, ..copy };
+        disk.mark_started(&copy).unwrap();
+        assert_eq!(read(Position(2, 10)).furthest.unwrap().folder, whole.folder);
+        assert_eq!(read(leaders_log).furthest.unwrap().folder, copy.folder);
     }
 }

@@ -15,25 +15,34 @@
 //! ([`report`]), and each decides for itself ([`rules`]). A member that stops reports the furthest
 //! log on its disk, even if the guard never saw that log's daemon join a quorum ([`disk`]).
 //!
+//! Only an operator can give up a member that does not show its log ([`consent`]). The rest then go
+//! on with new credentials, which shut its daemon out ([`generation`]).
+//!
 //! A start is abandoned on evidence: the daemon has ended, or the members that it needs have
 //! started over. Being slow is no such evidence.
 
+mod consent;
 mod disk;
+pub(crate) mod generation;
 mod report;
 mod rules;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::seq::SliceRandom;
 
-use self::disk::{Contents, Disk, Store};
+pub(crate) use self::consent::{accept_loss, is_holding_back};
+pub(crate) use self::disk::Store;
+use self::disk::{Contents, Disk};
+use self::generation::Generation;
 use self::report::{Exchange, Holding, Seconds, Ticket};
 pub(crate) use self::report::{Phase, Position, Reports};
 use self::rules::Step;
-use crate::process::{Order, State};
+use crate::process::State;
 use crate::supervisor::{Crashed, Daemon, Ended, Guarding, POLL, Stopped, Supervisor};
 
 /// The last resort against a hang that no report explains: how long a daemon that was just started
@@ -49,22 +58,26 @@ const LOST_REREAD_PERIOD: Duration = Duration::from_secs(5);
 const ELECTORATE_SETTLING_DIVISOR: u32 = 240;
 /// How often a serving member looks whether it still has a quorum.
 const QUORUM_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// How often it asks whether it has been given up, if its daemon does not say that it lacks a quorum.
+const GENERATION_CHECK_PERIOD: Duration = Duration::from_secs(20);
 
 /// What the guard needs from etcd, or from Ceph's monitors.
+///
+/// A daemon must accept as peers only the daemons whose stores have the generation of its own.
 pub(crate) trait Voter {
     /// How far the log of a stopped member goes. It is None if the store can have acknowledged nothing.
     fn position(&self, store: &Path) -> Result<Option<Position>>;
     /// Whether the other members can commit without this one.
     fn others_have_quorum(&self, reports: &Reports) -> bool;
     /// Prepares an empty store as the first of a new cluster.
-    fn found(&self, store: &Path) -> Result<Command>;
-    fn resume(&self, store: &Path) -> Result<Command>;
+    fn found(&self, store: &Store) -> Result<Command>;
+    fn resume(&self, store: &Store) -> Result<Command>;
     /// Prepares an empty store that takes this member's vote in the configuration of `leader`.
-    fn second(&self, store: &Path, leader: &str) -> Result<Command>;
+    fn second(&self, store: &Store, leader: &str) -> Result<Command>;
     /// Prepares an empty store that will vote only when it has caught up.
-    fn rejoin(&self, store: &Path, reports: &Reports) -> Result<Command>;
+    fn rejoin(&self, store: &Store, reports: &Reports) -> Result<Command>;
     /// The members with a vote, as the daemon that runs on `store` sees it.
-    fn electorate(&self, store: &Path) -> Result<Vec<String>>;
+    fn electorate(&self, store: &Store) -> Result<Vec<String>>;
     /// Whether the daemon that was just started has caught up and votes. If it needs help to get
     /// there, this takes the next step.
     fn has_joined(&self) -> bool;
@@ -81,18 +94,19 @@ struct Guard<'a, V> {
     crashes: u32,
     ticket: Ticket,
     guarding: Guarding,
+    /// The members that an operator has given up in this outage.
+    given_up: Option<BTreeSet<String>>,
 }
 
 pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: Guarding) -> Ended {
     let (disk, exchange) = (Disk::new(&supervisor.process), Exchange::open(&supervisor.process)?);
-    let (patience, ticket) = (PATIENCE_FIRST, rand::random());
+    let (patience, crashes, ticket, given_up) = (PATIENCE_FIRST, 0, rand::random(), None);
     let mut guard =
-        Guard { supervisor, voter, disk, exchange, patience, crashes: 0, ticket, guarding };
-    supervisor.process.withdraw(Order::AcceptLoss);
+        Guard { supervisor, voter, disk, exchange, patience, crashes, ticket, guarding, given_up };
     // A member with no store cannot start by itself, so even then the guard must make one.
     if let Some(store) = guard.disk.established().filter(|_| guarding == Guarding::Off) {
         supervisor.note("THE REJOIN GUARD IS OFF: acknowledged writes can be lost");
-        let mut daemon = supervisor.spawn(voter.resume(&store.folder)?)?;
+        let mut daemon = supervisor.spawn(voter.resume(&store)?)?;
         guard.exchange.publish(Phase::Serving { generation: store.generation });
         daemon.wait_until(|| voter.has_quorum()?.then_some(()).context("no quorum"))?;
         return daemon.serve();
@@ -100,7 +114,7 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
     let mut pause = Duration::ZERO;
     loop {
         pause = match guard.wait_and_start(pause) {
-            Ok(daemon) => guard.serve(daemon).map(|()| Duration::ZERO)?,
+            Ok((daemon, generation)) => guard.serve(daemon, generation).map(|()| Duration::ZERO)?,
             Err(error) if error.is::<Stopped>() => return Err(error),
             Err(error) => {
                 supervisor.report(State::Waiting, &format!("to try again: {error:#}"));
@@ -110,16 +124,22 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
     }
 }
 
+/// A daemon that has committed a write, and the generation in which it did.
+type Started<'a> = (Daemon<'a>, Generation);
+
 impl<'a, V: Voter> Guard<'a, V> {
-    fn wait_and_start(&mut self, pause: Duration) -> Result<Daemon<'a>> {
+    fn wait_and_start(&mut self, pause: Duration) -> Result<Started<'a>> {
         let (process, voter) = (&self.supervisor.process, self.voter);
         let (mut contents, mut read) = (self.read_disk()?, Instant::now());
         self.supervisor.note(&format!("the disk holds: {:?}", contents.holding));
         let not_before = Instant::now() + pause;
         loop {
-            let (holding, accepts_loss) =
-                (contents.holding.clone(), process.has(Order::AcceptLoss));
-            self.exchange.publish(Phase::Waiting { holding, accepts_loss, ticket: self.ticket });
+            self.exchange.publish(Phase::Waiting {
+                holding: contents.holding.clone(),
+                accepts_loss: self.given_up.is_some(),
+                given_up: self.given_up.clone().unwrap_or_default(),
+                ticket: self.ticket,
+            });
             if Instant::now() < not_before {
                 self.supervisor.pause()?;
                 continue;
@@ -128,17 +148,25 @@ impl<'a, V: Voter> Guard<'a, V> {
             let step = rules::next_step(&process.name, self.ticket, &reports);
             match &step {
                 Step::Rejoin { generation } if voter.others_have_quorum(&reports) => {
-                    let prepare = |store: &Path| voter.rejoin(store, &reports);
-                    return self.join(&step, *generation, &contents, prepare);
+                    self.given_up = None;
+                    let prepare = |store: &Store| voter.rejoin(store, &reports);
+                    return self.join(&step, *generation, Position::default(), &contents, prepare);
                 }
                 Step::Rejoin { .. } => self.explain(&rules::obstacle(&reports)),
-                Step::Second { leader, generation } => {
-                    let prepare = |store: &Path| voter.second(store, leader);
-                    return self.join(&step, *generation, &contents, prepare);
+                Step::Second { leader, generation, start } => {
+                    let prepare = |store: &Store| voter.second(store, leader);
+                    return self.join(&step, *generation, *start, &contents, prepare);
                 }
-                Step::Lead { generation } => return self.lead(*generation, &contents, &reports),
+                Step::Lead { generation, accepts_loss: false } => {
+                    return self.lead(*generation, &contents, &reports);
+                }
+                Step::Lead { generation, accepts_loss: true } => {
+                    let next = generation::after(*generation, SystemTime::now());
+                    return self.lead(next, &contents, &reports);
+                }
                 Step::Wait(obstacle) => self.explain(obstacle),
             }
+            self.take_consent(&reports);
             // A store that could not be read or run may only have been on a full disk.
             let is_lost = matches!(contents.holding, Holding::Lost { .. });
             if is_lost && read.elapsed() > LOST_REREAD_PERIOD {
@@ -161,6 +189,17 @@ impl<'a, V: Voter> Guard<'a, V> {
         Ok(contents)
     }
 
+    /// Returns whether an operator has just accepted a loss.
+    fn take_consent(&mut self, reports: &Reports) -> bool {
+        let loss = rules::loss_to_accept(reports);
+        let Some(members) = loss.filter(|_| consent::take(&self.supervisor.process)) else {
+            return false;
+        };
+        self.supervisor.note(&format!("an operator has given up the logs of {members:?}"));
+        self.given_up = Some(members);
+        true
+    }
+
     fn explain(&self, obstacle: &rules::Obstacle) {
         let process = &self.supervisor.process;
         let mut detail = obstacle.to_string();
@@ -177,24 +216,32 @@ impl<'a, V: Voter> Guard<'a, V> {
     fn join(
         &mut self,
         step: &Step,
-        generation: u32,
+        generation: Generation,
+        counts_from: Position,
         contents: &Contents,
-        prepare: impl FnOnce(&Path) -> Result<Command>,
-    ) -> Result<Daemon<'a>> {
+        prepare: impl FnOnce(&Store) -> Result<Command>,
+    ) -> Result<Started<'a>> {
         // The reports that led here may be old. No new leader can arise once this is published.
         self.exchange.publish(Phase::Joining);
         let name = &self.supervisor.process.name;
         let still = rules::next_step(name, self.ticket, &self.exchange.gather());
         ensure!(still == *step, "another member has moved");
 
-        let store = self.disk.create_empty(generation, contents)?;
-        let mut daemon = self.start(&store, prepare(&store.folder)?)?;
-        self.await_quorum(&mut daemon, "catching up with the others", rules::all_stopped)?;
+        let store = Store { counts_from, ..self.disk.create_empty(generation, contents)? };
+        let mut daemon = self.start(&store, prepare(&store)?)?;
+        self.await_quorum(&mut daemon, "catching up with the others", |reports| {
+            rules::all_stopped(reports) || rules::is_superseded(generation, reports)
+        })?;
         self.establish(&store)?;
-        Ok(daemon)
+        Ok((daemon, generation))
     }
 
-    fn lead(&mut self, generation: u32, shown: &Contents, seen: &Reports) -> Result<Daemon<'a>> {
+    fn lead(
+        &mut self,
+        generation: Generation,
+        shown: &Contents,
+        seen: &Reports,
+    ) -> Result<Started<'a>> {
         const ACTIVITY: &str = "leading, since no member has a later log";
         // Of two that both think themselves furthest, at least one sees the other's claim.
         let name = &self.supervisor.process.name;
@@ -205,26 +252,31 @@ impl<'a, V: Voter> Guard<'a, V> {
         let contents = self.read_disk()?;
         ensure!(contents.holding == shown.holding, "the disk has changed");
 
-        let (store, command) = if let Some(store) = &contents.furthest {
-            (Store { generation, ..store.clone() }, self.voter.resume(&store.folder)?)
-        } else {
-            let store = self.disk.create_empty(generation, &contents)?;
-            let command = self.voter.found(&store.folder)?;
-            (store, command)
+        let found = match &contents.furthest {
+            Some(store) => store.clone(),
+            None => self.disk.create_empty(generation, &contents)?,
         };
-        let mut daemon = self.start(&store, command)?;
+        let store = Store { generation, ..found.clone() };
+        let command = match contents.furthest {
+            Some(_) => self.voter.resume(&store)?,
+            None => self.voter.found(&store)?,
+        };
+        let mut daemon = self.start(&found, command)?;
         self.supervisor.report(State::Starting, ACTIVITY);
-        let is_new = contents.furthest.is_none();
-        let led =
-            self.choose_seconds(&mut daemon, &store.folder, seen, is_new).and_then(|seconds| {
-                self.exchange.publish(Phase::Leading { seconds: seconds.clone(), generation });
-                let have_left = |reports: &Reports| rules::seconds_have_left(&seconds, reports);
-                self.await_quorum(&mut daemon, ACTIVITY, have_left)
-            });
+        let chosen = self.choose_seconds(&mut daemon, &store, seen, &contents.holding);
+        let led = chosen.and_then(|seconds| {
+            // Only now: a log that finds no seconds must not outrank those that were given up.
+            self.disk.mark_started(&store)?;
+            self.exchange.publish(Phase::Leading { seconds: seconds.clone(), generation });
+            self.await_quorum(&mut daemon, ACTIVITY, |reports| {
+                rules::seconds_have_left(&seconds, reports)
+                    || rules::is_superseded(generation, reports)
+            })
+        });
         self.crashes += u32::from(led.as_ref().is_err_and(|error| error.is::<Crashed>()));
         led?;
         self.establish(&store)?;
-        Ok(daemon)
+        Ok((daemon, generation))
     }
 
     fn start(&mut self, store: &Store, command: Command) -> Result<Daemon<'a>> {
@@ -235,7 +287,7 @@ impl<'a, V: Voter> Guard<'a, V> {
 
     fn establish(&mut self, store: &Store) -> Result<()> {
         self.disk.establish(store)?;
-        (self.patience, self.crashes) = (PATIENCE_FIRST, 0);
+        (self.patience, self.crashes, self.given_up) = (PATIENCE_FIRST, 0, None);
         self.exchange.publish(Phase::Serving { generation: store.generation });
         Ok(())
     }
@@ -243,10 +295,14 @@ impl<'a, V: Voter> Guard<'a, V> {
     fn choose_seconds(
         &mut self,
         daemon: &mut Daemon<'_>,
-        store: &Path,
+        store: &Store,
         seen: &Reports,
-        is_new: bool,
+        holding: &Holding,
     ) -> Result<Seconds> {
+        let (is_new, start) = match holding {
+            Holding::Log(log) => (false, log.position),
+            _ => (true, Position::default()),
+        };
         let name = &self.supervisor.process.name;
         // A daemon passes through earlier configurations while it replays its log.
         let settling =
@@ -279,7 +335,7 @@ impl<'a, V: Voter> Guard<'a, V> {
             named.shuffle(&mut rand::rng());
             named.truncate(needed);
         }
-        Ok(Seconds { named: named.into_iter().collect(), needed })
+        Ok(Seconds { named: named.into_iter().collect(), needed, start })
     }
 
     /// Returns once the daemon has committed a write. A daemon in a quorum is never stopped.
@@ -317,33 +373,41 @@ impl<'a, V: Voter> Guard<'a, V> {
         Ok(())
     }
 
-    /// Returns, with the daemon stopped, once the members must compare their logs.
-    fn serve(&self, mut daemon: Daemon<'_>) -> Result<()> {
-        self.supervisor.process.withdraw(Order::AcceptLoss);
+    /// Returns, with the daemon stopped, once the members must compare their logs, or have gone on
+    /// without this one.
+    fn serve(&mut self, mut daemon: Daemon<'_>, generation: Generation) -> Result<()> {
         self.supervisor.report(State::Ready, "");
-        let (mut checked, mut had_quorum) = (Instant::now(), Instant::now());
-        loop {
+        let [mut checked, mut had_quorum, mut asked] = [Instant::now(); 3];
+        let reason = loop {
             daemon.watch()?;
             if checked.elapsed() < QUORUM_CHECK_PERIOD {
                 continue;
             }
-            match self.voter.has_quorum() {
-                Ok(false) => {
-                    self.supervisor.report(State::Waiting, "for a quorum");
-                    if rules::must_stop(&self.exchange.gather(), had_quorum.elapsed()) {
-                        self.supervisor
-                            .note("stopping, so that all members can compare their logs");
-                        return daemon.check();
-                    }
+            let has_quorum = self.voter.has_quorum().ok();
+            match has_quorum {
+                Some(true) => self.supervisor.report(State::Ready, ""),
+                Some(false) => self.supervisor.report(State::Waiting, "for a quorum"),
+                None => {}
+            }
+            // A daemon that is frozen may yet wake and restore the quorum.
+            let lacks_quorum = has_quorum == Some(false);
+            if !lacks_quorum {
+                had_quorum = Instant::now();
+            }
+            if lacks_quorum || asked.elapsed() > GENERATION_CHECK_PERIOD {
+                let reports = self.exchange.gather();
+                asked = Instant::now();
+                if rules::is_superseded(generation, &reports) {
+                    break "since the others have gone on without this member";
                 }
-                Ok(true) => {
-                    self.supervisor.report(State::Ready, "");
-                    had_quorum = Instant::now();
+                let must_stop = rules::must_stop(&reports, had_quorum.elapsed());
+                if lacks_quorum && (must_stop || self.take_consent(&reports)) {
+                    break "so that all members can compare their logs";
                 }
-                // A daemon that is frozen may yet wake and restore the quorum.
-                Err(_) => had_quorum = Instant::now(),
             }
             checked = Instant::now();
-        }
+        };
+        self.supervisor.note(&format!("stopping, {reason}"));
+        daemon.check()
     }
 }

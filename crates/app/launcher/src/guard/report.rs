@@ -1,7 +1,7 @@
 //! How guards tell each other where they stand: each answers a connection, over mutual TLS, with
 //! its current phase. This cannot go through etcd or Ceph, since it is needed when they are down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 
+use super::generation::Generation;
 use crate::cluster_file::{Host, Port, Role};
 use crate::process::Process;
 use crate::supervisor::POLL;
@@ -31,17 +32,20 @@ pub(crate) enum Phase {
     /// The daemon is stopped, and stays so while the guard is in this phase.
     Waiting {
         holding: Holding,
+        /// Whether an operator has told this guard to go on without the logs of `given_up`.
         accepts_loss: bool,
+        #[serde(default)]
+        given_up: BTreeSet<String>,
         ticket: Ticket,
     },
     Leading {
         seconds: Seconds,
-        generation: u32,
+        generation: Generation,
     },
     /// On an empty store, to second or to rejoin.
     Joining,
     Serving {
-        generation: u32,
+        generation: Generation,
     },
 }
 
@@ -58,7 +62,7 @@ pub(crate) enum Holding {
 /// The greatest of all members' logs leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Log {
-    pub generation: u32,
+    pub generation: Generation,
     pub position: Position,
     /// Whether the guard has seen this store commit a write in a quorum.
     pub is_established: bool,
@@ -73,6 +77,9 @@ pub(crate) struct Seconds {
     pub named: BTreeMap<String, Ticket>,
     /// How many of those named make a majority with the leader.
     pub needed: usize,
+    /// How far the leader's log went when it started.
+    #[serde(default)]
+    pub start: Position,
 }
 
 /// How far a log goes, the weightier number first: Raft's last term and index, or the last version

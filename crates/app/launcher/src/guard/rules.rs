@@ -1,10 +1,12 @@
 //! What a guard does next, given where every member stands. There is no I/O here.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use super::report::{Holding, Phase, Reports, Seconds, Ticket};
+use super::generation::Generation;
+use super::report::{Holding, Phase, Position, Reports, Seconds, Ticket};
 
 /// Far longer than an election takes.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
@@ -13,14 +15,18 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) enum Step {
     /// If the others turn out to have a quorum.
     Rejoin {
-        generation: u32,
+        generation: Generation,
     },
     Second {
         leader: String,
-        generation: u32,
+        generation: Generation,
+        start: Position,
     },
     Lead {
-        generation: u32,
+        /// That of the furthest log.
+        generation: Generation,
+        /// If so, a new generation begins.
+        accepts_loss: bool,
     },
     Wait(Obstacle),
 }
@@ -39,7 +45,7 @@ pub(super) enum Obstacle {
 pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
     let answers = || reports.iter().filter_map(|(name, phase)| Some((name, phase.as_ref()?)));
     let serving = answers().filter_map(|(_, phase)| match phase {
-        Phase::Serving { generation } => Some(*generation),
+        Phase::Serving { generation } if !is_superseded(*generation, reports) => Some(*generation),
         _ => None,
     });
     if let Some(generation) = serving.max() {
@@ -49,7 +55,8 @@ pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
     for (member, phase) in answers() {
         match phase {
             Phase::Leading { seconds, generation } if seconds.named.get(name) == Some(&ticket) => {
-                return Step::Second { leader: member.clone(), generation: *generation };
+                let (leader, start) = (member.clone(), seconds.start);
+                return Step::Second { leader, generation: *generation, start };
             }
             Phase::Waiting { holding, .. } => holdings.push((member, holding)),
             _ => {}
@@ -70,7 +77,7 @@ pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
     match holdings.into_iter().max_by_key(|&(member, holding)| (log(holding), Reverse(member))) {
         Some((furthest, holding)) if furthest == name => {
             let generation = log(holding).map_or(0, |log| log.generation);
-            Step::Lead { generation: generation + u32::from(is_overruled) }
+            Step::Lead { generation, accepts_loss: is_overruled }
         }
         _ => Step::Wait(Obstacle::Others),
     }
@@ -78,13 +85,7 @@ pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
 
 /// What keeps the members from comparing their logs and going on with the furthest.
 pub(super) fn obstacle(reports: &Reports) -> Obstacle {
-    let those = |test: fn(&Option<Phase>) -> bool| -> Vec<String> {
-        reports.iter().filter(|(_, phase)| test(phase)).map(|(name, _)| name.clone()).collect()
-    };
-    let silent = those(Option::is_none);
-    let empty = those(|phase| {
-        matches!(phase, Some(Phase::Waiting { holding: Holding::New | Holding::Lost { .. }, .. }))
-    });
+    let (silent, empty) = (names(reports, Option::is_none), names(reports, is_empty));
     // An empty machine in a lost one's place calls itself new, so the new count as lost too,
     // unless the cluster is still being founded.
     let has_served = count(reports, |phase| match phase {
@@ -99,6 +100,23 @@ pub(super) fn obstacle(reports: &Reports) -> Obstacle {
     } else {
         Obstacle::Others
     }
+}
+
+/// The members whose logs an operator would give up by accepting a loss now. It is None if that
+/// would not let the rest go on.
+pub(super) fn loss_to_accept(reports: &Reports) -> Option<BTreeSet<String>> {
+    let would_help = obstacle(reports).operator_can_overrule() && has_majority(reports);
+    would_help.then(|| without_log(reports))
+}
+
+/// Whether others have gone on in a later generation, and so without any daemon of this one.
+pub(super) fn is_superseded(own: Generation, reports: &Reports) -> bool {
+    reports.values().flatten().any(|phase| match phase {
+        Phase::Serving { generation } => *generation > own,
+        // A leader that has named no seconds may yet find that it cannot go on.
+        Phase::Leading { seconds, generation } => *generation > own && !seconds.named.is_empty(),
+        _ => false,
+    })
 }
 
 /// Whether a serving member that has had no quorum for a while should stop and show its log.
@@ -132,8 +150,31 @@ fn can_compare(reports: &Reports) -> bool {
     reports.values().all(Option::is_some) || loss_is_accepted(reports)
 }
 
+/// An operator's consent covers only the members that had no log to show when it was given.
 fn loss_is_accepted(reports: &Reports) -> bool {
-    count(reports, |phase| matches!(phase, Phase::Waiting { accepts_loss: true, .. })) > 0
+    let missing = without_log(reports);
+    let covers = |phase: &Phase| match phase {
+        Phase::Waiting { accepts_loss: true, given_up, .. } => given_up.is_superset(&missing),
+        _ => false,
+    };
+    has_majority(reports) && reports.values().flatten().any(covers)
+}
+
+/// Without one, the silent members may be serving on the other side of a partition.
+fn has_majority(reports: &Reports) -> bool {
+    count(reports, |_| true) * 2 > reports.len()
+}
+
+fn without_log(reports: &Reports) -> BTreeSet<String> {
+    BTreeSet::from_iter(names(reports, |phase| phase.is_none() || is_empty(phase)))
+}
+
+fn is_empty(phase: &Option<Phase>) -> bool {
+    matches!(phase, Some(Phase::Waiting { holding: Holding::New | Holding::Lost { .. }, .. }))
+}
+
+fn names(reports: &Reports, test: fn(&Option<Phase>) -> bool) -> Vec<String> {
+    reports.iter().filter(|(_, phase)| test(phase)).map(|(name, _)| name.clone()).collect()
 }
 
 fn count(reports: &Reports, test: fn(&Phase) -> bool) -> usize {
@@ -167,22 +208,24 @@ impl fmt::Display for Obstacle {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::guard::report::{Log, Position};
+    use crate::guard::report::Log;
 
     const TICKET: Ticket = 1;
 
     fn seconds(names: &str, ticket: Ticket) -> Seconds {
-        Seconds { named: names.chars().map(|name| (name.to_string(), ticket)).collect(), needed: 1 }
+        let named = names.chars().map(|name| (name.to_string(), ticket)).collect();
+        Seconds { named, needed: 1, start: Position::default() }
     }
 
     /// Members `a`, `b` and so on, one word each: `-` is silent, `new` and `lost` hold no log,
     /// `GENERATION.TERM.INDEX` holds one, `founding` holds one that is not established, and a final
-    /// `!` accepts a loss.
+    /// `!` accepts the loss of `a` and `b`. `woken` serves in an earlier generation than the rest.
     fn reports(words: &str) -> Reports {
         let phase = |word: &str| {
             let holding = match word.trim_end_matches('!') {
                 "-" => return None,
                 "serving" => return Some(Phase::Serving { generation: 7 }),
+                "woken" => return Some(Phase::Serving { generation: 6 }),
                 "joining" => return Some(Phase::Joining),
                 "leads-b" => {
                     return Some(Phase::Leading { seconds: seconds("b", TICKET), generation: 7 });
@@ -207,7 +250,9 @@ mod tests {
                     })
                 }
             };
-            Some(Phase::Waiting { holding, accepts_loss: word.ends_with('!'), ticket: TICKET })
+            let (accepts_loss, given_up) =
+                (word.ends_with('!'), ["a", "b"].map(String::from).into());
+            Some(Phase::Waiting { holding, accepts_loss, given_up, ticket: TICKET })
         };
         ('a'..).map(String::from).zip(words.split(' ').map(phase)).collect()
     }
@@ -233,6 +278,11 @@ mod tests {
             ("joining 0.2.9 0.2.9", ""),
             ("leads-b lost 0.2.9", "b seconds a"),
             ("serving - 9.9.9", "c rejoins 7"),
+            ("leads-b lost woken", "b seconds a"),
+            ("woken serving lost", "c rejoins 7"),
+            ("- - 0.2.9!", ""),
+            ("0.2.8 0.2.9! -", ""),
+            ("- 0.2.9! lost", ""),
         ] {
             let reports = reports(members);
             let waiting =
@@ -240,10 +290,26 @@ mod tests {
             let moves = waiting.filter_map(|(name, _)| match next_step(name, TICKET, &reports) {
                 Step::Rejoin { generation } => Some(format!("{name} rejoins {generation}")),
                 Step::Second { leader, .. } => Some(format!("{name} seconds {leader}")),
-                Step::Lead { generation } => Some(format!("{name} leads {generation}")),
+                Step::Lead { generation, accepts_loss } => {
+                    Some(format!("{name} leads {}", generation + u32::from(accepts_loss)))
+                }
                 Step::Wait(_) => None,
             });
             assert_eq!(moves.collect::<Vec<_>>().join(", "), expected, "{members}");
+        }
+    }
+
+    #[test]
+    fn a_loss_can_be_accepted_only_where_that_lets_a_majority_go_on() {
+        for (members, expected) in [
+            ("serving 0.2.9 -", Some("c")),
+            ("- lost 0.2.9", Some("ab")),
+            ("lost new 0.2.9", Some("ab")),
+            ("serving - -", None),
+            ("serving lost 0.2.9", None),
+        ] {
+            let given_up = loss_to_accept(&reports(members)).map(String::from_iter);
+            assert_eq!(given_up.as_deref(), expected, "{members}");
         }
     }
 

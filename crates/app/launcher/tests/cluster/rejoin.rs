@@ -35,6 +35,8 @@ for_both!(
     a_member_that_never_stopped_gives_way_to_a_later_log,
     a_disk_that_is_swapped_during_the_wait_does_not_lead,
     only_an_operator_gives_up_a_member,
+    a_member_that_was_given_up_is_shut_out_until_it_has_caught_up,
+    a_member_that_never_stopped_can_accept_a_loss,
     only_an_operator_goes_on_after_most_disks_are_lost,
     disks_that_turn_up_again_need_no_decision,
     a_rejoiner_keeps_what_it_acknowledged_before_its_guard_noticed,
@@ -210,6 +212,48 @@ fn only_an_operator_gives_up_a_member(trio: &Trio) {
     [second, third].iter().for_each(|name| trio.cluster.kill(name).unwrap());
     trio.start_all();
     assert_eq!((trio.count(0..WRITES), trio.count(WRITES..WRITES + 1)), (0, 1));
+}
+
+/// A daemon that starts with no guard stands for one that wakes, or whose network is mended.
+fn a_member_that_was_given_up_is_shut_out_until_it_has_caught_up(trio: &Trio) {
+    let [given_up, second, third] = &trio.names;
+    trio.write_on_two_and_kill_them();
+    wipe(&trio.cluster, second);
+    trio.start_the_ignorant_majority();
+    trio.cluster.accept_loss(third).unwrap();
+    let later = WRITES..WRITES + FEW_WRITES;
+    trio.write(later.clone());
+    [second, third].iter().for_each(|name| trio.cluster.wait_until_ready(name).unwrap());
+
+    let refusal = if trio.role == Role::Etcd { "unknown authority" } else { "could not decrypt" };
+    trio.cluster.begin_start_without_guard(given_up).unwrap();
+    eventually("a refusal of its credentials", || {
+        let status = trio.cluster.status(given_up).unwrap();
+        assert_eq!(status.state, State::Starting, "it was heard: {}", status.detail);
+        let logs = trio.names.iter().map(|name| trio.cluster.status(name).unwrap().log);
+        let mut logs = logs.map(|log| fs::read_to_string(log).unwrap());
+        logs.any(|log| log.contains(refusal)).then_some(()).ok_or(())
+    });
+    assert_eq!((trio.count(0..WRITES), trio.count(later.clone())), (0, FEW_WRITES));
+
+    trio.cluster.kill(given_up).unwrap();
+    trio.cluster.start(given_up).unwrap();
+    trio.cluster.kill(third).unwrap();
+    trio.write(later.end..later.end + 1);
+    assert_eq!((trio.count(0..WRITES), trio.count(later)), (0, FEW_WRITES));
+}
+
+fn a_member_that_never_stopped_can_accept_a_loss(trio: &Trio) {
+    let [survivor, restarted, gone] = &trio.names;
+    trio.cluster.kill(gone).unwrap();
+    trio.write(0..FEW_WRITES);
+    trio.cluster.kill(restarted).unwrap();
+    await_detail(&trio.cluster, survivor, "for a quorum");
+    trio.cluster.begin_start(restarted).unwrap();
+    await_detail(&trio.cluster, restarted, &format!("for {gone}: without a quorum"));
+    trio.cluster.accept_loss(survivor).unwrap();
+    trio.write(FEW_WRITES..FEW_WRITES + 1);
+    assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
 }
 
 fn only_an_operator_goes_on_after_most_disks_are_lost(trio: &Trio) {
