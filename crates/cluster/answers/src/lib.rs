@@ -98,6 +98,20 @@ impl Answer {
         Reader::new(self.clone(), entries[..passed].last().map_or(0, |mark| mark.offset))
     }
 
+    /// The sinks of a finished answer's first and last rows, if it has rows. It may fetch one part.
+    pub async fn first_and_last_sinks(&self) -> Result<Option<(u64, u64)>, Error> {
+        let (first, last_entry, tail, last_part) = {
+            let Index { hashes, entries, tail, .. } = &self.text.borrow().index;
+            let Some((first, last)) = entries.first().zip(entries.last()) else { return Ok(None) };
+            (first.sink, last.sink, tail.clone(), hashes.iter().copied().enumerate().next_back())
+        };
+        let end = match last_part {
+            Some((part, hash)) => self.part_store.clone().get(part, hash).await?,
+            None => tail.into(),
+        };
+        Ok(Some((first, last_sink_in(&end).unwrap_or(last_entry))))
+    }
+
     /// The length of the text so far.
     pub fn bytes(&self) -> u64 {
         self.text.borrow().index.bytes()

@@ -1,6 +1,9 @@
 //! One answer's place in the store.
 
-use std::sync::Arc;
+use std::future::ready;
+use std::mem::replace;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -12,22 +15,43 @@ use zstd::zstd_safe::CParameter;
 use crate::{Error, PART_BYTES};
 
 const TRACE_BYTES_MAX: usize = 16 << 20;
+const TRACE_NAME: &str = "trace";
+/// How often a part of a promised answer is offered to a full store.
+const FULL_STORE_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct PartStore {
     store: Arc<dyn ObjectStore>,
     path: Path,
+    /// Takes the parts once the answer has been promised. All clones share it.
+    reserve: Arc<OnceLock<Arc<dyn ObjectStore>>>,
 }
 
 impl PartStore {
     pub fn new(store: Arc<dyn ObjectStore>, query: impl std::fmt::Display) -> PartStore {
-        PartStore { store, path: format!("answers/{query}").into() }
+        PartStore { store, path: format!("answers/{query}").into(), reserve: Arc::default() }
     }
 
-    /// Removes every part, also those of an answer that was never finished.
+    /// From now on parts go to `reserve`, which is the same store with a higher limit. If even that
+    /// is full they wait for room, so writing no longer fails as [`Error::StoreFull`].
+    pub fn promise(&self, reserve: Arc<dyn ObjectStore>) {
+        _ = self.reserve.set(reserve);
+    }
+
+    /// Removes the trace and every part, also those of an answer that was never finished.
     pub async fn delete(&self) -> Result<(), Error> {
-        let parts = self.store.list(Some(&self.path)).map_ok(|part| part.location).boxed();
-        let deleted = self.store.delete_stream(parts).try_for_each(|_| async { Ok(()) });
+        self.delete_those(|_| true).await
+    }
+
+    /// Leaves only the trace.
+    pub async fn delete_parts(&self) -> Result<(), Error> {
+        self.delete_those(|name| name.filename() != Some(TRACE_NAME)).await
+    }
+
+    async fn delete_those(&self, is_unwanted: fn(&Path) -> bool) -> Result<(), Error> {
+        let names = self.store.list(Some(&self.path)).map_ok(|object| object.location);
+        let unwanted = names.try_filter(move |name| ready(is_unwanted(name))).boxed();
+        let deleted = self.store.delete_stream(unwanted).try_for_each(|_| async { Ok(()) });
         deleted.await.map_err(|error| Error::Store(error.to_string()))
     }
 
@@ -51,16 +75,28 @@ impl PartStore {
     }
 
     fn trace_name(&self) -> Path {
-        format!("{}/trace", self.path).into()
+        format!("{}/{TRACE_NAME}", self.path).into()
     }
 
-    pub(crate) async fn put(self, part: usize, text: Bytes) -> Result<(), Error> {
+    pub(crate) async fn put(self, part: usize, hash: [u8; 32], text: Bytes) -> Result<(), Error> {
         let packed = spawn_blocking(move || compress(&text).expect("writing to memory")).await;
-        let packed = packed.map_err(|error| Error::Store(error.to_string()))?;
-        match self.store.put(&self.name(part), packed.into()).await {
-            Ok(_) => Ok(()),
-            Err(error) if contrail_store::is_full(&error) => Err(Error::StoreFull),
-            Err(error) => Err(Error::Store(error.to_string())),
+        let packed = Bytes::from(packed.map_err(|error| Error::Store(error.to_string()))?);
+        let mut is_refused = false;
+        loop {
+            let store = self.reserve.get().unwrap_or(&self.store);
+            match store.put(&self.name(part), packed.clone().into()).await {
+                Ok(_) => return Ok(()),
+                Err(error) if contrail_store::is_full(&error) => {}
+                Err(error) => return Err(Error::Store(error.to_string())),
+            }
+            // An earlier attempt may have stored the part while there was room.
+            if !replace(&mut is_refused, true) && self.clone().get(part, hash).await.is_ok() {
+                return Ok(());
+            }
+            if self.reserve.get().is_none() {
+                return Err(Error::StoreFull);
+            }
+            tokio::time::sleep(FULL_STORE_PAUSE).await;
         }
     }
 

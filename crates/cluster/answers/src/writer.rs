@@ -142,13 +142,18 @@ impl Writer {
         Ok(self.text.borrow().index.encode())
     }
 
+    /// Whether the store may have parts of an answer that this writer has not finished storing.
+    pub fn has_loose_parts(&self) -> bool {
+        !self.is_stored && !self.text.borrow().index.hashes.is_empty()
+    }
+
     /// Deletes what was written of an answer that will not be stored. A part that is still on its way
     /// would outlast the deletion, so those are waited for.
     pub async fn discard(&mut self) -> Result<(), Error> {
         while !self.puts.is_empty() {
             _ = self.finish_oldest_put().await;
         }
-        self.part_store.delete().await
+        self.part_store.delete_parts().await
     }
 
     /// Makes a part of the tail, and starts to store it.
@@ -164,7 +169,7 @@ impl Writer {
         let hash = blake3::hash(&self.text.borrow().index.tail);
         self.text.send_modify(|Text { index, held, .. }| {
             let part = Bytes::from(std::mem::take(&mut index.tail).into_boxed_slice());
-            let put = self.part_store.clone().put(index.hashes.len(), part.clone());
+            let put = self.part_store.clone().put(index.hashes.len(), hash.into(), part.clone());
             let slot = self.put_slots.clone().acquire_owned();
             self.puts.push_back(AbortOnDropHandle::new(tokio::spawn(async {
                 let _slot = slot.await;

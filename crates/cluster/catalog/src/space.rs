@@ -61,7 +61,11 @@ pub(crate) struct SpaceTracker {
 pub(crate) enum Purpose {
     Derived,
     Answer,
-    Upload { owner: String },
+    /// An answer whose reader has been told that it is complete.
+    OwedAnswer,
+    Upload {
+        owner: String,
+    },
 }
 
 /// The catalog's store, with [`Catalog::admit_write`] before each put.
@@ -127,6 +131,16 @@ impl Catalog {
         Arc::new(Admitting { catalog: self.clone(), purpose: Purpose::Answer })
     }
 
+    /// The same for answers that have been promised. They may use the room that others must leave.
+    pub fn owed_answer_store(&self) -> Arc<dyn ObjectStore> {
+        Arc::new(Admitting { catalog: self.clone(), purpose: Purpose::OwedAnswer })
+    }
+
+    /// Whether the store takes answers of any size now.
+    pub async fn has_room_for_answers(&self) -> bool {
+        self.space().await.is_none_or(|space| space.fullness() < Fullness::NoLargeAnswers)
+    }
+
     async fn read_space(&self) -> Result<Option<Space>, Error> {
         let found = self.etcd.list(SPACE_REPORTS_PREFIX).await?;
         let reports: Vec<SpaceReport> =
@@ -165,7 +179,7 @@ impl Catalog {
         let limit = match purpose {
             Purpose::Derived => Fullness::NoCaches,
             Purpose::Answer if bytes > SMALL_ANSWER_BYTES_MAX => Fullness::NoLargeAnswers,
-            Purpose::Answer => Fullness::NoWrites,
+            Purpose::Answer | Purpose::OwedAnswer => Fullness::NoWrites,
             Purpose::Upload { .. } => Fullness::NoUploads,
         };
         let percent = 100.0 * space.used_ratio;

@@ -69,7 +69,7 @@ struct Node {
     quotas: Arc<Quotas>,
     roster: Arc<Roster>,
     storage: Storage,
-    tokens: Tokens,
+    tokens: Arc<Tokens>,
     watchdog: Arc<Watchdog>,
 }
 
@@ -150,18 +150,19 @@ impl Node {
         let stall_timeout = Duration::from_secs(settings.limits.stall_timeout_seconds);
         let watchdog = Watchdog::start(engine.clone(), stall_timeout)?;
         let quotas = Arc::new(Quotas::new(&memory, &settings.limits));
+        let tokens = Arc::new(Tokens::new(etcd.clone(), &settings.administrator_token_hash));
         let parts = Dependencies {
             engine: engine.clone(),
             roster: roster.clone(),
             dialer: dialer.clone(),
             health: health.clone(),
-            store: storage.catalog.answer_store(),
+            catalog: storage.catalog.clone(),
+            tokens: tokens.clone(),
             spare_parts: SpareParts::new(memory.written_parts),
             limits: settings.limits.clone(),
             quotas: quotas.clone(),
             leave: leave.clone(),
         };
-        let tokens = Tokens::new(etcd.clone(), &settings.administrator_token_hash);
         let queries = Queries::new(etcd.clone(), parts);
         let access = AccessControl::new(settings.access.default_readers.clone())
             .context("`access.default_readers`")?;

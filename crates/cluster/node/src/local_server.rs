@@ -31,7 +31,7 @@ use crate::access::Subject;
 use crate::audit::AuditLog;
 use crate::http::recordings::run_facts;
 use crate::memory::MemoryPlan;
-use crate::queries::{LocalQueries, load_of};
+use crate::queries::{Division, LocalQueries, load_of};
 use crate::quota::{Quotas, StreamMemory};
 use crate::service::{Pieces, Service};
 
@@ -268,6 +268,10 @@ impl Service for LocalService {
 
     async fn cancel(&self, id: QueryId, _: &Token) -> Result<QueryStatus, ApiError> {
         self.queries.cancel(id)
+    }
+
+    async fn division(&self, id: QueryId) -> Result<Division, ApiError> {
+        self.queries.division(id).await
     }
 
     async fn results(

@@ -18,6 +18,7 @@ use crate::access::Subject;
 use crate::audit::AuditLog;
 use crate::health::HealthCondition;
 use crate::http::recordings::refusal;
+use crate::queries::Division;
 use crate::quota::{Quotas, StreamMemory};
 
 #[async_trait::async_trait]
@@ -69,6 +70,8 @@ pub(crate) trait Service: Send + Sync {
     /// JSON in the Trace Event format.
     async fn trace(&self, id: QueryId) -> Result<Bytes, ApiError>;
     async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError>;
+    /// It never changes, whatever becomes of the recording.
+    async fn division(&self, id: QueryId) -> Result<Division, ApiError>;
     /// The rows of the range, and perhaps later ones. If they must be computed, `reader` pays.
     async fn results(
         &self,
@@ -218,6 +221,10 @@ impl Service for Node {
 
     async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError> {
         self.queries.cancel(id, token).await
+    }
+
+    async fn division(&self, id: QueryId) -> Result<Division, ApiError> {
+        self.queries.division(id).await
     }
 
     async fn results(

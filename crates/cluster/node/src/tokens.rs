@@ -53,6 +53,9 @@ struct TableCopy {
 struct Entry {
     hash: String,
     token: Token,
+    /// Its user revoked it by signing out, which leaves their queries running.
+    #[serde(default)]
+    is_signed_out: bool,
 }
 
 impl Tokens {
@@ -144,10 +147,28 @@ impl Tokens {
         Ok(tokens)
     }
 
+    /// Whether the queries and links that this token started must end.
+    pub(crate) async fn stops_work(&self, id: &str) -> Result<bool, ApiError> {
+        let copy = match self.copy().filter(|copy| copy.true_at.elapsed() < TRUST_FOR) {
+            Some(copy) => copy,
+            None => self.copy_as_of(Instant::now()).await?,
+        };
+        Ok(copy.by_id.get(id).is_some_and(|entry| entry.token.revoked && !entry.is_signed_out))
+    }
+
     pub(crate) async fn revoke(&self, id: &str) -> Result<Token, ApiError> {
+        self.withdraw(id, |entry| entry.is_signed_out = false).await
+    }
+
+    pub(crate) async fn sign_out(&self, id: &str) -> Result<Token, ApiError> {
+        self.withdraw(id, |entry| entry.is_signed_out |= !entry.token.revoked).await
+    }
+
+    async fn withdraw(&self, id: &str, note_why: fn(&mut Entry)) -> Result<Token, ApiError> {
         let unknown = || ApiError::new(ErrorCode::UnknownToken, format!("there is no token {id}"));
         let copy = self.copy_as_of(Instant::now()).await?;
         let mut entry = copy.by_id.get(id).ok_or_else(unknown)?.clone();
+        note_why(&mut entry);
         entry.token.revoked = true;
         self.write(&entry, Vec::new(), Vec::new()).await?;
         self.copy_as_of(Instant::now()).await?;
@@ -197,7 +218,7 @@ impl Tokens {
 impl Entry {
     fn new(hash: String, token: Token) -> Entry {
         let token = Token { id: hash[..ID_LENGTH].into(), ..token };
-        Entry { hash, token }
+        Entry { hash, token, is_signed_out: false }
     }
 }
 

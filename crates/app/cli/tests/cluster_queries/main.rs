@@ -18,6 +18,7 @@ mod links;
 mod on_demand;
 mod rotation;
 mod stalls;
+mod stored_answers;
 mod strangers;
 mod upgrades;
 mod views;

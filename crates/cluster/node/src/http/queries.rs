@@ -27,8 +27,8 @@ use super::admission::Allowance;
 use super::audit::AuditNote;
 use super::extract::{Caller, JsonBody, Parameters, Path, malformed};
 use super::{Shared, SharedRoutes};
-use crate::queries::{PAGE_MEMORY_BYTES, Sinks, unknown_query};
-use crate::service::{PieceSource, Pieces, Service, unless_deleted, unreadable};
+use crate::queries::{PAGE_MEMORY_BYTES, unknown_query};
+use crate::service::{PieceSource, Pieces, Service};
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
 const RANGES_MAX: u32 = 4096;
@@ -165,17 +165,15 @@ async fn cancel_query(
     responses((status = OK, body = RangeList), (status = "default", body = ApiError)))]
 async fn query_ranges(
     State(service): Shared,
+    allowance: Allowance,
     Path(id): Path<String>,
     Parameters(RangesRequest { count }): Parameters<RangesRequest>,
 ) -> Result<Json<RangeList>, ApiError> {
     if !(1..=RANGES_MAX).contains(&count) {
         return Err(malformed(format!("`count` may be from 1 to {RANGES_MAX}")));
     }
-    let status = service.status(parse_id(&id)?).await?;
-    let recording = super::recordings::parse("recording ID", &status.recording)?;
-    let query = status.query.parse().map_err(malformed)?;
-    let sinks = Sinks::find(service.open(recording).await?, query).await.map_err(unreadable);
-    Ok(Json(RangeList { ranges: unless_deleted(&*service, recording, sinks).await?.split(count) }))
+    allowance.reserve(PAGE_MEMORY_BYTES).await?;
+    Ok(Json(RangeList { ranges: service.division(parse_id(&id)?).await?.split(count) }))
 }
 
 /// Streams the rows as they become final, and then an `end` or `error` note.

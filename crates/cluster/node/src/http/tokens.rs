@@ -70,7 +70,7 @@ async fn end_session(
     State(node): State<Arc<Node>>,
     Caller(token): Caller,
 ) -> Result<Json<Token>, ApiError> {
-    Ok(Json(if token.signed_on { node.tokens.revoke(&token.id).await? } else { token }))
+    Ok(Json(if token.signed_on { node.tokens.sign_out(&token.id).await? } else { token }))
 }
 
 pub(super) fn describe(token: &Token) -> String {

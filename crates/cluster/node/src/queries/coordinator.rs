@@ -4,18 +4,19 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use contrail_answers::Writer;
+use contrail_answers::{INLINE_BYTES_MAX, PartStore, Writer};
 use contrail_api::{AnswerSummary, ApiError, ErrorCode};
-use contrail_engine::{Failure, Run};
+use contrail_engine::{Failure, QueryId, Run};
 use futures::FutureExt;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
 use super::attempt::{Attempt, Phase};
+use super::failures::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT, RecentAdvances};
 use super::leases::LEASE_LIFE;
 use super::query_store::{Claim, QuerySnapshot};
-use super::record::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT, Record, state_of, unix_milliseconds};
+use super::record::{Record, state_of, unix_milliseconds};
 use super::writing::{WriteError, write_answer};
 use super::{Dependencies, Queries};
 use crate::health::HealthCondition;
@@ -23,11 +24,15 @@ use crate::stored::unavailable;
 
 /// How soon a coordinator learns that its query was cancelled or taken.
 const CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// A query that has never failed saves its mark at one check in this many, so a short one saves none.
+const CHECKS_PER_FIRST_MARK: u64 = 5;
 /// After this long without word from etcd, readers are sent to look for a successor.
 const DOUBT_AFTER: Duration = LEASE_LIFE.saturating_mul(2);
 /// A query waits at least five minutes for a store that is out of reach.
 const TRANSIENT_FAILURES_MAX: u32 = 300;
 const TRANSIENT_FAILURE_PAUSE: Duration = Duration::from_secs(1);
+/// A query whose answer is owed never gives up, and then pauses this long.
+const OWED_FAILURE_PAUSE: Duration = Duration::from_secs(10);
 /// A coordinator that has been cut off for this long lets another node try. The time doubles with
 /// each attempt, and the last attempt keeps the query, since all nodes may be in the same state.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(500);
@@ -62,6 +67,7 @@ struct Coordinator {
     queries: Arc<Queries>,
     attempt: Arc<Attempt>,
     claim: Claim,
+    part_store: PartStore,
     /// The claim's record, as amended since.
     record: Mutex<Record>,
     suspect_slot: Mutex<Option<OwnedSemaphorePermit>>,
@@ -91,7 +97,8 @@ impl Queries {
             lost => roster.departed(lost).await.map_err(unavailable)?,
         };
         let deaths = record.failures.deaths(|node| !departed.contains(&node));
-        if deaths >= DEATHS_TO_FAIL {
+        // A query whose answer is owed has been computed to its end, with no harm to its coordinator.
+        if deaths >= DEATHS_TO_FAIL && !record.is_owed() {
             let reason = format!("{deaths} coordinators died in a row while it made no progress");
             let error =
                 ApiError::new(ErrorCode::Crashed, format!("the query was given up: {reason}"));
@@ -118,7 +125,11 @@ impl Queries {
     }
 
     pub(super) fn coordinate(self: &Arc<Self>, claim: Claim, start: Start) {
-        let writer = Writer::new(self.part_store(claim.id), self.parts.spare_parts.clone());
+        let part_store = self.part_store(claim.id);
+        if claim.record.is_owed() {
+            part_store.promise(self.parts.catalog.owed_answer_store());
+        }
+        let writer = Writer::new(part_store.clone(), self.parts.spare_parts.clone());
         let attempt = Arc::new(Attempt::new(writer.answer()));
         if let Some(older) = self.attempts.lock().unwrap().insert(claim.id, attempt.clone()) {
             older.abandon();
@@ -130,8 +141,18 @@ impl Queries {
         let span = tracing::info_span!(parent: None, "query", query = %claim.id);
         let (queries, record) = (self.clone(), claim.record.clone().into());
         let coordinator =
-            Coordinator { queries, attempt, claim, record, suspect_slot: slot.into() };
+            Coordinator { queries, attempt, claim, part_store, record, suspect_slot: slot.into() };
         self.coordinators.spawn(coordinator.run(run, writer).instrument(span));
+    }
+
+    /// All attempts write the same objects, so only etcd can say that nobody needs them. The reaper
+    /// deletes them too, but cannot wait for this writer's last puts.
+    async fn discard_if_unwanted(&self, id: QueryId, writer: &mut Writer) {
+        if writer.has_loose_parts()
+            && self.query_store.read(id).await.is_ok_and(|saved| saved.record.needs_no_parts())
+        {
+            _ = writer.discard().await;
+        }
     }
 }
 
@@ -146,17 +167,26 @@ impl Coordinator {
             () = self.watch_claim() => Stop::LetGo,
             () = self.queries.keep_saving_trace(self.claim.id, &self.attempt) => Stop::LetGo,
             error = self.queries.deletion_under(&self.claim.record) => Stop::Failed(error),
+            error = self.revocation() => Stop::Failed(error),
             () = self.is_cut_off() => Stop::LetGo,
             () = self.attempt.abandoned() => Stop::LetGo,
             () = leave.cancelled() => Stop::LetGo,
         };
         match stop {
             Stop::Answered { summary, index } => _ = self.finish(Ok(summary), Some(&index)).await,
-            Stop::OnDemand(summary) => {
-                if self.finish(Ok(summary), None).await {
-                    // Parts that are left behind go when the query expires.
-                    _ = leave.run_until_cancelled(writer.discard()).await;
-                }
+            Stop::OnDemand(summary) => _ = self.finish(Ok(summary), None).await,
+            // The store refused a part just before the answer was promised.
+            Stop::Failed(error)
+                if error.code == ErrorCode::StoreFull && self.record().is_owed() =>
+            {
+                self.suffer(error).await;
+            }
+            // Its readers look again, and then have their rows computed on demand.
+            Stop::Failed(error)
+                if error.code == ErrorCode::StoreFull && self.claim.record.repairing =>
+            {
+                self.attempt.abandon();
+                self.finish(Err(error), None).await;
             }
             // Its user has been promised an answer, so other nodes get a try.
             Stop::Failed(error) if self.record().is_owed_another_try() => self.suffer(error).await,
@@ -172,6 +202,7 @@ impl Coordinator {
         drop((claim.lease, suspect_slot));
         let leave = &queries.parts.leave;
         let linger = async {
+            leave.run_until_cancelled(queries.discard_if_unwanted(claim.id, &mut writer)).await;
             let bytes = attempt.bytes_in_memory() as u32;
             if let Ok(_room) = queries.lingering_room.try_acquire_many(bytes) {
                 leave.run_until_cancelled(timeout(LINGER_FOR, attempt.abandoned())).await;
@@ -194,7 +225,7 @@ impl Coordinator {
         };
         self.attempt.attach(run.monitor());
         // An answer whose digest has been told is stored, whatever the limit has become since.
-        let is_promised = record.repairing || record.committed_digest.is_some();
+        let is_promised = record.repairing || record.is_owed();
         let Dependencies { engine, limits, .. } = &self.queries.parts;
         let bytes_max = if is_promised { u64::MAX } else { limits.answer_size.as_u64() };
         // The workers are free once the run is released, however long the store takes.
@@ -213,11 +244,12 @@ impl Coordinator {
         Ok(Stop::Answered { summary, index: writer.store().await? })
     }
 
-    /// Returns when the claim is over. Until then, saves progress that clears earlier failures.
+    /// Returns when the claim is over. Until then, saves how far the query has come.
     async fn watch_claim(&self) {
         let query_store = &self.queries.query_store;
         let checks = async {
-            loop {
+            let mut recent = RecentAdvances::new();
+            for check in 1_u64.. {
                 if let Ok(summary) =
                     timeout(CLAIM_CHECK_INTERVAL, self.attempt.end_is_overdue()).await
                 {
@@ -226,13 +258,9 @@ impl Coordinator {
                 if query_store.still_holds(&self.claim).await == Ok(false) {
                     return;
                 }
-                let (before, mut record) = (self.record(), self.record());
-                if !record.failures.is_clear()
-                    && record.failures.forgive(&self.attempt.progress())
-                    && query_store.amend(&self.claim, &before, &record).await.is_ok()
-                {
-                    *self.record.lock().unwrap() = record;
-                    self.suspect_slot.lock().unwrap().take();
+                recent.push(&self.attempt.progress());
+                if self.claim.record.attempts > 1 || check % CHECKS_PER_FIRST_MARK == 0 {
+                    self.move_mark(&recent).await;
                 }
             }
         };
@@ -264,10 +292,51 @@ impl Coordinator {
             .await;
     }
 
-    /// If the write fails, the reader asks again.
+    /// Returns once the token that asked has been revoked, unless the query can only be done by then.
+    async fn revocation(&self) -> ApiError {
+        let Record { token, kind, repairing, .. } = &self.claim.record;
+        loop {
+            sleep(CLAIM_CHECK_INTERVAL).await;
+            if let Some(token) = token
+                && self.queries.parts.tokens.stops_work(token).await == Ok(true)
+                && !(*repairing || self.record().is_owed())
+            {
+                let reason = format!("the {} was cancelled, as its token was revoked", kind.name());
+                return ApiError::new(ErrorCode::Cancelled, reason);
+            }
+        }
+    }
+
+    async fn move_mark(&self, recent: &RecentAdvances) {
+        let (query_store, mut failures) = (&self.queries.query_store, self.record().failures);
+        let was_clear = failures.is_clear();
+        if !failures.move_mark(recent) {
+            return;
+        }
+        let is_saved = match was_clear {
+            true => query_store.save_mark(&self.claim, failures.furthest).await,
+            false => query_store.save_failures(&self.claim, failures.clone()).await,
+        };
+        if is_saved == Ok(true) {
+            self.record.lock().unwrap().failures = failures;
+            self.suspect_slot.lock().unwrap().take();
+        }
+    }
+
+    /// Lets readers have `end` before the answer is stored. That is a promise to store it, which is
+    /// made only while there is room. Otherwise, or if the write fails, the reader asks again.
     async fn commit_digest(&self, summary: AnswerSummary) {
+        let Queries { query_store, parts: Dependencies { catalog, .. }, .. } = &*self.queries;
+        if self.claim.record.repairing {
+            return self.attempt.enter(Phase::DigestCommitted(summary));
+        }
+        let needs_room = summary.bytes.0 > INLINE_BYTES_MAX as u64 && !self.record().is_owed();
+        if needs_room && !catalog.has_room_for_answers().await {
+            return;
+        }
         self.record.lock().unwrap().committed_digest = Some(summary.clone());
-        if self.queries.query_store.commit_digest(&self.claim, &self.record()).await == Ok(true) {
+        self.part_store.promise(catalog.owed_answer_store());
+        if query_store.commit_digest(&self.claim, &self.record()).await == Ok(true) {
             self.attempt.enter(Phase::DigestCommitted(summary));
         }
     }
@@ -276,7 +345,8 @@ impl Coordinator {
     async fn finish(&self, outcome: Result<AnswerSummary, ApiError>, index: Option<&[u8]>) -> bool {
         let Queries { query_store, metrics, .. } = &*self.queries;
         let progress = self.attempt.progress();
-        let record = self.record().ended(outcome.clone(), Some(progress.clone()));
+        let mut record = self.record().ended(outcome.clone(), Some(progress.clone()));
+        record.committed_digest.take_if(|_| index.is_some());
         let is_saved = loop {
             match query_store.finish(&self.claim, &record, index).await {
                 Ok(is_saved) => break is_saved,
@@ -319,11 +389,15 @@ impl Coordinator {
             failures.transient_failures += 1 + seconds as u32;
             failures.transient_failures
         };
-        if transient_failures >= TRANSIENT_FAILURES_MAX {
+        let pause = if transient_failures < TRANSIENT_FAILURES_MAX {
+            TRANSIENT_FAILURE_PAUSE
+        } else if self.record().is_owed() {
+            OWED_FAILURE_PAUSE
+        } else {
             self.finish(Err(ApiError::new(ErrorCode::StoreFailed, error)), None).await;
             return;
-        }
-        sleep(TRANSIENT_FAILURE_PAUSE).await;
+        };
+        self.queries.parts.leave.run_until_cancelled(sleep(pause)).await;
         self.let_go().await;
     }
 

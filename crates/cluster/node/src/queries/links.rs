@@ -26,7 +26,7 @@ impl Queries {
         policy: Policy,
     ) -> Result<Option<QueryStatus>, ApiError> {
         let record = Record::link(token.user.clone(), recording, policy);
-        self.link_if_needed(Record { by_administrator: token.administrator, ..record }).await
+        self.link_if_needed(record.asked_with(token)).await
     }
 
     pub(crate) async fn running_link(
@@ -43,8 +43,8 @@ impl Queries {
         let wanted = run.missing_graph().filter(|_| self.parts.limits.link_after_queries);
         let Some(recording) = wanted else { return };
         let link = Record::link(query.user.clone(), recording, query.query.policy);
-        let (queries, link) =
-            (self.clone(), Record { by_administrator: query.by_administrator, ..link });
+        let (by_administrator, token) = (query.by_administrator, query.token.clone());
+        let (queries, link) = (self.clone(), Record { by_administrator, token, ..link });
         tokio::spawn(async move {
             if let Err(error) = queries.link_if_needed(link).await {
                 tracing::info!(%error, "no link follows the query");

@@ -24,6 +24,7 @@ use super::coordinator::explain;
 use super::on_demand::OnDemand;
 use super::query_store::{idempotency_key, link_key};
 use super::record::{Record, new_id};
+use super::sinks::Division;
 use super::status_view::epochs_of;
 use super::submit::{busy, repeated};
 use super::unknown_query;
@@ -167,6 +168,11 @@ impl LocalQueries {
         self.status(id)
     }
 
+    pub(crate) async fn division(&self, id: QueryId) -> Result<Division, ApiError> {
+        let record = self.entry(id)?.record.lock().unwrap().clone();
+        Ok(record.sinks(&self.engine).await.map_err(explain)?.division())
+    }
+
     pub(crate) fn results(
         &self,
         id: QueryId,
@@ -227,7 +233,7 @@ impl Entry {
         if let Some(outcome) = self.cancellation.run_until_cancelled(produce).await {
             self.end(outcome);
         }
-        if self.record.lock().unwrap().is_on_demand() {
+        if self.record.lock().unwrap().needs_no_parts() {
             _ = writer.discard().await;
         }
     }

@@ -5,7 +5,9 @@
 //! coordinators may therefore overlap, which is harmless: they produce the same text.
 
 mod attempt;
+mod calendar;
 mod coordinator;
+mod failures;
 mod leases;
 mod links;
 mod local;
@@ -15,6 +17,7 @@ mod quarantine;
 mod query_store;
 #[cfg(test)]
 mod query_store_tests;
+mod ranges;
 mod reads;
 mod reaper;
 mod record;
@@ -36,6 +39,7 @@ use contrail_api::{
     ApiError, EpochList, ErrorCode, NodeLoad, Progress, QueryFilter, QueryPage, QueryState,
     QueryStatus, Token,
 };
+use contrail_catalog::Catalog;
 use contrail_engine::{BlobId, Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
@@ -43,7 +47,6 @@ use contrail_recording::RecordingId;
 use contrail_settings::Limits;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use object_store::ObjectStore;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -58,12 +61,13 @@ pub(crate) use self::query_store::{PAGE_MEMORY_BYTES, unknown_query};
 use self::query_store::{QuerySnapshot, QueryStore};
 use self::record::Record;
 pub(crate) use self::record::unix_milliseconds;
-pub(crate) use self::sinks::Sinks;
+pub(crate) use self::sinks::Division;
 pub(crate) use self::status_view::load_of;
 use crate::health::Health;
 use crate::metrics::QueryMetrics;
 use crate::quota::Quotas;
 use crate::stored::unavailable;
+use crate::tokens::Tokens;
 
 /// How often a change is tried when others keep changing the same keys.
 const CONFLICTS_MAX: usize = 32;
@@ -93,7 +97,8 @@ pub(crate) struct Dependencies {
     pub(crate) roster: Arc<Roster>,
     pub(crate) dialer: Dialer,
     pub(crate) health: Arc<Health>,
-    pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) catalog: Catalog,
+    pub(crate) tokens: Arc<Tokens>,
     pub(crate) spare_parts: SpareParts,
     pub(crate) limits: Limits,
     pub(crate) quotas: Arc<Quotas>,
@@ -222,7 +227,7 @@ impl Queries {
     }
 
     fn part_store(&self, id: QueryId) -> PartStore {
-        PartStore::new(self.parts.store.clone(), id)
+        PartStore::new(self.parts.catalog.answer_store(), id)
     }
 }
 

@@ -12,10 +12,13 @@
 //! | `ended-links/ID` | the same for a link, so that links displace no query | likewise |
 //! | `large/USER/ID` | until a large query expires | nothing; they are counted |
 //! | `answers/ID` | once it is done | the answer's index, or a small answer itself |
+//! | `marks/ID` | while it needs a coordinator, once it has run for a while | its furthest [`Advance`] |
+//! | `leftovers/ID` | from an end with no stored answer until its parts are deleted | nothing |
+//! | `divisions/ID` | from when its ranges are first asked for, until it expires | its [`Division`] |
 //!
 //! Each change is one transaction that compares revisions, so a late or repeated copy of it does
-//! nothing. A coordinator's writes compare the revision at which it became the owner. A query costs
-//! two writes however many epochs it has, and a few more each time it changes hands.
+//! nothing. A coordinator's writes compare the revision at which it became the owner. A short query costs
+//! two writes, a long one some more for its mark, and any a few more each time it changes hands.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
@@ -30,7 +33,9 @@ use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
 
+use super::failures::{Advance, FailureHistory};
 use super::record::{Record, Share};
+use super::sinks::Division;
 use crate::metrics::FailureCounts;
 use crate::stored::{decode, encode, unavailable};
 
@@ -41,6 +46,9 @@ const ENDED: &str = "/contrail/ended/";
 const ENDED_LINKS: &str = "/contrail/ended-links/";
 const ANSWERS: &str = "/contrail/answers/";
 const LARGE: &str = "/contrail/large/";
+const MARKS: &str = "/contrail/marks/";
+const LEFTOVERS: &str = "/contrail/leftovers/";
+const DIVISIONS: &str = "/contrail/divisions/";
 
 /// A query of more bytes than this, as JSON, counts against `large_queries_per_user`.
 pub(super) const SMALL_QUERY_BYTES: usize = 16 << 10;
@@ -53,6 +61,7 @@ const RECORDS_PER_READ: usize = 25;
 pub(crate) const PAGE_MEMORY_BYTES: u64 = 24 << 20;
 /// How many ended queries one round of expiry compares.
 const ENDED_READ_MAX: i64 = 100_000;
+const LEFTOVERS_READ_MAX: i64 = 10_000;
 
 #[derive(Clone)]
 pub(super) struct QueryStore {
@@ -111,13 +120,18 @@ impl QueryStore {
     }
 
     pub(super) async fn read(&self, id: QueryId) -> Result<QuerySnapshot, ApiError> {
-        let gets = [QUERIES, OWNERS, ANSWERS].map(|prefix| TxnOp::get(key(prefix, id), None));
-        let [record, owner, index] = found(&self.txn(Txn::new().and_then(gets)).await?);
-        let record = record.first().ok_or_else(|| unknown_query(id))?;
+        let gets =
+            [QUERIES, OWNERS, ANSWERS, MARKS].map(|prefix| TxnOp::get(key(prefix, id), None));
+        let [entry, owner, index, mark] = found(&self.txn(Txn::new().and_then(gets)).await?);
+        let entry = entry.first().ok_or_else(|| unknown_query(id))?;
+        let mut record: Record = decode(entry)?;
+        if let Some(mark) = mark.first() {
+            record.failures.furthest = record.failures.furthest.max(decode(mark)?);
+        }
         Ok(QuerySnapshot {
             id,
-            record: decode(record)?,
-            record_revision: record.mod_revision(),
+            record,
+            record_revision: entry.mod_revision(),
             owner: owner.first().map(read_owner).transpose()?,
             index: index.first().map(|index| index.value().to_vec()).unwrap_or_default(),
         })
@@ -305,18 +319,22 @@ impl QueryStore {
         Ok(self.owner(claim.id).await?.is_some_and(|owner| owner.revision == claim.revision))
     }
 
-    /// Does nothing unless the record is still `before`, so a late copy cannot undo a committed digest.
-    pub(super) async fn amend(
+    /// The mark has a key of its own, so that moving it spoils nobody's snapshot of the record.
+    pub(super) async fn save_mark(&self, claim: &Claim, mark: Advance) -> Result<bool, ApiError> {
+        self.fenced(claim, vec![TxnOp::put(key(MARKS, claim.id), encode(&mark), None)]).await
+    }
+
+    /// Changes nothing else in the record, so a late copy cannot undo a committed digest.
+    pub(super) async fn save_failures(
         &self,
         claim: &Claim,
-        before: &Record,
-        record: &Record,
-    ) -> Result<(), ApiError> {
-        let unchanged = Compare::value(key(QUERIES, claim.id), CompareOp::Equal, encode(before));
-        let put = TxnOp::put(key(QUERIES, claim.id), encode(record), None);
-        self.fenced(claim, vec![TxnOp::txn(Txn::new().when([unchanged]).and_then([put]))])
-            .await
-            .map(drop)
+        failures: FailureHistory,
+    ) -> Result<bool, ApiError> {
+        let snapshot = self.read(claim.id).await?;
+        let conditions = [snapshot.unchanged(), vec![fence(claim)]].concat();
+        let record = Record { failures, ..snapshot.record };
+        let put = TxnOp::put(key(QUERIES, claim.id), encode(&record), None);
+        Ok(self.txn(Txn::new().when(conditions).and_then([put])).await?.succeeded())
     }
 
     /// Saves a record that commits its answer's digest. False if the claim was over.
@@ -430,19 +448,50 @@ impl QueryStore {
         expired.into_iter().map(id_in).collect()
     }
 
+    /// Queries that have ended with no stored answer, and may still have parts in the store.
+    pub(super) async fn leftovers(&self) -> Result<Vec<QueryId>, ApiError> {
+        let some = GetOptions::new().with_prefix().with_limit(LEFTOVERS_READ_MAX);
+        let response = self.etcd.range(LEFTOVERS, some).await.map_err(unavailable)?;
+        response.kvs().iter().map(id_in).collect()
+    }
+
+    pub(super) async fn forget_leftovers(&self, id: QueryId) -> Result<(), ApiError> {
+        self.txn(Txn::new().and_then([TxnOp::delete(key(LEFTOVERS, id), None)])).await.map(drop)
+    }
+
+    pub(super) async fn division(&self, id: QueryId) -> Result<Option<Division>, ApiError> {
+        let entry = self.etcd.get(&key(DIVISIONS, id)).await.map_err(unavailable)?;
+        entry.as_ref().map(decode).transpose()
+    }
+
+    /// Returns the division that holds, which is the first that was ever saved.
+    pub(super) async fn save_division(
+        &self,
+        id: QueryId,
+        division: Division,
+    ) -> Result<Division, ApiError> {
+        let conditions = [
+            Compare::create_revision(key(QUERIES, id), CompareOp::Greater, 0),
+            Compare::create_revision(key(DIVISIONS, id), CompareOp::Equal, 0),
+        ];
+        let put = TxnOp::put(key(DIVISIONS, id), encode(&division), None);
+        self.txn(Txn::new().when(conditions).and_then([put])).await?;
+        self.division(id).await?.ok_or_else(|| unknown_query(id))
+    }
+
     /// Removes every trace of a query that has ended, if nothing has changed since `snapshot`.
     pub(super) async fn forget(&self, snapshot: &QuerySnapshot) -> Result<(), ApiError> {
         let large = large_prefix(&snapshot.record);
-        let keys = [QUERIES, ended_prefix(&snapshot.record), ANSWERS, &large]
-            .map(|prefix| key(prefix, snapshot.id));
+        let keys =
+            [QUERIES, ended_prefix(&snapshot.record), ANSWERS, &large, MARKS, LEFTOVERS, DIVISIONS]
+                .map(|prefix| key(prefix, snapshot.id));
         let mut deletes = Vec::from(keys.map(|key| TxnOp::delete(key, None)));
         deletes.push(free_key(snapshot.id, &snapshot.record));
         self.txn(Txn::new().when(snapshot.unchanged()).and_then(deletes)).await.map(drop)
     }
 
     async fn fenced(&self, claim: &Claim, changes: Vec<TxnOp>) -> Result<bool, ApiError> {
-        let fence = Compare::mod_revision(key(OWNERS, claim.id), CompareOp::Equal, claim.revision);
-        Ok(self.txn(Txn::new().when([fence]).and_then(changes)).await?.succeeded())
+        Ok(self.txn(Txn::new().when([fence(claim)]).and_then(changes)).await?.succeeded())
     }
 
     async fn txn(&self, txn: Txn) -> Result<TxnResponse, ApiError> {
@@ -470,6 +519,10 @@ pub(crate) fn unknown_query(id: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::UnknownQuery, format!("there is no query {id}, or it has expired"))
 }
 
+fn fence(claim: &Claim) -> Compare {
+    Compare::mod_revision(key(OWNERS, claim.id), CompareOp::Equal, claim.revision)
+}
+
 /// A link does not keep its recording from being deleted.
 fn start(id: QueryId, record: &Record) -> Vec<TxnOp> {
     let mut changes = vec![
@@ -481,8 +534,9 @@ fn start(id: QueryId, record: &Record) -> Vec<TxnOp> {
 }
 
 fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
-    vec![
+    let mut changes = vec![
         TxnOp::put(key(QUERIES, id), encode(record), None),
+        TxnOp::delete(key(MARKS, id), None),
         TxnOp::delete(key(&running_prefix(&record.user), id), None),
         TxnOp::delete(key(OWNERS, id), None),
         TxnOp::put(key(ended_prefix(record), id), record.user.as_str(), None),
@@ -490,7 +544,11 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
             true => free_key(id, record),
             false => contrail_catalog::unpin(record.recording, id),
         },
-    ]
+    ];
+    if record.needs_no_parts() && !record.is_link() {
+        changes.push(TxnOp::put(key(LEFTOVERS, id), "", None));
+    }
+    changes
 }
 
 /// Deletes the record's idempotency key, unless a later link has taken it.

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use contrail_api::{AnswerSummary, ApiError, ErrorCode, JobKind, QueryState};
+use contrail_api::{AnswerSummary, ApiError, ErrorCode, JobKind, Progress, QueryState};
 use contrail_etcd::{Etcd, Lease, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_peers::{Peer, PeerId};
 use contrail_query::{Policy, Query};
 use contrail_recording::RecordingId;
 
+use super::calendar::Calendar;
+use super::failures::RecentAdvances;
 use super::query_store::{Claim, QueryStore, idempotency_key};
 use super::record::{Record, new_id};
 
@@ -170,4 +172,34 @@ async fn a_link_replaces_one_that_ended_or_expired_and_left_its_key() {
     assert_eq!(holders().await, [None; 2]);
     let third = bench.save(link.clone()).await.unwrap();
     assert_eq!(holders().await, [Some(third.id); 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_longer_retention_does_not_take_short_steps_for_long_ones() {
+    let bench = Bench::start().await;
+    let mut short = Calendar::new(bench.etcd.clone(), Duration::from_millis(500));
+    for _ in 0..400 {
+        tokio::time::sleep(short.step_length() * 2).await;
+        short.turn().await.unwrap();
+    }
+    assert!(short.turn().await.unwrap() > 0);
+    let mut long = Calendar::new(bench.etcd.clone(), Duration::from_secs(86_400));
+    assert_eq!(long.turn().await.unwrap(), 0, "nothing here is a day old");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_finds_the_mark_and_moving_it_does_not_keep_the_successor_out() {
+    let bench = Bench::start().await;
+    let (query_store, old) = (&bench.query_store, bench.create("key").await.unwrap());
+    let seen = query_store.read(old.id).await.unwrap();
+    let (mut failures, mut recent) = (old.record.failures.clone(), RecentAdvances::new());
+    recent.push(&Progress { answer_bytes: 1000.into(), ..Progress::default() });
+    assert!(failures.move_mark(&recent));
+    assert!(query_store.save_mark(&old, failures.furthest).await.unwrap());
+
+    let lease = bench.lease().await;
+    query_store.claim(&seen, &seen.record, (&bench.peer, &lease)).await.unwrap().unwrap();
+    let found = query_store.read(old.id).await.unwrap().record.failures;
+    assert_eq!(found.furthest, failures.furthest);
+    assert!(!query_store.save_failures(&old, failures).await.unwrap());
 }

@@ -1,20 +1,22 @@
-//! Looking after the queries that nobody is waiting for: adopting orphans, and expiry.
+//! Looking after the queries that nobody is waiting for: adopting orphans, deleting the parts of
+//! answers that were given up, and expiry.
 //!
 //! The few members with the lowest IDs do this, so its cost does not grow with the cluster. They
 //! poll, which needs no trust in a watch, and they need no election, since each step is fenced.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use contrail_api::ApiError;
+use contrail_api::{ApiError, ErrorCode};
 use contrail_engine::QueryId;
-use contrail_etcd::{Compare, CompareOp, Txn, TxnOp};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Queries;
-use crate::stored::{decode, encode, unavailable};
+use super::calendar::Calendar;
+use crate::stored::unavailable;
 
 const REAPERS: usize = 3;
 /// With the lease's 2 s and etcd's half second to notice its end, this makes a takeover within 3 s.
@@ -22,18 +24,8 @@ const ORPHAN_POLL_INTERVAL: Duration = Duration::from_millis(300);
 const ADOPTIONS_AT_ONCE: usize = 8;
 const EXPIRY_INTERVAL_MAX: Duration = Duration::from_secs(30);
 const EXPIRIES_AT_ONCE: usize = 16;
-
-/// Holds the revisions that etcd had reached at the last few steps of time, the newest first.
-const CALENDAR_KEY: &str = "/contrail/expiry/calendar";
-const STEPS_PER_RETENTION: usize = 168;
-
-/// Tells age without a wall clock, so that a clock that jumps cannot make answers vanish. A step
-/// is added once a reaper has seen the calendar unchanged for that long by its own steady clock.
-struct Calendar {
-    step: Duration,
-    /// The calendar's revision, and when this node first saw it.
-    seen: Option<(i64, Instant)>,
-}
+/// Leftovers are deleted in the round after the one that finds them, when their coordinator has stopped.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Queries {
     /// Never returns.
@@ -50,10 +42,10 @@ impl Queries {
             }
         };
         let retention = Duration::from_secs(self.parts.limits.query_retention_seconds);
-        let mut calendar = Calendar { step: retention / STEPS_PER_RETENTION as u32, seen: None };
+        let mut calendar = Calendar::new(self.etcd.clone(), retention);
         let expire = async {
             loop {
-                sleep(calendar.step.min(EXPIRY_INTERVAL_MAX)).await;
+                sleep(calendar.step_length().min(EXPIRY_INTERVAL_MAX)).await;
                 if is_among(1)
                     && let Err(error) = self.expire(&mut calendar).await
                 {
@@ -61,7 +53,18 @@ impl Queries {
                 }
             }
         };
-        tokio::join!(adopt, expire);
+        let sweep = async {
+            let mut noticed = HashSet::new();
+            loop {
+                sleep(SWEEP_INTERVAL).await;
+                if is_among(1)
+                    && let Err(error) = self.sweep(&mut noticed).await
+                {
+                    tracing::warn!(%error, "cannot look for parts that were left over");
+                }
+            }
+        };
+        tokio::join!(adopt, expire, sweep);
     }
 
     async fn adopt_orphans(self: &Arc<Self>) -> Result<(), ApiError> {
@@ -78,7 +81,7 @@ impl Queries {
     }
 
     async fn expire(&self, calendar: &mut Calendar) -> Result<(), ApiError> {
-        let horizon = self.turn(calendar).await?;
+        let horizon = calendar.turn().await?;
         let kept = self.parts.limits.queries_kept;
         let expired = self.query_store.expired(horizon, kept).await?;
         for_each(expired, EXPIRIES_AT_ONCE, "expire", |id| self.forget(id)).await;
@@ -96,28 +99,24 @@ impl Queries {
         self.query_store.forget(&snapshot).await
     }
 
-    /// Adds a step if one is due, and returns the revision of one retention period ago, or 0.
-    async fn turn(&self, calendar: &mut Calendar) -> Result<i64, ApiError> {
-        let response =
-            self.etcd.range(CALENDAR_KEY, Default::default()).await.map_err(unavailable)?;
-        let entry = response.kvs().first();
-        let mut steps: Vec<i64> = entry.map(decode).transpose()?.unwrap_or_default();
-        let horizon = steps.get(STEPS_PER_RETENTION).copied().unwrap_or(0);
-        let revision = entry.map_or(0, |entry| entry.mod_revision());
-        match calendar.seen {
-            Some((seen, since)) if seen == revision && since.elapsed() < calendar.step => {}
-            Some((seen, _)) if seen == revision => {
-                steps.insert(0, response.header().map_or(0, |header| header.revision()) + 1);
-                steps.truncate(STEPS_PER_RETENTION + 1);
-                let txn = Txn::new()
-                    .when([Compare::mod_revision(CALENDAR_KEY, CompareOp::Equal, revision)])
-                    .and_then([TxnOp::put(CALENDAR_KEY, encode(&steps), None)]);
-                let written = self.etcd.txn(txn).await.map_err(unavailable)?;
-                calendar.seen = written.header().map(|header| (header.revision(), Instant::now()));
+    /// `noticed` has the leftovers that the round before found.
+    async fn sweep(&self, noticed: &mut HashSet<QueryId>) -> Result<(), ApiError> {
+        let leftovers = self.query_store.leftovers().await?;
+        let due = leftovers.iter().copied().filter(|id| noticed.contains(id)).collect();
+        *noticed = leftovers.into_iter().collect();
+        for_each(due, EXPIRIES_AT_ONCE, "sweep", |id| self.delete_leftovers(id)).await;
+        Ok(())
+    }
+
+    async fn delete_leftovers(&self, id: QueryId) -> Result<(), ApiError> {
+        match self.query_store.read(id).await {
+            Ok(snapshot) if snapshot.record.needs_no_parts() => {
+                self.part_store(id).delete_parts().await.map_err(unavailable)?;
             }
-            _ => calendar.seen = Some((revision, Instant::now())),
+            Err(error) if error.code != ErrorCode::UnknownQuery => return Err(error),
+            _ => {}
         }
-        Ok(horizon)
+        self.query_store.forget_leftovers(id).await
     }
 }
 

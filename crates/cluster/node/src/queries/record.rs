@@ -4,22 +4,18 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use contrail_api::{
     AnswerSummary, ApiError, ErrorCode, JobKind, Progress, QueryFilter, QueryState, QueryStatus,
-    Spec,
+    Spec, Token,
 };
 use contrail_engine::{Engine, Failure, QueryId, Run, Source};
-use contrail_peers::{Member, PeerId};
+use contrail_peers::Member;
 use contrail_query::{Policy, Query, Selector};
 use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
 
+use super::failures::FailureHistory;
 use super::query_store::link_key;
 use super::sinks::Sinks;
 
-/// From this many deaths on, a query gets a coordinator that has no other suspect, so that a
-/// guilty one cannot take an innocent one down with it to the end.
-pub(super) const DEATHS_TO_SUSPECT: usize = 3;
-pub(super) const DEATHS_TO_FAIL: usize = 6;
-const LOST_COORDINATORS_MAX: usize = 4 * DEATHS_TO_FAIL;
 /// How many transient failures a query that can only end as done may have before a failure is believed.
 const SECOND_TRIES_MAX: u32 = 2;
 
@@ -31,6 +27,9 @@ pub(super) struct Record {
     /// An administrator could issue tokens for any number of users, and so is held to no share.
     #[serde(default)]
     pub(super) by_administrator: bool,
+    /// The ID of the token that asked. Revoking that ends the job.
+    #[serde(default)]
+    pub(super) token: Option<String>,
     /// The etcd key: for a query a hash of what the user sent, and for a link its [`link_key`].
     pub(super) idempotency_key: String,
     pub(super) recording: RecordingId,
@@ -45,7 +44,7 @@ pub(super) struct Record {
     pub(super) coordinator: String,
     pub(super) attempts: u32,
     pub(super) failures: FailureHistory,
-    /// A reader may have been told that this is the whole answer, before it was stored.
+    /// A reader may have been told that this is the whole answer, which is not stored yet.
     #[serde(default)]
     pub(super) committed_digest: Option<AnswerSummary>,
     /// Never changes once it is there.
@@ -65,29 +64,6 @@ pub(super) struct Ending {
     pub(super) unix_milliseconds: u64,
 }
 
-/// What has gone wrong since the query last got further than ever before.
-///
-/// Nobody can tell whether a dead coordinator was killed by its query. But a query that does kill
-/// stops at the same place each time, and one that is merely unlucky keeps advancing.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct FailureHistory {
-    /// The last coordinator, unless it let go in good order.
-    holder: Option<PeerId>,
-    /// Earlier ones that did not.
-    lost: Vec<PeerId>,
-    /// Attempts that ended in a way that the next may not, as when the store is out of reach.
-    pub(super) transient_failures: u32,
-    furthest: Advance,
-}
-
-/// How far an attempt has come. It is compared field by field.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Advance {
-    answer_bytes: u64,
-    epochs_crossed: u32,
-    instructions: u64,
-}
-
 impl Record {
     pub(super) fn new(
         user: String,
@@ -99,6 +75,7 @@ impl Record {
             kind: JobKind::Query,
             user,
             by_administrator: false,
+            token: None,
             idempotency_key,
             recording,
             query,
@@ -119,6 +96,10 @@ impl Record {
         let query = Query { policy, sinks: Selector { terms: Vec::new() }, ..Query::default() };
         let key = link_key(recording, policy);
         Record { kind: JobKind::Link, ..Record::new(user, key, recording, query) }
+    }
+
+    pub(super) fn asked_with(self, token: &Token) -> Record {
+        Record { by_administrator: token.administrator, token: Some(token.id.clone()), ..self }
     }
 
     pub(super) fn is_link(&self) -> bool {
@@ -151,6 +132,16 @@ impl Record {
     pub(super) fn is_on_demand(&self) -> bool {
         let answer = self.ending.as_ref().and_then(|ending| ending.outcome.as_ref().ok());
         answer.is_some_and(|answer| answer.on_demand)
+    }
+
+    /// Its answer must be stored however long that takes, and keeps the recording until then.
+    pub(super) fn is_owed(&self) -> bool {
+        self.committed_digest.is_some()
+    }
+
+    /// It has ended, and nobody will ever read parts that it has in the store.
+    pub(super) fn needs_no_parts(&self) -> bool {
+        self.is_on_demand() || matches!(self.state(), QueryState::Failed | QueryState::Cancelled)
     }
 
     pub(super) fn source(&self) -> Source {
@@ -187,8 +178,7 @@ impl Record {
     }
 
     pub(super) fn is_owed_another_try(&self) -> bool {
-        (self.committed_digest.is_some() || self.repairing)
-            && self.failures.transient_failures < SECOND_TRIES_MAX
+        (self.is_owed() || self.repairing) && self.failures.transient_failures < SECOND_TRIES_MAX
     }
 
     /// A query that is done cannot fail any more. Its answer can only be lost.
@@ -231,52 +221,6 @@ impl Record {
     }
 }
 
-impl FailureHistory {
-    pub(super) fn lost(&self) -> &[PeerId] {
-        &self.lost
-    }
-
-    /// The lost coordinators that are no longer members. One that was only paused is no death.
-    pub(super) fn deaths(&self, is_member: impl Fn(PeerId) -> bool) -> usize {
-        self.lost.iter().filter(|&&node| !is_member(node)).count()
-    }
-
-    pub(super) fn let_go(&mut self) {
-        self.holder = None;
-    }
-
-    pub(super) fn is_clear(&self) -> bool {
-        self.lost.is_empty() && self.transient_failures == 0
-    }
-
-    /// Forgives everything, and says so, if `progress` is further than any before it.
-    pub(super) fn forgive(&mut self, progress: &Progress) -> bool {
-        let crossed = [progress.forward_epochs, progress.backward_epochs];
-        let advance = Advance {
-            answer_bytes: progress.answer_bytes.0,
-            epochs_crossed: crossed.into_iter().flatten().sum(),
-            instructions: progress.instructions_done.0,
-        };
-        let is_further = advance > self.furthest;
-        if is_further {
-            *self = FailureHistory {
-                holder: self.holder,
-                furthest: advance,
-                ..FailureHistory::default()
-            };
-        }
-        is_further
-    }
-
-    fn pass_to(&mut self, successor: PeerId) {
-        if let Some(node) = self.holder.replace(successor) {
-            self.lost.retain(|&earlier| earlier != node);
-            self.lost.insert(0, node);
-            self.lost.truncate(LOST_COORDINATORS_MAX);
-        }
-    }
-}
-
 pub(super) fn state_of(outcome: &Result<AnswerSummary, ApiError>) -> QueryState {
     match outcome {
         Ok(_) => QueryState::Done,
@@ -292,41 +236,4 @@ pub(super) fn new_id() -> QueryId {
 
 pub(crate) fn unix_milliseconds() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn at(instructions: u64) -> Progress {
-        Progress { instructions_done: instructions.into(), ..Progress::default() }
-    }
-
-    /// The most deaths counted, when each coordinator gets as far as `reached` says and then dies.
-    fn worst_count(reached: impl Fn(u64) -> u64) -> usize {
-        let mut failures = FailureHistory::default();
-        let attempt = |node| {
-            failures.pass_to(PeerId(node));
-            let deaths = failures.deaths(|_| false);
-            failures.forgive(&at(reached(node)));
-            deaths
-        };
-        (1..=20).map(attempt).max().unwrap()
-    }
-
-    #[test]
-    fn only_a_query_that_stops_advancing_is_blamed() {
-        assert!(worst_count(|attempt| attempt.min(3)) >= DEATHS_TO_FAIL);
-        assert!(worst_count(|attempt| attempt) < DEATHS_TO_SUSPECT);
-    }
-
-    #[test]
-    fn pauses_handovers_and_repeats_are_not_deaths() {
-        let mut failures = FailureHistory::default();
-        [1, 2, 1, 2, 1, 3].into_iter().for_each(|node| failures.pass_to(PeerId(node)));
-        failures.let_go();
-        failures.pass_to(PeerId(4));
-        assert_eq!(failures.deaths(|_| false), 2);
-        assert_eq!(failures.deaths(|node| node == PeerId(1)), 1);
-    }
 }

@@ -27,8 +27,9 @@ use crate::stored::unavailable;
 /// side of a partition. A paused coordinator's lease ends well before.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
 const SEARCH_PAUSE_MIN: Duration = Duration::from_millis(2);
-/// How often one stream may find the stored answer lost and have it computed again.
-const REPAIRS_MAX: u32 = 3;
+/// How often one stream has a lost answer computed and stored again. If it is still lost then, as in
+/// a full store, the stream's rows are computed on demand.
+const REPAIRS_MAX: u32 = 2;
 /// A node that has lost the store keeps the reader of a stored answer for this many heartbeats. All
 /// nodes may be in that state, so the reader is not sent away at once.
 const STORELESS_HEARTBEATS_MAX: u32 = 10;
@@ -213,11 +214,14 @@ impl Results {
         snapshot: &QuerySnapshot,
         after: Option<u64>,
     ) -> Result<Option<Source>, ApiError> {
-        let Some(ending) = snapshot.record.ending.clone().filter(|_| !self.is_lost) else {
+        let is_beyond_repair = self.repairs > REPAIRS_MAX;
+        let Some(ending) =
+            snapshot.record.ending.clone().filter(|_| !self.is_lost || is_beyond_repair)
+        else {
             return Ok(None);
         };
         let summary = ending.outcome?;
-        if summary.on_demand {
+        if summary.on_demand || is_beyond_repair {
             let range = SinkRange { after: after.map(Big), through: self.through };
             let (reader, record) = (self.reader.clone(), snapshot.record.clone());
             let rows = self.queries.read_on_demand(reader, record, range, self.memory.clone());
@@ -243,7 +247,7 @@ impl Results {
     }
 
     fn note_loss(&mut self, error: contrail_answers::Error) -> Result<(), ApiError> {
-        if !matches!(error, contrail_answers::Error::Lost(_)) || self.repairs == REPAIRS_MAX {
+        if !matches!(error, contrail_answers::Error::Lost(_)) {
             return Err(unavailable(error));
         }
         tracing::warn!(query = %self.id, "{error}; computing it again");

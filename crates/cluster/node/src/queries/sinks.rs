@@ -7,6 +7,7 @@ use contrail_api::SinkRange;
 use contrail_machine::{InstructionCount, Position};
 use contrail_query::{Grain, Observed, Query, Range, Selector, Term};
 use contrail_recording::{Error, Recording, Side, identities};
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 #[derive(Clone, Debug)]
@@ -24,6 +25,10 @@ struct Hull {
     /// As the answer names them.
     sinks: Range,
 }
+
+/// The sinks that a query's ranges divide. `None` if it cannot be divided.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Division(pub(super) Option<Range>);
 
 impl Sinks {
     pub(crate) async fn find(recording: Recording, query: Query) -> Result<Sinks, Error> {
@@ -80,9 +85,15 @@ impl Sinks {
         })
     }
 
+    pub(crate) fn division(&self) -> Division {
+        Division(self.hull.map(|hull| hull.sinks))
+    }
+}
+
+impl Division {
     /// At most `most` ranges of the same length. Each has a `through`.
-    pub(crate) fn split(&self, most: u32) -> Vec<SinkRange> {
-        let sinks = self.hull.map_or(Range::only(u64::MAX), |hull| hull.sinks);
+    pub(crate) fn split(self, most: u32) -> Vec<SinkRange> {
+        let sinks = self.0.unwrap_or(Range::only(u64::MAX));
         let (all, mut after) = (u128::from(sinks.last - sinks.first) + 1, None);
         let parts = all.min(most.into());
         let range = |part: u128| {

@@ -39,7 +39,7 @@ impl Queries {
     ) -> Result<QueryStatus, ApiError> {
         let key = idempotency_key(&token.user, key);
         let record = Record { cold, ..Record::new(token.user.clone(), key, recording, query) };
-        self.start(Record { by_administrator: token.administrator, ..record }).await
+        self.start(record.asked_with(token)).await
     }
 
     /// Returns the status of the new job, or of the one that has the record's key already.

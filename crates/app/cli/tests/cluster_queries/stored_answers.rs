@@ -1,0 +1,199 @@
+//! Which answers the store keeps, and for how long.
+
+use contrail_api::{ErrorCode, QueryState};
+use contrail_launcher::testing::TestCluster;
+use contrail_settings::{Limits, NodeSettings, SPACE_REPORTS_PREFIX};
+use contrail_store::Gateways;
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde_json::json;
+use tokio::task::block_in_place;
+
+use crate::api::code;
+use crate::greedy_users::metric;
+use crate::harness::{
+    GATEWAYS, NodeTask, Site, assert_answer, echo, ended, eventually, within_limit,
+};
+
+/// Their answer has three parts.
+const ECHOES: u64 = 700;
+const ROOMY: f64 = 0.1;
+const NO_LARGE_ANSWERS: f64 = 0.82;
+const NO_WRITES: f64 = 0.93;
+
+/// One node, which forgets what it has in memory when it is started again.
+struct Bench {
+    site: Site,
+    node: NodeTask,
+    settings: NodeSettings,
+}
+
+impl Bench {
+    async fn start(limits: Limits) -> Bench {
+        let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+        let mut settings = cluster.node_settings(0).unwrap();
+        settings.limits = Limits { link_after_queries: false, ..limits };
+        let node = NodeTask::start(settings.clone());
+        Bench { site: Site::around(cluster, 1).await, node, settings }
+    }
+
+    async fn restart(&mut self) {
+        self.node.stop().await;
+        self.node = NodeTask::start(self.settings.clone());
+    }
+
+    /// Adds the report of one more storage daemon. Nodes go by the fullest.
+    fn report_space(&self, used_ratio: f64) {
+        let size = 1_u64 << 36;
+        let used = (size as f64 * used_ratio) as u64;
+        let report = json!({"size_bytes": size, "used_bytes": used, "copies": 3}).to_string();
+        let put = || self.site.cluster.etcd_put(&format!("{SPACE_REPORTS_PREFIX}another"), &report);
+        // The call blocks, and refuses to run on a runtime's thread.
+        std::thread::scope(|scope| scope.spawn(put).join().unwrap().unwrap());
+    }
+
+    async fn fill_store(&self) {
+        self.report_space(NO_LARGE_ANSWERS);
+        let is_seen = async || metric(&self.site, "contrail_store_used_ratio ").await > Some(0.8);
+        eventually("the node sees the report", is_seen).await;
+    }
+
+    async fn parts_of(&self, id: &str) -> usize {
+        let (store, folder) =
+            (Gateways::connect(&self.settings.store).unwrap(), format!("answers/{id}").into());
+        let objects: Vec<_> = store.list(Some(&folder)).try_collect().await.unwrap();
+        objects.iter().filter(|object| object.location.filename() != Some("trace")).count()
+    }
+
+    /// A query whose reader has had `end`. Before any of its answer is stored, the node stops and
+    /// the store fills up.
+    async fn promise_answer(&mut self, recording: &str, used_ratio: f64) -> String {
+        let (site, (query, expected)) = (&self.site, echo(ECHOES));
+        ended(&site.client, &site.client.submit(recording, &query).await.unwrap().id).await;
+        site.on(GATEWAYS, TestCluster::pause);
+        let id = site.client.submit(recording, &query).await.unwrap().id;
+        assert_answer(&site.client, &id, &expected).await;
+        self.node.stop().await;
+        site.on(GATEWAYS, TestCluster::kill);
+        site.on(GATEWAYS, TestCluster::start);
+        self.report_space(used_ratio);
+        self.node = NodeTask::start(self.settings.clone());
+        id
+    }
+
+    async fn assert_outlives_recording(&mut self, id: &str, recording: &str) {
+        assert_eq!(ended(&self.site.client, id).await.state, QueryState::Done);
+        self.report_space(ROOMY);
+        self.site.client.delete_recording(recording.parse().unwrap()).await.unwrap();
+        self.restart().await;
+        assert_answer(&self.site.client, id, &echo(ECHOES).1).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_whose_end_was_sent_is_stored_though_the_store_fills_up() {
+    let mut bench = Bench::start(Limits::default()).await;
+    let recording = bench.site.record_echo(ECHOES).await;
+    let id = bench.promise_answer(&recording, NO_LARGE_ANSWERS).await;
+    bench.assert_outlives_recording(&id, &recording).await;
+
+    // With no room even for that, the query keeps its recording, and is read from memory meanwhile.
+    let recording = bench.site.record_echo(ECHOES + 1).await;
+    let id = bench.promise_answer(&recording, NO_WRITES).await;
+    let client = bench.site.client.clone();
+    for _ in 0..5 {
+        assert_answer(&client, &id, &echo(ECHOES).1).await;
+    }
+    let deletion = client.delete_recording(recording.parse().unwrap()).await;
+    assert_eq!(code(deletion), ErrorCode::RecordingInUse);
+    bench.report_space(ROOMY);
+    bench.assert_outlives_recording(&id, &recording).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_store_gets_no_answer_promised_but_a_lost_one_is_still_read() {
+    let mut bench = Bench::start(Limits::default()).await;
+    let (recording, (query, expected)) = (bench.site.record_echo(ECHOES).await, echo(ECHOES));
+    let client = bench.site.client.clone();
+    let lost = ended(&client, &client.submit(&recording, &query).await.unwrap().id).await.id;
+    let store = Gateways::connect(&bench.settings.store).unwrap();
+    let first_part = format!("answers/{lost}/000000").into();
+    store.delete(&first_part).await.unwrap();
+    bench.restart().await;
+    bench.fill_store().await;
+
+    for _ in 0..5 {
+        let id = client.submit(&recording, &query).await.unwrap().id;
+        let answer = within_limit("the error", client.answer(&id)).await;
+        assert_eq!(code(answer.map(|text| text.len())), ErrorCode::StoreFull);
+    }
+    for _ in 0..3 {
+        assert_answer(&client, &lost, &expected).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_parts_of_a_query_that_has_no_answer_are_deleted() {
+    let mut bench = Bench::start(Limits::default()).await;
+    let (recording, (query, _)) = (bench.site.record_echo(ECHOES).await, echo(ECHOES));
+    let client = bench.site.client.clone();
+    let kept = ended(&client, &client.submit(&recording, &query).await.unwrap().id).await.id;
+
+    // The part stands for one that a coordinator wrote before it died.
+    bench.site.on(GATEWAYS, TestCluster::pause);
+    let id = client.submit(&recording, &query).await.unwrap().id;
+    assert_eq!(client.cancel(&id).await.unwrap().state, QueryState::Cancelled);
+    bench.node.stop().await;
+    bench.site.on(GATEWAYS, TestCluster::resume);
+    let (store, part) = (Gateways::connect(&bench.settings.store), format!("answers/{id}/000000"));
+    store.unwrap().put(&part.into(), "part".into()).await.unwrap();
+    bench.node = NodeTask::start(bench.settings.clone());
+    eventually("the parts are deleted", async || bench.parts_of(&id).await == 0).await;
+    assert_eq!(bench.parts_of(&kept).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stored_answer_is_divided_in_the_same_way_without_its_recording() {
+    let limits = Limits { answer_size: bytesize::ByteSize::mb(10), ..Limits::default() };
+    let bench = Bench::start(limits).await;
+    let (client, recording) = (&bench.site.client, bench.site.record_echo(1000).await);
+    let ask = async |echoes| {
+        ended(client, &client.submit(&recording, &echo(echoes).0).await.unwrap().id).await.id
+    };
+    let [divided, large, small, on_demand] =
+        [ask(ECHOES).await, ask(ECHOES).await, ask(1).await, ask(1000).await];
+    let before = client.ranges(&divided, 7).await.unwrap();
+    client.ranges(&on_demand, 7).await.unwrap();
+    client.delete_recording(recording.parse().unwrap()).await.unwrap();
+
+    assert_eq!(client.ranges(&divided, 7).await.unwrap(), before);
+    assert_eq!(code(client.ranges(&on_demand, 7).await), ErrorCode::AnswerLost);
+    for (id, echoes) in [(large, ECHOES), (small, 1)] {
+        let (ranges, mut text) = (client.ranges(&id, 3).await.unwrap(), String::new());
+        assert_eq!(ranges.len(), 3);
+        for range in ranges {
+            let after = range.after.map(|sink| format!(" --after {}", sink.0)).unwrap_or_default();
+            let command = format!("results {id}{after} --through {}", range.through.unwrap().0);
+            text += &bench.site.ok(&command, "").await;
+        }
+        assert!(text == echo(echoes).1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoking_a_token_ends_its_queries_and_no_others() {
+    let bench = Bench::start(Limits::default()).await;
+    let (site, (query, expected)) = (&bench.site, echo(ECHOES));
+    let recording = site.record_echo(ECHOES).await;
+    ended(&site.client, &site.client.submit(&recording, &query).await.unwrap().id).await;
+    let [leaked, sound] = [site.token_for("ann").await, site.token_for("ann").await];
+    // No answer can be stored now, so both queries keep running.
+    site.on(GATEWAYS, TestCluster::pause);
+    let stopped = site.through_as(0, &leaked.secret).submit(&recording, &query).await.unwrap().id;
+    let spared = site.through_as(0, &sound.secret).submit(&recording, &query).await.unwrap().id;
+    site.client.revoke_token(&leaked.token.id).await.unwrap();
+    let error = ended(&site.client, &stopped).await.error.unwrap();
+    assert!(error.code == ErrorCode::Cancelled && error.message.contains("revoked"), "{error}");
+    site.on(GATEWAYS, TestCluster::resume);
+    assert_answer(&site.client, &spared, &expected).await;
+}

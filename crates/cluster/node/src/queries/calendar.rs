@@ -1,0 +1,90 @@
+//! Tells a query's age without a wall clock, so that a clock that jumps cannot make answers vanish.
+//!
+//! etcd holds the revisions that it had reached at some moments, and the time between each two. A
+//! reaper adds a step once it has seen the calendar unchanged for long enough by its own steady clock.
+//! Time that no reaper has watched is not counted, so an age is never too great.
+
+use std::time::Duration;
+
+use contrail_api::ApiError;
+use contrail_etcd::{Compare, CompareOp, Etcd, Txn, TxnOp};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::stored::{decode, encode, unavailable};
+
+/// Holds the steps, the newest first.
+const KEY: &str = "/contrail/expiry/steps";
+const STEPS_PER_RETENTION: u32 = 168;
+/// The steps from before the retention was raised are short, and so there can be more.
+const STEPS_MAX: usize = 4 * STEPS_PER_RETENTION as usize;
+
+pub(super) struct Calendar {
+    etcd: Etcd,
+    retention: Duration,
+    /// The revision of [`KEY`], and when this node first saw it.
+    seen: Option<(i64, Instant)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Step {
+    revision: i64,
+    /// At least this long after the step before.
+    milliseconds: u64,
+}
+
+impl Calendar {
+    pub(super) fn new(etcd: Etcd, retention: Duration) -> Calendar {
+        Calendar { etcd, retention, seen: None }
+    }
+
+    pub(super) fn step_length(&self) -> Duration {
+        self.retention / STEPS_PER_RETENTION
+    }
+
+    /// Adds a step if one is due. All revisions below the returned one are older than the retention.
+    pub(super) async fn turn(&mut self) -> Result<i64, ApiError> {
+        let asked_at = Instant::now();
+        let response = self.etcd.range(KEY, Default::default()).await.map_err(unavailable)?;
+        let entry = response.kvs().first();
+        let steps: Vec<Step> = entry.map(decode).transpose()?.unwrap_or_default();
+        let horizon = self.first_old_step(&steps).map_or(0, |place| steps[place].revision);
+        let revision = entry.map_or(0, |entry| entry.mod_revision());
+        match self.seen {
+            Some((seen, since)) if seen == revision && asked_at - since < self.step_length() => {}
+            Some((seen, since)) if seen == revision => {
+                let step = Step {
+                    revision: response.header().map_or(0, |header| header.revision()) + 1,
+                    milliseconds: (asked_at - since).as_millis() as u64,
+                };
+                let txn = Txn::new()
+                    .when([Compare::mod_revision(KEY, CompareOp::Equal, revision)])
+                    .and_then([TxnOp::put(KEY, encode(&self.with_step(steps, step)), None)]);
+                let written = self.etcd.txn(txn).await.map_err(unavailable)?;
+                self.seen = written.header().map(|header| (header.revision(), Instant::now()));
+            }
+            _ => self.seen = Some((revision, Instant::now())),
+        }
+        Ok(horizon)
+    }
+
+    /// The place of the newest step that is at least the retention old.
+    fn first_old_step(&self, steps: &[Step]) -> Option<usize> {
+        let mut age = Duration::ZERO;
+        steps.iter().position(|step| {
+            let is_old = age >= self.retention;
+            age += Duration::from_millis(step.milliseconds);
+            is_old
+        })
+    }
+
+    fn with_step(&self, mut steps: Vec<Step>, newest: Step) -> Vec<Step> {
+        steps.insert(0, newest);
+        steps.truncate(self.first_old_step(&steps).map_or(usize::MAX, |place| place + 1));
+        if steps.len() > STEPS_MAX {
+            let removed = steps.remove(STEPS_MAX - 1);
+            steps[STEPS_MAX - 2].milliseconds += removed.milliseconds;
+        }
+        steps
+    }
+}

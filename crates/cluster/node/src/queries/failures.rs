@@ -1,0 +1,156 @@
+//! Telling a query that kills its coordinators from one that is merely unlucky.
+//!
+//! Nobody can tell whether a dead coordinator was killed by its query. But a query that does kill
+//! stops at the same place each time, and one that is unlucky keeps advancing. So each attempt saves
+//! a *mark* of how far the query has ever come, and failures are forgiven only well past that.
+
+use std::collections::VecDeque;
+
+use contrail_api::Progress;
+use contrail_peers::PeerId;
+use serde::{Deserialize, Serialize};
+
+/// From this many deaths on, a query gets a coordinator that has no other suspect, so that a
+/// guilty one cannot take an innocent one down with it to the end.
+pub(super) const DEATHS_TO_SUSPECT: usize = 3;
+pub(super) const DEATHS_TO_FAIL: usize = 6;
+const LOST_COORDINATORS_MAX: usize = 4 * DEATHS_TO_FAIL;
+/// The mark moves in steps of at least one part in this many, which spares etcd.
+const STEP_DIVISOR: u32 = 32;
+/// A coordinator dies up to a check after it has saved the mark. So an attempt is further than the
+/// dead ones only if it lives for this many checks beyond the mark.
+const CHECKS_TO_SURVIVE: usize = 2;
+
+/// What has gone wrong since the query last got further than ever before.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct FailureHistory {
+    /// The last coordinator, unless it let go in good order.
+    holder: Option<PeerId>,
+    /// Earlier ones that did not.
+    lost: Vec<PeerId>,
+    /// Attempts that ended in a way that the next may not, as when the store is out of reach.
+    pub(super) transient_failures: u32,
+    /// The mark.
+    pub(super) furthest: Advance,
+}
+
+/// How far an attempt has come. It is compared field by field.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Advance {
+    answer_bytes: u64,
+    epochs_crossed: u32,
+    instructions: u64,
+}
+
+/// How far an attempt had come at each of its last few checks, the oldest first.
+pub(super) struct RecentAdvances(VecDeque<Advance>);
+
+impl FailureHistory {
+    pub(super) fn lost(&self) -> &[PeerId] {
+        &self.lost
+    }
+
+    /// The lost coordinators that are no longer members. One that was only paused is no death.
+    pub(super) fn deaths(&self, is_member: impl Fn(PeerId) -> bool) -> usize {
+        self.lost.iter().filter(|&&node| !is_member(node)).count()
+    }
+
+    pub(super) fn let_go(&mut self) {
+        self.holder = None;
+    }
+
+    pub(super) fn is_clear(&self) -> bool {
+        self.lost.is_empty() && self.transient_failures == 0
+    }
+
+    /// If the attempt is well past the mark, moves the mark, forgives everything, and says so.
+    pub(super) fn move_mark(&mut self, RecentAdvances(recent): &RecentAdvances) -> bool {
+        let (oldest, newest) = (recent[0], recent[CHECKS_TO_SURVIVE]);
+        let judged = if self.is_clear() { newest } else { oldest };
+        let is_further = judged > self.furthest.one_step_on();
+        if is_further {
+            let furthest = judged.max(newest);
+            *self = FailureHistory { holder: self.holder, furthest, ..FailureHistory::default() };
+        }
+        is_further
+    }
+
+    pub(super) fn pass_to(&mut self, successor: PeerId) {
+        if let Some(node) = self.holder.replace(successor) {
+            self.lost.retain(|&earlier| earlier != node);
+            self.lost.insert(0, node);
+            self.lost.truncate(LOST_COORDINATORS_MAX);
+        }
+    }
+}
+
+impl Advance {
+    fn one_step_on(self) -> Advance {
+        let step_on = |count: u64| count.saturating_add(count / u64::from(STEP_DIVISOR));
+        Advance {
+            answer_bytes: step_on(self.answer_bytes),
+            epochs_crossed: self.epochs_crossed + self.epochs_crossed / STEP_DIVISOR,
+            instructions: step_on(self.instructions),
+        }
+    }
+}
+
+impl RecentAdvances {
+    pub(super) fn new() -> RecentAdvances {
+        RecentAdvances([Advance::default(); CHECKS_TO_SURVIVE + 1].into())
+    }
+
+    pub(super) fn push(&mut self, progress: &Progress) {
+        let crossed = [progress.forward_epochs, progress.backward_epochs];
+        self.0.pop_front();
+        self.0.push_back(Advance {
+            answer_bytes: progress.answer_bytes.0,
+            epochs_crossed: crossed.into_iter().flatten().sum(),
+            instructions: progress.instructions_done.0,
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What an attempt writes from one check to the next.
+    const PACE: u64 = 400;
+
+    /// The deaths that each coordinator finds, when each writes the answer from its start and dies
+    /// where `reached` says. The checks of each fall at other places.
+    fn counts(reached: impl Fn(u64) -> u64) -> Vec<usize> {
+        let mut failures = FailureHistory::default();
+        let attempt = |node| {
+            failures.pass_to(PeerId(node));
+            let (deaths, mut recent) = (failures.deaths(|_| false), RecentAdvances::new());
+            for bytes in (node * 130 % PACE..=reached(node)).step_by(PACE as usize) {
+                recent.push(&Progress { answer_bytes: bytes.into(), ..Progress::default() });
+                failures.move_mark(&recent);
+            }
+            deaths
+        };
+        (1..=20).map(attempt).collect()
+    }
+
+    #[test]
+    fn only_a_query_that_stops_advancing_is_blamed() {
+        for point in [300, 3000, 30_000] {
+            assert_eq!(counts(|_| point)[DEATHS_TO_FAIL], DEATHS_TO_FAIL, "at {point}");
+        }
+        let worst = |reached: fn(u64) -> u64| counts(reached).into_iter().max().unwrap();
+        assert!(worst(|attempt| attempt * 4 * PACE) < DEATHS_TO_SUSPECT);
+        assert!(worst(|attempt| attempt * PACE) < DEATHS_TO_FAIL);
+    }
+
+    #[test]
+    fn pauses_handovers_and_repeats_are_not_deaths() {
+        let mut failures = FailureHistory::default();
+        [1, 2, 1, 2, 1, 3].into_iter().for_each(|node| failures.pass_to(PeerId(node)));
+        failures.let_go();
+        failures.pass_to(PeerId(4));
+        assert_eq!(failures.deaths(|_| false), 2);
+        assert_eq!(failures.deaths(|node| node == PeerId(1)), 1);
+    }
+}

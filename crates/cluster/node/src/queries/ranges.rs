@@ -1,0 +1,58 @@
+//! Dividing a query's sinks into ranges, in the same way for as long as the query is kept.
+//!
+//! Several machines may each read some of the ranges, so all must be told the same. Whoever asks first
+//! has the division found and saved. It comes from the recording, or if that is gone from the answer.
+
+use contrail_answers::Answer;
+use contrail_api::{ApiError, ErrorCode};
+use contrail_engine::QueryId;
+use contrail_query::{Observed, Range};
+
+use super::Queries;
+use super::coordinator::explain;
+use super::query_store::QuerySnapshot;
+use super::sinks::Division;
+use crate::http::recordings::refusal;
+use crate::stored::unavailable;
+
+impl Queries {
+    pub(crate) async fn division(&self, id: QueryId) -> Result<Division, ApiError> {
+        let snapshot = self.query_store.read(id).await?;
+        let record = &snapshot.record;
+        let has_recording = async || self.query_store.recording_exists(record.recording).await;
+        if record.is_on_demand() && !has_recording().await? {
+            return Err(lost("is computed as it is read"));
+        }
+        if let Some(saved) = self.query_store.division(id).await? {
+            return Ok(saved);
+        }
+        let division = match record.sinks(&self.parts.engine).await {
+            Ok(sinks) => sinks.division(),
+            Err(failure) if has_recording().await? => return Err(explain(failure)),
+            // The query may have ended since it was read.
+            Err(_) => self.division_of_answer(self.query_store.read(id).await?).await?,
+        };
+        self.query_store.save_division(id, division).await
+    }
+
+    async fn division_of_answer(&self, snapshot: QuerySnapshot) -> Result<Division, ApiError> {
+        let QuerySnapshot { id, record, index, .. } = snapshot;
+        let Some(ending) = record.ending else {
+            return Err(refusal(contrail_catalog::Error::UnknownRecording(record.recording)));
+        };
+        ending.outcome?;
+        let sinks =
+            async { Answer::open(self.part_store(id), &index)?.first_and_last_sinks().await };
+        match sinks.await {
+            Ok(_) if record.query.observed != Observed::Outputs => Ok(Division(None)),
+            Ok(sinks) => Ok(Division(sinks.map(|(first, last)| Range { first, last }))),
+            Err(contrail_answers::Error::Lost(_)) => Err(lost("is not in the store")),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+}
+
+fn lost(how: &str) -> ApiError {
+    let reason = format!("the answer {how}, and its recording has been deleted");
+    ApiError::new(ErrorCode::AnswerLost, reason)
+}
