@@ -1,10 +1,11 @@
 """Reaching a cluster, or the server of `contrail ui`."""
 
 import os
+import re
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 from urllib.parse import urlsplit
 
 from contrail.answer import Answer
@@ -39,19 +40,44 @@ class Client:
 
     def recording(self, wanted: str) -> Recording:
         """The one recording that has `wanted` as its ID, its name, or the start of its ID."""
-        found = [
-            recording
-            for recording in self.recordings()
-            if recording.name == wanted
-            or (len(wanted) >= SHORTEST_ID and recording.id.startswith(wanted))
-        ]
-        if len(found) != 1:
-            raise ContrailError("unknown_recording", f"{len(found)} recordings fit {wanted!r}")
-        return found[0]
+        if re.fullmatch("[0-9a-f]{64}", wanted):
+            found = [self._transport.call("GET", f"/v1/recordings/{wanted}")]
+        else:
+            found = self._claims_that_fit(wanted)
+        if not found:
+            raise ContrailError("unknown_recording", f"no recording fits {wanted!r}")
+        if len({claim["id"] for claim in found}) > 1:
+            listed = "".join(f"\n  {one['id']}  {one['name']}, of {one['owner']}" for one in found)
+            raise ContrailError("unknown_recording", f"{wanted!r} may be any of these:{listed}")
+        return Recording(self._transport, found[0]["id"], found[0]["name"])
 
     def answer(self, query_id: str) -> Answer:
         """The answer to a query that was submitted earlier, from anywhere."""
         return Answer(self._transport, self._transport.call("GET", f"/v1/queries/{query_id}"))
+
+    def _claims_that_fit(self, wanted: str) -> list[dict[str, Any]]:
+        claims = self._transport.call("GET", "/v1/recordings")["recordings"]
+        named = [claim for claim in claims if claim["name"] == wanted]
+        rivals = [claim for claim in claims for one in named if claim["owner"] != one["owner"]]
+        # Anybody can take a name first, or one that reads as the command line's NAME@TIME.
+        displaced = [claim for claim in rivals if _requested_name(claim) == wanted]
+        stem = wanted.rpartition("@")[0]
+        timed = [
+            claim
+            for claim in rivals
+            if stem and stem in (claim["name"], _requested_name(claim), *claim["labels"].values())
+        ]
+        if displaced or timed:
+            user = self._transport.call("GET", "/v1/session")["user"]
+            if named[0]["owner"] != user:
+                named += timed + [claim for claim in displaced if claim["owner"] == user]
+        is_id = len(wanted) >= SHORTEST_ID
+        return named + [claim for claim in claims if is_id and claim["id"].startswith(wanted)]
+
+
+def _requested_name(claim: dict[str, Any]) -> str:
+    """The name without the suffix that it got because it was taken; empty if it has none."""
+    return str(claim["name"].rpartition("~")[0])
 
 
 def connect(place: str | os.PathLike[str] | None = None) -> Client:

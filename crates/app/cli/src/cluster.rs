@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::anyhow;
-use contrail_api::{ClaimChoice, RecordingFilter, SavedRecording};
+use contrail_api::{ClaimChoice, SavedRecording};
 use contrail_client::Client;
 use contrail_recording::RecordingId;
 use contrail_settings::{ClientSettings, Secret};
 
-use crate::{exit::bad_input, moment::Moment, values, words};
+use crate::{exit::bad_input, names, values, words};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Cluster {
@@ -31,8 +31,16 @@ impl Cluster {
         Client::new(&self.load()?.1).map_err(bad_input)
     }
 
+    /// For a command that may outlive its token, or the cluster's certificates.
+    pub(crate) fn lasting_client(&self) -> anyhow::Result<Client> {
+        let (path, settings) = self.load()?;
+        Client::following(path, &settings).map_err(bad_input)
+    }
+
     pub(crate) fn save_token(&self, token: Secret) -> anyhow::Result<()> {
         let (path, settings) = self.load()?;
+        // Whoever reads the file through another link must get the new token too.
+        let path = &path.canonicalize()?;
         Ok(contrail_settings::write(path, &ClientSettings { token, ..settings })?)
     }
 
@@ -63,27 +71,11 @@ pub(crate) async fn find_claim(
     if let Ok(id) = wanted.parse() {
         return Ok((id, ClaimChoice::default(), client.recording(id).await?));
     }
-    let all = client.recordings().await?;
-    let is_id = |claim: &SavedRecording| {
-        wanted.len() >= RecordingId::DIGITS_MIN && claim.id.starts_with(wanted)
-    };
-    let mut found: Vec<_> =
-        all.iter().filter(|claim| claim.name == wanted || is_id(claim)).collect();
-    if let (true, Some((name, time))) = (found.is_empty(), wanted.rsplit_once('@')) {
-        let filter = RecordingFilter { of: Some(name.into()), ..RecordingFilter::default() };
-        let moment = time.parse::<Moment>().map_err(|problem| bad_input(anyhow!(problem)))?;
-        found = moment.select(all.iter().filter(|claim| filter.fits(claim)).collect());
-    }
-    let Some(&first) = found.first() else {
-        return Err(bad_input(anyhow!(
-            "there is no recording {wanted} on this cluster; `contrail recordings` lists them"
-        )));
-    };
-    if found.iter().any(|claim| claim.id != first.id) {
-        let names = Vec::from_iter(found.iter().map(|claim| claim.name.as_str())).join(", ");
-        return Err(bad_input(anyhow!("{wanted} may be any of these recordings: {names}")));
-    }
-    let is_one_claim = found.len() == 1 && (first.name == wanted || !is_id(first));
+    let (all, session) = tokio::try_join!(client.recordings(), client.session())?;
+    let found = names::resolve(&all, &session.user, wanted).map_err(bad_input)?;
+    let first = found[0];
+    let is_one_claim =
+        found.len() == 1 && (first.name == wanted || !names::begins_id(wanted, first));
     let choice = ClaimChoice { name: is_one_claim.then(|| first.name.clone()) };
     Ok((first.id.parse().map_err(anyhow::Error::msg)?, choice, first.clone()))
 }

@@ -13,7 +13,9 @@ use contrail_recording::Recording;
 use indicatif::ProgressBar;
 use object_store::ObjectStore;
 
-use crate::{executor, exit::bad_input, progress, remote::DeliverText, target::Deliver, values};
+use crate::{
+    executor, exit::bad_input, files, progress, remote::DeliverText, target::Deliver, values,
+};
 
 /// What `--memory` sets aside, beside the sequential pass, for code, threads and output.
 const PROGRAM_BYTES: u64 = 32 << 20;
@@ -122,7 +124,7 @@ impl Resources {
     pub(crate) fn write_trace(&self, monitor: &Monitor) -> anyhow::Result<()> {
         let Some(path) = &self.trace else { return Ok(()) };
         let trace = monitor.trace(&|_| "this machine".into());
-        std::fs::write(path, trace).with_context(|| format!("cannot write {}", path.display()))
+        files::write(path, trace.as_ref())
     }
 
     pub(crate) fn start(

@@ -1,6 +1,6 @@
 //! The time in "the recording of routing-7 at 11:45".
 
-use std::str::FromStr;
+use std::{collections::HashMap, str::FromStr};
 
 use contrail_api::SavedRecording;
 use jiff::civil;
@@ -41,11 +41,16 @@ impl FromStr for Moment {
 }
 
 impl Moment {
-    /// The claims whose runs span the moment. A time of day means the last day on which any does.
+    /// The claims whose runs span the moment. A time of day means the last day on which any of
+    /// the same owner's does, so that nobody's claims can hide another's.
     pub(crate) fn select(self, mut claims: Vec<&SavedRecording>) -> Vec<&SavedRecording> {
         let within = |claim: &SavedRecording| self.within(claim.first_time?.0, claim.last_time?.0);
-        let latest = claims.iter().filter_map(|claim| within(claim)).max();
-        claims.retain(|claim| latest.is_some() && within(claim) == latest);
+        let mut latest: HashMap<&str, Option<u64>> = HashMap::new();
+        for &claim in &claims {
+            let known = latest.entry(&claim.owner).or_default();
+            *known = within(claim).max(*known);
+        }
+        claims.retain(|claim| within(claim).is_some() && within(claim) == latest[&*claim.owner]);
         claims
     }
 

@@ -2,15 +2,15 @@
 
 use std::{
     io::{self, IsTerminal, Write},
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use anyhow::{Context, anyhow};
 use contrail_query::Row;
-use tempfile::TempPath;
 
 use crate::{
     exit::bad_input,
+    files::{Draft, writing},
     listing, output, remote,
     table::{Destination, Encoding, Events, Table},
 };
@@ -45,8 +45,7 @@ pub(crate) enum Format {
 
 pub(crate) struct Printer {
     encoder: Encoder,
-    /// The file that is being written, and the name that it gets when it is complete.
-    unfinished: Option<(TempPath, PathBuf)>,
+    unfinished: Option<Draft>,
     rows: u64,
 }
 
@@ -85,12 +84,13 @@ impl Form {
         }
         let (destination, unfinished): (Destination, _) = match &self.out {
             None => (Box::new(output::Stream), None),
+            Some(path) if path.exists() && !path.is_file() => {
+                let refusal = anyhow!("it is not an ordinary file").context(writing(path));
+                return Err(bad_input(refusal));
+            }
             Some(path) => {
-                let (file, temporary) = create_beside(path)
-                    .with_context(|| format!("cannot write {}", path.display()))
-                    .map_err(bad_input)?
-                    .into_parts();
-                (Box::new(file), Some((temporary, path.clone())))
+                let (file, draft) = Draft::create(path)?;
+                (Box::new(file), Some(draft))
             }
         };
         let encoder = match format {
@@ -101,16 +101,6 @@ impl Form {
         };
         Ok(Printer { encoder, unfinished, rows: 0 })
     }
-}
-
-fn create_beside(path: &Path) -> anyhow::Result<tempfile::NamedTempFile> {
-    use std::os::unix::fs::PermissionsExt;
-
-    anyhow::ensure!(!path.exists() || path.is_file(), "it is not an ordinary file");
-    let folder = path.parent().filter(|&folder| folder != "").unwrap_or(Path::new("."));
-    // The umask applies, as it does to any new file.
-    let permissions = std::fs::Permissions::from_mode(0o666);
-    Ok(tempfile::Builder::new().suffix(".partial").permissions(permissions).tempfile_in(folder)?)
 }
 
 impl Printer {
@@ -172,7 +162,6 @@ impl Printer {
             Encoder::Table(table) => table.finish(),
         }
         .map_err(output::reveal_closed_pipe)?;
-        let Some((temporary, path)) = unfinished else { return Ok(()) };
-        temporary.persist(&path).with_context(|| format!("cannot write {}", path.display()))
+        unfinished.map_or(Ok(()), Draft::publish)
     }
 }

@@ -1,5 +1,6 @@
 //! Choosing a node, and choosing another.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,24 +11,19 @@ use contrail_settings::ClientSettings;
 use futures::FutureExt;
 use futures::future::select_ok;
 use rand::seq::SliceRandom;
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Method, RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
+use crate::connections::{CONNECT_TIMEOUT, Connections};
 
 /// How long a request is retried, unless [`Client::with_retry_timeout`] says otherwise.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a node that answers pings may take over an ordinary request.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const BULK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(300);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const PING_INTERVAL: Duration = Duration::from_millis(400);
-const PING_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A ping waits behind the uploads on its connection, so it needs longer there.
-const BULK_PING_TIMEOUT: Duration = Duration::from_secs(8);
 /// Each node's head start over the next in the race of health checks.
 const RACE_STAGGER: Duration = Duration::from_millis(50);
 /// Whenever a node has been silent this long, it must win a race to keep its client.
@@ -47,6 +43,7 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug)]
 pub struct Client {
     nodes: Arc<[Node]>,
+    connections: Arc<Connections>,
     chosen: Arc<Mutex<Choice>>,
     retry_timeout: Duration,
 }
@@ -55,8 +52,7 @@ pub struct Client {
 #[derive(Clone, Debug)]
 pub struct Node {
     url: String,
-    prompt: reqwest::Client,
-    bulk: reqwest::Client,
+    connections: Arc<Connections>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -69,20 +65,28 @@ enum Choice {
 impl Client {
     /// Connections are made when first used.
     pub fn new(settings: &ClientSettings) -> Result<Client, Error> {
+        Client::over(settings, Connections::new(settings, None)?)
+    }
+
+    /// Like [`Client::new`], for the `settings` of `file`. Whenever its token is refused or no node
+    /// can be reached, it takes the token and the authority that the file then has.
+    pub fn following(file: &Path, settings: &ClientSettings) -> Result<Client, Error> {
+        Client::over(settings, Connections::new(settings, Some(file.into()))?)
+    }
+
+    fn over(settings: &ClientSettings, connections: Connections) -> Result<Client, Error> {
         if settings.nodes.is_empty() {
             return Err(Error::Settings("no node is listed".into()));
         }
-        let prompt = connections(settings, PING_TIMEOUT)?;
-        let bulk = connections(settings, BULK_PING_TIMEOUT)?;
+        let connections = Arc::new(connections);
         let node = |url: &String| Node {
             url: url.trim_end_matches('/').into(),
-            prompt: prompt.clone(),
-            bulk: bulk.clone(),
+            connections: connections.clone(),
         };
         let mut nodes: Vec<Node> = settings.nodes.iter().map(node).collect();
         nodes.shuffle(&mut rand::rng());
         let chosen = Arc::new(Mutex::new(Choice::Open(0)));
-        Ok(Client { nodes: nodes.into(), chosen, retry_timeout: RETRY_TIMEOUT })
+        Ok(Client { nodes: nodes.into(), connections, chosen, retry_timeout: RETRY_TIMEOUT })
     }
 
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Client {
@@ -123,6 +127,7 @@ impl Client {
         // The nodes that took the request and gave no answer, the latest last.
         let mut silenced = Vec::new();
         loop {
+            let generation = self.connections.generation();
             let chosen = match silenced.last_chunk::<SILENCED_NODES_MAX>() {
                 Some(latest) => self.choose_unless_stopped(latest).await,
                 None => self.choose().await,
@@ -143,11 +148,19 @@ impl Client {
                             self.abandon(index).await;
                             problem
                         }
+                        Err(Error::Api(error))
+                            if error.code == ErrorCode::Unauthenticated
+                                && self.connections.renew(generation) =>
+                        {
+                            continue;
+                        }
                         outcome => return Ok((outcome?, index)),
                     }
                 }
                 Err(problem) => problem,
             };
+            // The nodes may have certificates from an authority that only the file knows yet.
+            self.connections.renew(generation);
             if Instant::now() + pause >= deadline {
                 return Err(Error::Unreachable(problem));
             }
@@ -246,17 +259,23 @@ impl Client {
 impl Node {
     /// A request with a small body and a small answer.
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.prompt.request(method, format!("{}{path}", self.url)).timeout(ATTEMPT_TIMEOUT)
+        self.connections
+            .prompt()
+            .request(method, format!("{}{path}", self.url))
+            .timeout(ATTEMPT_TIMEOUT)
     }
 
     /// A request that moves megabytes, on a connection of its own.
     pub fn bulk(&self, method: Method, path: &str) -> RequestBuilder {
-        self.bulk.request(method, format!("{}{path}", self.url)).timeout(BULK_ATTEMPT_TIMEOUT)
+        self.connections
+            .bulk()
+            .request(method, format!("{}{path}", self.url))
+            .timeout(BULK_ATTEMPT_TIMEOUT)
     }
 
     /// A `GET` whose body may take any time.
     pub fn stream(&self, path: &str) -> RequestBuilder {
-        self.prompt.get(format!("{}{path}", self.url))
+        self.connections.prompt().get(format!("{}{path}", self.url))
     }
 }
 
@@ -281,31 +300,6 @@ async fn attempt<T, F: Future<Output = reqwest::Result<T>>>(
         Ok(Ok(error)) => Err(Error::Api(error)),
         _ => Err(Error::Unreachable(format!("a node answered {status} without a reason"))),
     }
-}
-
-fn connections(
-    settings: &ClientSettings,
-    ping_timeout: Duration,
-) -> Result<reqwest::Client, Error> {
-    let mut bearer = HeaderValue::try_from(format!("Bearer {}", settings.token.reveal()))
-        .map_err(|_| Error::Settings("the token holds a character that no token has".into()))?;
-    bearer.set_sensitive(true);
-    let unusable = |error| Error::Settings(describe(error));
-    reqwest::Client::builder()
-        .tls_certs_only(
-            Certificate::from_pem_bundle(settings.ca_certificate.as_bytes()).map_err(unusable)?,
-        )
-        .https_only(true)
-        .no_proxy()
-        .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
-        .connect_timeout(CONNECT_TIMEOUT)
-        .http2_prior_knowledge()
-        .http2_initial_stream_window_size(4 << 20)
-        .http2_initial_connection_window_size(1 << 30)
-        .http2_keep_alive_interval(PING_INTERVAL)
-        .http2_keep_alive_timeout(ping_timeout)
-        .build()
-        .map_err(unusable)
 }
 
 /// The error with its causes, which is where "connection refused" and the like are.

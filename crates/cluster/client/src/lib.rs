@@ -4,6 +4,7 @@
 //! A paused node gives no error. It is passed over by racing health checks, at the start and
 //! whenever it is silent, so that a request may take long without being given up.
 
+mod connections;
 mod failover;
 mod queries;
 mod recordings;

@@ -40,6 +40,12 @@ impl Forger {
         Forger { contents: original.contents().clone(), original, store }
     }
 
+    fn put(&self, name: &str, bytes: Vec<u8>) {
+        use object_store::ObjectStoreExt;
+
+        crate::storage::block_on(self.storage().store.put(&name.into(), bytes.into())).unwrap();
+    }
+
     fn storage(&self) -> &Storage {
         self.original.storage()
     }
@@ -50,7 +56,7 @@ impl Forger {
         piece.chunk.unpack(&stored, piece.len, &mut content).unwrap();
         edit(&mut content);
         let (chunk, stored) = Chunk::pack(&content).unwrap();
-        self.storage().put(chunk.name(), stored).wait().unwrap();
+        self.put(&chunk.name(), stored);
         Piece { chunk, len: content.len() as u32 }
     }
 
@@ -83,7 +89,7 @@ impl Forger {
     }
 
     fn open(&self, manifest: Vec<u8>) -> Result<Recording, Error> {
-        self.storage().put(MANIFEST_NAME.into(), manifest).wait().unwrap();
+        self.put(MANIFEST_NAME, manifest);
         block_on(Recording::open(self.store.clone()))
     }
 }

@@ -101,7 +101,7 @@ pub fn record(
 /// is cut short. So a failure leaves the last of those.
 ///
 /// A store that fails is tried again for twenty minutes, and the guest runs on until 1 GiB waits for
-/// it. With live traffic, a span of time is measured by the host's clock, so that a guest that has
+/// it. If it refuses the token, those minutes begin only once the guest waits. With live traffic, a span of time is measured by the host's clock, so that a guest that has
 /// fallen idle is saved too.
 pub fn record_continuously(
     store: Arc<dyn ObjectStore>,

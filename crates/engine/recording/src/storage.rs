@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, local::LocalFileSystem};
+use object_store::{GetOptions, ObjectStore, local::LocalFileSystem};
 use tokio::{
     runtime::{Builder, Handle, Runtime, RuntimeFlavor},
     task::JoinHandle,
@@ -105,14 +105,6 @@ impl Storage {
         work: impl FnOnce() -> Result<T, Error> + Send + 'static,
     ) -> Task<T> {
         Task(self.runtime.spawn_blocking(work))
-    }
-
-    pub(crate) fn put(&self, name: String, bytes: impl Into<Bytes>) -> Task<()> {
-        let (store, bytes) = (self.store.clone(), bytes.into());
-        self.spawn(async move {
-            let outcome = store.put(&name.as_str().into(), bytes.into()).await;
-            outcome.map(drop).map_err(|error| Error::store(format!("write {name}"), error))
-        })
     }
 
     pub(crate) fn fetch_manifest(&self) -> Task<Option<Bytes>> {

@@ -8,7 +8,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -16,7 +16,8 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use tokio::sync::Semaphore;
+use object_store::ObjectStoreExt;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     Chunk, Error, Listener, Notice,
@@ -56,6 +57,7 @@ pub(crate) struct Writer {
     backlog_bytes: Semaphore,
     stored_bytes: AtomicU64,
     is_failing: AtomicBool,
+    has_run_ended: AtomicBool,
     /// The first failure, after which nothing is tried again.
     failure: OnceLock<Error>,
 }
@@ -75,6 +77,7 @@ impl Uploader {
             backlog_bytes: Semaphore::new(MAX_BACKLOG_BYTES),
             stored_bytes: AtomicU64::new(0),
             is_failing: AtomicBool::new(false),
+            has_run_ended: AtomicBool::new(false),
             failure: OnceLock::new(),
         };
         Uploader {
@@ -144,23 +147,36 @@ impl Drop for Uploader {
 impl Writer {
     pub(crate) async fn put(&self, name: String, bytes: Bytes) -> Result<(), Error> {
         let _request = self.requests.acquire().await;
-        let began = Instant::now();
+        let mut began = Instant::now();
         loop {
             if let Some(failure) = self.failure.get() {
                 return Err(failure.clone());
             }
-            match self.storage.put(name.clone(), bytes.clone()).join().await {
-                Ok(()) => return Ok(()),
-                Err(error) if self.listener.is_none() || began.elapsed() > GIVE_UP_AFTER => {
-                    return Err(error);
-                }
-                Err(error) if !self.is_failing.swap(true, Ordering::Relaxed) => {
-                    self.tell(Notice::Retrying(&error));
-                }
-                Err(_) => {}
+            let written = self.storage.store.put(&name.as_str().into(), bytes.clone().into()).await;
+            let Err(cause) = written else { return Ok(()) };
+            // A new token comes from a person, who may be hours away.
+            let needs_token = matches!(cause, object_store::Error::Unauthenticated { .. });
+            if needs_token && !self.is_waited_for() {
+                began = Instant::now();
+            }
+            let error = Error::store(format!("write {name}"), cause);
+            if self.listener.is_none() || began.elapsed() > GIVE_UP_AFTER {
+                return Err(error);
+            }
+            if !self.is_failing.swap(true, Ordering::Relaxed) {
+                self.tell(Notice::Retrying(&error));
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }
+    }
+
+    pub(crate) fn note_end_of_run(&self) {
+        self.has_run_ended.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the recorder can do nothing more until the store takes writes again.
+    fn is_waited_for(&self) -> bool {
+        self.has_run_ended.load(Ordering::Relaxed) || self.backlog_bytes.available_permits() == 0
     }
 
     pub(crate) fn tell(&self, notice: Notice<'_>) {
@@ -191,5 +207,43 @@ impl Ticket {
 impl fmt::Debug for Ticket {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Ticket({:?})", self.0.peek())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::{Extensions, path::Path};
+
+    use super::*;
+    use crate::WholeObjects;
+
+    #[derive(Debug)]
+    struct Refusing;
+
+    impl fmt::Display for Refusing {
+        fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a store that refuses the token")
+        }
+    }
+
+    #[async_trait::async_trait]
+    impl WholeObjects for Refusing {
+        async fn read(&self, _: &Path, _: &Extensions) -> object_store::Result<Bytes> {
+            unreachable!("a writer reads nothing")
+        }
+
+        async fn write(&self, path: &Path, _: Bytes) -> object_store::Result<()> {
+            let (path, source) = (path.to_string(), "the token has expired".into());
+            Err(object_store::Error::Unauthenticated { path, source })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_token_is_waited_out_while_the_guest_can_run() {
+        let uploader = Uploader::new(&Storage::new(Refusing.into_store()), Some(Box::new(|_| {})));
+        let mut put = std::pin::pin!(uploader.writer().put("chunk".into(), Bytes::new()));
+        assert!(tokio::time::timeout(10 * GIVE_UP_AFTER, &mut put).await.is_err());
+        uploader.writer().note_end_of_run();
+        assert!(tokio::time::timeout(2 * GIVE_UP_AFTER, put).await.unwrap().is_err());
     }
 }

@@ -1,7 +1,8 @@
 //! `contrail expand`
 
 use std::{
-    path::PathBuf,
+    io::{self, Write},
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -18,11 +19,15 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     cluster::Cluster,
     exit::bad_input,
-    output,
+    files, output,
     printer::{Form, Format},
     progress, remote, words,
 };
 
+/// Shards cannot ask each other, so their division must follow from what they have in common.
+const RANGES_PER_SHARD: u32 = 16;
+/// Holds a folder's [`Division`]. Readers of tables pass over a hidden file.
+const DIVISION_NAME: &str = ".contrail-expand.json";
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
@@ -35,7 +40,7 @@ pub(crate) struct Arguments {
     /// How many ranges to read at once; each counts in your share as a query does
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     jobs: u32,
-    /// How many ranges to divide the answer into [default: twice --jobs, for each shard]
+    /// How many ranges to divide the answer into [default: twice --jobs, or 16 for each shard]
     #[arg(long, value_name = "N")]
     ranges: Option<u32>,
     /// Read only every Nth range, from the Ith on
@@ -52,6 +57,15 @@ pub(crate) struct Arguments {
     json: bool,
     #[command(flatten)]
     cluster: Cluster,
+}
+
+/// What the files of one folder are parts of. All shards that write there must have the same.
+#[derive(Debug, Serialize)]
+struct Division<'a> {
+    query: &'a str,
+    format: &'a str,
+    shards: u32,
+    ranges: &'a [SinkRange],
 }
 
 /// All of it is exact, and about canonical text.
@@ -81,11 +95,16 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let summary = await_answer(&client, &query).await?;
     eprintln!("The answer has {}.", remote::describe_answer(&summary));
     let began = Instant::now();
-    let count = ranges.unwrap_or(jobs.saturating_mul(shards).saturating_mul(2));
-    let all = client.ranges(&query, count).await?.into_iter().enumerate();
-    let own: Vec<_> = all.skip(shard as usize - 1).step_by(shards as usize).collect();
+    let usual = match shards {
+        1 => jobs.saturating_mul(2),
+        _ => shards.saturating_mul(RANGES_PER_SHARD),
+    };
+    let all = client.ranges(&query, ranges.unwrap_or(usual)).await?;
+    let own = all.iter().copied().enumerate().skip(shard as usize - 1).step_by(shards as usize);
+    let own: Vec<_> = own.collect();
     if let Some(folder) = &out {
-        prepare(folder, shards)
+        Division { query: &query, format: format.extension(), shards, ranges: &all }
+            .claim(folder)
             .with_context(|| format!("cannot use {}", folder.display()))
             .map_err(bad_input)?;
     }
@@ -128,11 +147,38 @@ async fn await_answer(client: &Client, id: &str) -> anyhow::Result<AnswerSummary
     }
 }
 
-/// Files of an earlier run would pass for parts of this answer. Shards may share a folder.
-fn prepare(folder: &std::path::Path, shards: u32) -> anyhow::Result<()> {
-    std::fs::create_dir_all(folder)?;
-    ensure!(shards > 1 || folder.read_dir()?.next().is_none(), "it is not empty");
-    Ok(())
+impl Division<'_> {
+    /// Marks an empty folder as this division's, or checks that it is so marked.
+    fn claim(&self, folder: &Path) -> anyhow::Result<()> {
+        std::fs::create_dir_all(folder)?;
+        let (path, own) = (folder.join(DIVISION_NAME), serde_json::to_vec(self)?);
+        // Another shard marks the folder before it writes a part, so the mark is looked for last.
+        let is_empty = holds_only_drafts(folder)?;
+        if !path.try_exists()? {
+            ensure!(is_empty, "it is not empty");
+            let mut draft = files::temporary_in(folder)?;
+            draft.write_all(&own)?;
+            match draft.persist_noclobber(&path) {
+                Err(lost) if lost.error.kind() == io::ErrorKind::AlreadyExists => {}
+                other => _ = other?,
+            }
+        }
+        ensure!(
+            std::fs::read(&path)? == own,
+            "it is for another query, format, number of shards or division into ranges, as \
+             {DIVISION_NAME} in it says"
+        );
+        Ok(())
+    }
+}
+
+fn holds_only_drafts(folder: &Path) -> io::Result<bool> {
+    for entry in folder.read_dir()? {
+        if !entry?.file_name().to_string_lossy().ends_with(files::DRAFT_SUFFIX) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 async fn read_range(

@@ -1,7 +1,7 @@
 //! `contrail generate`
 
 use std::{
-    fs::{self, File},
+    fs::File,
     path::{Path, PathBuf},
 };
 
@@ -14,7 +14,11 @@ use contrail_workload::{Generator, Guest, Incident, Workload};
 use indicatif::ProgressBar;
 
 use super::record::Destination;
-use crate::{exit::bad_input, progress, values};
+use crate::{
+    exit::bad_input,
+    files::{self, Draft, NewFolders, writing},
+    progress, values,
+};
 
 /// Moving the bar reads the clock, which is too slow to do for every message.
 const INSTRUCTIONS_PER_TICK: u64 = 1 << 20;
@@ -57,32 +61,22 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options =
         arguments.checkpoint_every.map_or(workload.options(), |cadence| Options { cadence });
     // A path that cannot be written should fail now, and not after an hour of recording.
-    if let Some(folder) = &incidents {
-        fs::create_dir_all(folder).with_context(|| writing(folder)).map_err(bad_input)?;
-    }
-    let create = |path| File::create(path).with_context(|| writing(path)).map_err(bad_input);
-    let copy = traffic_out.as_deref().map(create).transpose()?;
+    let create = |path| NewFolders::create(path).with_context(|| writing(path)).map_err(bad_input);
+    let made = incidents.as_deref().map(create).transpose()?;
+    // A traffic file has no end marker, so part of one would pass for the whole.
+    let (copy, draft) = traffic_out.as_deref().map(Draft::create).transpose()?.unzip();
 
     let bar = progress::bar("generating", Some(instructions));
     let mut traffic = Metered { generator: Generator::new(workload, copy)?, bar: &bar, shown: 0 };
-    if let Err(error) =
-        arguments.destination.record(guest.elf(), &mut traffic, &options, &bar).await
-    {
-        // A traffic file has no end marker, so part of one would pass for the whole.
-        let is_plain_file = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_file());
-        let _ = traffic_out.filter(is_plain_file).map(fs::remove_file);
-        return Err(error);
-    }
+    arguments.destination.record(guest.elf(), &mut traffic, &options, &bar).await?;
+    draft.map(Draft::publish).transpose()?;
+    made.into_iter().for_each(NewFolders::keep);
     incidents.map_or(Ok(()), |folder| save(&traffic.generator.incidents(), &folder))
 }
 
 pub(super) fn guest_parser() -> impl TypedValueParser<Value = Guest> {
     let names = Guest::ALL.map(|guest| PossibleValue::new(guest.name()).help(guest.description()));
     PossibleValuesParser::new(names).try_map(|name| name.parse::<Guest>())
-}
-
-pub(super) fn writing(path: &Path) -> String {
-    format!("cannot write {}", path.display())
 }
 
 fn save(incidents: &[Incident], folder: &Path) -> anyhow::Result<()> {
@@ -92,8 +86,7 @@ fn save(incidents: &[Incident], folder: &Path) -> anyhow::Result<()> {
             ("answer", canonical_text(answer)),
             ("txt", format!("{story}\n")),
         ] {
-            let path = folder.join(format!("{name}.{ending}"));
-            fs::write(&path, text).with_context(|| writing(&path))?;
+            files::write(&folder.join(format!("{name}.{ending}")), text.as_bytes())?;
         }
     }
     Ok(())

@@ -1,12 +1,11 @@
 //! `contrail guest`
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use contrail_workload::Guest;
 
-use super::generate::{guest_parser, writing};
-use crate::exit::bad_input;
+use super::generate::guest_parser;
+use crate::files;
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:\n  contrail guest routing --out routing.elf\n  \
@@ -21,5 +20,5 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(Arguments { guest, out }: Arguments) -> anyhow::Result<()> {
-    fs::write(&out, guest.elf()).with_context(|| writing(&out)).map_err(bad_input)
+    files::write(&out, guest.elf())
 }

@@ -14,14 +14,16 @@ use bytesize::ByteSize;
 use contrail_api::NewUpload;
 use contrail_live::{Bridge, Endpoints, FIRST_CHANNEL};
 use contrail_recording::{
-    Cadence, Ending, Error, Listener, MANIFEST_NAME, Notice, Options, Progress, Recording, Traffic,
-    TrafficReader, record_continuously,
+    Cadence, Ending, Error, Listener, Notice, Options, Progress, Traffic, TrafficReader,
+    record_continuously,
 };
 use indicatif::{HumanCount, ProgressBar};
-use object_store::ObjectStore;
 
 use super::info;
-use crate::{cluster, cluster::Cluster, exit::bad_input, output, progress, values, words};
+use crate::{
+    cluster, cluster::Cluster, exit::bad_input, output, progress,
+    recording_folder::RecordingFolder, values, words,
+};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -153,16 +155,19 @@ impl Destination {
             true => record_continuously(store, elf, traffic, options, &mut report, listener),
             false => contrail_recording::record(store, elf, traffic, options, &mut report),
         };
+        let failed = |place: &str| format!("cannot record into {place}");
         let (outcome, place) = match &self.out {
             Some(folder) => {
+                let place = folder.display().to_string();
+                let folder = RecordingFolder::claim(folder).with_context(|| failed(&place))?;
                 let record = |store| record(store, announcer(bar.clone(), || {}));
-                (record_into(folder, record), folder.display().to_string())
+                (folder.store().and_then(record), place)
             }
             None => {
                 let name = self.upload.clone().unwrap_or_default();
                 let labels = self.labels.iter().cloned().collect();
                 let request = NewUpload { name: name.clone(), recording: None, labels };
-                let upload = self.cluster.client()?.streamed_upload(&request).await?;
+                let upload = self.cluster.lasting_client()?.streamed_upload(&request).await?;
                 let (store, once) = (upload.store.clone(), Once::new());
                 let mention_name = Arc::new(move || {
                     if let Some(saved) = upload.saved() {
@@ -178,7 +183,7 @@ impl Destination {
         bar.finish_and_clear();
         let recording = outcome.map_err(|error| match error {
             Error::Program(_) | Error::Traffic(_) => anyhow::Error::new(error),
-            _ => anyhow::Error::new(error).context(format!("cannot record into {place}")),
+            _ => anyhow::Error::new(error).context(failed(&place)),
         })?;
         match (self.json, &self.out) {
             (true, _) => output::json(&info::Description::of(&recording)),
@@ -202,18 +207,5 @@ fn announcer(bar: ProgressBar, on_saved: impl Fn() + Send + Sync + 'static) -> L
         };
         // A reader of the messages that has gone must not end the recording.
         _ = bar.suspend(|| writeln!(io::stderr(), "{line}"));
-    })
-}
-
-fn record_into(
-    folder: &Path,
-    record: impl FnOnce(Arc<dyn ObjectStore>) -> Result<Recording, Error>,
-) -> Result<Recording, Error> {
-    let is_new = !folder.exists();
-    contrail_recording::create_folder(folder).and_then(record).inspect_err(|error| {
-        // Chunks without a manifest are harmless, but they may be what has filled the disk.
-        if is_new && !matches!(error, Error::Exists) && !folder.join(MANIFEST_NAME).exists() {
-            let _ = fs::remove_dir_all(folder);
-        }
     })
 }

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use anyhow::Context;
 use bytesize::ByteSize;
 use contrail_api::NewUpload;
-use contrail_recording::{Error, MANIFEST_NAME};
 use indicatif::ProgressBar;
 
-use crate::{cluster, cluster::Cluster, output, progress, values};
+use crate::{
+    cluster, cluster::Cluster, output, progress, recording_folder::RecordingFolder, values,
+};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Upload {
@@ -42,7 +43,7 @@ pub(crate) struct Download {
 pub(crate) async fn upload(
     Upload { folder, name, labels, json, cluster }: Upload,
 ) -> anyhow::Result<()> {
-    let client = cluster.client()?;
+    let client = cluster.lasting_client()?;
     let failed = || format!("cannot upload {}", folder.display());
     let source = contrail_recording::existing_folder(&folder).with_context(failed)?;
     let own_name = || Some(folder.canonicalize().ok()?.file_name()?.to_string_lossy().into_owned());
@@ -63,13 +64,11 @@ pub(crate) async fn upload(
 }
 
 pub(crate) async fn download(Download { recording, out, cluster }: Download) -> anyhow::Result<()> {
-    let client = cluster.client()?;
+    let client = cluster.lasting_client()?;
     let id = cluster::find_recording(&client, &recording).await?;
     let failed = || format!("cannot download into {}", out.display());
-    if out.join(MANIFEST_NAME).exists() {
-        return Err(Error::Exists).with_context(failed);
-    }
-    let target = contrail_recording::create_folder(&out).with_context(failed)?;
+    let folder = RecordingFolder::claim(&out).with_context(failed)?;
+    let target = folder.store().with_context(failed)?;
     let bar = progress::bar("downloading", Some(0));
     client.download(id, &*target, &|done, total| show(&bar, done, total)).await.with_context(failed)
 }

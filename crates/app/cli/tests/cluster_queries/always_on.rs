@@ -3,6 +3,8 @@
 use std::process::Stdio;
 
 use contrail_launcher::testing::TestCluster;
+use contrail_launcher::{Role, host_names};
+use contrail_settings::{ClientSettings, Secret};
 use contrail_testkit::echo_elf;
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines};
@@ -163,4 +165,38 @@ async fn is_found_by_label_and_time(site: &Site, last: &Value) {
     site.ok("recordings release incident", "").await;
     let is_deleted = async || site.run("recordings delete incident", "").await.status.success();
     eventually("it is deleted once its queries have ended", is_deleted).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recorder_takes_up_a_new_token_and_a_new_authority() {
+    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    let hand_over = |token: &str| {
+        let settings = ClientSettings { token: Secret::new(token), ..site.settings_for(0) };
+        contrail_settings::write(&folder.path().join("own.toml"), &settings).unwrap();
+    };
+    let (old, new) = (site.token_for("alice").await, site.token_for("alice").await);
+    hand_over(&old.secret);
+    let mut recorder =
+        Recorder::start(&site, folder.path(), "--upload day --cluster own.toml").await;
+    recorder.talk(1).await;
+    recorder.is_saved(&site, "day").await;
+
+    site.client.revoke_token(&old.token.id).await.unwrap();
+    let with_old = site.through_as(0, &old.secret);
+    eventually("the token is refused", async || with_old.session().await.is_err()).await;
+    hand_over(&new.secret);
+    recorder.talk(1).await;
+    recorder.is_saved(&site, "day").await;
+
+    let cluster = site.cluster.client_file().parent().unwrap().display().to_string();
+    for _step in 1..=2 {
+        site.ok(&format!("cluster rotate-certificates --dir {cluster}"), "").await;
+        for (_, name) in host_names(1).filter(|(role, _)| *role != Role::Storage) {
+            site.on(&[&name], TestCluster::kill);
+            site.on(&[&name], TestCluster::start);
+        }
+    }
+    hand_over(&new.secret);
+    recorder.talk(1).await;
+    recorder.is_saved(&site, "day").await;
 }

@@ -4,6 +4,7 @@ mod bad_input;
 mod commands;
 mod conformance;
 mod explain;
+mod files;
 mod graphs;
 mod guests;
 mod harness;

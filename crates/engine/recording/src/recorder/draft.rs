@@ -52,6 +52,7 @@ pub(crate) enum HashWork {
 /// A thread that stores manifests, one at a time. A draft that it has not begun is replaced by the
 /// next, which holds all of it. Dropping this waits for the last draft.
 pub(super) struct Committer {
+    writer: Arc<Writer>,
     mailbox: Arc<(Mutex<Mailbox>, Condvar)>,
     thread: Option<JoinHandle<Result<Option<Manifest>, Error>>>,
 }
@@ -86,7 +87,7 @@ pub(super) fn refuse_to_overwrite(storage: &Storage) -> Result<(), Error> {
 impl Committer {
     pub(super) fn start(writer: Arc<Writer>) -> Result<Committer, Error> {
         let mailbox = Arc::<(Mutex<Mailbox>, Condvar)>::default();
-        let inbox = mailbox.clone();
+        let (inbox, own_writer) = (mailbox.clone(), writer.clone());
         let work = move || {
             let mut newest = None;
             while let Some(draft) = next_draft(&inbox) {
@@ -98,7 +99,7 @@ impl Committer {
             Ok(newest)
         };
         let thread = Builder::new().name("committer".into()).spawn(work).map_err(Error::host)?;
-        Ok(Committer { mailbox, thread: Some(thread) })
+        Ok(Committer { writer: own_writer, mailbox, thread: Some(thread) })
     }
 
     pub(super) fn submit(&self, draft: Draft) {
@@ -112,6 +113,7 @@ impl Committer {
     }
 
     fn close(&mut self) -> Result<Option<Manifest>, Error> {
+        self.writer.note_end_of_run();
         self.post(|mailbox| mailbox.is_closed = true);
         self.thread.take().map_or(Ok(None), |thread| thread.join().expect("it does not panic"))
     }

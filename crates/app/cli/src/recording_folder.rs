@@ -1,0 +1,82 @@
+//! A folder that one command is putting a recording into.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, anyhow};
+use contrail_recording::{Error, MANIFEST_NAME};
+use object_store::ObjectStore;
+
+use crate::{exit::bad_input, files::NewFolders};
+
+/// Only the kernel's lock on this file counts, so one that a killed command left is harmless.
+/// It is a file because NFS does not share a lock on a folder between machines.
+const LOCK_NAME: &str = ".contrail-lock";
+const CHUNKS_NAME: &str = "chunks";
+
+/// No other command writes to the folder while this lives. If the folder has no manifest when this
+/// is dropped, what was made for it is removed.
+#[derive(Debug)]
+pub(crate) struct RecordingFolder {
+    path: PathBuf,
+    /// Whether `chunks` was absent at first, so that all in it is ours.
+    owns_chunks: bool,
+    _lock: File,
+    _made: NewFolders,
+}
+
+impl RecordingFolder {
+    pub(crate) fn claim(path: &Path) -> anyhow::Result<RecordingFolder> {
+        refuse_a_recording(path)?;
+        let creating = || format!("could not create {}", path.display());
+        let made = NewFolders::create(path).with_context(creating)?;
+        let in_use = || bad_input(anyhow!("another command is writing a recording there"));
+        let lock = lock(&path.join(LOCK_NAME)).with_context(creating)?.ok_or_else(in_use)?;
+        let owns_chunks = !exists(&path.join(CHUNKS_NAME));
+        let folder = RecordingFolder { path: path.into(), owns_chunks, _lock: lock, _made: made };
+        // The lock's last holder may have finished since the first look.
+        refuse_a_recording(path)?;
+        Ok(folder)
+    }
+
+    pub(crate) fn store(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+        contrail_recording::create_folder(&self.path)
+    }
+}
+
+impl Drop for RecordingFolder {
+    fn drop(&mut self) {
+        // Chunks without a manifest are harmless, but they may be what has filled the disk.
+        if self.owns_chunks && !exists(&self.path.join(MANIFEST_NAME)) {
+            _ = fs::remove_dir_all(self.path.join(CHUNKS_NAME));
+        }
+        _ = fs::remove_file(self.path.join(LOCK_NAME));
+    }
+}
+
+fn refuse_a_recording(path: &Path) -> Result<(), Error> {
+    path.join(MANIFEST_NAME).symlink_metadata().map_or(Ok(()), |_| Err(Error::Exists))
+}
+
+/// True unless it is known to be absent.
+fn exists(path: &Path) -> bool {
+    !path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+/// `None` if another command has the lock, or had it a moment ago.
+fn lock(path: &Path) -> io::Result<Option<File>> {
+    let file = File::options().append(true).create(true).open(path)?;
+    match file.try_lock() {
+        Ok(()) => {}
+        Err(TryLockError::WouldBlock) => return Ok(None),
+        Err(TryLockError::Error(error)) => return Err(error),
+    }
+    // A holder removes the file before it lets go, and a lock on a removed file keeps nobody out.
+    let locked = file.metadata()?.ino();
+    Ok(path.metadata().is_ok_and(|named| named.ino() == locked).then_some(file))
+}

@@ -1,0 +1,98 @@
+//! The connections to a cluster, which carry a token and trust an authority.
+
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use contrail_settings::ClientSettings;
+use reqwest::Certificate;
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+
+use crate::Error;
+use crate::failover::describe;
+
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const PING_INTERVAL: Duration = Duration::from_millis(400);
+const PING_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A ping waits behind the uploads on its connection, so it needs longer there.
+const BULK_PING_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Debug)]
+pub(crate) struct Connections {
+    /// The `client.toml` from which a new token or authority may come.
+    file: Option<PathBuf>,
+    current: Mutex<Pools>,
+}
+
+#[derive(Debug)]
+struct Pools {
+    settings: ClientSettings,
+    /// How often the settings have been replaced.
+    generation: u64,
+    prompt: reqwest::Client,
+    bulk: reqwest::Client,
+}
+
+impl Connections {
+    pub(crate) fn new(settings: &ClientSettings, file: Option<PathBuf>) -> Result<Self, Error> {
+        Ok(Connections { file, current: Mutex::new(Pools::new(settings.clone(), 0)?) })
+    }
+
+    pub(crate) fn prompt(&self) -> reqwest::Client {
+        self.current().prompt.clone()
+    }
+
+    pub(crate) fn bulk(&self) -> reqwest::Client {
+        self.current().bulk.clone()
+    }
+
+    pub(crate) fn generation(&self) -> u64 {
+        self.current().generation
+    }
+
+    /// Reads the file again, and says whether there are newer settings than those of `generation`.
+    /// A file that is unusable may be half written, so the old settings stay.
+    pub(crate) fn renew(&self, generation: u64) -> bool {
+        let mut current = self.current();
+        if let Some(Ok(settings)) = self.file.as_deref().map(ClientSettings::load)
+            && settings != current.settings
+            && let Ok(pools) = Pools::new(settings, current.generation + 1)
+        {
+            *current = pools;
+        }
+        current.generation > generation
+    }
+
+    fn current(&self) -> MutexGuard<'_, Pools> {
+        self.current.lock().expect("no holder panics")
+    }
+}
+
+impl Pools {
+    fn new(settings: ClientSettings, generation: u64) -> Result<Pools, Error> {
+        let (prompt, bulk) = (pool(&settings, PING_TIMEOUT)?, pool(&settings, BULK_PING_TIMEOUT)?);
+        Ok(Pools { settings, generation, prompt, bulk })
+    }
+}
+
+fn pool(settings: &ClientSettings, ping_timeout: Duration) -> Result<reqwest::Client, Error> {
+    let mut bearer = HeaderValue::try_from(format!("Bearer {}", settings.token.reveal()))
+        .map_err(|_| Error::Settings("the token holds a character that no token has".into()))?;
+    bearer.set_sensitive(true);
+    let unusable = |error| Error::Settings(describe(error));
+    reqwest::Client::builder()
+        .tls_certs_only(
+            Certificate::from_pem_bundle(settings.ca_certificate.as_bytes()).map_err(unusable)?,
+        )
+        .https_only(true)
+        .no_proxy()
+        .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
+        .connect_timeout(CONNECT_TIMEOUT)
+        .http2_prior_knowledge()
+        .http2_initial_stream_window_size(4 << 20)
+        .http2_initial_connection_window_size(1 << 30)
+        .http2_keep_alive_interval(PING_INTERVAL)
+        .http2_keep_alive_timeout(ping_timeout)
+        .build()
+        .map_err(unusable)
+}

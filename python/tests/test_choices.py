@@ -1,0 +1,95 @@
+"""Which node the client asks, and which recording a name means, against scripted nodes."""
+
+import json
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+import pytest
+
+import contrail
+
+Script = Callable[[str], tuple[int, object]]
+Serve = Callable[[Script], str]
+HANG_SECONDS = 300
+"""Only there to turn a hang into a failure."""
+
+
+@pytest.fixture
+def serve() -> Iterator[Serve]:
+    """Starts a node whose script gives the status and the JSON for each path."""
+    servers: list[ThreadingHTTPServer] = []
+
+    def start(script: Script) -> str:
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                status, body = script(self.path.partition("?")[0])
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(json.dumps(body).encode())
+
+        servers.append(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=servers[-1].serve_forever, daemon=True).start()
+        return f"http://127.0.0.1:{servers[-1].server_port}"
+
+    yield start
+    for server in servers:
+        server.shutdown()
+
+
+def claim(digit: str, name: str, owner: str) -> dict[str, Any]:
+    return {"id": digit * 64, "name": name, "owner": owner, "labels": {}}
+
+
+def test_threads_that_see_one_node_fail_all_move_to_the_next(serve: Serve) -> None:
+    together, tries = threading.Barrier(2), []
+
+    def failing(path: str) -> tuple[int, object]:
+        if path != "/healthz":
+            tries.append(path)
+            together.wait(HANG_SECONDS)
+        return 503, {"code": "unavailable", "message": "away", "retry_after_seconds": 1}
+
+    nodes = [serve(failing), serve(lambda _: (200, {"recordings": []}))]
+    client = contrail.Client(nodes, "token")
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(lambda _: client.recordings(), range(2))) == [[], []]
+    assert len(tries) == 2
+
+
+def test_a_long_call_leaves_a_node_that_has_frozen(serve: Serve) -> None:
+    thawed = threading.Event()
+
+    def freezing(path: str) -> tuple[int, object]:
+        if path == "/v1/recordings":
+            return 200, {"recordings": [claim("a", "day", "alice")]}
+        thawed.wait(HANG_SECONDS)
+        return 500, {"code": "internal", "message": "the client waited for the frozen node"}
+
+    nodes = [serve(freezing), serve(lambda _: (200, {"steps": []}))]
+    assert contrail.Client(nodes, "token", patience=5).recording("day").explain(0, 0) == []
+    thawed.set()
+
+
+def test_no_other_user_changes_what_a_name_means(serve: Serve) -> None:
+    claims = [
+        claim("a", "day", "alice"),
+        claim("a", "copy", "bob"),
+        claim("b", "day@11:45", "mallory"),
+        claim("c", "night", "mallory"),
+        claim("d", "night~1f3a9c07", "alice"),
+        claim("e", "f" * 64, "mallory"),
+    ]
+    replies = {
+        "/v1/recordings": {"recordings": claims},
+        "/v1/session": {"user": "alice"},
+        f"/v1/recordings/{'f' * 64}": claim("f", "an earlier length", "alice"),
+    }
+    client = contrail.Client([serve(lambda path: (200, replies[path]))], "token")
+    for captured in ("day@11:45", "night"):
+        with pytest.raises(contrail.ContrailError, match=r"(?s)of mallory.*of alice"):
+            client.recording(captured)
+    for wanted, digit in [("day", "a"), ("aaaaaa", "a"), ("f" * 64, "f")]:
+        assert client.recording(wanted).id == digit * 64
