@@ -34,7 +34,8 @@ use crate::{
     graph_cache::PageCache,
     graphs::Graphs,
     lock,
-    task::{self, Control},
+    stalls::Stalls,
+    task::{self, Control, EXIT_TIMEOUT},
 };
 
 pub(crate) struct Driver {
@@ -49,6 +50,7 @@ pub(crate) struct Driver {
     /// The executors that have no task.
     pub(crate) idle: Mutex<HashMap<ExecutorId, Executor>>,
     pub(crate) running: Mutex<HashMap<TaskId, mpsc::UnboundedSender<Control>>>,
+    pub(crate) stalls: Mutex<Stalls>,
     /// Who waits for news of each job.
     pub(crate) wakers: Mutex<HashMap<JobId, Arc<Notify>>>,
     /// Other nodes' messages, on their way to the peer.
@@ -130,6 +132,7 @@ impl Driver {
             statistics,
             idle,
             running,
+            stalls: Mutex::default(),
             wakers,
             inbox,
             peer: Mutex::new(peer),
@@ -232,8 +235,7 @@ impl Driver {
         lock(&self.running).values().for_each(|task| _ = task.send(Control::Kill));
         self.chores.close();
         while !self.chores.is_empty() || !lock(&self.idle).is_empty() {
-            let idle: Vec<ExecutorId> = lock(&self.idle).keys().copied().collect();
-            idle.into_iter().for_each(|executor| self.perform(Effect::Retire(executor)));
+            self.retire_idle_executors();
             self.chores.wait().await;
         }
         // Left to the end of the process, the kernel would free them one after another.
@@ -241,6 +243,12 @@ impl Driver {
             self.chores.spawn_blocking_on(|| entry.delete(), &self.runtime);
         }
         self.chores.wait().await;
+    }
+
+    /// The scheduler need not know. A task that is given one of these starts another in its place.
+    pub(crate) fn retire_idle_executors(self: &Arc<Self>) {
+        let idle: Vec<ExecutorId> = lock(&self.idle).keys().copied().collect();
+        idle.into_iter().for_each(|executor| self.perform(Effect::Retire(executor)));
     }
 
     fn perform(self: &Arc<Self>, effect: Effect) {
@@ -268,7 +276,8 @@ impl Driver {
             Effect::Retire(id) => {
                 if let Some(executor) = lock(&self.idle).remove(&id) {
                     executor.kill();
-                    self.chores.spawn_on(async move { executor.exit().await }, &self.runtime);
+                    let exit = async move { timeout(EXIT_TIMEOUT, executor.exit()).await };
+                    self.chores.spawn_on(exit, &self.runtime);
                 }
             }
             Effect::Delete(blob) => {

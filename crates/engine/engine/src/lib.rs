@@ -17,6 +17,7 @@ mod inspection;
 mod jobs;
 mod protocol;
 mod run;
+mod stalls;
 mod statistics;
 mod task;
 #[cfg(test)]

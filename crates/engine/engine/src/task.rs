@@ -23,7 +23,7 @@ use contrail_scheduler::{
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use object_store::GetOptions;
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{sync::mpsc, task::JoinSet, time::timeout};
 
 use crate::{
     driver::Driver,
@@ -32,6 +32,7 @@ use crate::{
     graph_reads::Queue,
     lock,
     protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
+    stalls::Stall,
     with_causes,
 };
 
@@ -55,6 +56,8 @@ struct Session {
     created: Option<File>,
     /// Frames on their way, and calls that wait for the store.
     calls: JoinSet<()>,
+    /// Each call holds a clone until its reply is ready. From then on it waits only for the executor.
+    fetching: Arc<()>,
     /// The executor's CPU time when the task began, and when it was last counted.
     cpu: [Duration; 2],
     is_suspended: bool,
@@ -62,6 +65,7 @@ struct Session {
     awaits_memory: bool,
     /// For how many ticks it has had a core and nothing to wait for, and has not run.
     ticks_stalled: u32,
+    ticks_stalled_max: u32,
     /// Under which name the CPU time is counted now.
     activity: &'static str,
     /// For a replay, the part of its span that has no summary yet.
@@ -81,7 +85,8 @@ struct Inputs {
     item_file: Option<File>,
 }
 
-const STALLED_AFTER_TICKS: u32 = 30;
+/// A process that waits for a disk cannot die, so its exit is not waited for any longer than this.
+pub(crate) const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const FILES_FETCHED_AT_ONCE: usize = 8;
 /// Most items are small, so their time goes into round trips.
 const ITEMS_FETCHED_AT_ONCE: usize = 16;
@@ -115,6 +120,7 @@ impl Session {
         let (recording, inputs, created, calls) = Default::default();
         let (cpu, nonce) = ([executor.usage().cpu; 2], rand::random());
         let unsealed = grant.task.work.span().filter(|_| grant.task.work.is_replay());
+        let ticks_stalled_max = lock(&driver.stalls).limit_ticks(Stall::of(&grant));
         Session {
             driver,
             grant,
@@ -124,10 +130,12 @@ impl Session {
             inputs,
             created,
             calls,
+            fetching: Arc::default(),
             cpu,
             is_suspended: false,
             awaits_memory: false,
             ticks_stalled: 0,
+            ticks_stalled_max,
             activity,
             unsealed,
             verdict: None,
@@ -154,11 +162,15 @@ impl Session {
             return (outcome, Some(self.executor));
         }
         self.executor.kill();
+        let stalled = || (Err(Failure::Unavailable("an executor has stalled".into()).into()), None);
         if self.is_stalled() {
-            // A process that waits for a disk cannot die, so its exit is not waited for.
-            return (Err(Failure::Unavailable("an executor has stalled".into()).into()), None);
+            lock(&self.driver.stalls).add(Stall::of(&self.grant));
+            // Whatever froze this executor has most likely frozen those too.
+            self.driver.retire_idle_executors();
+            return stalled();
         }
-        let error = match self.executor.exit().await {
+        let Ok(exit) = timeout(EXIT_TIMEOUT, self.executor.exit()).await else { return stalled() };
+        let error = match exit {
             _ if let Some(verdict) = self.verdict.take() => verdict,
             Exit::OutOfMemory => TaskError::OutOfMemory,
             Exit::Crashed(reason) => Failure::Crashed(reason).into(),
@@ -223,8 +235,7 @@ impl Session {
                     }
                 }
                 _ = ticks.tick() => {
-                    let may_run = !self.is_suspended && !self.awaits_memory && self.calls.is_empty();
-                    self.ticks_stalled = if may_run { self.ticks_stalled + 1 } else { 0 };
+                    self.ticks_stalled = if self.should_run() { self.ticks_stalled + 1 } else { 0 };
                     self.report(None);
                     if self.is_stalled() {
                         return None;
@@ -246,10 +257,15 @@ impl Session {
         }
     }
 
-    /// On a machine with no peers, waiting is all that can be done.
+    /// Whether the executor's CPU time should be growing. That of a thread is not measured.
+    fn should_run(&self) -> bool {
+        let awaits_store = Arc::strong_count(&self.fetching) > 1;
+        let is_measured = self.executor.process_id().is_some();
+        is_measured && !self.is_suspended && !self.awaits_memory && !awaits_store
+    }
+
     fn is_stalled(&self) -> bool {
-        self.ticks_stalled >= STALLED_AFTER_TICKS
-            && self.driver.cores_for_query() > self.driver.config.cores
+        self.ticks_stalled >= self.ticks_stalled_max
     }
 
     fn obey(&mut self, control: Control) {
@@ -464,8 +480,12 @@ impl Session {
 
     /// A suspended executor reads nothing, so no frame is waited for.
     fn send(&mut self, frame: impl Future<Output = Frame> + Send + 'static) {
-        let executor = self.executor.clone();
-        self.calls.spawn(async move { _ = executor.send(frame.await).await });
+        let (executor, fetching) = (self.executor.clone(), self.fetching.clone());
+        self.calls.spawn(async move {
+            let frame = frame.await;
+            drop(fetching);
+            _ = executor.send(frame).await;
+        });
     }
 }
 

@@ -51,6 +51,10 @@ fn write_empty_summary(channel: &Channel, span: Span, bytes: u64) -> Option<Stri
 }
 
 async fn engine_with(executor: fn(Channel)) -> (RecordingId, Engine) {
+    engine_launching(Launcher::Thread(executor)).await
+}
+
+async fn engine_launching(launcher: Launcher) -> (RecordingId, Engine) {
     let guest = Guest::random(1, 20_000);
     let mut traffic = TrafficReader::new(&guest.traffic[..]).unwrap();
     let messages = std::iter::from_fn(|| traffic.read_message().unwrap());
@@ -64,7 +68,7 @@ async fn engine_with(executor: fn(Channel)) -> (RecordingId, Engine) {
         graph_cache_bytes: 0,
         cores_per_query: 1,
         epoch_instructions: None,
-        launcher: Launcher::Thread(executor),
+        launcher,
     };
     (recording.id(), Engine::local(config, recording, None).unwrap())
 }
@@ -136,6 +140,41 @@ async fn an_executor_that_does_not_take_all_of_its_order_can_still_be_ended() {
     drop(run);
     // The limit only turns a hang into a failure.
     tokio::time::timeout(Duration::from_secs(60), await_tasks(0)).await.unwrap();
+}
+
+/// Each executor sends the calls, and then neither runs nor reads. Returns once there is a second.
+async fn await_replacement_after(calls: impl Iterator<Item = Call>) {
+    let folder = tempfile::tempdir().unwrap();
+    let frames = calls.flat_map(|call| {
+        let bytes = frame(&FromExecutor::Call(0, call), &[], None).bytes;
+        [&bytes.len().to_ne_bytes()[..], &bytes].concat()
+    });
+    std::fs::write(folder.path().join("frames"), Vec::from_iter(frames)).unwrap();
+    let script = "cd $0; echo >> starts; /bin/cat frames >&0; exec /bin/sleep 600";
+    let arguments = vec!["-c".into(), script.into(), folder.path().into()];
+    let (id, engine) =
+        engine_launching(Launcher::Process { program: "/bin/sh".into(), arguments }).await;
+    let _run = engine.admit(QueryId(0), id, Query::default(), Source::Replay).await.unwrap();
+    let is_replaced = async {
+        while std::fs::read(folder.path().join("starts")).unwrap_or_default().len() < 2 {
+            tokio::time::sleep(TICK).await;
+        }
+    };
+    // The limit only turns a hang into a failure.
+    tokio::time::timeout(Duration::from_secs(60), is_replaced).await.expect("it is replaced");
+    engine.shut_down().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_executor_is_replaced_on_a_machine_with_no_peers() {
+    await_replacement_after(std::iter::empty()).await;
+}
+
+/// The kernel charges a socket's buffer some hundred bytes for each reply, so these overfill it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_executor_is_replaced_while_replies_are_on_their_way() {
+    let read = |_| Call::ReadRecording { name: FOREIGN_CHUNK.into(), in_bulk: false };
+    await_replacement_after((0..2_000).map(read)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,15 +7,19 @@ use std::{fs, thread, time::Duration};
 
 use contrail_api::{ErrorCode, QueryState, QueryStatus};
 use contrail_client::{Client, Piece};
+use contrail_engine::{EDITION, Launcher};
 use contrail_launcher::testing::TestCluster;
-use contrail_query::{Query, canonical_text};
+use contrail_query::{Grain, Policy, Query, canonical_text};
+use contrail_settings::{Limits, NodeSettings};
 use contrail_store::Gateways;
 use contrail_workload::{Generated, Guest};
 use object_store::ObjectStoreExt;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::{runtime::Handle, task::block_in_place};
 
-use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually, within_limit};
+use crate::harness::{
+    GATEWAYS, NodeTask, PROGRAM, Site, assert_answer, echo, ended, eventually, oracle, within_limit,
+};
 
 type Fault = fn(&TestCluster, &str) -> anyhow::Result<()>;
 
@@ -58,9 +62,18 @@ async fn a_worker_or_the_coordinator_fails_in_the_middle_of_a_replay() {
 
 /// A worker that keeps dying must not be taken for a sign that the query kills it. The executors of
 /// the other node run only a hundredth of the time meanwhile, so that the query outlasts the kills.
-/// They are not held still, since that would be a second fault.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_that_is_killed_again_and_again_fails_no_query() {
+    kill_a_worker_again_and_again(Some(Signal::CONT)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_that_is_killed_again_and_again_beside_frozen_executors_fails_no_query() {
+    kill_a_worker_again_and_again(None).await;
+}
+
+/// The coordinator's executors are stopped meanwhile, and get `now_and_then` twice a second.
+async fn kill_a_worker_again_and_again(now_and_then: Option<Signal>) {
     const KILLS: usize = 8;
     let site = Site::start(2).await;
     let Generated { recording, incidents } = site.generate(Guest::Routing, 600_000_000, 1).await;
@@ -94,14 +107,51 @@ async fn a_worker_that_is_killed_again_and_again_fails_no_query() {
                     signal_executors(Signal::STOP);
                     thread::sleep(Duration::from_millis(5));
                 }
-                signal_executors(Signal::CONT);
+                now_and_then.into_iter().for_each(signal_executors);
                 thread::sleep(Duration::from_millis(5));
             }
+            signal_executors(Signal::CONT);
             killing.join().unwrap()
         })
     });
     assert_answer(&client, &id, &canonical_text(&incident.answer)).await;
     assert_eq!(ended(&client, &id).await.state, QueryState::Done);
+}
+
+/// Such a node knows no other, since a node learns of members only for its own jobs.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_gets_past_the_frozen_executors_of_a_node_that_has_never_coordinated() {
+    // A link could be coordinated by any node.
+    let limits = Limits { link_after_queries: false, ..Limits::default() };
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(2)).unwrap();
+    let settings =
+        |index| NodeSettings { limits: limits.clone(), ..cluster.node_settings(index).unwrap() };
+    let folder = tempfile::tempdir().unwrap();
+    let script = r#"echo $$ >> $0/pids; [ -e $0/frozen ] && kill -STOP $$; exec "$@""#;
+    let arguments =
+        ["-c", script, folder.path().to_str().unwrap(), PROGRAM, "--as-executor", EDITION];
+    let arguments = arguments.map(Into::into).to_vec();
+    NodeTask::start(settings(0));
+    NodeTask::with_executors(
+        settings(1),
+        Launcher::Process { program: "/bin/sh".into(), arguments },
+    );
+    let site = Site::around(cluster, 2).await;
+    let Generated { recording, .. } = site.generate(Guest::Routing, 100_000_000, 1).await;
+    let query = Query { grain: Grain::Event, policy: Policy::Copy, ..Query::default() };
+    let (client, expected) = (site.through(0), oracle(&recording, &query).await);
+    let ask = async || {
+        let id = client.submit(&recording.id().to_string(), &query).await.unwrap().id;
+        assert_answer(&client, &id, &expected).await;
+    };
+    // A replay that stands still is begun again elsewhere, but a pass runs where its summary is.
+    ask().await;
+    fs::write(folder.path().join("frozen"), "").unwrap();
+    let pids = fs::read_to_string(folder.path().join("pids")).expect("the worker has had a task");
+    let is_its_own = |pid: &Pid| pids.lines().any(|line| line == pid.as_raw_pid().to_string());
+    let executors = executors_of(std::process::id()).into_iter().filter(is_its_own);
+    executors.for_each(|pid| _ = kill_process(pid, Signal::STOP));
+    ask().await;
 }
 
 fn executors_of(node: u32) -> Vec<Pid> {
