@@ -21,6 +21,8 @@ pub(crate) const NO_QUORUM: &str = "no-quorum";
 pub(crate) const SEVERAL: &str = "several";
 /// The target of a fault that harms the linked graphs in the store.
 pub(crate) const GRAPHS: &str = "graphs";
+/// The target of a fault that puts one user's claims at risk.
+pub(crate) const CLAIMS: &str = "claims";
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Fault {

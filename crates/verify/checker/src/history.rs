@@ -1,5 +1,6 @@
 //! What clients sent and got back, one line of JSON for each exchange.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
@@ -57,6 +58,15 @@ pub(crate) enum Request {
     Delete {
         recording: String,
     },
+    Change {
+        claim: String,
+        change: Change,
+    },
+    /// Looks for the claim in the list, and reads each of its lengths.
+    Inspect {
+        claim: String,
+    },
+    ListRecordings,
     /// Starts linking, or asks how far it is.
     Link {
         recording: String,
@@ -89,6 +99,39 @@ pub(crate) enum Harm {
     CutOff,
     Paused,
     Killed,
+}
+
+/// What an owner does to a claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Change {
+    Save,
+    Delete,
+    Hold,
+    Release,
+    /// Makes this the only reader.
+    Share {
+        reader: String,
+    },
+    Label {
+        key: String,
+        value: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Inspection {
+    /// The claims that have the name, with a suffix or without.
+    pub found: Vec<Claim>,
+    /// The IDs of acknowledged lengths.
+    pub unreadable: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub held: bool,
+    pub labels: BTreeMap<String, String>,
+    pub readers: Vec<String>,
 }
 
 /// How far a run had come when a continuous recorder saved it.
@@ -141,6 +184,7 @@ pub(crate) enum Reply {
     Object {
         blake3: String,
     },
+    Inspection(Inspection),
     Graph(GraphState),
     Query(Status),
     Queries(Vec<Status>),

@@ -56,10 +56,10 @@ impl Costs {
             }
             windows.push((name, Gap { from: fault.began, to: fault.ended() }));
         }
-        // Only the time before the first fault is sure to be free of their after-effects.
-        let calm_end =
-            ledger.faults.first().map(|fault| fault.began).or(acknowledgements.last().copied());
+        // Only the time before the load's first fault is sure to be free of their after-effects.
         let mut from = acknowledgements.first().copied().unwrap_or(f64::MAX);
+        let first = ledger.faults.iter().find(|fault| fault.ended() > from);
+        let calm_end = first.map(|fault| fault.began).or(acknowledgements.last().copied());
         while calm_end.is_some_and(|end| from + 2.0 * CALM_WINDOW < end) {
             windows.push(((CALM.into(), CALM.into()), Gap { from, to: from + CALM_WINDOW }));
             from += CALM_WINDOW;

@@ -1,5 +1,6 @@
 //! Judging a history against each promise. It reads files, and touches no cluster.
 
+mod claims;
 mod costs;
 mod graphs;
 mod ledger;
@@ -39,6 +40,7 @@ pub enum Promise {
     RecordingSaved,
     ThreeCopies,
     DeletedStaysDeleted,
+    ClaimIsKept,
     LinkEnds,
     GraphIsUsed,
     ColdIgnoresGraph,
@@ -88,6 +90,7 @@ impl Report {
     fn add(&mut self, ledger: &Ledger<'_>) {
         queries::check(ledger, &mut self.verdict);
         recordings::check(ledger, &mut self.verdict);
+        claims::check(ledger, &mut self.verdict);
         graphs::check(ledger, &mut self.verdict);
         lookups::check(ledger, &mut self.verdict);
         self.overload += &overload::check(ledger, &mut self.verdict);
@@ -125,6 +128,7 @@ impl Report {
                     count("lengths of growing runs acknowledged", 1)
                 }
                 (Request::Save { .. }, Reply::Saved { .. }) => count("recordings acknowledged", 1),
+                (Request::Change { .. }, Reply::Done) => count("changes of claims", 1),
                 (Request::Unlink { .. }, Reply::Done) => count("graphs deleted on request", 1),
                 (_, reply) if reply.code() == Some("busy") => count("refusals as busy", 1),
                 _ => {}
@@ -180,6 +184,8 @@ fn is_honest(exchange: &Exchange) -> bool {
             &["busy", "unknown_recording"]
         }
         Request::Delete { .. } => &["unknown_recording", "recording_in_use"],
+        // A name or an ID that fits no claim, or several; or a hold.
+        Request::Change { .. } => &["bad_input"],
         _ => &[],
     };
     allowed.contains(&code)

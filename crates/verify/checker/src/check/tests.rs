@@ -7,8 +7,8 @@ use super::*;
 use crate::corpus::{Question, Run};
 use crate::fault_log::{Fault, NO_QUORUM, SEVERAL, TOO_FEW_STORAGE};
 use crate::history::{
-    AUDITOR, Digest, Ending, EventPage, FoundEvent, GraphState, Length, Mark, Progress, Refusal,
-    Rows, Status, Submission,
+    AUDITOR, Change, Claim, Digest, Ending, EventPage, FoundEvent, GraphState, Inspection, Length,
+    Mark, Progress, Refusal, Rows, Status, Submission,
 };
 use crate::load::overload::{BURST, FULL_LOAD, TRIPLE_LOAD};
 use crate::lookups::{Lookup, Match, Search};
@@ -403,4 +403,46 @@ fn a_stall_is_counted_from_the_fault_until_the_query_moves() {
     let report = trial.under("kill", "coordinator", 2.0, 3.0).report().to_string();
     assert!(report.contains("| kill | 3.5 / 3.5 (1) |"), "the stall: {report}");
     assert!(report.contains("| kill | 3.0 / 3.0 (1) |"), "the takeover: {report}");
+}
+
+/// The sound history goes on with these changes of one claim, and an inspection.
+fn inspected(changes: &[(Change, bool)], found: &[Claim], unreadable: &[String]) -> Trial {
+    let mut trial = Trial::sound();
+    for (change, is_acknowledged) in [(Change::Save, true)].iter().chain(changes).cloned() {
+        let reply = if is_acknowledged { Reply::Done } else { Reply::Lost("silence".into()) };
+        trial.push("user", Request::Change { claim: "day".into(), change }, reply);
+    }
+    let inspection = Inspection { found: found.into(), unreadable: unreadable.into() };
+    trial.then(Request::Inspect { claim: "day".into() }, Reply::Inspection(inspection))
+}
+
+#[test]
+fn a_claim_is_as_its_owner_left_it() {
+    let share = Change::Share { reader: "user:ann".into() };
+    let label = Change::Label { key: "case".into(), value: "17".into() };
+    let labels = [("case".into(), "17".into())].into();
+    let changed = Claim { held: true, labels, readers: vec!["user:ann".into()] };
+    let all = [Change::Hold, share, label].map(|change| (change, true));
+    inspected(&all, std::slice::from_ref(&changed), &[]).breaks(&[]);
+    inspected(&all, &[Claim::default(), changed.clone()], &[]).breaks(&[]);
+    inspected(&all, &[], &[]).breaks(&[ClaimIsKept]);
+    inspected(&all, std::slice::from_ref(&changed), &["r".into()]).breaks(&[ClaimIsKept]);
+    for spoilt in [
+        Claim { held: false, ..changed.clone() },
+        Claim { labels: BTreeMap::new(), ..changed.clone() },
+        Claim { readers: vec!["everyone".into()], ..changed },
+    ] {
+        inspected(&all, &[spoilt], &[]).breaks(&[ClaimIsKept]);
+    }
+}
+
+#[test]
+fn only_an_acknowledged_deletion_is_sure_and_a_hold_forbids_it() {
+    let (plain, delete) = ([Claim::default()], |is_acknowledged| (Change::Delete, is_acknowledged));
+    inspected(&[delete(false)], &plain, &[]).breaks(&[]);
+    inspected(&[delete(false)], &[], &[]).breaks(&[]);
+    inspected(&[delete(true)], &plain, &[]).breaks(&[ClaimIsKept]);
+    inspected(&[delete(true), (Change::Save, true)], &[], &[]).breaks(&[ClaimIsKept]);
+    inspected(&[(Change::Hold, true), delete(true)], &[], &[]).breaks(&[ClaimIsKept]);
+    inspected(&[(Change::Hold, true), delete(false)], &[], &[]).breaks(&[ClaimIsKept]);
 }

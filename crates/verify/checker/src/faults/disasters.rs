@@ -1,6 +1,7 @@
 //! Faults that strike several machines. A query may fail under them, but nothing saved may be lost.
 
 use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::Result;
 use rand::seq::SliceRandom;
@@ -10,6 +11,9 @@ use super::single::LASTING;
 use super::{Disaster, Nemesis};
 use crate::history;
 use crate::lab::{self, Machine, Role};
+
+/// Long enough for Ceph to give up waiting for a host, and to go on without it.
+const LATENESS: Duration = Duration::from_secs(60);
 
 impl<'a> Nemesis<'a> {
     pub(super) fn strike_several(&mut self, disaster: Disaster) -> Result<()> {
@@ -42,7 +46,28 @@ impl<'a> Nemesis<'a> {
             }
             Disaster::EtcdAmnesia => self.amnesia(Role::Etcd),
             Disaster::MonitorAmnesia => self.amnesia(Role::Monitor),
+            Disaster::OldStorageAfterBlackout => self.bring_back_old_storage(&storage),
         }
+    }
+
+    /// The old disk was there for some uploads and has forgotten them, and the absent one missed them.
+    /// If those two are believed, the recordings are gone.
+    fn bring_back_old_storage(&mut self, storage: &[&Machine]) -> Result<()> {
+        let &[forgetful, absent, prompt, ref late @ ..] = storage else {
+            unreachable!("five store")
+        };
+        self.remark = format!("{} is absent, {} forgets", absent.name, forgetful.name);
+        self.snapshot(forgetful)?;
+        self.lab.heal()?;
+        self.begin();
+        self.lab.kill(&[absent])?;
+        sleep(LASTING);
+        self.await_service()?;
+        self.lab.kill(&[&[forgetful, prompt], late].concat())?;
+        forgetful.disk.roll_back()?;
+        self.lab.begin_start(&[forgetful, absent, prompt], &[])?;
+        sleep(LATENESS);
+        Ok(())
     }
 
     fn destroy(&mut self, machines: &[&Machine]) -> Result<()> {

@@ -5,6 +5,8 @@
 //! failure unless it says otherwise, and its cost is its own.
 
 mod aim;
+mod claims;
+mod detour;
 mod disasters;
 mod graphs;
 mod plan;
@@ -18,16 +20,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
-pub use plan::{Disaster, Harm, Kind, Strike, Target};
+pub use plan::{Disaster, Harm, Kind, Mishap, Strike, Target};
 
 use crate::corpus::Corpus;
 use crate::fault_log::{self, Fault};
 use crate::history::{self, Seconds};
 pub use crate::lab::Shape;
 use crate::lab::{self, Lab};
-use crate::load::{self, Crowd, Scene};
+use crate::load::{self, Crowd, Keeper, SETTLE_LIMIT, Scene};
 
 /// The cluster's folder, inside the trial's.
 const LAB_FOLDER: &str = "cluster";
@@ -55,6 +59,8 @@ pub struct Campaign {
 struct Nemesis<'a> {
     lab: &'a Lab,
     scene: &'a Scene,
+    /// There is one if any strike needs it.
+    keeper: Option<&'a Keeper>,
     trial: PathBuf,
     random: StdRng,
     /// Of the present fault.
@@ -76,13 +82,20 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
     let (mut interruption, mut termination) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let lab = Arc::new(Lab::start(&crowd.contrail, &trial.join(LAB_FOLDER), shape)?);
+    let keeper = match strikes.iter().any(|strike| matches!(strike, Strike::Claims(_))) {
+        true => Some(Arc::new(Keeper::new(trial, &lab.client_file(), &crowd.contrail).await?)),
+        false => None,
+    };
+    let (begin_load, load_may_begin) = oneshot::channel();
     let striking = spawn_blocking({
         let (lab, scene, trial) = (lab.clone(), scene.clone(), trial.to_owned());
+        let keeper = keeper.clone();
         move || {
             let _stopping = scene.stop.clone().drop_guard();
             Nemesis {
                 lab: &lab,
                 scene: &scene,
+                keeper: keeper.as_deref(),
                 trial,
                 random,
                 began: None,
@@ -90,7 +103,7 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
                 remark: String::new(),
                 awaits_link: false,
             }
-            .run(&strikes)
+            .run(&strikes, begin_load)
         }
     });
     let ending = scene.ending.clone();
@@ -98,18 +111,34 @@ pub async fn campaign(trial: &Path, campaign: Campaign) -> Result<()> {
         tokio::select! { _ = interruption.recv() => {}, _ = termination.recv() => {} }
         ending.cancel();
     });
+    if load_may_begin.await.is_err() {
+        return striking.await?;
+    }
     let loaded = load::run(trial, &lab.client_file(), &crowd, &scene).await;
     scene.ending.cancel();
     let struck = striking.await?;
     loaded?;
     load::audit(trial, &lab.client_file()).await?;
+    if let Some(keeper) = keeper {
+        timeout(SETTLE_LIMIT, keeper.inspect_all())
+            .await
+            .context("the claims cannot be read")??;
+    }
     struck
 }
 
 impl Nemesis<'_> {
-    fn run(&mut self, strikes: &[Strike]) -> Result<()> {
+    fn run(&mut self, strikes: &[Strike], begin_load: oneshot::Sender<()>) -> Result<()> {
+        let (early, others): (Vec<_>, Vec<_>) =
+            strikes.iter().partition(|each| each.precedes_load());
+        self.inflict_all(&early)?;
+        _ = begin_load.send(());
         self.await_service()?;
         sleep(CALM);
+        self.inflict_all(&others)
+    }
+
+    fn inflict_all(&mut self, strikes: &[Strike]) -> Result<()> {
         for (index, &strike) in
             strikes.iter().enumerate().take_while(|_| !self.scene.ending.is_cancelled())
         {
@@ -124,6 +153,7 @@ impl Nemesis<'_> {
             Strike::One(kind, target) => self.strike_one(kind, target),
             Strike::Several(disaster) => self.strike_several(disaster),
             Strike::Graphs(harm) => self.harm_graphs(harm),
+            Strike::Claims(mishap) => self.endanger_claims(mishap),
         };
         self.awaits_link = false;
         let lifted = self.lifted.take().unwrap_or_else(history::now);
@@ -132,7 +162,7 @@ impl Nemesis<'_> {
         let fault =
             Fault { began, lifted, kind, target, recovered: healed.is_ok().then(history::now) };
         fault_log::append(&self.trial, &fault, &std::mem::take(&mut self.remark))?;
-        healed.and_then(|()| self.await_service())
+        healed.and_then(|()| if strike.precedes_load() { Ok(()) } else { self.await_service() })
     }
 
     fn begin(&mut self) {

@@ -6,15 +6,16 @@ use std::str::FromStr;
 use clap::ValueEnum;
 use rand::{rngs::StdRng, seq::SliceRandom};
 
-use crate::fault_log::{GRAPHS, SEVERAL};
+use crate::fault_log::{CLAIMS, GRAPHS, SEVERAL};
 use crate::lab::Role;
 
-/// Written `KIND:TARGET`, `HARM:graphs`, or as the name of a disaster.
+/// Written `KIND:TARGET`, `HARM:graphs`, `MISHAP:claims`, or as the name of a disaster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Strike {
     One(Kind, Target),
     Several(Disaster),
     Graphs(Harm),
+    Claims(Mishap),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -85,6 +86,19 @@ pub enum Harm {
     Replace,
 }
 
+/// What befalls a user who looks after claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Mishap {
+    /// Of many runs with the same first length, one is shared and deleted by that ID.
+    AlikeRuns,
+    /// A request is repeated at another node, and its first copy arrives after a later change.
+    LateRequests,
+    /// All members of etcd come back on old disks, and claims are changed before the next rebuild.
+    EtcdRollback,
+    /// After such a rollback, a forgotten run is uploaded again, and the first rebuild is interrupted.
+    InterruptedRebuild,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Disaster {
     /// Every machine loses power at once.
@@ -100,6 +114,9 @@ pub enum Disaster {
     /// The only members that are up are one that missed some writes and one that has forgotten them.
     EtcdAmnesia,
     MonitorAmnesia,
+    /// All storage machines lose power while one is away. Another comes back on an old disk, before
+    /// two that are sound.
+    OldStorageAfterBlackout,
 }
 
 /// Each strike that the machines allow comes once, in random order, before any comes again.
@@ -110,6 +127,7 @@ pub(crate) fn shuffled(random: &mut StdRng, count: usize, isolated: bool) -> Vec
     let harms = Harm::value_variants().iter().copied().map(Strike::Graphs);
     let mut deck: Vec<_> =
         Kind::value_variants().iter().flat_map(targets).chain(disasters).chain(harms).collect();
+    deck.extend(Mishap::value_variants().iter().copied().map(Strike::Claims));
     deck.retain(|strike| strike.is_possible(isolated));
     let mut strikes = Vec::new();
     while strikes.len() < count {
@@ -126,7 +144,13 @@ impl Strike {
             Strike::One(kind, target) => (name(&kind), name(&target)),
             Strike::Several(disaster) => (name(&disaster), SEVERAL.into()),
             Strike::Graphs(harm) => (name(&harm), GRAPHS.into()),
+            Strike::Claims(mishap) => (name(&mishap), CLAIMS.into()),
         }
+    }
+
+    /// A rollback of etcd may rightly lose queries and tokens, so it strikes before the load has any.
+    pub(crate) fn precedes_load(self) -> bool {
+        matches!(self, Strike::Claims(Mishap::EtcdRollback | Mishap::InterruptedRebuild))
     }
 
     fn is_possible(self, isolated: bool) -> bool {
@@ -170,6 +194,7 @@ impl FromStr for Strike {
     fn from_str(text: &str) -> Result<Strike, String> {
         match text.split_once(':') {
             Some((harm, GRAPHS)) => parse(harm).map(Strike::Graphs),
+            Some((mishap, CLAIMS)) => parse(mishap).map(Strike::Claims),
             Some((kind, target)) => Ok(Strike::One(parse(kind)?, parse(target)?)),
             None => parse(text).map(Strike::Several),
         }

@@ -5,6 +5,7 @@ mod network;
 
 use std::fmt::Write;
 use std::fs;
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
@@ -197,6 +198,21 @@ impl Lab {
     /// Cuts the machine off from `others`, or lifts all its cuts if there are none.
     pub(crate) fn cut(&self, machine: &Machine, cut: Cut, others: &[String]) -> Result<()> {
         self.network.cut(&machine.name, cut, others)
+    }
+
+    /// At a free port of the machine's own address, for which its certificate is good.
+    pub(crate) fn listen_beside(&self, machine: &Machine) -> Result<TcpListener> {
+        self.network.listen(&machine.name, &machine.address)
+    }
+
+    pub(crate) fn rebuild_catalog(&self) -> Result<()> {
+        run(&mut self.rebuild_command()).map(drop)
+    }
+
+    pub(crate) fn rebuild_command(&self) -> Command {
+        let mut command = Command::new(&self.contrail);
+        command.args(["recordings", "rebuild", "--cluster"]).arg(self.client_file());
+        command
     }
 
     pub(crate) fn client_address(&self) -> String {

@@ -1,8 +1,13 @@
 //! Addresses for the machines, and cuts between them.
 
+use std::fs::File;
+use std::net::TcpListener;
+use std::os::fd::AsFd;
 use std::process::Command;
+use std::thread;
 
 use anyhow::{Context, Result};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::run;
 
@@ -75,6 +80,18 @@ impl Network {
             }
         }
         Ok(address)
+    }
+
+    /// A socket stays in the namespace of the thread that made it.
+    pub(super) fn listen(&self, host: &str, address: &str) -> Result<TcpListener> {
+        let bind = || {
+            if let Some(namespace) = self.namespace(host) {
+                let file = File::open(format!("/run/netns/{namespace}"))?;
+                move_into_link_name_space(file.as_fd(), Some(LinkNameSpaceType::Network))?;
+            }
+            Ok(TcpListener::bind((address, 0))?)
+        };
+        thread::scope(|scope| scope.spawn(bind).join().expect("binding does not panic"))
     }
 
     pub(super) fn cut(&self, host: &str, cut: Cut, others: &[String]) -> Result<()> {

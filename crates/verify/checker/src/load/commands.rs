@@ -100,7 +100,7 @@ fn printed(output: &Output) -> Option<String> {
     output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }
 
-fn failure(output: &Output) -> Reply {
+pub(super) fn failure(output: &Output) -> Reply {
     let message = String::from_utf8_lossy(&output.stderr).into_owned();
     let code = match output.status.code() {
         Some(1) => return Reply::Lost(message),

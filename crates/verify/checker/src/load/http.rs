@@ -26,7 +26,7 @@ pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub(super) struct Client {
     pub name: String,
     pub settings: Arc<ClientSettings>,
-    token: String,
+    pub token: String,
     http: reqwest::Client,
     pub history: Arc<Writer>,
 }

@@ -3,7 +3,9 @@
 mod audit;
 mod commands;
 mod http;
+mod keeper;
 mod linker;
+mod live_run;
 mod looker;
 pub(crate) mod overload;
 mod querier;
@@ -23,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 pub use audit::audit;
 use http::Client;
+pub(crate) use keeper::Keeper;
 pub use overload::overload;
 use scene::Saved;
 pub(crate) use scene::Scene;
