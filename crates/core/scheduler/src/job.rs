@@ -8,9 +8,12 @@ use contrail_passes::Pass;
 use contrail_query::{Grain, Policy, Query};
 use serde::{Deserialize, Serialize};
 
-use crate::tuning::{
-    INSTRUCTIONS_PER_SHARD, INTERACTIVE_EVENTS_MAX, NARROW_IDENTITIES_MAX, RECORDINGS_WINDOW,
-    SHARDS_MAX, jobs_window,
+use crate::{
+    UserId,
+    tuning::{
+        INSTRUCTIONS_PER_SHARD, INTERACTIVE_EVENTS_MAX, NARROW_IDENTITIES_MAX, RECORDINGS_WINDOW,
+        SHARDS_MAX, jobs_window,
+    },
 };
 
 /// A query with the way to answer it, the linking of a series, or some inspections.
@@ -22,6 +25,7 @@ pub struct Job {
     pub method: Method,
     /// Grows with each coordinator that takes the query over. Workers serve only the latest.
     pub attempt: u32,
+    pub user: UserId,
     pub(crate) sources: Span,
     pub(crate) sinks: Span,
     /// The best class that it can have. Its cost may put it in a worse one.
@@ -195,7 +199,8 @@ impl Job {
             Class::Batch
         };
         let (sources, sinks) = (sources.span, sinks.span);
-        let job = Job { series, layout, query, method, attempt: 0, sources, sinks, best_class };
+        let (attempt, user) = Default::default();
+        let job = Job { series, layout, query, method, attempt, user, sources, sinks, best_class };
         (!span.is_empty()).then_some(job)
     }
 
@@ -205,7 +210,8 @@ impl Job {
         let shards = (run.len() / INSTRUCTIONS_PER_SHARD).clamp(2, SHARDS_MAX) as usize;
         let method = Method::Link { bytes_max, shards };
         let best_class = Class::Background;
-        Job { series, layout, query, method, attempt: 0, sources: run, sinks: run, best_class }
+        let (attempt, user) = Default::default();
+        Job { series, layout, query, method, attempt, user, sources: run, sinks: run, best_class }
     }
 
     /// Replays from `start` to the end of the recording, wherever summaries are missing.
@@ -218,7 +224,8 @@ impl Job {
     pub fn inspect(series: Series, layout: Layout, span: Span, requests: Vec<Bytes>) -> Job {
         let query = Query { policy: series.policy, ..Query::default() };
         let (method, best_class) = (Method::Inspect { requests }, Class::Lookup);
-        Job { series, layout, query, method, attempt: 0, sources: span, sinks: span, best_class }
+        let (attempt, user) = Default::default();
+        Job { series, layout, query, method, attempt, user, sources: span, sinks: span, best_class }
     }
 
     /// The only part of the run that can matter.

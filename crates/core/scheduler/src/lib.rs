@@ -43,5 +43,5 @@ pub use task::{
     Blob, BlobId, EpochInput, Grant, Output, Phase, Position, Stored, Task, TaskError, TaskId, Work,
 };
 pub use tuning::TICK;
-pub use units::{ExecutorId, JobId, NodeId, QueryId};
+pub use units::{ExecutorId, JobId, NodeId, QueryId, UserId};
 pub use worker::Load;

@@ -16,7 +16,7 @@ use crate::{
     client::Client,
     message::{Body, JobState, Request, Scope, Status},
     planner::Planner,
-    tuning::{ROUNDS_PER_STEP_MAX, SUSPICION_LASTS, UNREAD_TEXT_BYTES},
+    tuning::{LOOKUP_POOL_DIVISOR, ROUNDS_PER_STEP_MAX, SUSPICION_LASTS, UNREAD_TEXT_BYTES},
     units::Tick,
     worker::Worker,
 };
@@ -102,6 +102,11 @@ impl Limits {
             scratch_bytes,
             unread_text_bytes,
         }
+    }
+
+    /// The most that one task can have. The rest of the pool is for lookups.
+    pub fn task_memory_bytes(&self) -> u64 {
+        self.memory_bytes - self.memory_bytes / LOOKUP_POOL_DIVISOR
     }
 }
 

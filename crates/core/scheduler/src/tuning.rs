@@ -19,10 +19,18 @@ pub(crate) const SURVEY_LASTS: u64 = 6;
 /// A worker whose blobs others cannot reach is left out for this long, doubling each time.
 pub(crate) const FIRST_EXCLUSION: u64 = 20;
 pub(crate) const EXCLUSION_MAX: u64 = 6000;
+/// Transfers between two nodes are tried again for this long after the first has failed.
+pub(crate) const TRANSFER_RETRIED_FOR: u64 = 40;
+/// A failed transfer, or an exclusion that is over, counts against a node for this long.
+pub(crate) const FAULTS_REMEMBERED: u64 = 600;
+/// Work that fits only on a worker that is absent waits this long for it, before it fails.
+pub(crate) const LARGEST_WORKER_AWAITED: u64 = 300;
 /// After a task fails on a worker, others are preferred for this long.
 pub(crate) const FAILURE_BACKOFF: u64 = 10;
 /// A job fails when the same work has failed this often. Lost workers are not counted.
 pub(crate) const ATTEMPTS_MAX: usize = 3;
+/// It also fails when the work has gone from one worker to another and failed there this often, in whatever way.
+pub(crate) const TURNS_MAX: usize = 5;
 /// A file goes missing for innocent reasons, such as an eviction, so that is forgiven more often.
 pub(crate) const MISSING_FILES_MAX: usize = 12;
 /// How many workers a job of one task may turn to.

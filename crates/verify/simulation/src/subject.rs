@@ -120,7 +120,7 @@ impl Subject {
 
     /// The inputs and the outputs that lie in two parts of the run, each given as fractions of it.
     /// A part that has no event gets the nearest one. `None` if no source comes before a sink.
-    pub(crate) fn question_between(
+    pub fn question_between(
         self: &Rc<Self>,
         [sources, sinks]: [[f64; 2]; 2],
         policy: Policy,
@@ -209,6 +209,14 @@ impl Subject {
 }
 
 impl Question {
+    /// The same question about the same run, recorded again, so that it shares no replay.
+    pub fn about_twin(&self, random: &mut StdRng) -> Question {
+        let mut twin = Question { subject: self.subject.twin(random), ..self.clone() };
+        let recording = twin.subject.recording;
+        (twin.job.series.run, twin.job.layout.recording) = (recording, recording);
+        twin
+    }
+
     /// The call that sent the sink of the answer's middle row, which must be at byte grain.
     pub(crate) fn middle_sink_call(&self) -> InstructionCount {
         let rows: Vec<&str> = str::from_utf8(&self.answer).expect("it is text").lines().collect();

@@ -48,7 +48,7 @@ impl Planner {
     /// The workers that are worth giving work to for its own sake, with their idle cores.
     pub(super) fn helpers(&self, context: &Context) -> Vec<(NodeId, usize)> {
         let slowest = self.usual_pace().map_or(f64::INFINITY, |pace| pace * SLOW_WORKER_FACTOR);
-        let mut usable = self.workers.usable(context.now);
+        let mut usable = self.workers.usable(self.replay_appetite, context.now);
         usable.retain(|worker| self.workers.views[worker].pace.is_none_or(|pace| pace <= slowest));
         usable.into_iter().map(|worker| (worker, self.workers.idle_cores(worker))).collect()
     }

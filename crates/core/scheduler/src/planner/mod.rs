@@ -11,6 +11,8 @@ mod placement;
 mod reports;
 mod status;
 mod tiling;
+mod transfers;
+mod verdicts;
 mod workers;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -21,11 +23,13 @@ use contrail_query::Policy;
 use self::{
     dataflow::Dataflow,
     tiling::{TileState, Tiling},
+    transfers::Transfers,
+    verdicts::{Appetite, Attempt},
     workers::{State, Workers},
 };
 use crate::{
     Admission, Class, Event, Failure, Job, JobId, Layout, Method, NodeId, Part, Progress, Series,
-    TICK, TraceEntry,
+    TICK, TaskError, TraceEntry,
     message::{Body, JobOrder, Request, Scope},
     peer::Context,
     tuning::{
@@ -47,6 +51,7 @@ pub(crate) struct Planner {
     first_serial: u64,
     jobs: BTreeMap<JobId, JobEntry>,
     workers: Workers,
+    transfers: Transfers,
     tiling: Tiling,
     must_place: bool,
     must_balance: bool,
@@ -58,8 +63,8 @@ pub(crate) struct Planner {
     sealed: [u64; 2],
     /// The ticks that the latest restores took.
     restores: Vec<u64>,
-    replay_memory_bytes_min: u64,
-    failed_replays: Vec<(Span, NodeId)>,
+    replay_appetite: Appetite,
+    failed_replays: Vec<(Span, Attempt)>,
     /// The spans that have been taken from a worker whole, until they are sealed.
     restarted: Vec<Span>,
     moves: Vec<(Span, Move)>,
@@ -139,13 +144,14 @@ impl Planner {
             first_serial: context.next_serial(),
             jobs: BTreeMap::new(),
             workers: Workers::default(),
+            transfers: Transfers::default(),
             tiling: Tiling::default(),
             must_place: false,
             must_balance: false,
             logged: [0; 2],
             sealed: [0; 2],
             restores: Vec::new(),
-            replay_memory_bytes_min: 0,
+            replay_appetite: Appetite::default(),
             failed_replays: Vec::new(),
             restarted: Vec::new(),
             moves: Vec::new(),
@@ -240,12 +246,17 @@ impl Planner {
             job.phase = JobPhase::Surveying(Admission::Granted);
             job.is_inherited = !request.abandoned.is_empty();
         }
+        if job.phase != JobPhase::Running && !request.abandoned.is_empty() {
+            self.workers.await_unknown_worker(context.now);
+        }
         job.must_plan |= job.dataflow.ticks_between_plans() == 1
             || request.bytes_taken > job.dataflow.bytes_delivered();
         job.dataflow.deliver(request.bytes_taken, &mut self.workers);
         job.must_report = true;
-        if let Some(error) = &request.fetch_error {
-            self.blame(error, (from == context.id).then_some(from), context);
+        match request.fetch_error {
+            Some(TaskError::Missing(file)) => self.lose_file(file),
+            Some(TaskError::Unreachable(file)) => self.blame_delivery([from, file.node], context),
+            _ => {}
         }
         true
     }
@@ -269,6 +280,8 @@ impl Planner {
             context.suspect(worker);
             self.lose_worker(worker, "it is silent");
         }
+        self.workers.readmit_if_none_is_left(now);
+        self.workers.measure_largest(now);
         for job in self.jobs.values_mut() {
             job.clients.retain(|_, client| now.since(client.heard_at) < ORPHAN_LASTS);
             if (now.0 + job.arrival).is_multiple_of(job.dataflow.ticks_between_plans()) {
@@ -415,10 +428,11 @@ impl Planner {
 
     /// All planners that share workers ask the same one, so simultaneous jobs cannot all slip in.
     fn admit(&mut self, id: JobId, context: &mut Context) {
-        let has_own_worker = self.workers.is_live(context.id);
+        let has_worker = self.workers.views[&context.id].state != State::New
+            && self.workers.live().next().is_some();
         let is_warm = self.has_summaries() && self.unsealed_instructions(id) == 0;
         let needs_survey = !is_warm && !self.jobs[&id].job.is_one_task();
-        if !has_own_worker || (needs_survey && !self.is_surveyed(context)) {
+        if !has_worker || (needs_survey && !self.is_surveyed(context)) {
             return;
         }
         self.classify(id, context);
@@ -429,8 +443,8 @@ impl Planner {
             job.ticket = last_ticket.saturating_add(1);
         }
         let first = self.workers.live().map(|(worker, _)| worker).min().unwrap_or(context.id);
-        let judge =
-            if job.class == Class::Lookup || job.job.is_one_task() { context.id } else { first };
+        let is_local = job.class == Class::Lookup || job.job.is_one_task();
+        let judge = if is_local && self.workers.is_live(context.id) { context.id } else { first };
         let verdict = match job.phase {
             JobPhase::Surveying(Admission::Granted) => Some(true),
             JobPhase::Asking(asked) if self.workers.is_live(asked) => {
@@ -553,8 +567,7 @@ impl Planner {
     /// The running jobs, in the order in which they are served.
     fn jobs_in_order(&self) -> Vec<JobId> {
         let running = self.jobs.iter().filter(|(_, job)| job.phase == JobPhase::Running);
-        let mut jobs: Vec<_> =
-            running.map(|(&id, job)| (job.class, job.level, job.ticket, id)).collect();
+        let mut jobs: Vec<_> = running.map(|(&id, job)| (job.place(), id)).collect();
         jobs.sort();
         jobs.into_iter().map(|(.., id)| id).collect()
     }
@@ -647,6 +660,15 @@ impl Planner {
 }
 
 impl JobEntry {
+    fn tier(&self) -> (Class, u32) {
+        (self.class, self.level)
+    }
+
+    /// The least is served first.
+    fn place(&self) -> ((Class, u32), u64) {
+        (self.tier(), self.ticket)
+    }
+
     fn order_for(&self, id: JobId, worker: NodeId) -> Option<JobOrder> {
         let admission = match self.phase {
             JobPhase::Running => Admission::Granted,

@@ -13,6 +13,7 @@ use super::{
     Move, Planner,
     cutter::Cutter,
     tiling::{Tile, TileState},
+    workers::Assignment,
 };
 use crate::{
     Blob, Class, Event, JobId, Layout, Method, NodeId, Stored, Task, Work,
@@ -29,7 +30,7 @@ use crate::{
 struct Want {
     span: Span,
     job: JobId,
-    class: Class,
+    tier: (Class, u32),
     direction: Direction,
     /// Its place in the list.
     rank: usize,
@@ -57,8 +58,8 @@ impl Planner {
             self.make_room(worker, 0, usize::MAX - 1, &ranks);
             self.yield_room(worker, &ranks);
         }
-        while let Some(class) = planned.front().map(|want| want.class) {
-            let count = planned.iter().take_while(|want| want.class == class).count();
+        while let Some(tier) = planned.front().map(|want| want.tier) {
+            let count = planned.iter().take_while(|want| want.tier == tier).count();
             let mut queue: VecDeque<Want> = planned.drain(..count).collect();
             // Idle cores come first. Then epochs queue behind other series' work.
             self.deal(&mut queue, true, &ranks, context);
@@ -125,7 +126,7 @@ impl Planner {
     fn rank_wants(&mut self, jobs: &[JobId]) -> (VecDeque<Want>, Ranks) {
         let (mut planned, mut ranks, mut has_blocker) = (VecDeque::new(), Ranks::new(), false);
         for &job in jobs {
-            let (class, mut is_usable_now, mut is_first) = (self.jobs[&job].class, true, true);
+            let (tier, mut is_usable_now, mut is_first) = (self.jobs[&job].tier(), true, true);
             for &(wanted, direction) in &self.jobs[&job].dataflow.wants {
                 let mut tiles: Vec<Tile> = self.tiling.overlapping(wanted).collect();
                 if direction == Direction::Backward {
@@ -150,7 +151,7 @@ impl Planner {
                             planned.push_back(Want {
                                 span,
                                 job,
-                                class,
+                                tier,
                                 direction,
                                 rank,
                                 is_blocking,
@@ -172,7 +173,7 @@ impl Planner {
         (planned, ranks)
     }
 
-    /// Gives each worker with free cores a block from the head of `queue`, which has one class.
+    /// Gives each worker with free cores a block from the head of `queue`, which has one class and level.
     fn deal(
         &mut self,
         queue: &mut VecDeque<Want>,
@@ -180,19 +181,19 @@ impl Planner {
         ranks: &Ranks,
         context: &mut Context,
     ) {
-        let Some(&Want { class, job, span, .. }) = queue.front() else { return };
-        let replays_at = |worker: NodeId| {
-            let replays = self.workers.assignments_at(worker).filter(|one| one.replay.is_some());
-            replays.filter(|one| self.jobs[&one.job].class <= class).count()
-        };
+        let Some(&head @ Want { job, span, .. }) = queue.front() else { return };
+        let replays_at = |worker: NodeId| self.replays_before(head, worker);
         let cores = self.workers.cores(context) as usize;
         let able = self.workers.live().filter(|(_, view)| view.capacity.reaches_store);
         let in_use: usize = able.map(|(worker, _)| replays_at(worker)).sum();
         let mut candidates = match idle_only {
             true => self.helpers(context),
-            false => {
-                self.workers.usable(context.now).into_iter().map(|one| (one, usize::MAX)).collect()
-            }
+            false => self
+                .workers
+                .usable(self.replay_appetite, context.now)
+                .into_iter()
+                .map(|one| (one, usize::MAX))
+                .collect(),
         };
         if self.jobs[&job].job.method == Method::Follow && !candidates.is_empty() {
             // One epoch at a time would always go to the first worker, and fill only its disk.
@@ -219,6 +220,21 @@ impl Planner {
                 }
             }
         }
+    }
+
+    /// How many of the worker's places for replays are taken, as far as `want` is concerned. Where its job
+    /// has rows, later replays may be waiting for the memory of those, and the rows for `want`.
+    fn replays_before(&self, want: Want, worker: NodeId) -> usize {
+        let own = &self.jobs[&want.job];
+        let tasks = &self.workers.views[&worker].tasks;
+        let has_rows = tasks.iter().any(|&task| own.dataflow.writes_rows(task));
+        let place = (own.place(), want.job, want.direction.rank(want.span));
+        let is_before = |one: &&Assignment| match (&self.jobs[&one.job], has_rows) {
+            (job, true) => (job.place(), one.job, one.rank) < place,
+            (job, false) => job.tier() <= own.tier(),
+        };
+        let replays = self.workers.assignments_at(worker).filter(|one| one.replay.is_some());
+        replays.filter(is_before).count()
     }
 
     /// Gives the worker the head of `queue`, or as much of it as one core's share of the disk holds.
@@ -257,7 +273,7 @@ impl Planner {
         let work = Work::Replay { recording, span, cuts, bytes_max: bytes.max(share) };
         // With less for its graph than the guest's own size, a replay would seal too often.
         let usual = guest_bytes.saturating_mul(2).saturating_add(RESERVATION_MIN);
-        let task = Task { work, memory_bytes_min: usual.max(self.replay_memory_bytes_min) };
+        let task = Task { work, memory_bytes_min: usual.max(self.replay_appetite.bytes_min) };
         let id = self.workers.assign(worker, (want.job, want.direction.rank(span)), task, context);
         self.tiling.insert(span, TileState::Replaying(id));
         (want.span, want.is_blocking) = (rest, false);

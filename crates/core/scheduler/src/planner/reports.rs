@@ -5,13 +5,14 @@ use contrail_machine::Span;
 use super::{
     JobEntry, JobPhase, Move, Planner,
     tiling::{Tile, TileState},
+    verdicts::{Appetite, Attempt, Memory},
     workers::{Assignment, Replay, State},
 };
 use crate::{
     Blob, Event, Failure, NodeId, Output, Phase, Stored, TaskError, TaskId,
     message::{ReplayReport, Report, TaskReport},
     peer::Context,
-    tuning::{FAILURE_BACKOFF, RESERVATION_GROWTH, RESTORES_REMEMBERED},
+    tuning::{FAILURE_BACKOFF, RESTORES_REMEMBERED},
 };
 
 impl Planner {
@@ -49,6 +50,7 @@ impl Planner {
         let was = std::mem::replace(&mut view.state, State::Live);
         if was != State::Live {
             view.must_send = true;
+            self.workers.measure_largest(context.now);
             self.jobs.values_mut().for_each(|job| job.must_plan = true);
             self.note(Span::new(0, u64::MAX), Event::WorkerJoined { worker: from });
         }
@@ -121,30 +123,24 @@ impl Planner {
         self.adopt_summaries(None, 0);
     }
 
-    /// Acts on what a task at `reader`, or a client there, says of a file or of the store.
-    pub(super) fn blame(&mut self, error: &TaskError, reader: Option<NodeId>, context: &Context) {
-        let culprits = match *error {
-            TaskError::Missing(file) => {
-                self.tiling.retain_summaries(file.node, |other| other != file);
-                self.workers.delete(&Blob::Stored(file));
-                return self.lose_files(|other| other == file);
+    /// Acts on what a task at `worker` says of a file or of the store.
+    fn blame(&mut self, error: &TaskError, worker: NodeId, context: &Context) {
+        match *error {
+            TaskError::Missing(file) => self.lose_file(file),
+            TaskError::Unreachable(file) => self.blame_transfer([worker, file.node], context),
+            TaskError::Failed(Failure::Unavailable(_))
+                if worker != context.id && self.workers.live().count() > 1 =>
+            {
+                self.exclude(worker, None, context);
             }
-            // If the holder answers us, either end may be the one that is cut off.
-            TaskError::Unreachable(file) if self.workers.is_live(file.node) => {
-                [Some(file.node), reader]
-            }
-            TaskError::Failed(Failure::Unavailable(_)) if self.workers.live().count() > 1 => {
-                [reader, None]
-            }
-            _ => [None; 2],
-        };
-        let suspects =
-            culprits.into_iter().flatten().filter(|&worker| self.workers.is_live(worker));
-        let suspects: Vec<NodeId> = suspects.collect();
-        self.workers.exclude(&suspects, context);
-        for worker in suspects.into_iter().filter(|&worker| worker != context.id) {
-            self.lose_worker(worker, "it cannot reach another node or the store");
+            _ => {}
         }
+    }
+
+    pub(super) fn lose_file(&mut self, file: Stored) {
+        self.tiling.retain_summaries(file.node, |other| other != file);
+        self.workers.delete(&Blob::Stored(file));
+        self.lose_files(|other| other == file);
     }
 
     /// Returns the span that the replay had yet to seal.
@@ -212,8 +208,16 @@ impl Planner {
 
         let problem = outcome.as_ref().err().map(|error| format!("{error:?}"));
         self.workers.events.push((job_id, Event::Ended { task: id, ran, cpu, problem }));
-        let memory = [memory_bytes, self.workers.views[&worker].capacity.task_memory_bytes];
-        if let Some(Replay { recording, span, .. }) = self.workers.remove(id).replay {
+        if outcome == Err(TaskError::OutOfMemory) {
+            self.workers.measure_largest(context.now);
+        }
+        let assignment = self.workers.remove(id);
+        let memory = Memory {
+            asked_bytes: assignment.memory_bytes_min,
+            had_bytes: memory_bytes,
+            worker_bytes: self.workers.views[&worker].capacity.task_memory_bytes,
+        };
+        if let Some(Replay { recording, span, .. }) = assignment.replay {
             self.tiling.remove(span);
             self.must_place = true;
             if let Err(error) = &outcome {
@@ -235,7 +239,7 @@ impl Planner {
                 let (view, until) = (self.workers.view(worker), context.now.after(FAILURE_BACKOFF));
                 (view.avoided_until, view.distrusted_until) = (until, until);
             }
-            self.blame(&error, Some(worker), context);
+            self.blame(&error, worker, context);
         }
     }
 
@@ -277,27 +281,23 @@ impl Planner {
         &mut self,
         (recording, span, worker): ([u8; 32], Span, NodeId),
         error: &TaskError,
-        [memory_bytes, memory_bytes_max]: [u64; 2],
+        memory: Memory,
     ) {
         let failure = match error {
-            TaskError::OutOfMemory if memory_bytes < memory_bytes_max => {
-                let bytes = memory_bytes.saturating_mul(RESERVATION_GROWTH);
-                self.replay_memory_bytes_min = self.replay_memory_bytes_min.max(bytes);
-                return;
-            }
-            TaskError::OutOfMemory => {
-                Failure::OverBudget(format!("its replay needs over {} MiB", memory_bytes >> 20))
+            TaskError::OutOfMemory if self.replay_appetite.learn(memory, &self.workers) => {
+                self.replay_appetite = Appetite::default();
+                Failure::OverBudget(format!("its replay needs over {} MiB", memory.had_bytes >> 20))
             }
             TaskError::Failed(failure) => failure.clone(),
             _ => return,
         };
         self.note_move(span, Move::Retry);
-        self.failed_replays.push((span, worker));
+        self.failed_replays.push((span, Attempt::new(worker, &failure)));
         let attempts = self.failed_replays.iter().filter(|(earlier, _)| earlier.overlaps(span));
-        let failed_on: Vec<NodeId> = attempts.map(|&(_, worker)| worker).collect();
+        let attempts: Vec<Attempt> = attempts.map(|&(_, attempt)| attempt).collect();
         let is_final =
             matches!(error, TaskError::OutOfMemory | TaskError::Failed(Failure::Recording(_)));
-        if is_final || self.workers.are_convinced(&failed_on) {
+        if is_final || self.workers.are_convinced(&attempts, self.replay_appetite) {
             self.failed_replays.retain(|(earlier, _)| !earlier.overlaps(span));
             for id in self.jobs_in_order() {
                 // Another length of the run may be sound, and is replayed by itself to find out.

@@ -8,11 +8,11 @@ use std::{
 
 use contrail_machine::{InstructionCount, Span};
 
+use super::verdicts::Appetite;
 use crate::{
     Blob, BlobId, Event, JobId, Member, NodeId, Phase, Stored, Task, TaskId, Work,
     message::{Body, Capacity, JobOrder, Orders, ReplayReport, Scope, TaskOrder, TaskReport},
     peer::Context,
-    tuning::{ATTEMPTS_MAX, EXCLUSION_MAX, FIRST_EXCLUSION},
     units::Tick,
 };
 
@@ -22,6 +22,8 @@ pub(super) struct Workers {
     pub(super) order: Vec<NodeId>,
     pub(super) views: BTreeMap<NodeId, View>,
     pub(super) assignments: BTreeMap<TaskId, Assignment>,
+    /// The most memory that a worker has lately been able to give a task, and when.
+    pub(super) largest: (u64, Tick),
     /// Decisions that have yet to be added to their jobs' traces.
     pub(super) events: Vec<(JobId, Event)>,
 }
@@ -34,7 +36,8 @@ pub(super) struct View {
     pub(super) capacity: Capacity,
     /// It counts as lost until then, whatever it says.
     pub(super) excluded_until: Tick,
-    exclusions: u32,
+    pub(super) exclusions: u32,
+    pub(super) blamed_at: Tick,
     /// It gets new work before then only if no other worker can.
     pub(super) avoided_until: Tick,
     /// Until then, that holds even for the tasks whose inputs it has.
@@ -78,6 +81,7 @@ pub(super) struct Assignment {
     pub(super) first_sent: Option<u64>,
     pub(super) assigned_at: Tick,
     pub(super) outputs_seen: usize,
+    pub(super) memory_bytes_min: u64,
     pub(super) memory_bytes: u64,
     pub(super) cpu: Duration,
     pub(super) replay: Option<Replay>,
@@ -108,7 +112,9 @@ impl Workers {
         let mut order: Vec<NodeId> = chosen.iter().map(|member| member.id).collect();
         let mut seen = BTreeSet::new();
         order.retain(|id| seen.insert(*id));
-        self.views.retain(|id, view| view.state == State::Live || order.contains(id));
+        self.views.retain(|id, view| {
+            view.state == State::Live || order.contains(id) || *id == context.id
+        });
         for id in self.views.keys().copied().chain([context.id]) {
             if !order.contains(&id) {
                 order.push(id);
@@ -135,21 +141,13 @@ impl Workers {
         views.filter(|(_, view)| view.state == State::Live)
     }
 
-    /// The workers that may be given new work: the live ones with no trouble, or failing that, the
-    /// live ones with the least.
-    pub(super) fn usable(&self, now: Tick) -> Vec<NodeId> {
+    /// The workers that may be given new work: of the live ones that it fits on, those with no trouble, or
+    /// failing that, those with the least.
+    pub(super) fn usable(&self, appetite: Appetite, now: Tick) -> Vec<NodeId> {
         let trouble = |view: &View| (!view.capacity.reaches_store, now < view.avoided_until);
-        let least = self.live().map(|(_, view)| trouble(view)).min();
-        self.live().filter(|(_, view)| Some(trouble(view)) == least).map(|(id, _)| id).collect()
-    }
-
-    /// Whether work that has failed on these workers, once for each mention, is itself to blame. One
-    /// sick machine must not fail a job, so a second must agree if there is one.
-    pub(super) fn are_convinced(&self, failed_on: &[NodeId]) -> bool {
-        let mut others = self.live().filter(|(id, _)| !failed_on.contains(id));
-        failed_on.len() >= ATTEMPTS_MAX
-            && (failed_on.iter().any(|id| *id != failed_on[0])
-                || !others.any(|(_, view)| view.capacity.reaches_store))
+        let large_enough = self.live().filter(|(_, view)| self.fits(appetite, view));
+        let least = large_enough.clone().map(|(_, view)| trouble(view)).min();
+        large_enough.filter(|(_, view)| Some(trouble(view)) == least).map(|(id, _)| id).collect()
     }
 
     pub(super) fn cores(&self, context: &Context) -> u64 {
@@ -182,6 +180,7 @@ impl Workers {
         if let Work::Replay { recording, span, .. } = task.work {
             assignment.replay = Some(Replay { recording, span, report: None, split: None });
         }
+        assignment.memory_bytes_min = task.memory_bytes_min;
         assignment.uses_graph = task.work.uses_graph();
         assignment.unconfirmed = Some(Arc::new(task));
         self.insert(id, assignment);
@@ -232,20 +231,12 @@ impl Workers {
         }
     }
 
-    /// `suspects` are the ends of a transfer that failed. The planner's own worker is never excluded, so
-    /// its record lengthens the other's exclusion: if it is the one that is cut off, it is soon alone.
-    pub(super) fn exclude(&mut self, suspects: &[NodeId], context: &Context) {
-        let own = match suspects.contains(&context.id) {
-            true => self.views[&context.id].exclusions,
-            false => 0,
-        };
-        for worker in suspects {
-            let view = self.view(*worker);
-            let ticks = FIRST_EXCLUSION << view.exclusions.max(own).min(u32::BITS);
-            view.exclusions += 1;
-            if *worker != context.id {
-                view.excluded_until = context.now.after(ticks.min(EXCLUSION_MAX));
-            }
+    /// A suspect worker is better than none.
+    pub(super) fn readmit_if_none_is_left(&mut self, now: Tick) {
+        if self.live().next().is_none() {
+            self.views
+                .values_mut()
+                .for_each(|view| view.excluded_until = view.excluded_until.min(now));
         }
     }
 
@@ -308,6 +299,7 @@ impl Assignment {
             first_sent: None,
             assigned_at: now,
             outputs_seen: 0,
+            memory_bytes_min: 0,
             memory_bytes: 0,
             cpu: Duration::ZERO,
             replay: None,

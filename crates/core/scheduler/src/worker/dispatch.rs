@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use super::{Worker, entry::State};
 use crate::{
-    Class, Effect, Event, Grant, JobId, Output, Phase, Task, TaskId, Work,
+    Class, Effect, Event, Grant, JobId, Output, Phase, Stage, Task, TaskId, Work,
     peer::Context,
     tuning::{LOOKUPS_PER_CORE, SLICE_CYCLE},
     units::Tick,
@@ -15,11 +15,13 @@ use crate::{
 pub(super) struct Priority {
     pub(super) class: Class,
     pub(super) level: u32,
-    /// Passes are short, and free the summaries that they cross.
-    pub(super) is_replay: bool,
+    /// Passes go before replays, since they are short and free the summaries that they cross. But the rows of a
+    /// job that waits for a replay stand among the replays: they may wait for their reader, and it for that replay.
+    is_among_replays: bool,
     pub(super) arrival: Arrival,
     /// When the job will want the result.
     pub(super) rank: u64,
+    pub(super) is_replay: bool,
 }
 
 /// A job's ticket, and its ID to order those that came at the same moment.
@@ -42,8 +44,11 @@ impl Worker {
                     continue;
                 };
                 let ((class, level), is_replay) = (job.tier, entry.replay.is_some());
+                let is_rows = matches!(entry.task.work, Work::Epochs { stage: Stage::Rows, .. });
+                let is_among_replays = is_replay || (is_rows && job.is_cold);
+                let (arrival, rank) = (job.arrival, order.rank);
                 let priority =
-                    Priority { class, level, is_replay, arrival: job.arrival, rank: order.rank };
+                    Priority { class, level, is_among_replays, arrival, rank, is_replay };
                 let best = priorities.entry(*id).or_insert(priority);
                 *best = priority.min(*best);
             }

@@ -27,7 +27,9 @@ use crate::{
     Series, Stored, Task, TaskError, TaskId, Work,
     message::{Body, Capacity, JobOrder, Orders, Report, Scope, TaskOrder},
     peer::Context,
-    tuning::{GUARANTEED_ROOM_DIVISOR, LOOKUPS_PER_CORE, ORPHAN_LASTS, WINDOW_RESETS_AFTER},
+    tuning::{
+        GUARANTEED_ROOM_DIVISOR, LOOKUPS_PER_CORE, ORPHAN_LASTS, SUSPECT_AFTER, WINDOW_RESETS_AFTER,
+    },
     units::Tick,
 };
 
@@ -44,7 +46,7 @@ pub(crate) struct Worker {
     /// The unfinished tasks, as last dispatched.
     queue: Vec<(Priority, TaskId)>,
     /// The files that tasks have made for their jobs, with their sizes.
-    scratch: BTreeMap<BlobId, (JobId, u64)>,
+    scratch: BTreeMap<BlobId, (Owner, u64)>,
     pool: Pool,
     gates: [Gate; Class::ALL.len()],
     has_changed: bool,
@@ -64,6 +66,8 @@ pub struct Load {
 }
 
 type SessionId = (NodeId, Scope);
+/// Only the planner that ordered a job's file knows of it. Its successor makes another.
+type Owner = (NodeId, JobId);
 
 /// The standing orders of one planner.
 #[derive(Debug, Default)]
@@ -173,7 +177,7 @@ impl Worker {
     pub(crate) fn task_emitted(&mut self, id: TaskId, output: Output, context: &mut Context) {
         let entry = self.tasks.get_mut(&id).expect("only a running task emits");
         assert!(entry.has_memory(), "only a running task emits");
-        let (job_id, series) = (entry.job_id, entry.job.series);
+        let (owner, series) = ((id.planner, entry.job_id), entry.job.series);
         if let (Output::Summary(span, file), Some(meter)) = (&output, &mut entry.replay) {
             meter.report.unsealed_from = span.end;
             self.summaries.insert(series, *span, *file, context);
@@ -182,7 +186,7 @@ impl Worker {
                 return;
             }
         } else {
-            self.scratch.extend(output.stored().map(|file| (file.id, (job_id, file.bytes))));
+            self.scratch.extend(output.stored().map(|file| (file.id, (owner, file.bytes))));
             let is_text = matches!(output, Output::Text(_));
             entry.outputs.push(output);
             if !is_text {
@@ -220,8 +224,12 @@ impl Worker {
         let entry = self.tasks.get_mut(&id).expect("only a running task ends");
         let was_killed = entry.state == State::Dying;
         self.pool.free(id, retained_bytes.filter(|_| !was_killed), context);
+        if !was_killed && retained_bytes.is_none() && matches!(outcome, Err(TaskError::Failed(_))) {
+            // What ended this executor may have ended the idle ones too, and their next tasks would take the blame.
+            self.pool.retire_idle(context);
+        }
         entry.ran = context.trace_time.saturating_sub(entry.started_at);
-        let own = self.scratch.values().filter(|(job, _)| *job == entry.job_id);
+        let own = self.scratch.values().filter(|(owner, _)| *owner == (id.planner, entry.job_id));
         if outcome.is_ok() && own.map(|file| file.1).sum::<u64>() > self.limits.scratch_bytes {
             let reason = format!("its files pass {} MiB", self.limits.scratch_bytes >> 20);
             outcome = Err(Failure::OverBudget(reason).into());
@@ -253,11 +261,7 @@ impl Worker {
                 false => drop(self.tasks.remove(&id)),
             }
         }
-        let sessions = &self.sessions;
-        let is_ordered = |job: &JobId| sessions.values().any(|one| one.jobs.contains_key(job));
-        for (blob, _) in self.scratch.extract_if(.., |_, (job, _)| !is_ordered(job)) {
-            context.effects.push(Effect::Delete(blob));
-        }
+        self.delete_orphans(context);
         self.delete_evicted(context);
         self.summaries.trim(&self.series_in_use(), self.limits.cache_bytes, context);
         self.dispatch(&priorities, context);
@@ -473,6 +477,25 @@ impl Worker {
             room = room.saturating_sub(if is_ahead { held } else { held.min(guaranteed) });
         }
         room.max(guaranteed)
+    }
+
+    /// Deletes the files whose planner has dropped their job, or is silent while another has their query.
+    fn delete_orphans(&mut self, context: &mut Context) {
+        if self.scratch.is_empty() {
+            return;
+        }
+        let is_heard = |session: &Session| context.now.since(session.heard_at) < SUSPECT_AFTER;
+        let heard = self.sessions.values().filter(|session| is_heard(session));
+        let served = BTreeSet::from_iter(heard.flat_map(|one| one.jobs.keys().map(|id| id.query)));
+        let mut owners = BTreeSet::new();
+        for (&(planner, _), session) in &self.sessions {
+            let jobs =
+                session.jobs.keys().filter(|id| is_heard(session) || !served.contains(&id.query));
+            owners.extend(jobs.map(|&id| (planner, id)));
+        }
+        for (blob, _) in self.scratch.extract_if(.., |_, (owner, _)| !owners.contains(owner)) {
+            context.effects.push(Effect::Delete(blob));
+        }
     }
 
     /// Deletes the summaries that every planner which has them has given up.

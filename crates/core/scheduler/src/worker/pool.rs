@@ -6,8 +6,8 @@ use crate::{
     Class, Effect, ExecutorId, Limits, Task, TaskId, Work,
     peer::Context,
     tuning::{
-        IDLE_EXECUTOR_LASTS, LOOKUP_POOL_DIVISOR, LOOKUPS_PER_CORE, RESERVATION_MIN,
-        RESERVATION_STEP_DIVISOR, SHARES_PER_CORE,
+        IDLE_EXECUTOR_LASTS, LOOKUPS_PER_CORE, RESERVATION_MIN, RESERVATION_STEP_DIVISOR,
+        SHARES_PER_CORE,
     },
     units::Tick,
 };
@@ -42,7 +42,7 @@ impl Pool {
 
     /// The most that one task can have.
     pub(super) fn task_bytes_max(&self) -> u64 {
-        self.limits.memory_bytes - self.lookup_bytes()
+        self.limits.task_memory_bytes()
     }
 
     /// What a task is given.
@@ -95,6 +95,10 @@ impl Pool {
         context: &mut Context,
     ) -> Reservation {
         assert!(self.fits(bytes, class, &[]), "a task starts only with its memory");
+        if task.memory_bytes_min >= self.task_bytes_max() {
+            // If it fails, the work is taken not to fit here. What earlier tasks have left must not be the cause.
+            self.retire_idle(context);
+        }
         // Only a replay can use the buffers that another has left, and they are the large ones.
         self.idle.sort_by_key(|idle| idle.bytes);
         let reusable = self.idle.partition_point(|idle| idle.bytes <= bytes);
@@ -142,6 +146,10 @@ impl Pool {
         }
     }
 
+    pub(super) fn retire_idle(&mut self, context: &mut Context) {
+        context.effects.extend(self.idle.drain(..).map(|idle| Effect::Retire(idle.id)));
+    }
+
     pub(super) fn retire_unused(&mut self, context: &mut Context) {
         let now = context.now;
         for idle in self.idle.extract_if(.., |idle| now.since(idle.since) > IDLE_EXECUTOR_LASTS) {
@@ -168,6 +176,6 @@ impl Pool {
     }
 
     fn lookup_bytes(&self) -> u64 {
-        self.limits.memory_bytes / LOOKUP_POOL_DIVISOR
+        self.limits.memory_bytes - self.task_bytes_max()
     }
 }

@@ -176,6 +176,7 @@ impl Cluster {
         }
         match self.nodes[&node].peer.answer(job) {
             Ok(Answer::Pending) => {}
+            Ok(Answer::Parts(_)) if self.unread.contains(&job.query) => {}
             Ok(Answer::Parts(parts)) => {
                 self.reader(job).expect("it has just read").is_waiting = false;
                 let (wait, text) = match &parts[0].text {
@@ -312,12 +313,7 @@ impl Cluster {
             }
             Failure::Unavailable(_) | Failure::Crashed(_) => failed_tasks >= EXCUSES,
             Failure::OverBudget(_) => {
-                failed_tasks + count(&["fault: no room"]) >= EXCUSES
-                    || self.appetites.contains_key(&job.query)
-                    || self
-                        .nodes
-                        .values()
-                        .any(|node| node.limits.scratch_bytes < Limits::new(1, 1, 0).scratch_bytes)
+                failed_tasks + count(&["fault: no room"]) >= EXCUSES || self.fits_nowhere(job.query)
             }
         };
         assert!(is_excused, "failure: nothing excuses this end of {job:?}: {failure}");
@@ -335,6 +331,16 @@ impl Cluster {
             self.client(job.query).job = Some(next);
         }
         self.release(node, job);
+    }
+
+    /// Whether it needs more memory than any living node can give a task, or every such node's disk is small.
+    fn fits_nowhere(&self, query: QueryId) -> bool {
+        let series = self.clients[query.0 as usize].question.job.series;
+        let appetite = self.appetites.get(&query).max(self.replay_appetites.get(&series));
+        self.nodes.values().all(|node| {
+            appetite.is_some_and(|&bytes| bytes > node.limits.task_memory_bytes())
+                || node.limits.scratch_bytes < Limits::new(1, 1, 0).scratch_bytes
+        })
     }
 
     fn end(&mut self, query: QueryId, ending: Ending) {

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use contrail_scheduler::NodeId;
+use contrail_scheduler::{Failure, NodeId};
 use rand::{Rng, seq::IteratorRandom};
 
-use super::{Cluster, Event};
+use super::{Cluster, Event, tasks::State};
 use crate::{Cut, Question, Weather};
 
 #[derive(Clone, Debug)]
@@ -75,6 +75,14 @@ impl Cluster {
     /// Until the calm, the node's executors crash as they start.
     pub fn sicken(&mut self, id: NodeId) {
         self.sick = Some(id);
+    }
+
+    /// The node's executors crash, if they have a task or as they get one, until another is sickened.
+    pub fn crash_executors(&mut self, id: NodeId) {
+        self.sicken(id);
+        for task in self.node(id).tasks.values_mut().filter(|task| task.has_core()) {
+            task.state = State::Ending(Err(Failure::Crashed("sick".into()).into()));
+        }
     }
 
     /// Until the calm, every task on the node fails when it comes to write its outputs.

@@ -18,8 +18,8 @@ use std::{
 use bytes::Bytes;
 use contrail_machine::Span;
 use contrail_scheduler::{
-    Effect, JobId, Limits, Load, Member, Message, NodeId, Part, Peer, QueryId, Series, TICK,
-    TaskError, TaskId,
+    Effect, ExecutorId, JobId, Limits, Load, Member, Message, NodeId, Part, Peer, QueryId, Series,
+    TICK, TaskError, TaskId,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -43,14 +43,22 @@ pub struct Cluster {
     pub links_after_queries: bool,
     /// The memory that each task of a query needs, apart from its replays, if that is more than none.
     pub appetites: BTreeMap<QueryId, u64>,
+    /// The same for each replay of a series.
+    pub replay_appetites: BTreeMap<Series, u64>,
+    /// What an executor's earlier tasks add to either appetite.
+    pub leftover_bytes: u64,
     /// The queries whose tasks, apart from replays, take this many times as long as others.
     pub costly_passes: BTreeMap<QueryId, u32>,
+    /// The queries whose clients take no text.
+    pub unread: BTreeSet<QueryId>,
     /// What the peers have decided, apart from routine.
     pub decisions: Vec<(Duration, QueryId, contrail_scheduler::Event)>,
     graphs: BTreeMap<Series, Graph>,
     /// The nodes that wait for a graph, each with its job.
     links: BTreeSet<(NodeId, JobId)>,
     now: Duration,
+    /// When a task last had a core, a reader took text, a node was paused, or nobody waited.
+    moved_at: Duration,
     /// By moment, and then in the order of scheduling.
     queue: BTreeMap<(Duration, u64), (NodeId, Event)>,
     scheduled: u64,
@@ -131,6 +139,8 @@ struct Node {
     /// Its tasks take this many times as long.
     slowness: u32,
     tasks: BTreeMap<TaskId, Running>,
+    /// Those that have been given a task, and have not been retired.
+    executors: BTreeSet<ExecutorId>,
     disk: Disk,
     acquaintance: Acquaintance,
 }
@@ -158,6 +168,8 @@ const MOST_EVENTS: u64 = 2_000_000;
 const LINGERING: Duration = Duration::from_secs(30);
 /// In a cluster of up to this many nodes, invariants are checked at every event, and else at a sample.
 const NODES_CHECKED: usize = 16;
+/// Longer than the slowest reader, and than any wait of a peer's. Standing still for more is a deadlock.
+const STANDSTILL: Duration = Duration::from_secs(60);
 const SILENCE: Duration = Duration::from_secs(3);
 
 impl Default for Pace {
@@ -191,11 +203,15 @@ impl Cluster {
             sizes: Sizes::default(),
             links_after_queries: false,
             appetites: BTreeMap::new(),
+            replay_appetites: BTreeMap::new(),
+            leftover_bytes: 0,
             costly_passes: BTreeMap::new(),
+            unread: BTreeSet::new(),
             decisions: Vec::new(),
             graphs: BTreeMap::new(),
             links: BTreeSet::new(),
             now: Duration::ZERO,
+            moved_at: Duration::ZERO,
             queue: BTreeMap::new(),
             scheduled: 0,
             nodes: BTreeMap::new(),
@@ -308,6 +324,7 @@ impl Cluster {
             paused_until: self.now,
             slowness: 1,
             tasks: BTreeMap::new(),
+            executors: BTreeSet::new(),
             disk,
             acquaintance: Acquaintance::default(),
         };
@@ -333,6 +350,7 @@ impl Cluster {
             Event::Tick => {
                 self.schedule(TICK, id, Event::Tick);
                 self.with_peer(id, Peer::tick);
+                self.check_progress();
             }
             Event::Message(from, bytes) => {
                 let message = Message::decode(&bytes).expect("limit: a message does not decode");
@@ -340,11 +358,38 @@ impl Cluster {
                 self.with_peer(id, |peer| peer.receive(from, message));
             }
             Event::Members => self.refresh_members(id),
-            Event::Task(task, generation) => self.continue_task(id, task, generation),
+            Event::Task(task, generation) => {
+                self.moved_at = self.now;
+                self.continue_task(id, task, generation);
+            }
             Event::Position(task) => self.report_position(id, task),
             Event::Read(job) => self.read(id, job),
-            Event::Fetched(job, part, text) => self.take_part(id, job, &part, text),
+            Event::Fetched(job, part, text) => {
+                self.moved_at = self.now;
+                self.take_part(id, job, &part, text);
+            }
         }
+    }
+
+    /// Work that has been accepted must keep some core or some reader busy.
+    fn check_progress(&mut self) {
+        if self.now - self.moved_at < TICK * 10 {
+            return;
+        }
+        let is_busy = |node: &Node| {
+            node.paused_until > self.now || node.tasks.values().any(|task| task.has_core())
+        };
+        let is_awaited =
+            self.is_linking() || self.running().iter().any(|one| !self.unread.contains(one));
+        if !is_awaited || self.nodes.values().any(is_busy) {
+            self.moved_at = self.now;
+        }
+        assert!(
+            self.now - self.moved_at < STANDSTILL,
+            "progress: no task has run since {:?}, though {:?} or a link wait",
+            self.moved_at,
+            self.running()
+        );
     }
 
     /// Calls a peer and carries out what it asks for. `None` if its node is dead.
@@ -386,7 +431,7 @@ impl Cluster {
             Effect::Grow(task, bytes) => self.grow_task(id, task, bytes),
             Effect::StopAt(task, cut) => self.stop_task_at(id, task, cut),
             Effect::Kill(task) => self.kill_task(id, task),
-            Effect::Retire(_) => {}
+            Effect::Retire(executor) => _ = self.node(id).executors.remove(&executor),
             Effect::Delete(blob) => {
                 self.node(id).disk.files.remove(&blob).expect("limit: a file is deleted twice");
             }

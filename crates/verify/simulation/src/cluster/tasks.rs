@@ -72,9 +72,15 @@ impl Cluster {
     }
 
     fn begin_task(&mut self, id: NodeId, grant: &Grant) -> (State, Duration) {
+        let appetite = match grant.task.work.is_replay() {
+            true => self.replay_appetites.get(&grant.job.series),
+            false => self.appetites.get(&grant.job_id.query),
+        };
+        let appetite = appetite.copied();
+        let is_reused = !self.node(id).executors.insert(grant.executor);
         let appetite =
-            self.appetites.get(&grant.job_id.query).filter(|_| !grant.task.work.is_replay());
-        if appetite.is_some_and(|&bytes| bytes > grant.memory_bytes) {
+            appetite.map(|bytes| bytes + if is_reused { self.leftover_bytes } else { 0 });
+        if appetite.is_some_and(|bytes| bytes > grant.memory_bytes) {
             self.tally.add("tasks out of memory", 1);
             let gives_up = State::Ending(Err(TaskError::OutOfMemory));
             (if self.tasks_grow { State::Outgrowing } else { gives_up }, self.pace.step)

@@ -16,10 +16,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use contrail_machine::{InstructionCount, Span};
 
 use self::{delivery::Delivery, shards::Batch};
-use super::workers::Workers;
+use super::{
+    verdicts::{Appetite, Attempt},
+    workers::Workers,
+};
 use crate::{
-    Blob, Job, JobId, Method, NodeId, Stage, Stored, TaskId, job::Direction,
-    tuning::CELLS_PLANNED_PER_TICK,
+    Blob, Job, JobId, Method, Stage, Stored, TaskId, job::Direction, tuning::CELLS_PLANNED_PER_TICK,
 };
 
 #[derive(Debug)]
@@ -47,11 +49,11 @@ pub(super) struct Dataflow {
     pub(super) wants: Vec<(Span, Direction)>,
     delivery: Delivery,
     speculation: speculation::Speculation,
-    /// For each stage and then for the final steps, what a task that ran out of memory asks for next.
-    memory_bytes_min: Vec<u64>,
-    /// For the work of a stage at a cut and a shard, or a final step: the worker of each failure, and how often a
+    /// For each stage and then for the final steps, what is known of the memory that a task needs.
+    appetites: Vec<Appetite>,
+    /// For the work of a stage at a cut and a shard, or a final step: its failures, and how often a
     /// file was missing.
-    failures: BTreeMap<(usize, u64, usize), (Vec<NodeId>, usize)>,
+    failures: BTreeMap<(usize, u64, usize), (Vec<Attempt>, usize)>,
 }
 
 /// An epoch, or a part of the run that has not been divided yet.
@@ -109,7 +111,7 @@ impl Dataflow {
             wants: Vec::new(),
             delivery: Delivery::default(),
             speculation: Default::default(),
-            memory_bytes_min: vec![0; stages.len() + 1],
+            appetites: vec![Appetite::default(); stages.len() + 1],
             failures: BTreeMap::new(),
         }
     }
@@ -141,7 +143,7 @@ impl Dataflow {
     }
 
     pub(super) fn has_outgrown_memory(&self) -> bool {
-        self.memory_bytes_min.iter().any(|&bytes| bytes > 0)
+        self.appetites.iter().any(|appetite| appetite.bytes_min > 0)
     }
 
     /// Planning goes through every cell, and while it does no other job's pass moves on. So a long table
@@ -156,6 +158,11 @@ impl Dataflow {
 
     pub(super) fn owns(&self, task: TaskId) -> bool {
         self.tasks.contains_key(&task)
+    }
+
+    pub(super) fn writes_rows(&self, task: TaskId) -> bool {
+        let stage = self.tasks.get(&task).and_then(|target| self.stages.get(self.column(*target)));
+        stage == Some(&Stage::Rows)
     }
 
     /// Withdraws every task. The workers delete the job's files when they hear that it is gone.

@@ -8,8 +8,11 @@ use super::{Dataflow, Slot, Target};
 use crate::{
     Blob, Event, Failure, Method, NodeId, Output, Stage, Stored, TaskError, TaskId,
     job::Direction,
-    planner::workers::Workers,
-    tuning::{LINK_FORECAST_MARGIN, LINK_SAMPLE_DIVISOR, MISSING_FILES_MAX, RESERVATION_GROWTH},
+    planner::{
+        verdicts::{Attempt, Memory},
+        workers::Workers,
+    },
+    tuning::{LINK_FORECAST_MARGIN, LINK_SAMPLE_DIVISOR, MISSING_FILES_MAX},
 };
 
 impl Dataflow {
@@ -67,13 +70,12 @@ impl Dataflow {
         Ok(())
     }
 
-    /// Returns an error if the job must fail. `memory` is what the task had, and the most that it
-    /// could have had.
+    /// Returns an error if the job must fail.
     pub(in crate::planner) fn fail(
         &mut self,
         (task, worker): (TaskId, NodeId),
         error: &TaskError,
-        [memory_bytes, memory_bytes_max]: [u64; 2],
+        memory: Memory,
         workers: &mut Workers,
     ) -> Result<(), Failure> {
         let target = self.tasks[&task];
@@ -85,13 +87,11 @@ impl Dataflow {
                 return Ok(());
             }
             TaskError::Preempted | TaskError::Unreachable(_) => return Ok(()),
-            TaskError::OutOfMemory if memory_bytes < memory_bytes_max => {
-                let bytes = &mut self.memory_bytes_min[column];
-                *bytes = memory_bytes.saturating_mul(RESERVATION_GROWTH).max(*bytes);
+            TaskError::OutOfMemory if !self.appetites[column].learn(memory, workers) => {
                 return Ok(());
             }
             TaskError::OutOfMemory => {
-                let reason = format!("one of its tasks needs over {} MiB", memory_bytes >> 20);
+                let reason = format!("one of its tasks needs over {} MiB", memory.had_bytes >> 20);
                 return Err(Failure::OverBudget(reason));
             }
             TaskError::Failed(failure @ (Failure::Recording(_) | Failure::Graph(_))) => {
@@ -105,12 +105,13 @@ impl Dataflow {
             Target::Shard(_, span, shard) => (span.start.0, shard),
             Target::Final(index) => (0, index),
         };
-        let (failed_on, missing_files) = self.failures.entry((column, cut, index)).or_default();
+        let (attempts, missing_files) = self.failures.entry((column, cut, index)).or_default();
         match error {
             TaskError::Missing(_) => *missing_files += 1,
-            _ => failed_on.push(worker),
+            _ => attempts.push(Attempt::new(worker, &failure)),
         }
-        let is_final = *missing_files >= MISSING_FILES_MAX || workers.are_convinced(failed_on);
+        let is_final = *missing_files >= MISSING_FILES_MAX
+            || workers.are_convinced(attempts, self.appetites[column]);
         if is_final { Err(failure) } else { Ok(()) }
     }
 
@@ -204,6 +205,7 @@ impl Dataflow {
         self.stop(workers);
         workers.events.push((self.id, Event::LinkGivenUp { reason: reason.clone() }));
         self.cells.clear();
+        self.appetites.fill(Default::default());
         self.batches.iter_mut().for_each(Vec::clear);
         (self.finals, self.verdict) = (vec![Slot::default()], Some(reason));
     }

@@ -6,7 +6,7 @@ use contrail_machine::Span;
 
 use super::{Cell, Dataflow, Slot, Target};
 use crate::{
-    Blob, EpochInput, Method, NodeId, Stage, Task, Work,
+    Blob, EpochInput, Method, NodeId, Stage, Task, TaskId, Work,
     job::Direction,
     peer::Context,
     planner::{tiling::Tiling, workers::Workers},
@@ -280,7 +280,8 @@ impl Dataflow {
         if !is_urgent && busy.contains(&home_now) {
             return;
         }
-        let Some(worker) = self.choose_worker(home_now, is_urgent, workers, context) else {
+        let Some(worker) = self.choose_worker((stage, home_now), is_urgent, workers, context)
+        else {
             busy.insert(home_now);
             return;
         };
@@ -343,7 +344,7 @@ impl Dataflow {
             let whole = work.reads().filter_map(|(file, item)| item.is_none().then_some(file));
             let largest = whole.max_by_key(|file| file.bytes);
             let Some(worker) = self.choose_worker(
-                largest.map(|one| (one.node, work.uses_graph())),
+                (self.stages.len(), largest.map(|one| (one.node, work.uses_graph()))),
                 is_next,
                 workers,
                 context,
@@ -376,29 +377,35 @@ impl Dataflow {
         })
     }
 
-    /// A task runs at its `home`, where its inputs are, or else where this job has least to do. It
-    /// leaves a home that has just failed, or that lacks the store if the flag says that it needs that.
+    /// A task of `column` runs at its `home`, where its inputs are, or else where this job has least to do. It
+    /// leaves a home that is too small or has just failed, or that lacks the store if the flag says that it needs that.
     /// `None` if that worker has enough of this job's tasks, unless all others wait for this one.
     pub(super) fn choose_worker(
         &self,
-        home: Option<(NodeId, bool)>,
+        (column, home): (usize, Option<(NodeId, bool)>),
         is_urgent: bool,
         workers: &Workers,
         context: &Context,
     ) -> Option<NodeId> {
+        // Rows may be waiting for their reader, so they take no place from the stages that earlier rows need.
+        let is_rows = self.stages.get(column) == Some(&Stage::Rows);
+        let is_rival = |task: &&TaskId| self.owns(**task) && (is_rows || !self.writes_rows(**task));
         let load = |worker: NodeId| {
             let view = &workers.views[&worker];
-            let own = view.tasks.iter().filter(|task| self.owns(**task)).count();
-            own as f64 / f64::from(view.capacity.cores.max(1))
+            let own = view.tasks.iter().filter(is_rival);
+            own.count() as f64 / f64::from(view.capacity.cores.max(1))
         };
+        let appetite = self.appetites[column];
         let is_fit = |&(home, needs_store): &(NodeId, bool)| {
             let view = &workers.views[&home];
-            (context.now >= view.distrusted_until && (view.capacity.reaches_store || !needs_store))
-                || workers.usable(context.now).contains(&home)
+            let is_sound = context.now >= view.distrusted_until
+                && (view.capacity.reaches_store || !needs_store);
+            (is_sound && workers.fits(appetite, view))
+                || workers.usable(appetite, context.now).contains(&home)
         };
         let worker = home.filter(is_fit).map(|(home, _)| home).or_else(|| {
             let key = |worker: &NodeId| (load(*worker), *worker != context.id);
-            let usable = workers.usable(context.now).into_iter();
+            let usable = workers.usable(appetite, context.now).into_iter();
             usable.min_by(|one, other| key(one).partial_cmp(&key(other)).expect("loads are finite"))
         })?;
         (is_urgent || load(worker) < TASKS_PER_CORE as f64).then_some(worker)
@@ -412,7 +419,7 @@ impl Dataflow {
         workers: &mut Workers,
         context: &mut Context,
     ) {
-        let mut memory_bytes_min = self.memory_bytes_min[self.column(target)];
+        let mut memory_bytes_min = self.appetites[self.column(target)].bytes_min;
         if let Work::Inspect { .. } = work {
             let guest_bytes = self.job.layout.guest_bytes.saturating_add(RESERVATION_MIN);
             memory_bytes_min = memory_bytes_min.max(guest_bytes);

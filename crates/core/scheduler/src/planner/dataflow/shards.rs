@@ -73,7 +73,9 @@ impl Dataflow {
                 let Some(work) = self.shard_work(stage, index, shard) else { continue };
                 let Work::Epochs { carried, .. } = &work else { unreachable!("it is a scan") };
                 let home = carried.as_ref().and_then(Blob::stored).map(|file| (file.node, false));
-                let Some(worker) = self.choose_worker(home, true, workers, context) else { return };
+                let Some(worker) = self.choose_worker((stage, home), true, workers, context) else {
+                    return;
+                };
                 self.start(Target::Shard(stage, span, shard), work, (worker, 0), workers, context);
             }
         }

@@ -125,8 +125,12 @@ impl Dataflow {
             let may_grow = end < count
                 && end - step < EPOCHS_PER_SPECULATION
                 && self.cells[index(end)].summary.is_none();
-            let worker =
-                self.choose_worker(home.map(|node| (node, false)), false, workers, context);
+            let worker = self.choose_worker(
+                (stage, home.map(|node| (node, false))),
+                false,
+                workers,
+                context,
+            );
             if let Some(worker) = worker.filter(|it| Some(*it) == home && end > step && !may_grow) {
                 let epochs = (step - 1..end).map(|step| self.input(index(step), stage)).collect();
                 let [first, last] = [step, end - 1].map(|step| self.cells[index(step)].span);

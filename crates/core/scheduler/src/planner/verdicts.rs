@@ -1,0 +1,110 @@
+//! When work is itself to blame for failing. One small or sick machine must not fail a job.
+
+use std::{
+    collections::BTreeSet,
+    mem::{Discriminant, discriminant},
+};
+
+use super::workers::{State, View, Workers};
+use crate::{
+    Failure, NodeId,
+    tuning::{ATTEMPTS_MAX, LARGEST_WORKER_AWAITED, RESERVATION_GROWTH, SURVEY_LASTS, TURNS_MAX},
+    units::Tick,
+};
+
+/// What running out of memory has shown of some kind of work.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Appetite {
+    /// What it asks for from now on.
+    pub(super) bytes_min: u64,
+    /// It does not fit on a worker that can give a task no more than this.
+    too_small_bytes: u64,
+}
+
+/// The memory of a task that has ended.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Memory {
+    pub(super) asked_bytes: u64,
+    pub(super) had_bytes: u64,
+    /// The most that its worker could have given.
+    pub(super) worker_bytes: u64,
+}
+
+/// One failure of some work.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Attempt {
+    worker: NodeId,
+    kind: Discriminant<Failure>,
+}
+
+impl Appetite {
+    /// For a task that ran out of memory. Returns whether the work fits nowhere.
+    ///
+    /// A task that grew to the worker's limit proves nothing: it planned for less, and its executor may have
+    /// held what earlier tasks left. One that asks for all has a fresh executor.
+    pub(super) fn learn(&mut self, memory: Memory, workers: &Workers) -> bool {
+        self.bytes_min = self.bytes_min.max(memory.had_bytes.saturating_mul(RESERVATION_GROWTH));
+        if memory.asked_bytes < memory.worker_bytes {
+            return false;
+        }
+        self.too_small_bytes = self.too_small_bytes.max(memory.worker_bytes);
+        memory.worker_bytes >= workers.largest.0
+    }
+}
+
+impl Attempt {
+    pub(super) fn new(worker: NodeId, failure: &Failure) -> Attempt {
+        Attempt { worker, kind: discriminant(failure) }
+    }
+}
+
+impl Workers {
+    /// Whether such work is worth trying there. If it fits nowhere, that is shown on the largest worker.
+    pub(super) fn fits(&self, appetite: Appetite, view: &View) -> bool {
+        let bytes = view.capacity.task_memory_bytes;
+        bytes > appetite.too_small_bytes || bytes >= self.largest.0
+    }
+
+    /// Keeps `largest` up to date. A member that has not answered yet may be of any size.
+    pub(super) fn measure_largest(&mut self, now: Tick) {
+        let is_unknown = |view: &View| {
+            let ticks = now.since(view.heard_at);
+            let is_late = view.state == State::Lost || ticks >= SURVEY_LASTS;
+            view.capacity.cores == 0 && is_late && ticks < LARGEST_WORKER_AWAITED
+        };
+        let live = self.live().map(|(_, view)| view.capacity.task_memory_bytes).max().unwrap_or(0);
+        if live >= self.largest.0 || now.since(self.largest.1) >= LARGEST_WORKER_AWAITED {
+            self.largest = (live, now);
+        }
+        let absent = self.views.values().filter(|view| is_unknown(view));
+        if let Some(since) = absent.map(|view| view.heard_at).max() {
+            self.await_unknown_worker(since);
+        }
+    }
+
+    /// A worker whose size is not known has been missing since then.
+    pub(super) fn await_unknown_worker(&mut self, since: Tick) {
+        self.largest = (u64::MAX, since);
+    }
+
+    /// Whether work that has failed in these attempts, the latest last, is itself to blame.
+    ///
+    /// Failures in a row on one worker are one *turn*, since they may all be that worker's one sickness. The
+    /// work must fail alike in several turns, and in more if a worker that could do it has not been tried.
+    pub(super) fn are_convinced(&self, attempts: &[Attempt], appetite: Appetite) -> bool {
+        let Some(last) = attempts.last() else { return false };
+        let able = self
+            .live()
+            .filter(|(_, view)| view.capacity.reaches_store && self.fits(appetite, view));
+        let able = Vec::from_iter(able.map(|(worker, _)| worker));
+        if able.iter().all(|&worker| worker == last.worker) {
+            return attempts.iter().filter(|one| one.worker == last.worker).count() >= ATTEMPTS_MAX;
+        }
+        let turns = |attempts: &[Attempt]| attempts.chunk_by(|a, b| a.worker == b.worker).count();
+        let alike = Vec::from_iter(attempts.iter().copied().filter(|one| one.kind == last.kind));
+        let tried = BTreeSet::from_iter(alike.iter().map(|one| one.worker));
+        let has_tried_enough =
+            tried.len() >= ATTEMPTS_MAX || able.iter().all(|worker| tried.contains(worker));
+        (has_tried_enough && turns(&alike) >= ATTEMPTS_MAX) || turns(attempts) >= TURNS_MAX
+    }
+}

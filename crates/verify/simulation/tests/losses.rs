@@ -1,0 +1,207 @@
+//! A fault costs the work on the machine that failed, and work fails only if it fits nowhere.
+
+mod common;
+
+use std::time::Duration;
+
+use contrail_query::Policy;
+use contrail_scheduler::{Event, Limits, LinkOutcome, NodeId, TICK};
+use contrail_simulation::{
+    Cluster, Cut, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm, run_seeds, storm,
+};
+
+use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
+
+const GIB: u64 = 1 << 30;
+/// Nearly every output is a file.
+const SMALL_FILES: Sizes = Sizes { part_bytes: 16, inline_bytes_max: 7 };
+
+fn node_of(memory_bytes: u64) -> Limits {
+    Limits { memory_bytes, ..Limits::new(1, 800, u64::MAX) }
+}
+
+fn assert_is_linked(cluster: &mut Cluster, question: &Question) {
+    assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()), "the link does not end");
+    let graph = cluster.graph(question.job.series);
+    assert!(matches!(graph, Some(LinkOutcome::Linked { .. })), "the graph is {graph:?}");
+}
+
+fn workers_lost(cluster: &Cluster) -> usize {
+    cluster.decisions.iter().filter(|(.., event)| matches!(event, Event::WorkerLost { .. })).count()
+}
+
+/// Loses a worker for good once rows wait for their reader on all three.
+fn lose_a_worker_while_rows_wait(seed: u64, cores: u32, strategy: Strategy) -> Tally {
+    let mut cluster = Cluster::new(seed);
+    cluster.sizes = SMALL_FILES;
+    (cluster.pace.read, cluster.pace.downtime) = (Duration::from_secs(1), 100 * DEADLINE);
+    let nodes = cluster.start([Limits { unread_text_bytes: 64, ..Limits::new(cores, 800, 0) }; 3]);
+    let question = Subject::new(&mut cluster.random, 3000, Some(24));
+    let query = admit(&mut cluster, nodes[0], &question.whole_question(Policy::Index, strategy));
+    cluster.run_until(Duration::from_secs(40), |cluster| {
+        let loads = nodes.iter().map(|&node| cluster.load(node));
+        loads.clone().all(|load| load.tasks_running == 0)
+            && loads.filter(|load| load.tasks_waiting > 1 && load.reserved_bytes > 0).count() > 1
+    });
+    let planner = cluster.planner(query);
+    let victim = *nodes[1..].iter().find(|&&node| Some(node) != planner).unwrap();
+    cluster.strike(Fault::Crash(victim));
+    cluster.pace.read = Duration::ZERO;
+    finish_with_answers(cluster, &[query])
+}
+
+#[test]
+fn rows_that_wait_for_their_reader_give_their_memory_to_the_replay_of_a_lost_epoch() {
+    check(100, |seed| lose_a_worker_while_rows_wait(seed, 1, Strategy::Forward));
+}
+
+#[test]
+fn rows_that_wait_for_their_reader_leave_places_for_the_passes_of_a_lost_epoch() {
+    check(100, |seed| lose_a_worker_while_rows_wait(seed, 2, Strategy::PruneThenForward));
+}
+
+#[test]
+fn storms_that_once_stood_still_end() {
+    assert_eq!(run_seeds(77_002_476..77_002_477, storm).1, []);
+    assert_eq!(run_seeds(31_001_303..31_001_304, cramped_storm).1, []);
+}
+
+#[test]
+fn the_files_of_a_dead_planner_are_deleted_once_it_has_a_successor() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 1);
+        cluster.pace.step = Duration::from_millis(300);
+        let question = question(&subject(&mut cluster, 12), seed);
+        let link = cluster.link(nodes[0], &question, u64::MAX);
+        let planner = cluster.planner(link).unwrap();
+        let survivors = Vec::from_iter(nodes.iter().copied().filter(|&node| node != planner));
+        cluster.link(survivors[0], &question, u64::MAX);
+        let bytes = |cluster: &Cluster| -> u64 {
+            survivors.iter().map(|&node| cluster.load(node).scratch_bytes).sum()
+        };
+        assert!(cluster.run_until(DEADLINE, |cluster| bytes(cluster) > 0));
+        // The successor's tasks take so long that it has no files of its own yet.
+        cluster.strike(Fault::Crash(planner));
+        cluster.run_for(Duration::from_millis(700));
+        cluster.costly_passes.insert(link, 200);
+        let are_gone = cluster.run_until(Duration::from_secs(2), |cluster| bytes(cluster) == 0);
+        assert!(are_gone, "{} bytes are left", bytes(&cluster));
+        cluster.costly_passes.clear();
+        assert_is_linked(&mut cluster, &question);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn work_that_is_too_large_for_one_node_goes_to_the_others() {
+    check(24, |seed| {
+        let mut cluster = Cluster::new(seed);
+        cluster.tasks_grow = seed % 2 == 0;
+        let nodes = cluster.start([4 * GIB, 4 * GIB, GIB / 2].map(node_of));
+        let question = question(&subject(&mut cluster, 9), seed);
+        let query = cluster.submit(nodes[2], &question);
+        let link = cluster.link(nodes[2], &question, u64::MAX);
+        match seed / 2 % 2 {
+            0 => _ = cluster.replay_appetites.insert(question.job.series, GIB),
+            _ => cluster.appetites.extend([(query, GIB), (link, GIB)]),
+        }
+        assert_is_linked(&mut cluster, &question);
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_graph_is_not_too_large_because_the_only_large_node_is_away_for_a_moment() {
+    check(24, |seed| {
+        let mut cluster = Cluster::new(seed);
+        let nodes = cluster.start([4 * GIB, GIB / 2, GIB / 2].map(node_of));
+        let question = question(&subject(&mut cluster, 9), seed);
+        cluster.replay_appetites.insert(question.job.series, GIB);
+        cluster.link(nodes[1], &question, u64::MAX);
+        cluster.run_for(TICK * (seed % 4) as u32);
+        cluster.strike(match seed / 4 % 2 {
+            0 => Fault::Crash(nodes[0]),
+            _ => Fault::Pause(nodes[0], Duration::from_secs(15)),
+        });
+        assert_is_linked(&mut cluster, &question);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn what_an_executor_keeps_from_earlier_tasks_fails_no_work_that_fits() {
+    check(12, |seed| {
+        let mut cluster = Cluster::new(seed);
+        cluster.leftover_bytes = GIB / 4;
+        let node = cluster.start([node_of(GIB)])[0];
+        let question = question(&subject(&mut cluster, 9), seed);
+        cluster.replay_appetites.insert(question.job.series, GIB / 4 * 3);
+        let query = cluster.submit(node, &question);
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn two_machines_that_are_sick_in_turn_fail_no_query() {
+    check(24, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 1);
+        (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(100), 1.0);
+        let question = question(&subject(&mut cluster, 3), seed);
+        let query = admit(&mut cluster, nodes[0], &question);
+        for node in [seed, seed + 1].map(|number| nodes[number as usize % 3]) {
+            cluster.run_for(Duration::from_secs(5));
+            cluster.crash_executors(node);
+            cluster.run_for(Duration::from_secs(30));
+            cluster.calm();
+        }
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+/// Cuts the files of one node off from all others, when a link on ten nodes has begun to exchange them.
+fn isolate_files_of(
+    seed: u64,
+    choose: fn(&[NodeId], NodeId) -> NodeId,
+    lasting: Duration,
+) -> Cluster {
+    let (mut cluster, nodes) = cluster(seed, 10, 1);
+    cluster.sizes = SMALL_FILES;
+    cluster.pace.step = Duration::from_millis(100);
+    let question = question(&subject(&mut cluster, 30), seed);
+    let link = cluster.link(nodes[0], &question, u64::MAX);
+    let alone = vec![choose(&nodes, cluster.planner(link).unwrap())];
+    cluster.run_until(DEADLINE, |cluster| cluster.tally.count("files fetched") > 0);
+    for (from, to) in [(alone.clone(), nodes.clone()), (nodes, alone)] {
+        cluster.strike(Fault::Cut { from, to, cut: Cut::BulkLane, lasting });
+    }
+    assert_is_linked(&mut cluster, &question);
+    cluster
+}
+
+fn any_worker(nodes: &[NodeId], planner: NodeId) -> NodeId {
+    *nodes.iter().rfind(|&&node| node != planner).unwrap()
+}
+
+#[test]
+fn transfers_that_fail_once_cost_no_worker() {
+    check(12, |seed| {
+        let cluster = isolate_files_of(seed, any_worker, Duration::from_secs(7));
+        assert_eq!(workers_lost(&cluster), 0);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn a_node_that_can_exchange_no_file_is_the_one_that_is_left_out_even_if_it_plans() {
+    check(24, |seed| {
+        let choose = [any_worker, |_: &[NodeId], planner| planner][seed as usize % 2];
+        let cluster = isolate_files_of(seed, choose, 100 * DEADLINE);
+        let lost = cluster.decisions.iter().filter_map(|(.., event)| match event {
+            Event::WorkerLost { worker, .. } => Some(*worker),
+            _ => None,
+        });
+        let lost = std::collections::BTreeSet::from_iter(lost);
+        assert!(lost.len() <= 2, "{} workers were given up", lost.len());
+        cluster.finish(DEADLINE)
+    });
+}
