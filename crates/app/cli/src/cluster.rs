@@ -76,7 +76,8 @@ pub(crate) async fn find_claim(
     let first = found[0];
     let is_one_claim =
         found.len() == 1 && (first.name == wanted || !names::begins_id(wanted, first));
-    let choice = ClaimChoice { name: is_one_claim.then(|| first.name.clone()) };
+    let choice =
+        ClaimChoice { claim: is_one_claim.then(|| first.claim.clone()), ..ClaimChoice::default() };
     Ok((first.id.parse().map_err(anyhow::Error::msg)?, choice, first.clone()))
 }
 

@@ -44,6 +44,8 @@ pub enum ErrorCode {
     RecordingInUse,
     /// Another recording goes by that name.
     NameTaken,
+    /// The claim no longer has the version that the request names. Nothing was changed.
+    ClaimChanged,
     /// The idempotency key already belongs to a different request.
     IdempotencyConflict,
     /// The cluster, or the user's share of it, is full. Nothing was saved.
@@ -89,9 +91,8 @@ impl ErrorCode {
             Forbidden => StatusCode::FORBIDDEN,
             UnknownRoute | UnknownQuery | UnknownRecording | UnknownToken | UnknownUpload
             | UnknownChunk | UnknownEvent => StatusCode::NOT_FOUND,
-            IdempotencyConflict | Cancelled | IncompleteUpload | RecordingInUse | NameTaken => {
-                StatusCode::CONFLICT
-            }
+            IdempotencyConflict | Cancelled | IncompleteUpload | RecordingInUse | NameTaken
+            | ClaimChanged => StatusCode::CONFLICT,
             Busy => StatusCode::TOO_MANY_REQUESTS,
             Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             BadRecording | OverBudget => StatusCode::UNPROCESSABLE_ENTITY,
@@ -108,7 +109,12 @@ impl ErrorCode {
             || self.status().is_client_error()
                 && !matches!(
                     self,
-                    Busy | RecordingInUse | Unauthenticated | Forbidden | Cancelled | OverBudget
+                    Busy | RecordingInUse
+                        | ClaimChanged
+                        | Unauthenticated
+                        | Forbidden
+                        | Cancelled
+                        | OverBudget
                 )
     }
 }

@@ -30,8 +30,8 @@ pub use queries::{
     RangeList, RangesRequest, ResultsFormat, ResultsRequest, SinkRange, Warmth,
 };
 pub use recordings::{
-    ClaimChange, ClaimChoice, NewUpload, Readers, Rebuild, RecordingFilter, RecordingList,
-    RunFacts, SavedRecording, Upload,
+    ClaimChange, ClaimChoice, Heartbeat, NewUpload, Readers, Rebuild, RecordingFilter,
+    RecordingList, RunFacts, SavedRecording, Upload,
 };
 pub use sign_on::{DeviceAuthorization, SignOnGrant, SignOnOutcome, SignOnProvider};
 pub use spec::Spec;

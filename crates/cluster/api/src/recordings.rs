@@ -12,7 +12,13 @@ use crate::Big;
 pub struct SavedRecording {
     /// BLAKE3 of the manifest, in hex. While a run is being recorded, each length of it has its own.
     pub id: String,
-    /// No other claim has it.
+    /// Identifies this claim, and never any other.
+    #[serde(default)]
+    pub claim: String,
+    /// Grows with each change of the claim, and when it is uploaded again.
+    #[serde(default)]
+    pub version: u64,
+    /// No other claim has it now.
     pub name: String,
     pub owner: String,
     /// Who else may read it: `user:NAME`, `group:NAME` or `everyone`.
@@ -75,6 +81,12 @@ pub struct Upload {
     pub received: Vec<String>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Heartbeat {
+    /// When the next one is due.
+    pub period_milliseconds: u64,
+}
+
 /// What comparing the catalog with the store led to.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Rebuild {
@@ -87,8 +99,13 @@ pub struct Rebuild {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct ClaimChoice {
-    /// The one claim that is meant, which for an administrator may be another user's. With no name,
-    /// a deletion means all of the caller's own, and a change the oldest of those.
+    /// The claim that is meant, which for an administrator may be another user's. A request that has
+    /// it can reach no other claim, however late it arrives.
+    pub claim: Option<String>,
+    /// If the claim has another version by now, nothing is changed.
+    pub version: Option<u64>,
+    /// Without `claim`, the claim that has this name when the request arrives. With neither, the
+    /// caller's own claim on the recording; the request is refused if that could mean several.
     pub name: Option<String>,
 }
 

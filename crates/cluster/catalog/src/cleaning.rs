@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use contrail_settings::Fullness;
+use futures::{StreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::state::{CLEANER_KEY, Folder, Seen, Stage};
-use crate::uploading::Contents;
 use crate::{Catalog, Entry, Error, UploadId, layout};
 
 /// A round lists the store, which is too dear to do much more often.
@@ -19,6 +19,7 @@ const ROUND_MAX: Duration = Duration::from_secs(600);
 /// etcd grants no shorter lease.
 const ROUND_MIN: Duration = Duration::from_secs(2);
 const ROUNDS_UNTIL_ABANDONED_MIN: u32 = 4;
+const FOLDERS_AT_ONCE: usize = 8;
 
 /// What comparing the catalog with the store led to.
 #[derive(Debug, Default)]
@@ -96,65 +97,60 @@ impl Catalog {
         for name in strays {
             findings.note(name, self.register_stray(name).await);
         }
-        // Labels come first, since a folder that is restored below asks for the name in its label.
+        // Deletions and labels come first, since they free the names that restored folders ask for.
         for (name, folder) in self.folders().await? {
-            let stored_version = labels.get(&name).copied().unwrap_or(0);
-            findings.note(name, self.reconcile_label(name, &folder, stored_version).await);
-        }
-        for (name, folder) in self.folders().await? {
-            match folder.value.stage {
-                Stage::Doomed => {}
-                _ if deleted.contains(&name) => {
-                    findings.note(name, self.condemn(name, &folder).await)
-                }
-                Stage::Saved if !folder.value.has_grown => {}
-                Stage::Saved | Stage::Open { .. } => {
-                    let restored = self.restore(name, &folder).await;
-                    let restored = restored.map(|entry| findings.restored.extend(entry));
-                    findings.note(name, restored);
-                }
+            let (label, stored_version) = (&folder.value.label, *labels.get(&name).unwrap_or(&0));
+            if folder.value.stage == Stage::Doomed {
+                continue;
+            } else if deleted.contains(&name) || stored_version > label.version {
+                findings.note(name, self.reconcile(name).await.map(drop));
+            } else if stored_version < label.version {
+                findings.note(name, self.store_label(name, label).await);
             }
+        }
+        let mut folders = self.folders().await?;
+        folders.retain(|(_, folder)| folder.value.stage != Stage::Doomed);
+        let rebuild = |(name, folder): (UploadId, Seen<Folder>)| async move {
+            (name, self.rebuild_folder(name, &folder.value).await)
+        };
+        let mut outcomes = stream::iter(folders).map(rebuild).buffered(FOLDERS_AT_ONCE);
+        while let Some((name, outcome)) = outcomes.next().await {
+            let outcome = outcome.map(|restored| findings.restored.extend(restored));
+            findings.note(name, outcome);
         }
         Ok(findings)
     }
 
-    /// Makes a folder that etcd does not know into an open upload, to be finished or abandoned.
-    async fn register_stray(&self, name: UploadId) -> Result<(), Error> {
-        let label = self.read(&name.label()).await?;
-        // A recording is worth more than its label.
-        let label = label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
-        self.register(name, &Folder::new(None, label)).await
-    }
-
-    /// Enters what the store holds of a folder and etcd lacks.
-    async fn restore(&self, name: UploadId, folder: &Seen<Folder>) -> Result<Option<Entry>, Error> {
-        let Some(manifest) = self.longest_manifest(name).await? else { return Ok(None) };
-        let (contents, mut restored) = (Contents::parse(manifest).await?, None);
-        if folder.value.newest.as_ref().is_none_or(|newest| newest.id != contents.id) {
-            // An uploaded copy of a run that was cut short cannot grow, and nor can one that ended.
-            if folder.value.can_grow() && self.size(&name.manifest()).await?.is_some() {
-                self.change([folder.unchanged()], [folder.holding(contents.id)]).await?;
-            }
-            restored = Some(self.save(name, &contents).await?).filter(|entry| entry.folder == name);
-        }
+    /// Nothing in etcd says that a folder's lengths are all entered, so every round compares them.
+    async fn rebuild_folder(
+        &self,
+        name: UploadId,
+        folder: &Folder,
+    ) -> Result<Option<Entry>, Error> {
+        let has_ended = folder.recording.is_some_and(|id| folder.ends_at(id));
+        let restored = if has_ended { Ok(None) } else { self.restore(name).await };
         self.restore_lengths(name).await?;
-        Ok(restored)
-    }
-
-    /// Catches up with a deletion that only the store remembers.
-    pub(crate) async fn condemn(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {
-        self.change([folder.unchanged()], folder.doom(name)).await.map(drop)
+        restored
     }
 
     async fn abandon(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {
-        // With a manifest it may be what is left of a recording that a lost catalog acknowledged.
-        if self.longest_manifest(name).await?.is_none()
-            && self.change([folder.unchanged()], [folder.at(Stage::Doomed)]).await?
-        {
+        if self.doom_unacknowledged(name, folder).await? {
             tracing::info!(upload = %name, "removing an abandoned upload");
             self.sweep(name).await?;
         }
         Ok(())
+    }
+
+    /// The only way to doom a folder that nobody deleted. That etcd calls it open proves nothing, but
+    /// the store's lack of a manifest does. False if it has one, or has changed since it was read.
+    pub(crate) async fn doom_unacknowledged(
+        &self,
+        name: UploadId,
+        folder: &Seen<Folder>,
+    ) -> Result<bool, Error> {
+        assert!(folder.value.stage.is_open());
+        Ok(self.manifests_in(name).await?.is_empty()
+            && self.change([folder.unchanged()], [folder.at(Stage::Doomed)]).await?)
     }
 
     async fn sweep(&self, name: UploadId) -> Result<(), Error> {

@@ -4,95 +4,90 @@ use contrail_etcd::Compare;
 use contrail_recording::RecordingId;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use crate::labels::no_claim;
-use crate::state::{Folder, Seen, Stage, pins_key, unpinned};
-use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId, User, layout};
-
-/// etcd allows 128 operations in a transaction.
-const CLAIMS_AT_ONCE: usize = 32;
+use crate::state::{Folder, Seen, Stage, length_key, pins_key, present, unpinned};
+use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, UploadId, User, layout};
 
 impl Catalog {
-    /// Removes the claim on a recording that has `name`, or with no name all of the user's own. The
-    /// ID of any length stands for the whole run. The last claim is not removed while a query runs.
-    /// Once this returns, no rebuild brings a claim
-    /// back. Its chunks are removed in the background.
+    /// Removes one claim, with all its lengths. The last claim on a recording is not removed while a
+    /// query runs. Once this returns, no rebuild brings the claim back. Its chunks are removed in the
+    /// background.
     ///
     /// A store that takes no writes changes nothing. If it fails just after the catalog has changed,
     /// the deletion is completed by a repeat or by the cleaner.
     pub async fn delete(
         &self,
         id: RecordingId,
-        name: Option<&str>,
+        choice: impl Into<Choice>,
         user: &User,
     ) -> Result<(), Error> {
-        // An administrator must name the claim of another, or a repeat would take that one too.
-        let is_meant = |entry: &Entry| match name {
-            Some(name) => entry.label.name == name,
-            None => entry.label.owner == user.name,
+        let choice = choice.into();
+        // To call a claim unknown that only etcd has lost would pass for its deletion.
+        if let Some(name) = choice.claim {
+            self.recover(name).await?;
+        }
+        let name = match self.choose(id, &choice, user).await {
+            Err(error @ (Error::UnknownRecording(_) | Error::NoClaim(_))) => {
+                return self.bury_doomed(id, &choice, user).await?.then_some(()).ok_or(error);
+            }
+            chosen => chosen?.folder,
         };
-        let mut has_withdrawn = false;
         for _ in 0..ATTEMPTS_MAX {
-            let claims = self.claims(id).await?;
-            let (meant, others): (Vec<_>, Vec<_>) =
-                claims.into_iter().partition(|(entry, _)| is_meant(entry));
-            if meant.is_empty() {
-                if self.bury_doomed(id, user).await? || has_withdrawn {
-                    return Ok(());
-                }
-                return Err(no_claim(id, name, others.first().map(|(entry, _)| entry)));
+            let Some(folder) = self.folder(name).await? else { return Ok(()) };
+            if folder.value.stage == Stage::Doomed {
+                return self.bury(name).await;
             }
-            if let Some((entry, _)) = meant.iter().find(|(entry, _)| !user.may_change(&entry.label))
-            {
-                return Err(Error::NotOwner(entry.label.owner.clone()));
+            let entry = folder.value.entry(name).ok_or(Error::Contended)?;
+            choice.check_version(&entry.label)?;
+            if self.withdraw(&entry, &folder).await? {
+                return self.bury(name).await;
             }
-            let batch = &meant[..meant.len().min(CLAIMS_AT_ONCE)];
-            let is_done = self.withdraw(batch).await?;
-            if is_done && batch.len() == meant.len() && !has_withdrawn {
-                for (entry, _) in batch {
-                    self.bury(entry.folder).await?;
-                }
-                return Ok(());
-            }
-            has_withdrawn = true;
         }
         Err(Error::Contended)
     }
 
-    /// Takes claims out of the catalog, all or none. False if any has changed since it was read.
-    pub(crate) async fn withdraw(&self, claims: &[(Entry, Seen<Folder>)]) -> Result<bool, Error> {
-        if let Some((entry, _)) = claims.iter().find(|(entry, _)| entry.label.is_held) {
-            return Err(Error::Held(entry.label.name.clone()));
+    /// Enters a claim again if etcd has lost it.
+    async fn recover(&self, name: UploadId) -> Result<(), Error> {
+        let folder = self.folder(name).await?;
+        if folder.is_none_or(|folder| folder.value.stage.is_open())
+            && !self.manifests_in(name).await?.is_empty()
+        {
+            self.register_stray(name).await?;
+            self.restore(name).await?;
         }
-        let folders: Vec<UploadId> = claims.iter().map(|(entry, _)| entry.folder).collect();
-        let (mut conditions, mut changes) = (Vec::new(), Vec::new());
-        for (entry, folder) in claims {
-            if folder.value.has_grown {
-                for &id in self.lengths_in(entry.folder).await?.intersection(&self.pinned().await?)
-                {
-                    self.spares_queries(id, &folders).await?;
-                }
-            }
-            conditions.extend([
-                folder.unchanged(),
-                self.spares_queries(entry.length.id, &folders).await?,
-            ]);
-            changes.extend(folder.doom(entry.folder));
-        }
-        self.store.put(&layout::WRITE_PROBE.into(), PutPayload::new()).await?;
-        self.change(conditions, changes).await
+        Ok(())
     }
 
-    /// A condition under which no query on the recording needs any of `folders`, or an error if one
-    /// needs them now.
+    /// Takes a claim out of the catalog. False if it has changed since it was read, or the store
+    /// knows more of it.
+    pub(crate) async fn withdraw(
+        &self,
+        entry: &Entry,
+        folder: &Seen<Folder>,
+    ) -> Result<bool, Error> {
+        self.reconcile(entry.folder).await?;
+        if entry.label.is_held {
+            return Err(Error::Held(entry.label.name.clone()));
+        }
+        if folder.value.has_grown {
+            for &id in self.lengths_in(entry.folder).await?.intersection(&self.pinned().await?) {
+                self.spares_queries(id, entry.folder).await?;
+            }
+        }
+        let spares_queries = self.spares_queries(entry.length.id, entry.folder).await?;
+        self.store.put(&layout::WRITE_PROBE.into(), PutPayload::new()).await?;
+        self.change([folder.unchanged(), spares_queries], folder.doom(entry.folder)).await
+    }
+
+    /// A condition under which no query on the recording needs `folder`, or an error if one needs it
+    /// now. Each folder gives up a length only under such a condition, so the last one stays.
     pub(crate) async fn spares_queries(
         &self,
         id: RecordingId,
-        folders: &[UploadId],
+        folder: UploadId,
     ) -> Result<Compare, Error> {
         let claims = self.claims(id).await?;
-        if let Some((_, other)) = claims.iter().find(|(entry, _)| !folders.contains(&entry.folder))
-        {
-            return Ok(other.unchanged());
+        if let Some((other, _)) = claims.iter().find(|(entry, _)| entry.folder != folder) {
+            return Ok(present(&length_key(id, other.folder)));
         }
         if let Some(pin) = self.etcd.list(&pins_key(id)).await?.first() {
             let query = String::from_utf8_lossy(&pin.key()[pins_key(id).len()..]).into_owned();
@@ -101,17 +96,24 @@ impl Catalog {
         Ok(unpinned(id))
     }
 
-    /// Completes the user's earlier tries at a deletion, and says whether there were any.
-    async fn bury_doomed(&self, id: RecordingId, user: &User) -> Result<bool, Error> {
+    /// Completes the user's earlier tries at a deletion, and says whether this was one of them.
+    async fn bury_doomed(
+        &self,
+        id: RecordingId,
+        choice: &Choice,
+        user: &User,
+    ) -> Result<bool, Error> {
         let mut has_found = false;
         for (name, Seen { value: folder, .. }) in self.folders().await? {
             if folder.stage == Stage::Doomed && user.may_change(&folder.label) {
-                let is_of_it = folder.newest.is_some_and(|newest| newest.id == id);
+                let Some(length) = folder.newest else { continue };
+                let is_of_it = length.id == id || choice.claim == Some(name);
                 // The earlier lengths of a run are no longer known once it is doomed.
                 if is_of_it || folder.has_grown {
                     self.bury(name).await?;
                 }
-                has_found |= is_of_it;
+                has_found |= is_of_it
+                    && choice.fits(&Entry { folder: name, label: folder.label, length }, user);
             }
         }
         Ok(has_found)

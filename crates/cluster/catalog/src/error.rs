@@ -23,7 +23,8 @@ pub enum Error {
     #[error("upload {upload} is saved already, and its manifest does not name chunk {chunk}")]
     ForeignChunk { upload: UploadId, chunk: ChunkHash },
     #[error(
-        "the upload lacks {} of the {total} chunks that its manifest names, such as {}",
+        "the upload lacks {} of the {total} chunks that its manifest names, or has them damaged, \
+         such as {}",
         missing.len(),
         missing[0]
     )]
@@ -32,9 +33,23 @@ pub enum Error {
     Damaged { recording: RecordingId, object: ChunkHash },
     #[error("this belongs to {0}; only that user or an administrator may change it")]
     NotOwner(String),
-    #[error("you have no claim on it; an administrator can reach {owner}'s by its name, {name}")]
-    NoClaim { owner: String, name: String },
-    #[error("recording {recording} is in use by query {query}; wait for it to end, or cancel it")]
+    #[error("you have no claim on recording {0}")]
+    NoClaim(RecordingId),
+    #[error("{recording} is in several of your claims; name one of them: {}", names.join(", "))]
+    Ambiguous { recording: RecordingId, names: Vec<String> },
+    #[error(
+        "{recording} is an earlier length of your run {name}, and other claims can have it too; \
+         if you mean that whole run, name it"
+    )]
+    SharedLength { recording: RecordingId, name: String },
+    #[error("{0} has changed since this request was made")]
+    Changed(String),
+    #[error("{left} of the {total} stored chunks are still to be checked; send the manifest again")]
+    Checking { left: usize, total: usize },
+    #[error(
+        "recording {recording} is in use by query {query}; wait for it to end, or cancel it, which \
+         the recording's owner may do too"
+    )]
     InUse { recording: RecordingId, query: String },
     #[error("{0} is held; release it first")]
     Held(String),

@@ -8,8 +8,9 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use contrail_etcd::{GetOptions, TxnOp};
 use contrail_recording::{Chunk, Lineage, RecordingId};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
 use object_store::ObjectStoreExt;
+use object_store::path::Path;
 
 use crate::state::{Folder, Seen, Stage, encode, growth_key, length_key, put, unpinned};
 use crate::uploading::Contents;
@@ -19,6 +20,15 @@ use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Length, UploadId};
 const LENGTHS_MAX: u64 = 1 << 17;
 /// etcd allows 128 operations in a transaction, and a length has two keys.
 const LENGTHS_AT_ONCE: usize = 60;
+
+/// The other manifests of a growing run that the store has, beside a new one.
+#[derive(Default)]
+pub(crate) struct OtherManifests {
+    /// Those that can be made from the new one, and so are no longer needed.
+    pub(crate) continued: Vec<Path>,
+    /// Whether there is any that cannot. It may have been acknowledged by an etcd that forgot it.
+    pub(crate) has_fork: bool,
+}
 
 impl Catalog {
     /// Saves a further length of a run, or its first. `None` means: look again.
@@ -43,11 +53,34 @@ impl Catalog {
         self.store.put(&manifest, contents.bytes.clone().into()).await?;
         let entry = self.commit(upload, own, contents).await?;
         if entry.is_some() {
-            let mut shorter = self.paths_under(&upload.growing_manifests()).await?;
-            shorter.retain(|path| *path < manifest);
-            self.remove(shorter).await?;
+            self.remove(self.other_manifests(upload, &own.value, contents).await?.continued)
+                .await?;
         }
         Ok(entry)
+    }
+
+    /// `contents` must be known to continue the folder's newest length.
+    pub(crate) async fn other_manifests(
+        &self,
+        upload: UploadId,
+        folder: &Folder,
+        contents: &Contents,
+    ) -> Result<OtherManifests, Error> {
+        let mut others = OtherManifests::default();
+        for path in self.paths_under(&upload.growing_manifests()).await? {
+            let id = path.filename().and_then(|name| name.rsplit('-').next()?.parse().ok());
+            let Some(id) = id.filter(|id| *id != contents.id) else { continue };
+            let is_continued = folder.ends_at(id) || {
+                let length = self.read_json::<Length>(&upload.length(id)).await?;
+                let prefix = length.and_then(|length| length.prefix);
+                prefix.is_some_and(|prefix| contents.manifest.continues(id, &prefix))
+            };
+            match is_continued {
+                true => others.continued.push(path),
+                false => others.has_fork = true,
+            }
+        }
+        Ok(others)
     }
 
     /// `None` unless a continuous recorder saved the recording. Whose run is chosen bears only on costs.
@@ -69,6 +102,9 @@ impl Catalog {
     }
 
     /// Enters the lineage of `contents`, which [`new_chunks`] has found to continue the folder.
+    ///
+    /// Each length is stored before it looks for a fork, so of two that continue a run differently
+    /// at least one sees the other, and begins a run of its own. That holds whatever etcd forgets.
     pub(crate) async fn enter_lineage(
         &self,
         upload: UploadId,
@@ -78,6 +114,7 @@ impl Catalog {
         let mut lineage = Lineage::first(rand::random(), &contents.manifest);
         if let Some(newest) = &folder.newest
             && let Some(earlier) = self.lineage_in(upload, newest.id).await?
+            && !self.other_manifests(upload, folder, contents).await?.has_fork
         {
             lineage = earlier.next(newest.facts.instructions, &contents.manifest);
         }
@@ -91,26 +128,31 @@ impl Catalog {
         length: &Length,
     ) -> Result<Option<Bytes>, Error> {
         let Some(prefix) = &length.prefix else { return self.read(&folder.manifest()).await };
-        let Some(longest) = self.longest_manifest(folder).await? else { return Ok(None) };
-        if RecordingId::of(&longest) == length.id {
-            return Ok(Some(longest));
-        }
-        // A manifest that lost a race for the folder leaves a length that the run does not continue.
-        let earlier = Contents::parse(longest).await?.manifest.truncated(prefix);
-        Ok(earlier.filter(|earlier| RecordingId::of(earlier) == length.id).map(Bytes::from))
-    }
-
-    pub(crate) async fn longest_manifest(&self, folder: UploadId) -> Result<Option<Bytes>, Error> {
-        // A manifest is removed only once a longer one is stored, so the final one is read last.
-        for _ in 0..ATTEMPTS_MAX {
-            let growing = self.paths_under(&folder.growing_manifests()).await?.pop();
-            let last = self.read(&folder.manifest()).await?;
-            let Some(path) = growing.filter(|_| last.is_none()) else { return Ok(last) };
-            if let Some(manifest) = self.read(&path).await? {
-                return Ok(Some(manifest));
+        'listing: for _ in 0..ATTEMPTS_MAX {
+            // A manifest that lost a race for the folder does not continue the lengths that won.
+            for path in self.manifests_in(folder).await? {
+                let Some(later) = self.read(&path).await? else { continue 'listing };
+                if RecordingId::of(&later) == length.id {
+                    return Ok(Some(later));
+                }
+                let later = Contents::parse(later).await.ok();
+                let earlier = later.and_then(|later| later.manifest.truncated(prefix));
+                if let Some(earlier) = earlier.filter(|bytes| RecordingId::of(bytes) == length.id) {
+                    return Ok(Some(earlier.into()));
+                }
             }
+            return Ok(None);
         }
         Err(Error::Contended)
+    }
+
+    /// The final one first, and then the longest.
+    pub(crate) async fn manifests_in(&self, folder: UploadId) -> Result<Vec<Path>, Error> {
+        // A manifest is removed only once a longer one is stored, so the final one is sought last.
+        let mut paths = self.paths_under(&folder.growing_manifests()).await?;
+        paths.extend(self.size(&folder.manifest()).await?.map(|_| folder.manifest()));
+        paths.reverse();
+        Ok(paths)
     }
 
     pub(crate) async fn count_lengths(&self, folder: UploadId) -> Result<u64, Error> {
@@ -130,27 +172,45 @@ impl Catalog {
     /// Enters the earlier lengths of a saved folder that only the store knows.
     pub(crate) async fn restore_lengths(&self, name: UploadId) -> Result<(), Error> {
         let stored = self.paths_under(&name.lengths()).await?;
+        if stored.is_empty() {
+            return Ok(());
+        }
         let known = self.lengths_in(name).await?;
-        let unknown = stored.into_iter().filter(|path| {
+        let unknown = Vec::from_iter(stored.into_iter().filter(|path| {
             path.filename().and_then(|id| id.parse().ok()).is_some_and(|id| !known.contains(&id))
-        });
-        let reads = unknown.map(|path| async move { self.read_json::<Length>(&path).await });
-        let lengths: Vec<_> =
-            stream::iter(reads.collect::<Vec<_>>()).buffered(LENGTHS_AT_ONCE).try_collect().await?;
-        for batch in lengths.chunks(LENGTHS_AT_ONCE) {
+        }));
+        // One length that cannot be read must not keep the others out.
+        let mut outcome = Ok(());
+        for batch in unknown.chunks(LENGTHS_AT_ONCE) {
+            let mut lengths = Vec::new();
+            for read in join_all(batch.iter().map(|path| self.read_json::<Length>(path))).await {
+                match read {
+                    Ok(length) => lengths.extend(length),
+                    Err(error @ Error::Unreadable { .. }) => outcome = Err(error),
+                    Err(error) => return Err(error),
+                }
+            }
+            self.enter_lengths(name, &lengths).await?;
+        }
+        outcome
+    }
+
+    async fn enter_lengths(&self, name: UploadId, lengths: &[Length]) -> Result<(), Error> {
+        for _ in 0..ATTEMPTS_MAX {
             let Some(folder) = self.folder(name).await? else { return Ok(()) };
             let Some(Entry { length: newest, .. }) = folder.value.entry(name) else {
                 return Ok(());
             };
-            let earlier = batch.iter().flatten();
-            let earlier =
-                earlier.filter(|each| each.facts.instructions <= newest.facts.instructions);
+            let earlier = lengths.iter().filter(|each| {
+                each.facts.instructions <= newest.facts.instructions && each.id != newest.id
+            });
             let mut changes: Vec<_> = earlier.flat_map(|each| enter_length(name, each)).collect();
             changes.push(folder.replace(&Folder { has_grown: true, ..folder.value.clone() }));
-            // If the run has just grown, the next round enters the rest.
-            self.change([folder.unchanged()], changes).await?;
+            if self.change([folder.unchanged()], changes).await? {
+                return Ok(());
+            }
         }
-        Ok(())
+        Err(Error::Contended)
     }
 
     /// Takes the lengths of a doomed folder out of the catalog. False if some are left, because a
@@ -163,7 +223,7 @@ impl Catalog {
             let (mut conditions, mut changes) = (Vec::new(), Vec::new());
             for &id in batch {
                 let condition = match pinned.contains(&id) {
-                    true => self.spares_queries(id, &[folder]).await,
+                    true => self.spares_queries(id, folder).await,
                     false => Ok(unpinned(id)),
                 };
                 if let Err(Error::InUse { .. }) = condition {

@@ -1,13 +1,14 @@
 //! Names, tags, holds and readers, and keeping a label's changes in the store for a rebuild.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use contrail_etcd::TxnOp;
 use contrail_recording::RecordingId;
 use object_store::ObjectStoreExt;
 
 use crate::state::{Folder, Seen, Stage, absent, encode, name_key, put};
-use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, UploadId, User, layout};
+use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, Label, UploadId, User, layout};
 
 const NAME_BYTES_MAX: usize = 200;
 const TAGS_MAX: usize = 16;
@@ -54,85 +55,101 @@ impl LabelChange {
     }
 }
 
+impl Label {
+    /// The change that gives another label these tags too.
+    pub(crate) fn as_tags(&self) -> LabelChange {
+        let tags = self.tags.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
+        LabelChange { tags: tags.collect(), ..LabelChange::default() }
+    }
+}
+
 impl Catalog {
-    /// Changes the claim on a recording that has `name`, or with no name the user's oldest. Once this
-    /// returns, the change outlasts a rebuild. A repeat gives the same answer.
+    /// Renames, labels, holds or releases one claim. Once this returns, the change outlasts a rebuild.
+    /// A repeat gives the same answer.
     pub async fn change_label(
         &self,
         id: RecordingId,
-        name: Option<&str>,
+        choice: impl Into<Choice>,
         user: &User,
         change: &LabelChange,
     ) -> Result<Entry, Error> {
-        for _ in 0..ATTEMPTS_MAX {
-            let claims = self.claims(id).await?;
-            let named = |name: &str| claims.iter().find(|(entry, _)| entry.label.name == name);
-            let meant = match name {
-                // A repeat finds the claim under its new name.
-                Some(name) => named(name).or(change.name.as_deref().and_then(named)),
-                None => claims.iter().find(|(entry, _)| entry.label.owner == user.name),
-            };
-            let Some((entry, folder)) = meant else {
-                return Err(no_claim(id, name, claims.first().map(|(entry, _)| entry)));
-            };
-            if !user.may_change(&entry.label) {
-                return Err(Error::NotOwner(entry.label.owner.clone()));
+        let choice = choice.into();
+        let entry = match self.choose(id, &choice, user).await {
+            // A repeat finds the claim under its new name, with nothing left to change.
+            Err(Error::UnknownRecording(_)) if choice.claim.is_none() && change.name.is_some() => {
+                let entry = self.choose(id, &change.name.as_deref().into(), user).await?;
+                if change.apply(&entry.label)? != entry.label {
+                    return Err(Error::UnknownRecording(id));
+                }
+                self.store_label(entry.folder, &entry.label).await?;
+                return Ok(entry);
             }
-            let mut label = change.apply(&entry.label)?;
-            if label == entry.label {
-                self.store_label(entry.folder, &label).await?;
-                return Ok(folder.value.entry(entry.folder).expect("a claim's folder is saved"));
-            }
-            if label.name != entry.label.name && self.is_taken(&label.name).await? {
-                return Err(Error::NameTaken(label.name));
-            }
-            label.version += 1;
-            self.check_room_for_labels(user, &[(&entry.label, &label)]).await?;
-            self.replace_label(entry.folder, folder, label).await?;
-        }
-        Err(Error::Contended)
+            chosen => chosen?,
+        };
+        let changed = self.relabel(entry.folder, &choice, user, |label| change.apply(label));
+        changed.await?.ok_or(Error::UnknownRecording(id))
     }
 
-    /// Replaces the readers of the claim that has `name`, or with no name of all the user's own.
-    /// Once this returns, no rebuild brings the old ones back.
+    /// Replaces the readers of one claim. Once this returns, no rebuild brings the old ones back.
     pub async fn set_readers(
         &self,
         id: RecordingId,
-        name: Option<&str>,
+        choice: impl Into<Choice>,
         user: &User,
         readers: Vec<String>,
-    ) -> Result<Vec<Entry>, Error> {
-        let readers = Some(readers);
+    ) -> Result<Entry, Error> {
+        let choice = choice.into();
+        let folder = self.choose(id, &choice, user).await?.folder;
+        let share = |label: &Label| Ok(Label { readers: Some(readers.clone()), ..label.clone() });
+        self.relabel(folder, &choice, user, share).await?.ok_or(Error::UnknownRecording(id))
+    }
+
+    /// For a new upload that turns out to be a saved claim. The claim gets the upload's tags and a
+    /// new version. So the store too knows that its age begins again, and no deletion that was asked
+    /// for earlier can reach it. `None` if it is being deleted.
+    pub(crate) async fn claim_again(
+        &self,
+        name: UploadId,
+        user: &User,
+        tags: &LabelChange,
+    ) -> Result<Option<Entry>, Error> {
+        let renew =
+            |label: &Label| Ok(Label { version: next_version(label), ..tags.apply(label)? });
+        self.relabel(name, &Choice::default(), user, renew).await?;
+        self.renew(name).await
+    }
+
+    /// The only way in which a user changes a label. `None` if the claim is gone.
+    async fn relabel(
+        &self,
+        name: UploadId,
+        choice: &Choice,
+        user: &User,
+        change: impl Fn(&Label) -> Result<Label, Error>,
+    ) -> Result<Option<Entry>, Error> {
         for _ in 0..ATTEMPTS_MAX {
-            let mut claims = self.claims(id).await?;
-            let oldest_owner =
-                claims.first().ok_or(Error::UnknownRecording(id))?.0.label.owner.clone();
-            claims.retain(|(Entry { label, .. }, _)| match name {
-                Some(name) => label.name == name,
-                None => label.owner == user.name,
-            });
-            match claims.first() {
-                Some((entry, _)) if user.may_change(&entry.label) => {}
-                Some((entry, _)) => return Err(Error::NotOwner(entry.label.owner.clone())),
-                None if name.is_some() => return Err(Error::UnknownRecording(id)),
-                None => return Err(Error::NotOwner(oldest_owner)),
-            }
-            if claims.iter().all(|(entry, _)| entry.label.readers == readers) {
-                for (entry, _) in &claims {
-                    self.store_label(entry.folder, &entry.label).await?;
+            let Some(folder) = self.reconcile(name).await? else { return Ok(None) };
+            let Some(mut entry) = folder.value.entry(name) else { return Ok(None) };
+            let mut label = change(&entry.label)?;
+            // A request uses its version up even if it changes nothing, so that an earlier one that
+            // is still on its way cannot undo it.
+            if label != entry.label || choice.version == Some(label.version) {
+                choice.check_version(&entry.label)?;
+                if label.name != entry.label.name && self.is_taken(&label.name).await? {
+                    return Err(Error::NameTaken(label.name));
                 }
-                return Ok(claims.into_iter().map(|(entry, _)| entry).collect());
+                self.check_room_for_label(user, &entry.label, &label).await?;
+                label.version = next_version(&entry.label);
+                entry.label = label.clone();
+                if !self
+                    .replace_label(name, &folder, Folder { label, ..folder.value.clone() })
+                    .await?
+                {
+                    continue;
+                }
             }
-            let labels = Vec::from_iter(claims.iter().map(|(Entry { label, .. }, _)| Label {
-                readers: readers.clone(),
-                version: label.version + 1,
-                ..label.clone()
-            }));
-            let changes = Vec::from_iter(claims.iter().map(|(entry, _)| &entry.label).zip(&labels));
-            self.check_room_for_labels(user, &changes).await?;
-            for ((entry, folder), label) in claims.iter().zip(labels) {
-                self.replace_label(entry.folder, folder, label).await?;
-            }
+            self.store_label(name, &entry.label).await?;
+            return Ok(Some(entry));
         }
         Err(Error::Contended)
     }
@@ -174,30 +191,28 @@ impl Catalog {
         Ok(versions.collect())
     }
 
-    /// Gives etcd or the store the newer label that the other has.
-    pub(crate) async fn reconcile_label(
+    /// Zero if the label has never changed.
+    pub(crate) async fn stored_label_version(&self, name: UploadId) -> Result<u64, Error> {
+        let paths = self.paths_under(&name.later_labels()).await?;
+        Ok(paths.iter().filter_map(|path| path.filename()?.parse().ok()).max().unwrap_or(0))
+    }
+
+    /// Tries to give etcd a newer label that the store has. The writes that etcd lost may also have
+    /// renewed the claim, so its age begins again.
+    pub(crate) async fn adopt_label(
         &self,
         name: UploadId,
         folder: &Seen<Folder>,
         stored_version: u64,
     ) -> Result<(), Error> {
-        let own = &folder.value.label;
-        if folder.value.stage == Stage::Doomed || own.version == stored_version {
-            return Ok(());
-        }
-        if own.version > stored_version {
-            return self.store_label(name, own).await;
-        }
         let stored = self.read_json::<Label>(&name.later_label(stored_version)).await?;
-        // If it is gone, etcd has a newer one.
+        // If it is gone, there is a newer one.
         let Some(mut label) = stored else { return Ok(()) };
-        if folder.value.stage == Stage::Saved && label.name != own.name {
+        if folder.value.stage == Stage::Saved && label.name != folder.value.label.name {
             label = self.with_free_name(name, &label).await?;
         }
-        match self.replace_label(name, folder, label).await? {
-            true => Ok(()),
-            false => Err(Error::Contended),
-        }
+        let adopted = Folder { label, aging_since: None, ..folder.value.clone() };
+        self.replace_label(name, folder, adopted).await.map(drop)
     }
 
     /// False if the folder has changed, or a new name is taken.
@@ -205,8 +220,9 @@ impl Catalog {
         &self,
         name: UploadId,
         folder: &Seen<Folder>,
-        label: Label,
+        relabelled: Folder,
     ) -> Result<bool, Error> {
+        let label = &relabelled.label;
         let (mut conditions, mut changes) = (vec![folder.unchanged()], Vec::new());
         let old_name = &folder.value.label.name;
         if folder.value.stage == Stage::Saved && label.name != *old_name {
@@ -214,17 +230,15 @@ impl Catalog {
             changes.push(TxnOp::delete(name_key(old_name), None));
             changes.push(put(name_key(&label.name), &name));
         }
-        changes.push(folder.replace(&Folder { label, ..folder.value.clone() }));
+        changes.push(folder.replace(&relabelled));
         self.change(conditions, changes).await
     }
 }
 
-/// The error for a request that means no claim, where `other` is some claim on the recording.
-pub(crate) fn no_claim(id: RecordingId, name: Option<&str>, other: Option<&Entry>) -> Error {
-    match (name, other) {
-        (None, Some(Entry { label, .. })) => {
-            Error::NoClaim { owner: label.owner.clone(), name: label.name.clone() }
-        }
-        _ => Error::UnknownRecording(id),
-    }
+/// Only the first term is needed for order. The second keeps a version from being given out twice if
+/// etcd loses a change whose write to the store is still on its way, as the store has no
+/// conditional writes.
+fn next_version(label: &Label) -> u64 {
+    let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    (label.version + 1).max(unix_milliseconds)
 }

@@ -18,6 +18,13 @@
 //! 2. A folder gets a tombstone only after it is doomed, and loses an object only after that.
 //! 3. A folder is saved only if it has a manifest and no tombstone. Tombstones stay for good.
 //!
+//! And four keep what was acknowledged:
+//!
+//! 1. A change is made to one folder, which [`Catalog::choose`] finds or refuses to guess.
+//! 2. etcd may have lost writes, so a folder is reconciled with the store before any change.
+//! 3. A folder that has a manifest is doomed only by its deletion or its age. A rebuild only adds.
+//! 4. An acknowledgement hashes the chunks that it did not receive itself, and renews the claim's age.
+//!
 //! # Runs that grow
 //!
 //! A continuous recorder sends a manifest at each checkpoint. Each is a *length* of the run: an
@@ -33,6 +40,8 @@
 //! In a store that is nearly full they are the first to go, the oldest first, and a put fails in the
 //! way that [`contrail_store::is_full`] recognises. In a small store a put may also have to wait.
 
+mod checking;
+mod choosing;
 mod cleaning;
 mod deleting;
 mod derived;
@@ -42,6 +51,7 @@ mod labels;
 mod layout;
 mod quota;
 mod reading;
+mod reconciling;
 mod retention;
 mod space;
 mod state;
@@ -49,17 +59,21 @@ mod uploading;
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Duration;
 
 use contrail_etcd::{Compare, CompareOp, Etcd, TxnOp};
 use contrail_recording::RecordingId;
 use contrail_settings::{Durability, Limits};
 use object_store::ObjectStore;
 
+pub use crate::choosing::Choice;
 pub use crate::cleaning::Findings;
 pub use crate::error::Error;
 pub use crate::labels::LabelChange;
 pub use crate::quota::Quota;
+use crate::reading::ChunkNames;
 pub use crate::reading::Shelf;
+pub use crate::retention::heartbeat_period;
 pub use crate::space::Space;
 use crate::space::SpaceTracker;
 pub use crate::state::{Entry, Label, Length, UploadId};
@@ -77,6 +91,8 @@ pub struct Catalog {
     durability: Durability,
     quota: Quota,
     space: Arc<SpaceTracker>,
+    chunk_names: ChunkNames,
+    check_step: Duration,
 }
 
 /// For the transaction that saves a query: holds while the recording is in the catalog.
@@ -97,11 +113,17 @@ pub fn unpin(recording: RecordingId, query: impl Display) -> TxnOp {
 impl Catalog {
     pub fn new(etcd: Etcd, store: Arc<dyn ObjectStore>, durability: Durability) -> Catalog {
         let (quota, space) = (Quota::of(&Limits::default()), Arc::new(SpaceTracker::new()));
-        Catalog { etcd, store, durability, quota, space }
+        let (chunk_names, check_step) = (ChunkNames::new(), checking::CHECK_STEP);
+        Catalog { etcd, store, durability, quota, space, chunk_names, check_step }
     }
 
     pub fn with_quota(self, quota: Quota) -> Catalog {
         Catalog { quota, ..self }
+    }
+
+    /// Sets how long one request hashes stored chunks, before it ends as [`Error::Checking`].
+    pub fn with_check_step(self, check_step: Duration) -> Catalog {
+        Catalog { check_step, ..self }
     }
 
     /// Every claim with its newest length, the oldest first.

@@ -12,6 +12,8 @@ use crate::{Catalog, Error, Label, UploadId, User};
 const LABEL_BYTES_PER_RECORDING: usize = 1 << 10;
 /// Every request about a recording reads all the claims on it, whoever made them.
 const COPIES_PER_USER_MAX: usize = 16;
+/// Runs that were given the same first inputs have those lengths in common, and are no copies.
+const RUNS_THROUGH_ONE_LENGTH_MAX: usize = 256;
 
 /// What each user who is no administrator may have.
 #[derive(Clone, Copy, Debug)]
@@ -29,13 +31,14 @@ impl Quota {
 }
 
 impl Catalog {
-    /// For labels of the user's own that are to change, each from the first of a pair to the second.
-    pub(crate) async fn check_room_for_labels(
+    /// For a label of the user's own that is to change.
+    pub(crate) async fn check_room_for_label(
         &self,
         user: &User,
-        changes: &[(&Label, &Label)],
+        old: &Label,
+        new: &Label,
     ) -> Result<(), Error> {
-        match changes.iter().map(|(old, new)| weight(new).saturating_sub(weight(old))).sum() {
+        match weight(new).saturating_sub(weight(old)) {
             0 => Ok(()),
             added => self.check_weight(user, &self.folders_of_user(user).await?, added),
         }
@@ -52,14 +55,19 @@ impl Catalog {
         if user.administrator || !(is_length || folder.stage.is_open()) {
             return Ok(());
         }
-        let claims = self.claims(contents.id).await?;
-        if claims.iter().any(|(entry, _)| entry.folder == upload) {
+        if self.length_in(upload, contents.id).await?.is_some() {
             return Ok(());
         }
-        let copies = claims.iter().filter(|(entry, _)| entry.label.owner == user.name).count();
-        if copies >= COPIES_PER_USER_MAX {
-            let reason = format!("{} has {copies} copies of this recording already", user.name);
-            return Err(Error::OverQuota(reason));
+        // Every run of a guest is the same until its first input, so only the quota bounds those.
+        if !is_length || contents.manifest.facts().inputs > 0 {
+            let claims = self.claims(contents.id).await?;
+            let own = claims.iter().filter(|(entry, _)| entry.label.owner == user.name);
+            let is_copy = |folder: &Folder| folder.recording == Some(contents.id);
+            let alike = own.filter(|(_, folder)| is_length || is_copy(&folder.value)).count();
+            if alike >= if is_length { RUNS_THROUGH_ONE_LENGTH_MAX } else { COPIES_PER_USER_MAX } {
+                let reason = format!("{} has {alike} copies of this recording already", user.name);
+                return Err(Error::OverQuota(reason));
+            }
         }
         if is_length { self.check_room_for_length(user, upload).await } else { Ok(()) }
     }
@@ -118,5 +126,6 @@ impl Catalog {
 
 /// As how many recordings a claim with this label counts.
 pub(crate) fn weight(label: &Label) -> u64 {
-    encode(label).len().div_ceil(LABEL_BYTES_PER_RECORDING) as u64
+    // The version changes by itself, and so must not count.
+    encode(&Label { version: 0, ..label.clone() }).len().div_ceil(LABEL_BYTES_PER_RECORDING) as u64
 }

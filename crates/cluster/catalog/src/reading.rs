@@ -16,7 +16,8 @@ use object_store::path::Path;
 use tokio::sync::Semaphore;
 
 use crate::state::lengths_key;
-use crate::{Catalog, Error, UploadId};
+use crate::uploading::Contents;
+use crate::{ATTEMPTS_MAX, Catalog, Error, UploadId};
 
 /// However light they are, so that one request to etcd can ask about them all.
 const OPEN_RECORDINGS_MAX: u64 = 64;
@@ -30,6 +31,18 @@ const BULK_FETCHES_PER_CORE: usize = 3;
 const OTHER_FETCHES_PER_CORE: usize = 2;
 /// A small node has as long a round trip to fill.
 const LEAST_CORES_COUNTED: usize = 4;
+/// Holds the names of the largest manifest, or those of dozens of recordings of 100 GB.
+const CHUNK_NAMES_BYTES_MAX: u64 = 32 << 20;
+/// What an entry weighs beside its names.
+const CHUNK_NAMES_ENTRY_BYTES: usize = 1 << 10;
+const CHUNK_NAMES_LOADS_MAX: usize = 2;
+
+/// The chunks of the recordings that clients have lately read, in ascending order.
+#[derive(Clone, Debug)]
+pub(crate) struct ChunkNames {
+    by_recording: moka::future::Cache<RecordingId, Arc<[ChunkHash]>>,
+    loads: Arc<Semaphore>,
+}
 
 /// A node's open recordings, which are weighed by [`Recording::memory_bytes`]. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -61,53 +74,104 @@ struct Cached {
     folder: Mutex<Option<UploadId>>,
 }
 
+enum Found {
+    Sound(UploadId, Bytes),
+    /// No folder has a sound copy.
+    Damaged(Bytes),
+}
+
 impl Catalog {
     pub async fn read_manifest(&self, id: RecordingId) -> Result<Bytes, Error> {
         self.read_checked(id, ChunkHash(id.0)).await
     }
 
+    /// Serves only what the recording's manifest names. A folder also has the chunks of later
+    /// lengths, which the caller may have no right to read, or to guess at.
     pub async fn read_chunk(&self, id: RecordingId, hash: ChunkHash) -> Result<Bytes, Error> {
+        if hash.0 != id.0 && self.chunks_of(id).await?.binary_search(&hash).is_err() {
+            return Err(Error::UnknownChunk { recording: id, object: hash });
+        }
         self.read_checked(id, hash).await
     }
 
-    async fn read_checked(&self, id: RecordingId, hash: ChunkHash) -> Result<Bytes, Error> {
-        let (_, bytes) = self.find(id, None, hash).await?;
-        let damaged = || Error::Damaged { recording: id, object: hash };
-        (ChunkHash::of(&bytes) == hash).then_some(bytes).ok_or_else(damaged)
+    async fn chunks_of(&self, id: RecordingId) -> Result<Arc<[ChunkHash]>, Error> {
+        let ChunkNames { by_recording, loads } = &self.chunk_names;
+        let load = || async {
+            let _permit = loads.acquire().await.expect("it is never closed");
+            let contents = Contents::parse(self.read_manifest(id).await?).await?;
+            Ok(contents.chunks.iter().map(|chunk| chunk.hash).collect())
+        };
+        // Callers share one load but not its error, so after another's failure each tries again.
+        for _ in 0..ATTEMPTS_MAX {
+            let mut failure = None;
+            let load = async { load().await.map_err(|error| failure = Some(error)).ok() };
+            if let Some(names) = by_recording.optionally_get_with(id, load).await {
+                return Ok(names);
+            }
+            failure.map_or(Ok(()), Err::<(), Error>)?;
+        }
+        load().await
     }
 
-    /// Reads the manifest or a chunk, unchecked, from any folder that has it. It asks etcd only if
+    async fn read_checked(&self, id: RecordingId, hash: ChunkHash) -> Result<Bytes, Error> {
+        match self.find(id, None, hash).await? {
+            Found::Sound(_, bytes) => Ok(bytes),
+            Found::Damaged(_) => Err(Error::Damaged { recording: id, object: hash }),
+        }
+    }
+
+    /// Reads the manifest or a chunk from any folder that has a sound copy. It asks etcd only if
     /// `guess` has not.
     async fn find(
         &self,
         id: RecordingId,
         guess: Option<UploadId>,
         hash: ChunkHash,
-    ) -> Result<(UploadId, Bytes), Error> {
+    ) -> Result<Found, Error> {
         let is_manifest = hash.0 == id.0;
         if let Some(folder) = guess.filter(|_| !is_manifest)
             && let Some(bytes) = self.read(&folder.chunk(hash)).await?
+            && ChunkHash::of(&bytes) == hash
         {
-            return Ok((folder, bytes));
+            return Ok(Found::Sound(folder, bytes));
         }
-        let mut tried = Vec::new();
+        let (mut tried, mut damaged) = (Vec::new(), None);
         loop {
             let folders = self.folders_of(id).await?;
             if folders.is_empty() {
                 return Err(Error::UnknownRecording(id));
             }
             let untried = folders.into_iter().find(|(folder, _)| !tried.contains(folder));
-            let (folder, length) =
-                untried.ok_or(Error::UnknownChunk { recording: id, object: hash })?;
+            let Some((folder, length)) = untried else {
+                let unknown = Error::UnknownChunk { recording: id, object: hash };
+                return damaged.map(Found::Damaged).ok_or(unknown);
+            };
             let found = match is_manifest {
                 true => self.manifest_in(folder, &length).await?,
                 false => self.read(&folder.chunk(hash)).await?,
             };
-            if let Some(bytes) = found {
-                return Ok((folder, bytes));
+            match found {
+                Some(bytes) if ChunkHash::of(&bytes) == hash => {
+                    return Ok(Found::Sound(folder, bytes));
+                }
+                found => damaged = found.or(damaged),
             }
             tried.push(folder);
         }
+    }
+}
+
+impl ChunkNames {
+    pub(crate) fn new() -> ChunkNames {
+        let weigh = |_: &RecordingId, names: &Arc<[ChunkHash]>| {
+            u32::try_from(size_of_val(&**names) + CHUNK_NAMES_ENTRY_BYTES).unwrap_or(u32::MAX)
+        };
+        let by_recording = moka::future::Cache::builder()
+            .max_capacity(CHUNK_NAMES_BYTES_MAX)
+            .weigher(weigh)
+            .eviction_policy(EvictionPolicy::lru())
+            .build();
+        ChunkNames { by_recording, loads: Arc::new(Semaphore::new(CHUNK_NAMES_LOADS_MAX)) }
     }
 }
 
@@ -217,11 +281,15 @@ impl WholeObjects for Cached {
             has_fetched.store(true, Ordering::Relaxed);
             let _turn = line.acquire().await.expect("the lines are never closed");
             let guess = self.folder.lock().ok().and_then(|folder| *folder);
-            let (found_in, bytes) = self.catalog.find(self.id, guess, hash).await?;
-            if let Ok(mut folder) = self.folder.lock() {
-                *folder = Some(found_in);
+            match self.catalog.find(self.id, guess, hash).await? {
+                Found::Sound(found_in, bytes) => {
+                    if let Ok(mut folder) = self.folder.lock() {
+                        *folder = Some(found_in);
+                    }
+                    Ok(bytes)
+                }
+                Found::Damaged(bytes) => Ok(bytes),
             }
-            Ok(bytes)
         };
         // A recording's reader checks the hash too, and it takes damage and absence as final,
         // but any other failure as one that may pass.

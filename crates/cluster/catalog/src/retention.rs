@@ -6,10 +6,17 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
+use contrail_settings::Limits;
 use serde::{Deserialize, Serialize};
 
 use crate::state::{CLOCK_KEY, Folder, Seen, absent, put};
-use crate::{Catalog, Error, UploadId};
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId, User};
+
+/// A recorder learns of a shorter retention only from the answer to a heartbeat.
+const HEARTBEAT_PERIOD_MAX: Duration = Duration::from_secs(10);
+const HEARTBEAT_PERIOD_MIN: Duration = Duration::from_millis(250);
+/// So many in a row may be lost.
+const HEARTBEATS_PER_LIFETIME: u32 = 8;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Clock {
@@ -18,8 +25,39 @@ struct Clock {
     unix_milliseconds: u64,
 }
 
+/// How often a recorder must call [`Catalog::note_heartbeat`], under these limits.
+pub fn heartbeat_period(limits: &Limits) -> Duration {
+    let retention = limits.recording_retention_seconds.unwrap_or(u64::MAX);
+    let lifetime = Duration::from_secs(limits.abandoned_upload_seconds.min(retention));
+    (lifetime / HEARTBEATS_PER_LIFETIME).clamp(HEARTBEAT_PERIOD_MIN, HEARTBEAT_PERIOD_MAX)
+}
+
 impl Catalog {
-    /// Deletes each claim that has not grown for `retention`, unless it is held, in use or `spared`.
+    /// Keeps the upload of a recorder that has nothing to send from being abandoned, or expiring.
+    pub async fn note_heartbeat(&self, upload: UploadId, user: &User) -> Result<(), Error> {
+        let folder = self.admit(upload, user).await?;
+        if folder.can_grow() {
+            self.renew(upload).await?;
+        }
+        Ok(())
+    }
+
+    /// Begins a claim's age again. It always writes, so that an expiry that is under way fails.
+    /// `None` if the folder is no claim.
+    pub(crate) async fn renew(&self, name: UploadId) -> Result<Option<Entry>, Error> {
+        for _ in 0..ATTEMPTS_MAX {
+            let Some(folder) = self.folder(name).await? else { return Ok(None) };
+            let Some(entry) = folder.value.entry(name) else { return Ok(None) };
+            let young = Folder { aging_since: None, ..folder.value.clone() };
+            if self.change([folder.unchanged()], [folder.replace(&young)]).await? {
+                return Ok(Some(entry));
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// Deletes each claim that has had no acknowledgement or heartbeat for `retention`, unless it is
+    /// held, in use or `spared`.
     /// The clock moves on by the time since the last call, but by no more than `step_max`.
     pub async fn expire(
         &self,
@@ -27,8 +65,10 @@ impl Catalog {
         step_max: Duration,
         spared: &BTreeSet<UploadId>,
     ) -> Result<(), Error> {
+        // In this order, no claim's age is counted from before its renewal.
+        let folders = self.folders().await?;
         let now = self.advance_clock(step_max).await?;
-        for (name, folder) in self.folders().await? {
+        for (name, folder) in folders {
             let Some(entry) = folder.value.entry(name) else { continue };
             let Some(since) = folder.value.aging_since else {
                 let aging = Folder { aging_since: Some(now), ..folder.value.clone() };
@@ -40,7 +80,12 @@ impl Catalog {
             {
                 continue;
             }
-            match self.withdraw(&[(entry.clone(), folder)]).await {
+            // A length that only the store knows changes the folder, which is then not withdrawn.
+            if let Err(error) = self.restore(name).await {
+                tracing::warn!(%error, upload = %name, "sparing a claim that cannot be restored");
+                continue;
+            }
+            match self.withdraw(&entry, &folder).await {
                 Ok(true) => {
                     tracing::info!(recording = %entry.length.id, name = entry.label.name, "expired");
                     self.bury(name).await?;

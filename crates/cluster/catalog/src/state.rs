@@ -24,14 +24,18 @@ const GROWTH: &str = "/contrail/catalog/growth/";
 const NAMES: &str = "/contrail/catalog/names/";
 /// `RECORDING/QUERY`: nothing.
 const PINS: &str = "/contrail/catalog/pins/";
+/// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.
+const CHECKS: &str = "/contrail/catalog/checks/";
 pub(crate) const CLEANER_KEY: &str = "/contrail/catalog/cleaner";
 pub(crate) const CLOCK_KEY: &str = "/contrail/catalog/clock";
 pub(crate) const EVICTOR_KEY: &str = "/contrail/catalog/evictor";
 pub(crate) const RECLAIMING_KEY: &str = "/contrail/catalog/reclaiming";
 /// With the longest labels and readers a folder takes 35 KB, so a page fits one reply of etcd.
 const FOLDERS_PER_PAGE: i64 = 1500;
+/// etcd allows 128 operations in a transaction.
+const FOLDERS_PER_READ: usize = 128;
 
-/// Names an upload, and its folder in the store.
+/// Names an upload, its folder in the store, and the claim that it becomes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct UploadId(u128);
@@ -73,7 +77,7 @@ pub struct Label {
     pub tags: BTreeMap<String, String>,
     /// Keeps the claim from being deleted, by hand or for its age.
     pub is_held: bool,
-    /// How often the label has changed since the upload began.
+    /// Zero at first, and greater after each change.
     pub version: u64,
 }
 
@@ -89,7 +93,10 @@ pub(crate) struct Folder {
     /// Whether a continuous recorder has saved any length here.
     #[serde(default)]
     pub(crate) has_grown: bool,
-    /// The catalog's clock when the cleaner first saw the newest length.
+    /// Whether the upload was resumed, and so has chunks that may have been damaged meanwhile.
+    #[serde(default)]
+    pub(crate) has_old_chunks: bool,
+    /// The catalog's clock when the cleaner first saw the latest acknowledgement or heartbeat.
     pub(crate) aging_since: Option<u64>,
 }
 
@@ -134,16 +141,28 @@ impl Catalog {
         id: RecordingId,
     ) -> Result<Vec<(Entry, Seen<Folder>)>, Error> {
         let mut claims = Vec::new();
-        for (name, length) in self.folders_of(id).await? {
-            let folder = self.folder(name).await?;
-            if let Some(folder) = folder.filter(|folder| folder.value.stage == Stage::Saved) {
-                claims.push((
-                    Entry { folder: name, label: folder.value.label.clone(), length },
-                    folder,
-                ));
+        for batch in self.folders_of(id).await?.chunks(FOLDERS_PER_READ) {
+            let gets = batch.iter().map(|(name, _)| TxnOp::get(folder_key(*name), None));
+            let response = self.etcd.txn(Txn::new().and_then(Vec::from_iter(gets))).await?;
+            for ((name, length), found) in batch.iter().zip(contrail_etcd::reads(&response)) {
+                let folder = found.first().map(Seen::<Folder>::decode).transpose()?;
+                if let Some(folder) = folder.filter(|folder| folder.value.stage == Stage::Saved) {
+                    let (label, length) = (folder.value.label.clone(), length.clone());
+                    claims.push((Entry { folder: *name, label, length }, folder));
+                }
             }
         }
         Ok(claims)
+    }
+
+    /// `None` unless the recording can be read from this folder.
+    pub(crate) async fn length_in(
+        &self,
+        folder: UploadId,
+        id: RecordingId,
+    ) -> Result<Option<Length>, Error> {
+        let found = self.etcd.get(&length_key(id, folder)).await?;
+        Ok(found.as_ref().map(Seen::decode).transpose()?.map(|length| length.value))
     }
 
     /// The recordings on which queries run.
@@ -255,8 +274,13 @@ impl Folder {
             label,
             newest: None,
             has_grown: false,
+            has_old_chunks: false,
             aging_since: None,
         }
+    }
+
+    pub(crate) fn ends_at(&self, id: RecordingId) -> bool {
+        self.newest.as_ref().is_some_and(|newest| newest.id == id)
     }
 
     pub(crate) fn entry(&self, name: UploadId) -> Option<Entry> {
@@ -292,6 +316,10 @@ pub(crate) fn growth_key(folder: UploadId) -> String {
     format!("{GROWTH}{folder}/")
 }
 
+pub(crate) fn check_key(upload: UploadId, folder: UploadId) -> String {
+    format!("{CHECKS}{upload}/{folder}")
+}
+
 pub(crate) fn name_key(name: &str) -> String {
     format!("{NAMES}{name}")
 }
@@ -306,6 +334,10 @@ fn folder_key(name: UploadId) -> String {
 
 pub(crate) fn unpinned(id: RecordingId) -> Compare {
     Compare::version(pins_key(id), CompareOp::Equal, 0).with_prefix()
+}
+
+pub(crate) fn present(key: &str) -> Compare {
+    Compare::version(key, CompareOp::Greater, 0)
 }
 
 pub(crate) fn absent(key: &str) -> Compare {

@@ -8,9 +8,10 @@ use contrail_recording::{Chunk, ChunkHash, Manifest, RecordingId};
 use contrail_settings::{ATTESTED_COPIES_KEY, Durability};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use tokio::sync::Semaphore;
 
-use crate::growing::new_chunks;
+use crate::growing::{OtherManifests, new_chunks};
 use crate::quota::weight;
 use crate::space::Purpose;
 use crate::state::{Folder, Seen, Stage, absent, encode, length_key, name_key, put};
@@ -43,7 +44,7 @@ impl Catalog {
     /// Begins an upload, or finds one to resume if the recording's ID is known beforehand.
     ///
     /// If the user has saved the recording under this name already, this gives that folder, so that
-    /// uploading it again checks it and replaces any chunk that the store has lost.
+    /// uploading it again checks it and replaces any chunk that the store has lost or damaged.
     pub async fn begin(
         &self,
         user: &User,
@@ -56,9 +57,8 @@ impl Catalog {
         self.check_durability().await?;
         if let Some(id) = recording
             && let Some(entry) = self.claim_of(id, &user.name, Some(&label.name)).await?
+            && self.claim_again(entry.folder, user, &label.as_tags()).await?.is_some()
         {
-            let tags = LabelChange { tags: change.tags.clone(), ..LabelChange::default() };
-            self.change_label(id, Some(&entry.label.name), user, &tags).await?;
             return Ok(entry.folder);
         }
         let own = self.folders_of_user(user).await?;
@@ -84,7 +84,18 @@ impl Catalog {
     /// The chunks that need not be sent again.
     pub async fn received(&self, upload: UploadId, user: &User) -> Result<Vec<ChunkHash>, Error> {
         self.admit(upload, user).await?;
-        self.chunks_in(upload).await
+        let stored = self.chunks_in(upload).await?;
+        if stored.is_empty() {
+            return Ok(stored);
+        }
+        for _ in 0..ATTEMPTS_MAX {
+            let folder = self.folder(upload).await?.ok_or(Error::UnknownUpload(upload))?;
+            let resumed = Folder { has_old_chunks: true, ..folder.value.clone() };
+            if self.change([folder.unchanged()], [folder.replace(&resumed)]).await? {
+                return self.begin_check(upload, stored).await;
+            }
+        }
+        Err(Error::Contended)
     }
 
     async fn chunks_in(&self, upload: UploadId) -> Result<Vec<ChunkHash>, Error> {
@@ -104,10 +115,11 @@ impl Catalog {
         if actual != claimed {
             return Err(Error::WrongHash { claimed, actual });
         }
-        // If the store has lost the manifest too, `finish` removes any chunk that does not belong.
+        // If the store has lost or damaged the manifest too, `finish` removes any chunk that does not belong.
         if folder.stage == Stage::Saved
             && !folder.can_grow()
             && let Some(manifest) = self.read(&upload.manifest()).await?
+            && folder.recording == Some(RecordingId::of(&manifest))
         {
             let named = Contents::parse(manifest).await?.chunks;
             if !named.iter().any(|named| named.hash == actual) {
@@ -135,38 +147,49 @@ impl Catalog {
                 let purpose = Purpose::Upload { owner: folder.label.owner };
                 self.admit_write(&purpose, contents.bytes.len() as u64).await?;
             }
-            self.save(upload, &contents).await
+            self.save(upload, user, &contents).await
         };
-        match admit_and_save.await {
+        let entry = match admit_and_save.await {
             // If the user had saved an equal recording before, this upload may be dropped at any
             // step: by an earlier try of this request, or by a write to etcd whose reply was lost.
             Err(Error::UnknownUpload(_)) => {
                 let entry = self.claim_of(contents.id, &user.name, None).await?;
                 let entry = entry.ok_or(Error::UnknownUpload(upload))?;
-                self.seal(entry.folder, &contents).await.map(|()| entry)
+                self.mend(entry.folder, upload, &contents).await?;
+                entry
             }
-            outcome => outcome,
-        }
+            outcome => outcome?,
+        };
+        self.acknowledge(entry).await
     }
 
-    pub(crate) async fn save(&self, upload: UploadId, contents: &Contents) -> Result<Entry, Error> {
+    /// The last step of every acknowledgement, be it the first, a repeat, or that of a second copy.
+    async fn acknowledge(&self, entry: Entry) -> Result<Entry, Error> {
+        let renewed = self.renew(entry.folder).await?.ok_or(Error::UnknownUpload(entry.folder))?;
+        self.store_label(entry.folder, &renewed.label).await?;
+        Ok(Entry { label: renewed.label, ..entry })
+    }
+
+    async fn save(
+        &self,
+        upload: UploadId,
+        user: &User,
+        contents: &Contents,
+    ) -> Result<Entry, Error> {
         for _ in 0..ATTEMPTS_MAX {
-            let own = self.folder(upload).await?.filter(|own| own.value.stage != Stage::Doomed);
-            let own = own.ok_or(Error::UnknownUpload(upload))?;
-            let label = &own.value.label;
-            if own.value.has_grown && own.value.recording != Some(contents.id) {
-                let mut claims = self.claims(contents.id).await?.into_iter();
-                if let Some((repeated, _)) = claims.find(|(entry, _)| entry.folder == upload) {
-                    self.check_writable(upload).await?;
-                    self.store_label(upload, label).await?;
-                    return Ok(repeated);
-                }
+            let own = self.reconcile_for(upload, contents).await?;
+            if own.value.has_grown
+                && own.value.recording != Some(contents.id)
+                && let Some(length) = self.length_in(upload, contents.id).await?
+            {
+                self.check_writable(upload).await?;
+                return Ok(Entry { folder: upload, label: own.value.label, length });
             }
             let saved = match own.value.recording {
                 Some(expected) if expected != contents.id => {
                     return Err(Error::OtherRecording { upload, expected, actual: contents.id });
                 }
-                Some(_) => self.complete(upload, &own, contents).await?,
+                Some(_) => self.complete(upload, user, &own, contents).await?,
                 None if contents.manifest.prefix().is_some() => {
                     self.grow(upload, &own, contents).await?
                 }
@@ -177,39 +200,103 @@ impl Catalog {
                 }
             };
             if let Some(entry) = saved {
-                self.store_label(entry.folder, &entry.label).await?;
                 return Ok(entry);
             }
         }
         Err(Error::Contended)
     }
 
+    /// The folder with all that the store knows of it, so that `contents` must continue the lengths
+    /// that etcd has lost too.
+    async fn reconcile_for(
+        &self,
+        upload: UploadId,
+        contents: &Contents,
+    ) -> Result<Seen<Folder>, Error> {
+        let unknown = || Error::UnknownUpload(upload);
+        let own = self.reconcile(upload).await?.ok_or_else(unknown)?;
+        if !own.value.can_grow() || !self.is_behind(upload, &own.value, contents).await? {
+            return Ok(own);
+        }
+        match self.restore(upload).await {
+            // The store's longest manifest lost a race for the folder. It stays beside the run.
+            Ok(_) | Err(Error::NoContinuation { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        self.reconcile(upload).await?.ok_or_else(unknown)
+    }
+
+    /// Whether the store's longest manifest is neither etcd's newest nor `contents`.
+    async fn is_behind(
+        &self,
+        upload: UploadId,
+        folder: &Folder,
+        contents: &Contents,
+    ) -> Result<bool, Error> {
+        let is_at = |path: &Path, length: &Length| *path == upload.growing_manifest(length);
+        Ok(self.manifests_in(upload).await?.first().is_some_and(|longest| {
+            !is_at(longest, &contents.length())
+                && !folder.newest.iter().any(|newest| is_at(longest, newest))
+        }))
+    }
+
     /// Saves a folder with its final manifest. `None` means: look again.
     async fn complete(
         &self,
         upload: UploadId,
+        user: &User,
         own: &Seen<Folder>,
         contents: &Contents,
     ) -> Result<Option<Entry>, Error> {
         let label = &own.value.label;
+        let saved = own.value.entry(upload).filter(|entry| entry.length.id == contents.id);
+        let mut has_old_chunks = own.value.has_old_chunks || saved.is_some();
         if own.value.stage.is_open() {
-            if let Some(twin) = self.claim_of(contents.id, &label.owner, Some(&label.name)).await? {
-                let is_discarded = twin.folder != upload
-                    && self.mend(twin.folder, upload, contents).await?
-                    && self.discard(upload).await?;
-                return Ok(is_discarded.then_some(twin));
+            let has_manifest = !self.manifests_in(upload).await?.is_empty();
+            let twin = self.claim_of(contents.id, &label.owner, Some(&label.name)).await?;
+            if let Some(twin) = twin.filter(|twin| twin.folder != upload && !has_manifest) {
+                return self.merge_into(twin.folder, user, (upload, own), contents).await;
             }
+            has_old_chunks |= has_manifest;
             self.store.put(&upload.label(), encode(label).into()).await?;
         }
-        self.seal(upload, contents).await?;
-        let entry = match own.value.entry(upload) {
-            Some(entry) if entry.length.id == contents.id => Some(entry),
-            _ => self.commit(upload, own, contents).await?,
+        if has_old_chunks {
+            self.check_listed(upload, contents).await?;
+            self.finish_check(upload, upload, contents).await?;
+        }
+        let others = self.other_manifests(upload, &own.value, contents).await?;
+        self.seal(upload, contents, &others).await?;
+        let entry = match saved {
+            Some(entry) => Some(entry),
+            None => self.commit(upload, own, contents).await?,
         };
-        if entry.is_some() && own.value.has_grown {
-            self.remove_under(&upload.growing_manifests()).await?;
+        if entry.is_some() {
+            self.remove(others.continued).await?;
         }
         Ok(entry)
+    }
+
+    /// Drops an upload that turned out to be a second copy of `saved`, once that is known to be
+    /// sound. `None` means: look again.
+    async fn merge_into(
+        &self,
+        saved: UploadId,
+        user: &User,
+        (upload, own): (UploadId, &Seen<Folder>),
+        contents: &Contents,
+    ) -> Result<Option<Entry>, Error> {
+        let tags = own.value.label.as_tags();
+        let Some(entry) = self.claim_again(saved, user, &tags).await? else { return Ok(None) };
+        match self.mend(saved, upload, contents).await {
+            Err(Error::UnknownUpload(_)) => return Ok(None),
+            outcome => outcome?,
+        }
+        if self.renew(saved).await?.is_none() || !self.doom_unacknowledged(upload, own).await? {
+            return Ok(None);
+        }
+        // It may yet get a manifest, from which a rebuild would revive the recording once deleted.
+        self.bury(upload).await?;
+        Ok(Some(entry))
     }
 
     /// The claim that `owner` has on a whole recording, for which that user asked for `name`.
@@ -228,49 +315,63 @@ impl Catalog {
         Ok(claim.map(|(entry, _)| entry))
     }
 
-    /// Gives a saved folder the chunks that it has lost, from a second copy. False means that the
-    /// saved one is being deleted.
+    /// Hashes a saved folder's chunks, and replaces the lost and the damaged from a second copy.
     async fn mend(
         &self,
         saved: UploadId,
         copy: UploadId,
         contents: &Contents,
-    ) -> Result<bool, Error> {
-        let mut outcome = self.seal(saved, contents).await;
-        if let Err(Error::Incomplete { missing, .. }) = &outcome {
-            for &hash in missing {
-                if let Some(chunk) = self.read(&copy.chunk(hash)).await? {
-                    self.store.put(&saved.chunk(hash), chunk.into()).await?;
-                }
-            }
-            outcome = self.seal(saved, contents).await;
+    ) -> Result<(), Error> {
+        let folder = self.reconcile(saved).await?.ok_or(Error::UnknownUpload(saved))?;
+        let mend = async {
+            self.finish_check(copy, saved, contents).await?;
+            let others = self.other_manifests(saved, &folder.value, contents).await?;
+            self.seal(saved, contents, &others).await
+        };
+        let outcome = mend.await;
+        if matches!(outcome, Err(Error::Incomplete { .. })) && self.has_tombstone(saved).await? {
+            return Err(Error::UnknownUpload(saved));
         }
-        match outcome {
-            Err(Error::UnknownUpload(_)) => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
+        outcome
     }
 
     /// Sees that the folder holds the whole recording and nothing else, and then completes it with
     /// its manifest.
-    async fn seal(&self, name: UploadId, contents: &Contents) -> Result<(), Error> {
+    async fn seal(
+        &self,
+        name: UploadId,
+        contents: &Contents,
+        others: &OtherManifests,
+    ) -> Result<(), Error> {
         self.check_writable(name).await?;
-        // The listing comes first, so that a forged manifest cannot cause a million requests.
-        let mut unnamed: HashSet<ChunkHash> = self.chunks_in(name).await?.into_iter().collect();
-        let hashes = contents.chunks.iter().map(|chunk| chunk.hash);
-        let missing: Vec<ChunkHash> = hashes.filter(|hash| !unnamed.remove(hash)).collect();
-        if !missing.is_empty() {
-            return Err(Error::Incomplete { missing, total: contents.chunks.len() });
-        }
+        let unnamed = self.check_listed(name, contents).await?;
         self.check_chunks(name, &contents.chunks).await?;
-        self.remove(unnamed.into_iter().map(|hash| name.chunk(hash)).collect()).await?;
+        if !others.has_fork {
+            self.remove(unnamed.into_iter().map(|hash| name.chunk(hash)).collect()).await?;
+        }
         self.store.put(&name.manifest(), contents.bytes.clone().into()).await?;
         Ok(())
     }
 
+    /// Comes before any request for a chunk, so that a forged manifest cannot cause a million. Gives
+    /// the folder's chunks that the manifest does not name.
+    async fn check_listed(
+        &self,
+        name: UploadId,
+        contents: &Contents,
+    ) -> Result<HashSet<ChunkHash>, Error> {
+        let mut unnamed: HashSet<ChunkHash> = self.chunks_in(name).await?.into_iter().collect();
+        let hashes = contents.chunks.iter().map(|chunk| chunk.hash);
+        let missing: Vec<ChunkHash> = hashes.filter(|hash| !unnamed.remove(hash)).collect();
+        match missing.is_empty() {
+            true => Ok(unnamed),
+            false => Err(Error::Incomplete { missing, total: contents.chunks.len() }),
+        }
+    }
+
     pub(crate) async fn check_writable(&self, name: UploadId) -> Result<(), Error> {
         self.check_durability().await?;
-        if self.size(&name.tombstone()).await?.is_some() {
+        if self.has_tombstone(name).await? {
             if let Some(folder) = self.folder(name).await? {
                 self.condemn(name, &folder).await?;
             }
@@ -324,23 +425,8 @@ impl Catalog {
         Ok(saved.entry(upload).filter(|_| is_saved))
     }
 
-    /// Drops an upload that turned out to be a second copy. False means: look again.
-    async fn discard(&self, upload: UploadId) -> Result<bool, Error> {
-        let Some(folder) = self.folder(upload).await? else { return Ok(true) };
-        if folder.value.stage.is_open() {
-            if !self.change([folder.unchanged()], [folder.at(Stage::Doomed)]).await? {
-                return Ok(false);
-            }
-        } else if folder.value.stage == Stage::Saved {
-            return Ok(true);
-        }
-        // It may have a manifest, from which a rebuild would revive the recording once deleted.
-        self.bury(upload).await?;
-        Ok(true)
-    }
-
     /// Checks that the user may add to the folder, and notes that the upload is alive.
-    async fn admit(&self, upload: UploadId, user: &User) -> Result<Folder, Error> {
+    pub(crate) async fn admit(&self, upload: UploadId, user: &User) -> Result<Folder, Error> {
         let folder = self.folder(upload).await?.ok_or(Error::UnknownUpload(upload))?;
         match folder.value.stage {
             Stage::Doomed => return Err(Error::UnknownUpload(upload)),

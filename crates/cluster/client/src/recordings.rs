@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use contrail_api::{
-    ClaimChange, ClaimChoice, ErrorCode, NewUpload, Readers, Rebuild, RecordingFilter,
+    ClaimChange, ClaimChoice, ErrorCode, Heartbeat, NewUpload, Readers, Rebuild, RecordingFilter,
     RecordingList, SavedRecording, Upload,
 };
 use contrail_recording::WholeObjects;
@@ -17,6 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use reqwest::Response;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Client, Error, Method};
 
@@ -24,6 +26,12 @@ use crate::{Client, Error, Method};
 const LANES: usize = 8;
 /// An upload starts over if its folder is deleted under it.
 const UPLOAD_ATTEMPTS_MAX: usize = 3;
+/// A change is made again if another came between it and the look at the claim's version.
+const CHANGE_ATTEMPTS_MAX: usize = 8;
+/// How often a manifest is sent while the cluster hashes old chunks, for some ten seconds each time.
+const CHECK_STEPS_MAX: usize = 3600;
+const CHECK_PAUSE: Duration = Duration::from_secs(1);
+const HEARTBEAT_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Told the bytes dealt with so far, and the bytes in all.
 pub type TransferProgress<'a> = &'a (dyn Fn(u64, u64) + Sync);
@@ -34,6 +42,8 @@ struct Remote {
     lanes: Vec<Client>,
     turn: AtomicUsize,
     role: Role,
+    /// Lasts as long as a recorder may write.
+    _heartbeat: Option<AbortOnDropHandle<()>>,
 }
 
 #[derive(Debug)]
@@ -75,7 +85,7 @@ impl Client {
             let attempt = async {
                 let Upload { id, received } = self.begin_upload(&request).await?;
                 let received = received.iter().filter_map(|hash| hash.parse().ok()).collect();
-                let target = Destination::new(self, id);
+                let target = Destination::new(self, id, None);
                 copy((&manifest, bytes.clone()), source, &*target.store, &received, progress)
                     .await?;
                 Ok::<_, Error>(target.saved().expect("the manifest was written").name)
@@ -92,14 +102,28 @@ impl Client {
     }
 
     /// A store to record into. The recording is saved once its manifest has been written there.
+    /// Until the store is dropped, the cluster is told that the recorder is alive.
     pub async fn streamed_upload(&self, request: &NewUpload) -> Result<Destination, Error> {
         let upload = self.begin_upload(request).await?;
-        Ok(Destination::new(self, upload.id))
+        let heartbeat = tokio::spawn(self.clone().send_heartbeats(upload.id.clone()));
+        Ok(Destination::new(self, upload.id, Some(AbortOnDropHandle::new(heartbeat))))
+    }
+
+    /// Goes on after any failure: even an upload that is unknown comes back with a rebuild.
+    async fn send_heartbeats(self, upload: String) {
+        let path = format!("/v1/uploads/{upload}/heartbeat");
+        loop {
+            let pause = match self.json(|node| node.request(Method::PUT, &path)).await {
+                Ok(Heartbeat { period_milliseconds }) => Duration::from_millis(period_milliseconds),
+                Err(_) => HEARTBEAT_RETRY_PAUSE,
+            };
+            tokio::time::sleep(pause).await;
+        }
     }
 
     /// A store to open a saved recording from. It fetches only the chunks that are read.
     pub fn recording_store(&self, id: RecordingId) -> Arc<dyn ObjectStore> {
-        Remote::new(self, Role::Reading(id)).into_store()
+        Remote::new(self, Role::Reading(id), None).into_store()
     }
 
     /// Copies a whole recording into `target`, checking every chunk, and the manifest last.
@@ -136,46 +160,76 @@ impl Client {
         choice: &ClaimChoice,
         change: &ClaimChange,
     ) -> Result<SavedRecording, Error> {
-        let path = format!("/v1/recordings/{id}");
-        self.json(|node| node.bulk(Method::PATCH, &path).query(choice).json(change)).await
+        let path = &format!("/v1/recordings/{id}");
+        self.with_exact_claim(id, choice, |exact, _| async move {
+            self.json(|node| node.bulk(Method::PATCH, path).query(&exact).json(change)).await
+        })
+        .await
+    }
+
+    /// Finds the one claim that `choice` means, and has `send` name it and its version. So a copy of
+    /// the request that failover has left behind can reach neither a newer claim nor a later state.
+    async fn with_exact_claim<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        id: RecordingId,
+        choice: &ClaimChoice,
+        send: impl Fn(ClaimChoice, SavedRecording) -> F,
+    ) -> Result<T, Error> {
+        let (path, mut choice) = (format!("/v1/recordings/{id}/claim"), choice.clone());
+        let mut attempts = 0;
+        loop {
+            let claim: SavedRecording =
+                self.json(|node| node.request(Method::GET, &path).query(&choice)).await?;
+            choice = ClaimChoice { claim: Some(claim.claim.clone()), name: None, ..choice };
+            let version = choice.version.or(Some(claim.version));
+            let outcome = send(ClaimChoice { version, ..choice.clone() }, claim).await;
+            attempts += 1;
+            let code = outcome.as_ref().err().and_then(Error::code);
+            if code != Some(ErrorCode::ClaimChanged) || attempts == CHANGE_ATTEMPTS_MAX {
+                return outcome;
+            }
+        }
     }
 
     pub async fn recording(&self, id: RecordingId) -> Result<SavedRecording, Error> {
         self.json(|node| node.request(Method::GET, &format!("/v1/recordings/{id}"))).await
     }
 
-    /// Gives up all of the caller's claims on a recording.
+    /// Gives up the caller's only claim on a recording.
     pub async fn delete_recording(&self, id: RecordingId) -> Result<SavedRecording, Error> {
-        self.delete_claims(id, &ClaimChoice::default()).await
+        self.delete_claim(id, &ClaimChoice::default()).await
     }
 
-    pub async fn delete_claims(
+    pub async fn delete_claim(
         &self,
         id: RecordingId,
         choice: &ClaimChoice,
     ) -> Result<SavedRecording, Error> {
-        let recording = self.recording(id).await?;
-        let path = format!("/v1/recordings/{id}");
-        let delete = |node: &crate::Node| node.bulk(Method::DELETE, &path).query(choice);
-        match self.exchange(delete, Response::bytes).await {
-            // It was there a moment ago, so this is the repeat of a request that worked.
-            Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => Ok(recording),
-            outcome => outcome.map(|_| recording),
-        }
+        let path = &format!("/v1/recordings/{id}");
+        self.with_exact_claim(id, choice, |exact, claim| async move {
+            let delete = |node: &crate::Node| node.bulk(Method::DELETE, path).query(&exact);
+            match self.exchange(delete, Response::bytes).await {
+                // It was there a moment ago, so this is the repeat of a request that worked.
+                Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => Ok(claim),
+                outcome => outcome.map(|_| claim),
+            }
+        })
+        .await
     }
 
-    /// Of the claim that has `name`, or with no name of all of the user's own.
     pub async fn set_readers(
         &self,
         id: RecordingId,
-        name: Option<&str>,
+        choice: &ClaimChoice,
         readers: &[String],
     ) -> Result<Vec<SavedRecording>, Error> {
-        let (choice, body) =
-            (ClaimChoice { name: name.map(Into::into) }, Readers { readers: readers.into() });
-        let path = format!("/v1/recordings/{id}/readers");
-        let put = |node: &crate::Node| node.request(Method::PUT, &path).query(&choice).json(&body);
-        Ok(self.json::<RecordingList>(put).await?.recordings)
+        let path = &format!("/v1/recordings/{id}/readers");
+        let body = &Readers { readers: readers.into() };
+        self.with_exact_claim(id, choice, |exact, _| async move {
+            let put = |node: &crate::Node| node.request(Method::PUT, path).query(&exact).json(body);
+            Ok(self.json::<RecordingList>(put).await?.recordings)
+        })
+        .await
     }
 
     pub async fn rebuild_catalog(&self) -> Result<Rebuild, Error> {
@@ -188,10 +242,14 @@ impl Client {
 }
 
 impl Destination {
-    fn new(client: &Client, upload: String) -> Destination {
+    fn new(
+        client: &Client,
+        upload: String,
+        heartbeat: Option<AbortOnDropHandle<()>>,
+    ) -> Destination {
         let saved = Arc::<Mutex<_>>::default();
         let role = Role::Uploading { upload, saved: saved.clone() };
-        Destination { store: Remote::new(client, role).into_store(), saved }
+        Destination { store: Remote::new(client, role, heartbeat).into_store(), saved }
     }
 
     /// The cluster's latest acknowledgement.
@@ -201,9 +259,9 @@ impl Destination {
 }
 
 impl Remote {
-    fn new(client: &Client, role: Role) -> Remote {
+    fn new(client: &Client, role: Role, heartbeat: Option<AbortOnDropHandle<()>>) -> Remote {
         let lanes = (0..LANES).map(|lane| client.spread(lane)).collect();
-        Remote { lanes, turn: AtomicUsize::new(0), role }
+        Remote { lanes, turn: AtomicUsize::new(0), role, _heartbeat: heartbeat }
     }
 
     fn lane(&self) -> &Client {
@@ -239,7 +297,15 @@ impl WholeObjects for Remote {
         let route = format!("/v1/uploads/{upload}/{path}");
         let put = |node: &crate::Node| node.bulk(Method::PUT, &route).body(bytes.clone());
         if path.as_ref() == MANIFEST_NAME {
-            let acknowledgement = self.lane().json(put).await.map_err(through_store)?;
+            let mut outcome = self.lane().json(put).await;
+            for _ in 0..CHECK_STEPS_MAX {
+                if outcome.as_ref().err().and_then(Error::code) != Some(ErrorCode::Busy) {
+                    break;
+                }
+                tokio::time::sleep(CHECK_PAUSE).await;
+                outcome = self.lane().json(put).await;
+            }
+            let acknowledgement = outcome.map_err(through_store)?;
             *saved.lock().expect("no holder panics") = Some(acknowledgement);
         } else {
             self.lane().exchange(put, Response::bytes).await.map_err(through_store)?;

@@ -61,6 +61,8 @@ struct Node {
     engine: Engine,
     etcd: Etcd,
     health: Arc<Health>,
+    /// Of recorders.
+    heartbeat_period: Duration,
     link_on_upload: Vec<contrail_query::Policy>,
     links: Links,
     /// `None` if the cluster has no sign-on.
@@ -175,6 +177,7 @@ impl Node {
             engine,
             etcd,
             health,
+            heartbeat_period: contrail_catalog::heartbeat_period(&settings.limits),
             link_on_upload: settings.limits.link_on_upload.clone(),
             links,
             provider,

@@ -82,6 +82,8 @@ impl LocalServer {
         };
         let entry = SavedRecording {
             id: recording.id().to_string(),
+            claim: String::new(),
+            version: 0,
             name,
             owner: NAME.into(),
             readers: Vec::new(),

@@ -220,7 +220,13 @@ impl Service for Node {
     }
 
     async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError> {
-        self.queries.cancel(id, token).await
+        // A reader's query must not keep the owner from deleting the recording.
+        let recording = self.recording_of(Subject::Query(id)).await?;
+        let owns_recording = match self.has_every_claim(&token.user, recording).await {
+            Err(error) if error.code == ErrorCode::UnknownRecording => false,
+            outcome => outcome?,
+        };
+        self.queries.cancel(id, token, owns_recording).await
     }
 
     async fn division(&self, id: QueryId) -> Result<Division, ApiError> {

@@ -32,12 +32,12 @@ pub(crate) struct Arguments {
 enum Action {
     /// Give up a claim on a recording, which goes for good with its last claim
     Delete {
-        /// The name of one claim; or an ID or its start, for all of your own claims
+        /// The name of one claim; or an ID or its start, if that fits only one of your own
         recording: String,
     },
     /// Replace the list of those who may read a recording, besides its owner and administrators
     Share {
-        /// The name of one claim; or an ID or its start, for all of your own claims
+        /// The name of one claim; or an ID or its start, if that fits only one of your own
         recording: String,
         /// Each is user:NAME, group:NAME or everyone; with none, the recording is private
         readers: Vec<String>,
@@ -91,8 +91,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some(Action::Hold { recording }) => change(recording, held(true)).await,
         Some(Action::Release { recording }) => change(recording, held(false)).await,
         Some(Action::Delete { recording }) => {
-            let (id, choice, deleted) = cluster::find_claim(&client, &recording).await?;
-            client.delete_claims(id, &choice).await?;
+            let (id, choice, _) = cluster::find_claim(&client, &recording).await?;
+            let deleted = client.delete_claim(id, &choice).await?;
             match json {
                 true => output::json(&deleted),
                 false => output::line(format!("Deleted {id}.")),
@@ -100,7 +100,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Some(Action::Share { recording, readers }) => {
             let (id, choice, _) = cluster::find_claim(&client, &recording).await?;
-            print(client.set_readers(id, choice.name.as_deref(), &readers).await?, json)
+            print(client.set_readers(id, &choice, &readers).await?, json)
         }
         Some(Action::Rebuild) => {
             let rebuild = client.rebuild_catalog().await?;

@@ -1,6 +1,6 @@
 //! The rules of `docs/operators/access.md`, on a cluster whose recordings are private.
 
-use contrail_api::{AuditEntry, ErrorCode, NewToken};
+use contrail_api::{AuditEntry, ClaimChoice, ErrorCode, NewToken};
 use contrail_client::{Client, Method};
 use contrail_recording::RecordingId;
 use object_store::memory::InMemory;
@@ -83,7 +83,10 @@ async fn an_outsider_is_refused_on_every_route(scene: &Scene) {
             let response = response.send().await.unwrap();
             let (status, text) = (response.status(), response.text().await.unwrap());
             assert!(!text.contains(NAME), "{route}: {text}");
-            if status != StatusCode::FORBIDDEN {
+            if route == "DELETE /v1/recordings/{id}" {
+                // It may be the repeat of a deletion that worked.
+                assert!(status == StatusCode::NOT_FOUND && !text.contains("ann"), "{text}");
+            } else if status != StatusCode::FORBIDDEN {
                 assert!(
                     !text.contains(&recording) && !text.contains(&scene.query),
                     "{route}: {text}"
@@ -115,11 +118,13 @@ async fn readers_are_named_by_user_or_group_and_only_by_the_owner(scene: &Scene)
         assert_eq!(reader.recordings().await.unwrap()[0].name, NAME);
         assert_eq!(reader.queries(&Default::default()).await.unwrap().queries.len(), 1);
         assert_answer(reader, &scene.query, &echo(1).1).await;
-        let everyone = reader.set_readers(scene.recording, Some(NAME), &["everyone".into()]).await;
+        let named = ClaimChoice { name: Some(NAME.into()), ..ClaimChoice::default() };
+        let everyone = reader.set_readers(scene.recording, &named, &["everyone".into()]).await;
         assert_eq!(code(everyone), ErrorCode::Forbidden);
     }
     assert_eq!(code(named_like_the_group.status(&scene.query).await), ErrorCode::Forbidden);
-    let misspelled = scene.ann.set_readers(scene.recording, None, &["bob".into()]).await;
+    let misspelled =
+        scene.ann.set_readers(scene.recording, &ClaimChoice::default(), &["bob".into()]).await;
     assert_eq!(code(misspelled), ErrorCode::MalformedRequest);
     scene.share(&["user:bob"]).await;
     eventually("the group is refused", async || cy.status(&scene.query).await.is_err()).await;
@@ -210,7 +215,7 @@ impl Scene {
 
     async fn share(&self, readers: &[&str]) {
         let readers = Vec::from_iter(readers.iter().map(ToString::to_string));
-        self.ann.set_readers(self.recording, None, &readers).await.unwrap();
+        self.ann.set_readers(self.recording, &ClaimChoice::default(), &readers).await.unwrap();
     }
 
     async fn manifest(&self) -> Vec<u8> {

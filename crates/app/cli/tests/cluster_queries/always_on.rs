@@ -4,7 +4,7 @@ use std::process::Stdio;
 
 use contrail_launcher::testing::TestCluster;
 use contrail_launcher::{Role, host_names};
-use contrail_settings::{ClientSettings, Secret};
+use contrail_settings::{ClientSettings, NodeSettings, Secret};
 use contrail_testkit::echo_elf;
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines};
@@ -132,6 +132,27 @@ async fn every_acknowledged_length_outlives_its_recorder_and_answers_exactly() {
         site.ok(&format!("query {} --spec - --format canonical", id.trim()), "{}").await,
         echo(5).1
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_run_expires_only_once_its_recorder_is_gone() {
+    let retain =
+        |settings: &mut NodeSettings| settings.limits.recording_retention_seconds = Some(20);
+    let (site, folder) = (Site::with_settings(1, retain).await, tempfile::tempdir().unwrap());
+    let mut idle = Recorder::start(&site, folder.path(), "--upload idle").await;
+    idle.talk(1).await;
+    idle.is_saved(&site, "idle").await;
+    let mut killed = Recorder::start(&site, folder.path(), "--upload killed").await;
+    killed.talk(2).await;
+    killed.is_saved(&site, "killed").await;
+    killed.kill().await;
+
+    let names = async || {
+        Vec::from_iter(site.client.recordings().await.unwrap().into_iter().map(|claim| claim.name))
+    };
+    eventually("the younger run expires", async || !names().await.contains(&"killed".into())).await;
+    idle.talk(1).await;
+    idle.is_saved(&site, "idle").await;
 }
 
 async fn is_found_by_label_and_time(site: &Site, last: &Value) {

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, ops::ControlFlow, sync::Arc};
 
-use contrail_api::{ErrorCode, NewToken, NewUpload, QueryState};
+use contrail_api::{AuditEntry, ErrorCode, NewToken, NewUpload, QueryState};
 use contrail_client::{Client, Error, Method};
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Time};
@@ -101,6 +101,47 @@ async fn nobody_takes_or_spoils_the_recording_of_another() {
         upload(&eve, &echo_of_noise(seed, 3), name).await.unwrap();
         assert!(site.ok(&format!("info {name}"), "").await.contains(&id.to_string()), "{name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_deletion_is_not_forbidden_and_a_late_one_takes_no_new_upload() {
+    let site = Site::start(1).await;
+    let (ann, bob) = (user(&site, "ann").await, user(&site, "bob").await);
+    let run = echo_of_noise(1, 3);
+    let id = upload(&ann, &run, "day").await.unwrap();
+    upload(&bob, &run, "his").await.unwrap();
+    let delete = async |parameters: &str| {
+        let path = format!("/v1/recordings/{id}{parameters}");
+        ann.exchange(|node| node.request(Method::DELETE, &path), |it| it.bytes()).await
+    };
+    ann.delete_recording(id).await.unwrap();
+    eventually("her copy is gone", async || delete("").await.is_err()).await;
+    assert_eq!(code(delete("").await), ErrorCode::UnknownRecording);
+
+    // What the client really sent arrives once more.
+    upload(&ann, &run, "day").await.unwrap();
+    let log = site.ok("audit --json --user ann", "").await;
+    let entries = log.lines().map(|line| serde_json::from_str::<AuditEntry>(line).unwrap());
+    let start = format!("DELETE /v1/recordings/{id}");
+    for entry in entries {
+        if let Some(parameters) = entry.action.request.strip_prefix(&start).filter(|it| it != &"") {
+            assert_eq!(code(delete(parameters).await), ErrorCode::UnknownRecording);
+            return assert!(ann.recordings().await.unwrap().iter().any(|it| it.name == "day"));
+        }
+    }
+    panic!("the client did not say which claim it meant: {log}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owner_can_cancel_the_query_that_keeps_her_from_deleting() {
+    let site = Site::start(1).await;
+    let (ann, eve, bob) =
+        (user(&site, "ann").await, user(&site, "eve").await, user(&site, "bob").await);
+    let id = upload(&ann, &echo_of_noise(1, 3), "day").await.unwrap();
+    let query = eve.submit(&id.to_string(), &Default::default()).await.unwrap().id;
+    assert_eq!(code(bob.cancel(&query).await), ErrorCode::Forbidden);
+    ann.cancel(&query).await.unwrap();
+    eventually("it is deleted", async || ann.delete_recording(id).await.is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

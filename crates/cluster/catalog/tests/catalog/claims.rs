@@ -5,7 +5,7 @@ use contrail_etcd::Txn;
 use contrail_recording::ChunkHash;
 use object_store::ObjectStoreExt;
 
-use crate::fixture::{Fixture, Sample, user};
+use crate::fixture::{Fixture, Sample, assert_renewed, user};
 
 async fn names(catalog: &Catalog) -> Vec<String> {
     let mut names =
@@ -29,6 +29,9 @@ async fn a_recording_goes_with_its_last_claim_and_no_rebuild_revives_another() {
 
     catalog.delete(sample.id, Some("a2"), &user("ada")).await.unwrap();
     assert_eq!(names(catalog).await, ["a1", "a3", "b", "r"]);
+    let refused = catalog.delete(sample.id, None, &user("ada")).await;
+    assert!(matches!(refused, Err(Error::Ambiguous { names, .. }) if names == ["a1", "a3"]));
+    catalog.delete(sample.id, Some("a1"), &user("ada")).await.unwrap();
     catalog.delete(sample.id, None, &user("ada")).await.unwrap();
     catalog.delete(sample.id, None, &root).await.unwrap();
     catalog.clean(9).await.unwrap();
@@ -57,7 +60,9 @@ async fn a_name_stays_with_its_first_holder_even_through_a_rebuild() {
     }
     assert_eq!(claims[0].label.name, "monday");
     assert!(claims[1..].iter().all(|claim| claim.label.name.starts_with("monday~")));
-    assert_eq!(Sample::new(5).claim(catalog, "ada", "monday").await.unwrap(), claims[5]);
+    let again = Sample::new(5).claim(catalog, "ada", "monday").await.unwrap();
+    assert_renewed(&again, &claims[5]);
+    claims[5] = again;
 
     fixture.restore(Vec::new()).await;
     catalog.clean(0).await.unwrap();

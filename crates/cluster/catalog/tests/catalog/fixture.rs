@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use contrail_catalog::{Catalog, Entry, Error, LabelChange, UploadId, User};
+use contrail_catalog::{Catalog, Entry, Error, Label, LabelChange, UploadId, User};
 use contrail_etcd::{Compare, CompareOp, Credentials, DeleteOptions, Etcd, KeyValue, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Time};
@@ -43,6 +43,17 @@ pub(crate) fn user(name: &str) -> User {
 
 pub(crate) fn named(name: &str) -> LabelChange {
     LabelChange { name: Some(name.into()), ..LabelChange::default() }
+}
+
+pub(crate) fn hold(is_held: bool) -> LabelChange {
+    LabelChange { is_held: Some(is_held), ..LabelChange::default() }
+}
+
+/// The same claim, in a later version.
+pub(crate) fn assert_renewed(renewed: &Entry, before: &Entry) {
+    assert!(renewed.label.version > before.label.version);
+    let label = Label { version: before.label.version, ..renewed.label.clone() };
+    assert_eq!(&Entry { label, ..renewed.clone() }, before);
 }
 
 impl Fixture {
@@ -117,18 +128,23 @@ impl Sample {
     }
 
     /// The lengths at which a continuous recorder saves a run, and then the whole of it.
-    pub(crate) fn lengths(filler: u8, count: u64) -> Vec<Sample> {
+    pub(crate) fn lengths(filler: u8, count: usize) -> Vec<Sample> {
+        Sample::lengths_of(&vec![filler; count])
+    }
+
+    /// The run has one message for each of `fillers`.
+    pub(crate) fn lengths_of(fillers: &[u8]) -> Vec<Sample> {
         /// The echo guest's loop.
         const INSTRUCTIONS_PER_MESSAGE: u64 = 14;
         let (store, (sender, saves)) = (Arc::new(InMemory::new()), std::sync::mpsc::channel());
         let mut lengths = Vec::new();
-        let messages = (0..=count).filter_map(|number| {
+        let messages = (0..=fillers.len()).filter_map(|number| {
             if number > 0 {
                 saves.recv().unwrap();
                 lengths.push(Sample::of(&store));
             }
-            let bytes = vec![filler, number as u8];
-            (number < count).then_some(Message { time: Time(number), channel: Channel(1), bytes })
+            let bytes = vec![*fillers.get(number)?, number as u8];
+            Some(Message { time: Time(number as u64), channel: Channel(1), bytes })
         });
         record_continuously(
             store.clone(),

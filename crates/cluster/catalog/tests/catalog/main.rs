@@ -5,8 +5,11 @@ mod claims;
 mod fixture;
 mod growing;
 mod hesitant;
+mod identity;
+mod mending;
 mod quota;
 mod races;
+mod rollback;
 mod space;
 
 use std::sync::atomic::Ordering;
@@ -22,7 +25,7 @@ use futures::StreamExt;
 use futures::future::join;
 use object_store::ObjectStoreExt;
 
-use crate::fixture::{Fixture, Sample, named, user};
+use crate::fixture::{Fixture, Sample, assert_renewed, named, user};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upload_resumes_and_is_saved_only_when_it_is_whole() {
@@ -178,8 +181,9 @@ async fn an_old_catalog_saves_nothing_into_a_folder_that_is_being_removed() {
     let backup = fixture.back_up().await;
     catalog.delete(sample.id, None, &ada).await.unwrap();
     catalog.clean(9).await.unwrap();
+    fixture.restore(backup.clone()).await;
+    assert!(matches!(sample.finish(catalog, first.folder).await, Err(Error::UnknownUpload(_))));
     fixture.restore(backup).await;
-    assert!(matches!(sample.upload(catalog).await, Err(Error::UnknownUpload(_))));
     assert_ne!(sample.upload(catalog).await.unwrap().folder, first.folder);
     catalog.clean(0).await.unwrap();
     sample.assert_whole(catalog).await;
@@ -191,17 +195,18 @@ async fn uploading_again_keeps_one_copy_and_replaces_a_lost_chunk() {
     let (catalog, sample) = (&fixture.catalog, Sample::new(1));
     let entry = sample.upload(catalog).await.unwrap();
     let streamed = sample.stage(catalog).await;
-    assert_eq!(sample.finish(catalog, streamed).await.unwrap(), entry);
+    let again = sample.finish(catalog, streamed).await.unwrap();
+    assert_renewed(&again, &entry);
     catalog.clean(9).await.unwrap();
-    assert_eq!(sample.finish(catalog, streamed).await.unwrap(), entry);
+    assert_eq!(sample.finish(catalog, streamed).await.unwrap(), again);
 
     fixture.store.delete(&sample.first_chunk_in(entry.folder)).await.unwrap();
-    assert_eq!(sample.upload(catalog).await.unwrap(), entry);
+    assert_renewed(&sample.upload(catalog).await.unwrap(), &entry);
     sample.assert_whole(catalog).await;
 
     fixture.store.delete(&sample.first_chunk_in(entry.folder)).await.unwrap();
     let streamed = sample.stage(catalog).await;
-    assert_eq!(sample.finish(catalog, streamed).await.unwrap(), entry);
+    assert_renewed(&sample.finish(catalog, streamed).await.unwrap(), &entry);
     catalog.clean(9).await.unwrap();
     sample.assert_whole(catalog).await;
     assert_eq!(fixture.objects().await.len(), sample.chunks.len() + 2);
@@ -299,10 +304,10 @@ async fn readers_survive_a_rebuild() {
     let while_public = fixture.back_up().await;
     let narrowed =
         catalog.set_readers(sample.id, None, &ada, vec!["user:bo".into()]).await.unwrap();
-    assert_eq!(narrowed[0].label.readers, Some(vec!["user:bo".into()]));
+    assert_eq!(narrowed.label.readers, Some(vec!["user:bo".into()]));
     for backup in [Vec::new(), while_public] {
         fixture.restore(backup).await;
         catalog.rebuild().await.unwrap();
-        assert_eq!(catalog.list().await.unwrap(), narrowed);
+        assert_eq!(catalog.list().await.unwrap(), std::slice::from_ref(&narrowed));
     }
 }

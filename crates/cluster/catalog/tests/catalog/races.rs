@@ -14,15 +14,15 @@ use crate::hesitant::HESITATIONS;
 /// Where to pause next. A call to etcd takes a varying number of polls, so counting only those
 /// would now and then skip a step.
 #[derive(Default)]
-struct Pause {
+pub(crate) struct Pause {
     hesitations: usize,
     further_polls: usize,
-    is_past_end: bool,
+    pub(crate) is_past_end: bool,
 }
 
 impl Pause {
     /// Runs the two, and moves on to the next step.
-    async fn interleave<A: Future, B: Future>(
+    pub(crate) async fn interleave<A: Future, B: Future>(
         &mut self,
         paused: A,
         rival: B,

@@ -9,10 +9,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use contrail_api::{
-    ApiError, Big, ClaimChange, ClaimChoice, ErrorCode, NewUpload, QueryState, Readers, Rebuild,
-    RecordingFilter, RecordingList, RunFacts, SavedRecording, Upload,
+    ApiError, Big, ClaimChange, ClaimChoice, ErrorCode, Heartbeat, NewUpload, QueryState, Readers,
+    Rebuild, RecordingFilter, RecordingList, RunFacts, SavedRecording, Upload,
 };
-use contrail_catalog::{Entry, Error, Label, LabelChange, Length, User};
+use contrail_catalog::{Choice, Entry, Error, Label, LabelChange, Length, User};
 use contrail_recording::{Ending, Facts, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES};
 use utoipa_axum::routes;
 
@@ -34,6 +34,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(get_chunk))
         .routes(routes!(get_manifest))
         .routes(routes!(begin_upload))
+        .routes(routes!(note_heartbeat))
+        .routes(routes!(choose_claim))
         .routes(routes!(delete_recording, change_recording))
         .routes(routes!(set_readers))
         .routes(routes!(rebuild_catalog))
@@ -73,10 +75,25 @@ async fn put_chunk(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// Says that the upload's recorder is alive, so that an idle run is not abandoned and does not expire.
+#[utoipa::path(put, path = "/v1/uploads/{id}/heartbeat", tag = "recordings",
+    params(("id" = String, Path)),
+    responses((status = OK, body = Heartbeat), (status = "default", body = ApiError)))]
+async fn note_heartbeat(
+    State(node): State<Arc<Node>>,
+    caller: Caller,
+    Path(id): Path<String>,
+) -> Result<Json<Heartbeat>, ApiError> {
+    let upload = parse("upload ID", &id)?;
+    node.storage.catalog.note_heartbeat(upload, &user(caller)).await.map_err(refusal)?;
+    Ok(Json(Heartbeat { period_milliseconds: node.heartbeat_period.as_millis() as u64 }))
+}
+
 /// Ends an upload. Success means that the recording is on three machines, and in the catalog.
 ///
 /// If the upload began with no recording's ID, a manifest that is cut short saves the run so far, and
-/// leaves the upload open for a longer one.
+/// leaves the upload open for a longer one. Chunks that the store had before are hashed first. While
+/// that lasts the answer is `busy`, and each repeat goes on where the last one stopped.
 #[utoipa::path(put, path = "/v1/uploads/{id}/manifest", tag = "recordings",
     params(("id" = String, Path)),
     request_body(content = Vec<u8>, content_type = "application/octet-stream"),
@@ -109,6 +126,22 @@ async fn list_recordings(
     Ok(Json(RecordingList { recordings }))
 }
 
+/// Finds the one claim that a change or a deletion would reach. Send its `claim` and `version` with
+/// that request.
+#[utoipa::path(get, path = "/v1/recordings/{id}/claim", tag = "recordings",
+    params(("id" = String, Path), ClaimChoice),
+    responses((status = OK, body = SavedRecording), (status = "default", body = ApiError)))]
+async fn choose_claim(
+    State(node): State<Arc<Node>>,
+    caller: Caller,
+    Path(id): Path<String>,
+    Parameters(choice): Parameters<ClaimChoice>,
+) -> Result<Json<SavedRecording>, ApiError> {
+    let (id, choice) = (parse("recording ID", &id)?, parse_choice(choice)?);
+    let entry = node.storage.catalog.choose(id, &choice, &user(caller)).await.map_err(refusal)?;
+    Ok(Json(node.access.show(entry)))
+}
+
 /// Renames, labels, holds or releases a claim. For its owner, and for administrators.
 #[utoipa::path(patch, path = "/v1/recordings/{id}", tag = "recordings",
     params(("id" = String, Path), ClaimChoice), request_body = ClaimChange,
@@ -123,8 +156,7 @@ async fn change_recording(
 ) -> Result<Json<SavedRecording>, ApiError> {
     let (recording, user) = (parse("recording ID", &id)?, user(caller));
     let change = LabelChange { name, tags: labels, is_held: held };
-    let entry =
-        node.storage.catalog.change_label(recording, choice.name.as_deref(), &user, &change);
+    let entry = node.storage.catalog.change_label(recording, parse_choice(choice)?, &user, &change);
     let entry = entry.await.map_err(refusal)?;
     let Label { name, is_held, .. } = &entry.label;
     audit.amend(|action| action.detail = Some(format!("name: {name}, held: {is_held}")));
@@ -142,7 +174,7 @@ async fn describe_recording(
     Ok(Json(service.describe(&token, parse("recording ID", &id)?).await?))
 }
 
-/// Gives up claims on a recording, which goes with its last claim. That one is kept while a query on
+/// Gives up one claim on a recording, which goes with its last claim. That one is kept while a query on
 /// the recording runs.
 #[utoipa::path(delete, path = "/v1/recordings/{id}", tag = "recordings",
     params(("id" = String, Path), ClaimChoice),
@@ -151,28 +183,39 @@ async fn delete_recording(
     State(node): State<Arc<Node>>,
     caller: Caller,
     Path(id): Path<String>,
-    Parameters(ClaimChoice { name }): Parameters<ClaimChoice>,
+    Parameters(choice): Parameters<ClaimChoice>,
 ) -> Result<StatusCode, ApiError> {
     let (token, user) = (caller.0.clone(), user(caller));
-    let recording = parse("recording ID", &id)?;
-    let mut outcome = node.storage.catalog.delete(recording, name.as_deref(), &user).await;
+    let (recording, choice) = (parse("recording ID", &id)?, parse_choice(choice)?);
+    let mut outcome = node.storage.catalog.delete(recording, choice.clone(), &user).await;
     // The caller may have read that query's answer to its end while it was still being stored.
     if let Err(contrail_catalog::Error::InUse { query, .. }) = &outcome
         && let Ok(query) = query.parse()
         && node.queries.status(query).await.is_ok_and(|status| status.state != QueryState::Running)
     {
-        outcome = node.storage.catalog.delete(recording, name.as_deref(), &user).await;
+        outcome = node.storage.catalog.delete(recording, choice, &user).await;
     }
-    if matches!(outcome, Err(Error::NoClaim { .. } | Error::NotOwner(_))) {
-        // These name an owner, whom only a reader may learn.
-        node.check_access(&token, Subject::Recording(recording)).await?;
+    // These name an owner, whom only a reader may learn.
+    match &outcome {
+        Err(Error::NotOwner(_)) => node.check_access(&token, Subject::Recording(recording)).await?,
+        // This may be the repeat of a deletion that worked, so it is not forbidden.
+        Err(error @ Error::NoClaim(_)) => {
+            let other = node.claim_for(&token, recording).await.map_or(String::new(), |claim| {
+                format!(
+                    "; an administrator can reach {}'s by its name, {}",
+                    claim.owner, claim.name
+                )
+            });
+            return Err(ApiError::new(ErrorCode::UnknownRecording, format!("{error}{other}")));
+        }
+        _ => {}
     }
     outcome.map_err(refusal)?;
     tracing::info!(recording = id, user = user.name, "deleted a recording");
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Replaces the readers of claims on a recording. For their owner, and for administrators.
+/// Replaces the readers of one claim on a recording. For its owner, and for administrators.
 #[utoipa::path(put, path = "/v1/recordings/{id}/readers", tag = "recordings", request_body = Readers,
     params(("id" = String, Path), ClaimChoice),
     responses((status = OK, body = RecordingList), (status = "default", body = ApiError)))]
@@ -181,15 +224,14 @@ async fn set_readers(
     caller: Caller,
     Extension(audit): Extension<AuditNote>,
     Path(id): Path<String>,
-    Parameters(ClaimChoice { name }): Parameters<ClaimChoice>,
+    Parameters(choice): Parameters<ClaimChoice>,
     JsonBody(Readers { readers }): JsonBody<Readers>,
 ) -> Result<Json<RecordingList>, ApiError> {
     check_readers(&readers)?;
     audit.amend(|action| action.detail = Some(format!("readers: {}", readers.join(" "))));
     let (id, user) = (parse("recording ID", &id)?, user(caller));
-    let claims = node.storage.catalog.set_readers(id, name.as_deref(), &user, readers).await;
-    let claims = claims.map_err(refusal)?.into_iter().map(|entry| node.access.show(entry));
-    Ok(Json(RecordingList { recordings: claims.collect() }))
+    let entry = node.storage.catalog.set_readers(id, parse_choice(choice)?, &user, readers).await;
+    Ok(Json(RecordingList { recordings: vec![node.access.show(entry.map_err(refusal)?)] }))
 }
 
 /// Reads the manifest from the store itself, never from a cache.
@@ -246,10 +288,14 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         | Error::Damaged { .. } => ErrorCode::BadRecording,
         Error::Incomplete { .. } => ErrorCode::IncompleteUpload,
         Error::Full(_) | Error::OverQuota(_) => ErrorCode::StoreFull,
-        Error::NotOwner(_) | Error::NoClaim { .. } => ErrorCode::Forbidden,
+        Error::NotOwner(_) | Error::NoClaim(_) => ErrorCode::Forbidden,
         Error::InUse { .. } | Error::Held(_) => ErrorCode::RecordingInUse,
         Error::NameTaken(_) => ErrorCode::NameTaken,
-        Error::BadLabel(_) => ErrorCode::MalformedRequest,
+        Error::Changed(_) => ErrorCode::ClaimChanged,
+        Error::BadLabel(_) | Error::Ambiguous { .. } | Error::SharedLength { .. } => {
+            ErrorCode::MalformedRequest
+        }
+        Error::Checking { .. } => return ApiError::busy(error, 1),
         Error::TooManyUploads(_) => ErrorCode::Busy,
         Error::NotDurable(_)
         | Error::Reclaiming
@@ -265,15 +311,24 @@ pub(super) fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Result<
     text.parse().map_err(|error| malformed(format!("the {what}: {error}")))
 }
 
+fn parse_choice(ClaimChoice { claim, version, name }: ClaimChoice) -> Result<Choice, ApiError> {
+    Ok(Choice { claim: claim.map(|claim| parse("claim", &claim)).transpose()?, version, name })
+}
+
 fn user(Caller(token): Caller) -> User {
     User { name: token.user, administrator: token.administrator }
 }
 
-pub(crate) fn saved(Entry { label, length, .. }: Entry, readers: Vec<String>) -> SavedRecording {
+pub(crate) fn saved(
+    Entry { folder, label, length }: Entry,
+    readers: Vec<String>,
+) -> SavedRecording {
     let Length { id, facts, chunks, stored_bytes, times, .. } = length;
     let (first_time, last_time) = times.map(|(first, last)| (Big(first), Big(last))).unzip();
     SavedRecording {
         id: id.to_string(),
+        claim: folder.to_string(),
+        version: label.version,
         name: label.name,
         owner: label.owner,
         readers,

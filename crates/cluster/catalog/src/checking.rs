@@ -1,0 +1,142 @@
+//! Hashing the chunks that an upload finds in the store, before an acknowledgement rests on them.
+//!
+//! One request cannot read 100 GB. So a check goes through the chunks in the order of their hashes,
+//! for a limited time, and leaves in etcd how far it got. Any node can take the next step. A damaged
+//! chunk is never removed, only overwritten by a sound one.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use contrail_etcd::{PutOptions, TxnOp};
+use contrail_recording::ChunkHash;
+use futures::{StreamExt, stream};
+use object_store::ObjectStoreExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::state::{Seen, check_key, encode};
+use crate::uploading::Contents;
+use crate::{Catalog, Error, UploadId};
+
+/// How long one request goes on hashing.
+pub(crate) const CHECK_STEP: Duration = Duration::from_secs(10);
+/// A check that nobody continues for this long begins again.
+const PROGRESS_KEPT_FOR: Duration = Duration::from_secs(600);
+const READS_PER_REQUEST: usize = 4;
+/// Bounds the memory of all checks on a node, since a chunk is read whole.
+const READS_PER_NODE: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Progress {
+    /// Every chunk up to this one was sound, or has been sent since.
+    sound_through: Option<[u8; 32]>,
+    has_found_damage: bool,
+}
+
+impl Catalog {
+    /// Begins a check of the chunks that a folder has, and gives those that need not be sent again.
+    /// The chunks that this step does not reach count as sound, unless damage has been found.
+    pub(crate) async fn begin_check(
+        &self,
+        folder: UploadId,
+        mut stored: Vec<ChunkHash>,
+    ) -> Result<Vec<ChunkHash>, Error> {
+        stored.sort();
+        let key = check_key(folder, folder);
+        let mut progress = Progress { sound_through: None, ..self.progress(&key).await? };
+        let verdicts = self.take_step(folder, None, &stored).await?;
+        progress.advance(&stored, &verdicts);
+        self.save_progress(&key, progress).await?;
+        let unreached = std::iter::repeat(!progress.has_found_damage);
+        let judged = stored.into_iter().zip(verdicts.into_iter().chain(unreached));
+        Ok(judged.filter_map(|(hash, is_sound)| is_sound.then_some(hash)).collect())
+    }
+
+    /// Takes the next step of checking `folder`, for the acknowledgement of `upload`. If that is
+    /// another folder, its chunks replace the bad ones. Succeeds once all are sound.
+    pub(crate) async fn finish_check(
+        &self,
+        upload: UploadId,
+        folder: UploadId,
+        contents: &Contents,
+    ) -> Result<(), Error> {
+        let (key, total) = (check_key(upload, folder), contents.chunks.len());
+        let mut progress = self.progress(&key).await?;
+        let hashes = contents.chunks.iter().map(|chunk| chunk.hash);
+        let left = Vec::from_iter(hashes.filter(|hash| Some(hash.0) > progress.sound_through));
+        let copy = (upload != folder).then_some(upload);
+        let verdicts = self.take_step(folder, copy, &left).await?;
+        let bad = left.iter().zip(&verdicts).filter(|(_, is_sound)| !**is_sound);
+        let missing = Vec::from_iter(bad.map(|(hash, _)| *hash));
+        if missing.is_empty() && verdicts.len() == left.len() {
+            return self.change([], [TxnOp::delete(key, None)]).await.map(drop);
+        }
+        progress.advance(&left, &verdicts);
+        self.save_progress(&key, progress).await?;
+        Err(match missing.is_empty() {
+            true => Error::Checking { left: left.len() - verdicts.len(), total },
+            false => Error::Incomplete { missing, total },
+        })
+    }
+
+    /// Whether each of the first chunks is sound, for as many as there is time, and at least one.
+    async fn take_step(
+        &self,
+        folder: UploadId,
+        copy: Option<UploadId>,
+        hashes: &[ChunkHash],
+    ) -> Result<Vec<bool>, Error> {
+        let (began, mut verdicts) = (Instant::now(), Vec::new());
+        let checks = stream::iter(hashes.to_vec()).map(|hash| self.mend_chunk(folder, copy, hash));
+        let mut checks = checks.buffered(READS_PER_REQUEST);
+        while let Some(verdict) = checks.next().await {
+            verdicts.push(verdict?);
+            if began.elapsed() >= self.check_step {
+                break;
+            }
+        }
+        Ok(verdicts)
+    }
+
+    /// Whether the folder's chunk is sound, if need be after it was replaced from `copy`.
+    async fn mend_chunk(
+        &self,
+        folder: UploadId,
+        copy: Option<UploadId>,
+        hash: ChunkHash,
+    ) -> Result<bool, Error> {
+        static READS: Semaphore = Semaphore::const_new(READS_PER_NODE);
+        let _permit = READS.acquire().await.expect("it is never closed");
+        if self.sound_chunk(folder, hash).await?.is_some() {
+            return Ok(true);
+        }
+        let Some(copy) = copy else { return Ok(false) };
+        let Some(chunk) = self.sound_chunk(copy, hash).await? else { return Ok(false) };
+        self.store.put(&folder.chunk(hash), chunk.into()).await?;
+        Ok(true)
+    }
+
+    async fn sound_chunk(&self, folder: UploadId, hash: ChunkHash) -> Result<Option<Bytes>, Error> {
+        Ok(self.read(&folder.chunk(hash)).await?.filter(|chunk| ChunkHash::of(chunk) == hash))
+    }
+
+    async fn progress(&self, key: &str) -> Result<Progress, Error> {
+        let found = self.etcd.get(key).await?.as_ref().map(Seen::decode).transpose()?;
+        Ok(found.map(|seen| seen.value).unwrap_or_default())
+    }
+
+    async fn save_progress(&self, key: &str, progress: Progress) -> Result<(), Error> {
+        let lease = PutOptions::new().with_lease(self.etcd.grant(PROGRESS_KEPT_FOR).await?.0);
+        self.change([], [TxnOp::put(key, encode(&progress), Some(lease))]).await.map(drop)
+    }
+}
+
+impl Progress {
+    /// Stops before the first bad chunk, so that the next step looks at that one again.
+    fn advance(&mut self, hashes: &[ChunkHash], verdicts: &[bool]) {
+        let sound = hashes.iter().zip(verdicts).take_while(|(_, is_sound)| **is_sound);
+        self.sound_through = sound.last().map(|(hash, _)| hash.0).or(self.sound_through);
+        self.has_found_damage |= verdicts.contains(&false);
+    }
+}

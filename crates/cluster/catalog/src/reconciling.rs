@@ -1,0 +1,106 @@
+//! Giving etcd what only the store knows of a folder.
+//!
+//! etcd can lose its latest writes at any time, also under nodes that keep running. The store has
+//! everything that was acknowledged, so every change of a folder begins here. Nothing in this module
+//! removes anything that has no tombstone.
+
+use crate::state::{Folder, Seen, Stage};
+use crate::uploading::Contents;
+use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
+
+impl Catalog {
+    /// The folder once etcd has its tombstone and its newest label. `None` if it is doomed or unknown.
+    pub(crate) async fn reconcile(&self, name: UploadId) -> Result<Option<Seen<Folder>>, Error> {
+        for _ in 0..ATTEMPTS_MAX {
+            let folder = self.folder(name).await?;
+            let Some(folder) = folder.filter(|folder| folder.value.stage != Stage::Doomed) else {
+                return Ok(None);
+            };
+            let (is_deleted, stored_version) =
+                tokio::try_join!(self.has_tombstone(name), self.stored_label_version(name))?;
+            if is_deleted {
+                self.condemn(name, &folder).await?;
+            } else if stored_version > folder.value.label.version {
+                self.adopt_label(name, &folder, stored_version).await?;
+            } else {
+                return Ok(Some(folder));
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// Enters the longest manifest that the store has of a folder, and the lengths before it. Gives
+    /// the claim if etcd lacked that manifest.
+    pub(crate) async fn restore(&self, name: UploadId) -> Result<Option<Entry>, Error> {
+        for _ in 0..ATTEMPTS_MAX {
+            let Some(folder) = self.reconcile(name).await? else { return Ok(None) };
+            let Some((contents, is_final)) = self.unentered_manifest(name, &folder.value).await?
+            else {
+                return Ok(None);
+            };
+            let new_chunks = crate::growing::new_chunks(name, &folder.value, &contents).await?;
+            match folder.value.recording {
+                Some(expected) if expected != contents.id => {
+                    let actual = contents.id;
+                    return Err(Error::OtherRecording { upload: name, expected, actual });
+                }
+                // An uploaded copy of a run that was cut short cannot grow, and nor can one that ended.
+                None if is_final => {
+                    self.change([folder.unchanged()], [folder.holding(contents.id)]).await?;
+                    continue;
+                }
+                _ => {}
+            }
+            self.check_writable(name).await?;
+            self.check_chunks(name, &new_chunks).await?;
+            if let Some(entry) = self.commit(name, &folder, &contents).await? {
+                self.store_label(name, &entry.label).await?;
+                self.restore_lengths(name).await?;
+                return Ok(Some(entry));
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// The store's longest manifest unless it is etcd's newest, and whether it is the final one.
+    async fn unentered_manifest(
+        &self,
+        name: UploadId,
+        folder: &Folder,
+    ) -> Result<Option<(Contents, bool)>, Error> {
+        if folder.recording.is_some_and(|id| folder.ends_at(id)) {
+            return Ok(None);
+        }
+        let newest = folder.newest.as_ref().map(|newest| name.growing_manifest(newest));
+        for _ in 0..ATTEMPTS_MAX {
+            let Some(longest) = self.manifests_in(name).await?.into_iter().next() else {
+                return Ok(None);
+            };
+            let is_final = longest == name.manifest();
+            if !is_final && Some(&longest) <= newest.as_ref() {
+                return Ok(None);
+            }
+            if let Some(manifest) = self.read(&longest).await? {
+                return Ok(Some((Contents::parse(manifest).await?, is_final)));
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// Makes a folder that etcd does not know into an open upload, to be restored or abandoned.
+    pub(crate) async fn register_stray(&self, name: UploadId) -> Result<(), Error> {
+        let label = self.read(&name.label()).await?;
+        // A recording is worth more than its label.
+        let label = label.and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default();
+        self.register(name, &Folder::new(None, label)).await
+    }
+
+    /// Catches up with a deletion that only the store remembers.
+    pub(crate) async fn condemn(&self, name: UploadId, folder: &Seen<Folder>) -> Result<(), Error> {
+        self.change([folder.unchanged()], folder.doom(name)).await.map(drop)
+    }
+
+    pub(crate) async fn has_tombstone(&self, name: UploadId) -> Result<bool, Error> {
+        Ok(self.size(&name.tombstone()).await?.is_some())
+    }
+}

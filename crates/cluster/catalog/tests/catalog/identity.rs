@@ -1,0 +1,121 @@
+//! Which claim a change reaches, when runs begin alike and requests come twice or late.
+
+use contrail_catalog::{Catalog, Choice, Entry, Error, LabelChange, pin};
+use contrail_etcd::Txn;
+
+use crate::fixture::{Fixture, Sample, hold, named, user};
+
+/// A run of Ada's that has been saved at each of `lengths`.
+async fn run(catalog: &Catalog, name: &str, lengths: &[Sample]) -> Entry {
+    let upload = catalog.begin(&user("ada"), &named(name), None).await.unwrap();
+    let mut newest = None;
+    for length in lengths {
+        newest = Some(length.send(catalog, upload).await.unwrap());
+    }
+    newest.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_that_fits_several_runs_changes_none_of_them() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (lengths, ada) = (Sample::lengths(0, 3), user("ada"));
+    let first = lengths[0].id;
+    let runs = [
+        run(catalog, "production", &lengths[..3]).await,
+        run(catalog, "false-start", &lengths[..1]).await,
+    ];
+    let refusals = [
+        catalog.set_readers(first, None, &ada, vec!["everyone".into()]).await.map(drop),
+        catalog.change_label(first, None, &ada, &hold(true)).await.map(drop),
+        catalog.delete(first, None, &ada).await,
+    ];
+    for refusal in refusals {
+        let refusal = refusal.unwrap_err().to_string();
+        assert!(refusal.contains("production") && refusal.contains("false-start"), "{refusal}");
+    }
+    assert_eq!(catalog.list().await.unwrap(), runs);
+
+    // The list now shows that ID beside Bob's claim alone.
+    catalog.delete(first, Some("false-start"), &ada).await.unwrap();
+    lengths[0].claim(catalog, "bob", "his").await.unwrap();
+    catalog.delete(first, None, &ada).await.unwrap_err();
+    lengths[2].assert_whole(catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn runs_that_begin_alike_are_no_copies() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let lengths = Sample::lengths(0, 2);
+    for number in 0..20 {
+        run(catalog, &format!("server-{number}"), &lengths[..1]).await;
+    }
+    lengths[0].claim(catalog, "ada", "copy").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_request_reaches_no_newer_claim_and_undoes_no_later_change() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (sample, ada) = (Sample::new(1), user("ada"));
+    let delete = async |choice: &Choice| catalog.delete(sample.id, choice.clone(), &ada).await;
+    let set_held = async |choice: &Choice, is_held| {
+        catalog.change_label(sample.id, choice.clone(), &ada, &hold(is_held)).await
+    };
+    let first = Choice::exactly(&sample.upload(catalog).await.unwrap());
+    delete(&first).await.unwrap();
+    let second = Choice::exactly(&sample.upload(catalog).await.unwrap());
+    _ = delete(&first).await;
+    set_held(&first, true).await.unwrap_err();
+
+    // A deletion that its sender has given up for lost comes after another acknowledgement.
+    let third = Choice::exactly(&sample.upload(catalog).await.unwrap());
+    assert!(matches!(delete(&second).await, Err(Error::Changed(_))));
+
+    let held = set_held(&third, true).await.unwrap();
+    assert_eq!(set_held(&third, true).await.unwrap(), held);
+    let held_again = set_held(&Choice::exactly(&held), true).await.unwrap();
+    assert!(matches!(set_held(&Choice::exactly(&held), false).await, Err(Error::Changed(_))));
+    let shared = catalog.set_readers(sample.id, third, &ada, vec!["everyone".into()]).await;
+    assert!(matches!(shared, Err(Error::Changed(_))));
+    assert_eq!(catalog.list().await.unwrap(), [held_again]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_rename_changes_no_other_claim() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (sample, ada) = (Sample::new(1), user("ada"));
+    sample.claim(catalog, "ada", "kept").await.unwrap();
+    catalog.change_label(sample.id, None, &ada, &hold(true)).await.unwrap();
+    let change = LabelChange { name: Some("kept".into()), ..hold(false) };
+    catalog.change_label(sample.id, Some("gone"), &ada, &change).await.unwrap_err();
+    assert!(catalog.describe(sample.id).await.unwrap().label.is_held);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_former_reader_gets_no_chunk_of_a_later_length_through_his_copy() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let lengths = Sample::lengths(0, 3);
+    run(catalog, "live", &lengths[..3]).await;
+    lengths[0].claim(catalog, "bob", "copy").await.unwrap();
+    let later = lengths[2].chunks.iter().find(|chunk| !lengths[0].chunks.contains(chunk)).unwrap();
+    let read = catalog.read_chunk(lengths[0].id, later.0).await;
+    assert!(matches!(read, Err(Error::UnknownChunk { .. })), "{read:?}");
+    lengths[0].assert_whole(catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relabelling_one_claim_does_not_keep_another_from_being_deleted() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
+    sample.claim(catalog, "ada", "hers").await.unwrap();
+    sample.claim(catalog, "eve", "other").await.unwrap();
+    fixture.etcd.txn(Txn::new().and_then([pin(sample.id, "q")])).await.unwrap();
+
+    // Eve changes her label at every step of the deletion.
+    let mut deletion = std::pin::pin!(catalog.delete(sample.id, None, &ada));
+    for turn in 0.. {
+        if let std::task::Poll::Ready(outcome) = futures::poll!(&mut deletion) {
+            return outcome.unwrap();
+        }
+        catalog.change_label(sample.id, None, &user("eve"), &hold(turn % 2 == 0)).await.unwrap();
+    }
+}

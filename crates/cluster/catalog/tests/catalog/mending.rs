@@ -1,0 +1,89 @@
+//! Chunks that the store has damaged, and uploads of sound copies.
+
+use std::time::Duration;
+
+use contrail_catalog::{Catalog, Entry, Error, Shelf, UploadId};
+use contrail_store::ChunkCache;
+use object_store::ObjectStoreExt;
+
+use crate::fixture::{Fixture, Sample, named, user};
+
+/// Keeps the size.
+async fn damage(fixture: &Fixture, folder: UploadId, name: &str) {
+    let path = format!("recordings/{folder}/{name}").into();
+    let mut bytes = fixture.store.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
+    bytes[0] ^= 1;
+    fixture.store.put(&path, bytes.into()).await.unwrap();
+}
+
+/// Sends only what the catalog asks for.
+async fn upload_the_rest(catalog: &Catalog, sample: &Sample) -> Result<Entry, Error> {
+    let ada = user("ada");
+    let upload = catalog.begin(&ada, &named("run"), Some(sample.id)).await?;
+    let received = catalog.received(upload, &ada).await?;
+    for (hash, chunk) in sample.chunks.iter().filter(|(hash, _)| !received.contains(hash)) {
+        catalog.put_chunk(upload, &ada, *hash, chunk.clone()).await?;
+    }
+    sample.finish(catalog, upload).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploading_again_mends_a_damaged_chunk() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    let chunk = &sample.chunks[1].0.name();
+    let folder = catalog.begin(&user("ada"), &named("run"), Some(sample.id)).await.unwrap();
+    sample.send_chunks(catalog, folder).await;
+
+    // The first time, the upload is an interrupted one.
+    for names in [&[&chunk[..]][..], &[chunk], &[chunk, "manifest"]] {
+        for name in names {
+            damage(&fixture, folder, name).await;
+        }
+        assert_eq!(upload_the_rest(catalog, &sample).await.unwrap().folder, folder);
+        sample.assert_whole(catalog).await;
+    }
+
+    damage(&fixture, folder, chunk).await;
+    assert!(matches!(sample.finish(catalog, folder).await, Err(Error::Incomplete { .. })));
+    let streamed = sample.stage(catalog).await;
+    assert_eq!(sample.finish(catalog, streamed).await.unwrap().folder, folder);
+    sample.assert_whole(catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_check_that_takes_many_requests_goes_on_where_it_stopped_and_finds_the_last_chunk() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) =
+        (&fixture.catalog.clone().with_check_step(Duration::ZERO), Sample::new(1));
+    let folder = sample.upload(catalog).await.unwrap().folder;
+    let total = sample.chunks.len();
+    damage(&fixture, folder, &sample.chunks[total - 1].0.name()).await;
+    for finds_damage in [true, false] {
+        let (mut outcome, mut steps) = (upload_the_rest(catalog, &sample).await, 2);
+        while let Err(Error::Checking { left, .. }) = outcome {
+            assert_eq!(left, total - steps);
+            (outcome, steps) = (sample.finish(catalog, folder).await, steps + 1);
+        }
+        assert_eq!((steps, outcome.is_err()), (total, finds_damage), "{outcome:?}");
+    }
+    sample.assert_whole(catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_pass_over_a_damaged_copy_to_a_sound_one() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    let folder = sample.upload(catalog).await.unwrap().folder;
+    sample.claim(catalog, "bob", "his").await.unwrap();
+    for (hash, _) in &sample.chunks {
+        damage(&fixture, folder, &hash.name()).await;
+    }
+    let cache = tempfile::tempdir().unwrap();
+    let shelf =
+        Shelf::new(catalog.clone(), ChunkCache::open(cache.path().into(), 0, 0), 1, 128 << 20);
+    let recording = shelf.open(sample.id).await.unwrap();
+    tokio::task::spawn_blocking(move || Sample::replay(&recording)).await.unwrap().unwrap();
+    damage(&fixture, folder, "manifest").await;
+    sample.assert_whole(catalog).await;
+}

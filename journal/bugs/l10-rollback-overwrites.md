@@ -1,0 +1,19 @@
+# L10. After etcd was rolled back, holds and lengths were overwritten
+
+**How it showed.** With etcd put back to before a hold, the claim could be deleted or expire, and a change of readers overwrote the hold. A run could be forked
+from before its lost lengths, whose manifest and chunks were then removed.
+
+**Cause.** Only the cleaner compared etcd with the store, every ten minutes.
+
+**Fix.** Every change begins with `reconcile`, which adopts the store's tombstone and newest label. A new length or an expiry first enters the store's longest
+manifest. A manifest is removed only once a stored one is shown to continue it, and a length is read from any manifest that does.
+
+A deletion that names a claim which etcd has lost enters it first, since 404 would pass for success.
+
+**Tests.** `rollback.rs` `a_hold_that_only_the_store_knows_is_neither_overwritten_nor_overlooked`, `a_run_cannot_be_forked_from_before_its_lost_lengths` and
+`a_claim_that_etcd_has_lost_is_still_deleted_for_good`.
+
+**Cost.** About eight more small requests to the store for each change and each length.
+
+**Other ways.** Create-only labels are not possible: the gateways' failover may repeat a write, and so refuses conditional ones. Instead a version is at least
+the time in milliseconds, so one whose write is still on its way is not given out again. Order never rests on that clock.
