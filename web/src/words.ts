@@ -54,13 +54,29 @@ export const wallClock = (milliseconds: Count) => {
   return `${day(time)} ${moment(time, "seconds")}`;
 };
 
-/** Reads "11:45", "11:45:00.137" or "2026-03-02 11:45". Without a date it is on the day of `near`. */
-export function readTime(text: string, near: Time): bigint | undefined {
+const MINUTE = 60_000n * MILLISECOND;
+const DAY = 1440n * MINUTE;
+
+/**
+ * Reads "11:45", "11:45:00.137" or "2026-03-02 11:45". Without a date it is on the day on which the
+ * run has that time, or else comes nearest to it. It is "ambiguous" if the run has it twice.
+ */
+export function readTime(
+  text: string,
+  run: { from: bigint; to: bigint },
+): bigint | "ambiguous" | undefined {
   const parts = /^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d?)(:\d\d(?::\d\d(?:\.\d+)?)?)$/.exec(text.trim());
   if (!parts) return undefined;
-  const [, date = day(near), hour = "", rest] = parts;
-  const milliseconds = Date.parse(`${date}T${hour.padStart(2, "0")}${rest}Z`);
-  return milliseconds >= 0 ? BigInt(milliseconds) * MILLISECOND : undefined;
+  const [, date, hour = "", rest] = parts;
+  const milliseconds = Date.parse(`${date ?? day(run.from)}T${hour.padStart(2, "0")}${rest}Z`);
+  if (!(milliseconds >= 0)) return undefined;
+  const time = BigInt(milliseconds) * MILLISECOND;
+  if (date) return time;
+  const start = run.from - (run.from % MINUTE);
+  const next = time < start ? time + DAY : time;
+  if (next <= run.to) return next + DAY <= run.to ? "ambiguous" : next;
+  const isNextNearer = day(next) === day(run.to) && next - run.to < start - time;
+  return isNextNearer ? next : time;
 }
 
 export const channelLabel = (channel: number) =>

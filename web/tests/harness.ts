@@ -20,7 +20,7 @@ export const [PARCELS, PARCEL_BYTES] = [30_000, 100];
 export const run = async (program: string, ...words: string[]) =>
   (await promisify(execFile)(program, words)).stdout.trim();
 
-const message = (index: number, channel: number, text: string) => {
+export const message = (index: number, channel: number, text: string) => {
   const [head, bytes] = [Buffer.alloc(16), Buffer.from(text)];
   head.writeBigUInt64LE(BigInt(Date.UTC(2026, 2, 2, 6) + 100 * index) * 1_000_000n);
   head.writeUInt32LE(channel, 8);
@@ -28,7 +28,11 @@ const message = (index: number, channel: number, text: string) => {
   return Buffer.concat([head, bytes]);
 };
 
-async function record(recording: string, source: string, messages: Buffer[]): Promise<string> {
+export async function record(
+  recording: string,
+  source: string,
+  messages: Buffer[],
+): Promise<string> {
   const [traffic, guest] = [`${recording}.traffic`, `${recording}.elf`];
   await writeFile(traffic, Buffer.concat([Buffer.from("TRAFFIC1"), ...messages]));
   await run("../guests/kit/build", "-o", guest, source);

@@ -20,6 +20,7 @@ test("a reply with no source leads to the decision that chose it", async ({ page
   await expect(page.getByText("Branches were not followed")).toBeVisible();
   await button(page, "Why this reply?").click();
   await expect(region(page, "Exchange")).toContainText(/F2.*FRAUD.*is a guess/);
+  await expect(region(page, "Exchange")).toContainText("can be any of 7 inputs");
   const first = region(page, "Decisions").getByRole("listitem").first();
   await expect(first).toContainText(/order->cents > shop.limit.*L0 500.*A2 700/);
 });

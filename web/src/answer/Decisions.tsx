@@ -5,7 +5,7 @@ import { api, body, type QueryStatus, type Schemas } from "../api/client";
 import { Shown } from "../bytes/Shown";
 import { Awaiting } from "../parts/Notice";
 import { Source } from "../parts/Source";
-import { counted } from "../words";
+import { counted, digits } from "../words";
 
 export function Decisions({ status }: { status: QueryStatus }) {
   const params = { path: { id: status.id } };
@@ -15,15 +15,22 @@ export function Decisions({ status }: { status: QueryStatus }) {
   });
   if (!asked.data) return <Awaiting request={asked} doing="Finding the source lines" />;
   const { request, reply, decisions, inputs, lines, line_count, cut_short } = asked.data;
+  const { candidates, across_channels, first_instruction, last_instruction } = asked.data;
   const { recording } = status;
   return (
     <div className="sides">
       <section className="panel column" aria-label="Exchange">
         <div className="scrolls">
+          {candidates && <Shown recording={recording} event={candidates.first} />}
+          {candidates && <Shown recording={recording} event={candidates.last} />}
           {request && <Shown recording={recording} event={request} />}
           {reply && <Shown recording={recording} event={reply} />}
           <p className="end">
-            {counted(decisions, "decision")} on {counted(line_count, "line")} read{" "}
+            {across_channels && "The range begins with a message of another channel. "}
+            {candidates &&
+              `The request can be any of ${counted(candidates.count, "input")}, from the first above to the second. This covers them all. `}
+            From instruction {digits(first_instruction)} to {digits(last_instruction)}, and no
+            further, {counted(decisions, "decision")} on {counted(line_count, "line")} read{" "}
             {request
               ? `input ${request.number} or ${counted(inputs, "other input")}`
               : counted(inputs, "input")}

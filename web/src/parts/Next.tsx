@@ -25,14 +25,19 @@ export function decisionsUpTo(last: string, request: Excerpt | null | undefined,
 
 type Props = { id: string; number: string; policy: Policy };
 
+/** It covers every input that can be the request. If it cannot, it says what it covers instead. */
 export function WhyButton({ id, number, policy }: Props) {
   const [ask, pair] = [useAsk(), useReply(id, number).data];
-  const submit = () =>
-    pair &&
-    ask(id, decisionsUpTo(pair.reply.instruction, pair.request, policy), `Why output ${number}?`);
+  const first = pair?.candidates?.first ?? pair?.request;
+  const distance = pair && first ? BigInt(pair.reply.instruction) - BigInt(first.instruction) : 0n;
+  const isPartial = pair?.cut_short || (pair?.candidates && distance >= BRANCH_INSTRUCTIONS_MAX);
+  const start = isPartial ? pair?.last_input : first;
+  const since = start ? `since input ${start.number}` : "just before it";
+  const title = isPartial ? `Decisions for output ${number}, ${since}` : `Why output ${number}?`;
+  const submit = () => pair && ask(id, decisionsUpTo(pair.reply.instruction, start, policy), title);
   return (
     <button type="button" disabled={!pair} onClick={submit}>
-      Why this reply?
+      {isPartial ? `Its request is not known. Show the decisions ${since}` : "Why this reply?"}
     </button>
   );
 }

@@ -149,6 +149,6 @@ function Opened({ id, event, policy }: { id: string; event: Excerpt; policy: Pol
 }
 
 function RequestOf({ id, number }: { id: string; number: string }) {
-  const request = useReply(id, number).data?.request;
+  const request = useReply(id, number).data?.last_input;
   return request && <InReplyTo recording={id} request={request} />;
 }

@@ -9,9 +9,11 @@ import { channelsIn, sideIn } from "./filter";
 export function SearchBar({ all }: { all: Times }) {
   const { settings } = useAddress();
   const textField = useRef<HTMLInputElement>(null);
-  const spell = (time?: string) =>
-    time &&
-    `${day(time) === day(all.from) ? "" : `${day(time)} `}${moment(time)}`.replace(/\.000$/, "");
+  const spell = (time?: string) => {
+    if (!time) return time;
+    const [read, short] = [readTime(moment(time), all), moment(time).replace(/\.000$/, "")];
+    return typeof read === "bigint" && day(read) === day(time) ? short : `${day(time)} ${short}`;
+  };
   const { text = "", channel = "" } = settings;
   const [from = "", to = ""] = [spell(whole(settings.from)), spell(whole(settings.to))];
   const [draft, setDraft] = useState({ text, channel, from, to });
@@ -79,7 +81,10 @@ function check(
   draft: Record<"text" | "channel" | "from" | "to", string>,
   all: Times,
 ): Settings | string {
-  const [from, to] = [readTime(draft.from, all.from), readTime(draft.to, all.from)];
+  const [from, to] = [readTime(draft.from, all), readTime(draft.to, all)];
+  if (from === "ambiguous" || to === "ambiguous") {
+    return `The run has that time on several days, from ${day(all.from)} to ${day(all.to)}. Write the day before it.`;
+  }
   if ((draft.from && from === undefined) || (draft.to && to === undefined)) {
     return "Write a time as 11:45, 11:45:00.137 or 2026-03-02 11:45, in UTC.";
   }

@@ -74,12 +74,13 @@ export function VariableForm({ id, policy }: Props) {
           params: { path: { id }, query: { name, time } },
         }),
       ),
-    onSuccess: ({ address, size, instruction }, name) => {
+    onSuccess: ({ address, size, instruction, bits }, name) => {
       const state = aboutState(
         { at: instruction, memory: [[`${address}`, `${address + size - 1}`]] },
         policy,
       );
-      ask(id, state, `Where did ${name} come from, ${when}?`);
+      const subject = bits ? `${name}, and the fields that share its bytes,` : name;
+      ask(id, state, `Where did ${subject} come from, ${when}?`);
     },
   });
   const submit = (event: FormEvent<HTMLFormElement>) => {

@@ -5,7 +5,7 @@ use contrail_api::{DecisionLine, Decisions, Suspect};
 use contrail_machine::InstructionCount;
 use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector};
 use contrail_recording::Recording;
-use contrail_views::{DecisionReader, Locator};
+use contrail_views::{DecisionReader, Locator, Request};
 
 use crate::{
     exit::bad_input,
@@ -21,26 +21,30 @@ pub(crate) struct Question<'a> {
     pub(crate) recording: &'a Recording,
     pub(crate) sources: Selector,
     pub(crate) instructions: Range,
+    /// What is known of the request, if the range is that of a reply.
+    pub(crate) request: Request,
     pub(crate) policy: Policy,
 }
 
 impl Question<'_> {
-    pub(crate) async fn ask(self, local: &Local, style: &Style) -> anyhow::Result<Decisions> {
-        let Question { target, recording, sources, instructions, policy } = self;
+    pub(crate) async fn ask(self, mut local: Local, style: &Style) -> anyhow::Result<Decisions> {
+        let Question { target, recording, sources, instructions, request, policy } = self;
         let observed = Observed::branches(instructions);
         let too_many = |error| bad_input(anyhow!("{error}, with --instructions"));
         observed.check_size().map_err(too_many)?;
         let span = observed.span().expect("a range is never empty");
         let query = Query { sources, observed, policy, grain: Grain::Event, ..Query::default() };
         let mut reader = DecisionReader::new(recording, span, style.limit())?;
+        reader.consider(request);
+        let allowance = local.resources.set_aside();
         let mut locator = Locator::new(recording);
         let mut add = |rows: &[Row]| {
             for row in rows {
                 reader.add(row, locator.pc_at(InstructionCount(row.sink))?);
             }
-            Ok(())
+            allowance.check(reader.memory_bytes())
         };
-        target.answer(&query, local, &mut add).await?;
+        target.answer(&query, &local, &mut add).await?;
         Ok(reader.finish(false)?)
     }
 }

@@ -1,31 +1,33 @@
 //! What `sources` and `sinks` share: a query at the grain of bytes, told in events.
 
 use anyhow::anyhow;
-use contrail_api::{Big, Crash, EventGroup, Grouping, Order};
-use contrail_machine::Event;
+use contrail_api::{Grouping, Order};
 use contrail_query::{Observed, Policy, Query, Range, Row, Selector, Term};
 use contrail_recording::{Recording, Side};
-use contrail_views::{Ends, Involved, Sifting};
-use indicatif::HumanCount;
+use contrail_views::{Ends, Sifting};
 use serde_json::{Value, json};
 
 use crate::{
     advice,
     exit::bad_input,
+    found::{self, Found, tell_with_request},
     listing::{Entry, Filter, Style, noun},
     local::Local,
     output,
     target::Target,
     values,
-    words::{self, counted},
+    words::counted,
 };
+
+/// Each is a term of the query. Neighbours that have the text at the same offset share one.
+const TEXT_PLACES_MAX: usize = 256;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
     /// Ask only about the bytes at these offsets within it: 4, or 4-11
     #[arg(long, value_name = "RANGE", value_parser = values::range)]
     bytes: Option<Range>,
-    /// Ask only about the bytes where this text first occurs within it
+    /// Ask only about the bytes where this text first occurs within it, or within each of a range
     #[arg(long, value_name = "TEXT", conflicts_with = "bytes", allow_hyphen_values = true)]
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     text: Option<String>,
@@ -59,38 +61,25 @@ pub(crate) struct State {
     pub(crate) next: String,
 }
 
-/// The events of one side that take part in an answer: all of them counted, the first ones listed.
-struct Found {
-    side: Side,
-    involved: Involved,
-    /// Each with its request, if it is a reply.
-    listed: Vec<(Entry, Option<Entry>)>,
-}
-
 /// Asks about the events of `side` with these `numbers`, and prints those of the other side.
 pub(crate) async fn of_events(
     target: &Target,
     recording: &Recording,
     side: Side,
     numbers: Range,
-    options: Options,
+    mut options: Options,
 ) -> anyhow::Result<()> {
     let (asked, first_asked) = options.asked(recording, side, numbers)?;
-    let [sources, sinks] = match side {
-        Side::Inputs => [asked, options.filter.term()?],
-        Side::Outputs => [options.filter.term()?, asked],
-    }
-    .map(|term| Selector { terms: vec![term] });
+    let filter = Selector { terms: vec![options.filter.term()?] };
+    let [sources, sinks] = if side == Side::Inputs { [asked, filter] } else { [filter, asked] };
     let query = Query { sources, sinks, policy: options.policy, ..Query::default() };
     let [inputs, outputs] = options.answer(target, recording, &query, side).await?;
     if options.style.json {
-        let policy = options.policy;
-        return output::json(
-            &json!({ "policy": policy, "inputs": inputs.json(), "outputs": outputs.json() }),
-        );
+        let head = json!({ "policy": options.policy });
+        return found::print_json(recording, head, [inputs, outputs]);
     }
 
-    let (rec, number) = (target.as_typed(), numbers.first);
+    let (rec, number) = (target.as_typed(), first_asked.event.number);
     let (asked, found, next) = match side {
         Side::Inputs => (
             inputs,
@@ -106,33 +95,33 @@ pub(crate) async fn of_events(
             format!("`contrail why {rec} --output {number}` shows the decisions that led to it."),
         ),
     };
-    let heading = match asked.involved.events {
-        0 => tell_entries(&with_requests(recording, vec![first_asked])?, &options.style),
-        _ => asked.list(&options.style),
-    };
-    let verdict = found.tell(recording, &query, &next, &options).await?;
-    output::line(format!("{heading}\n{verdict}").trim_end())
+    match asked.is_empty() {
+        true => output::bytes(tell_with_request(recording, first_asked, &options.style)?.as_ref())?,
+        false => asked.print_list(recording, &options.style)?,
+    }
+    output::line("")?;
+    found.print_text(recording, &query, &next, &options.style).await
 }
 
 pub(crate) async fn of_state(
     target: &Target,
     recording: &Recording,
     State { observed, heading, json: (key, subject), next }: State,
-    options: Options,
+    mut options: Options,
 ) -> anyhow::Result<()> {
     let (sources, policy) = (Selector { terms: vec![options.filter.term()?] }, options.policy);
     let query = Query { sources, observed, policy, ..Query::default() };
     let [inputs, _] = options.answer(target, recording, &query, Side::Outputs).await?;
     if options.style.json {
-        return output::json(&json!({ "policy": policy, key: subject, "inputs": inputs.json() }));
+        return found::print_json(recording, json!({ "policy": policy, key: subject }), [inputs]);
     }
-    let verdict = inputs.tell(recording, &query, &next, &options).await?;
-    output::line(format!("{heading}\n{verdict}").trim_end())
+    output::line(heading)?;
+    inputs.print_text(recording, &query, &next, &options.style).await
 }
 
-pub(crate) fn crash_of(recording: &Recording) -> anyhow::Result<Crash> {
-    let no_fault = || bad_input(anyhow!("the run did not end in a fault: the guest exited"));
-    contrail_views::crash(recording)?.ok_or_else(no_fault)
+pub(crate) fn expect_a_fault(recording: &Recording) -> anyhow::Result<()> {
+    let no_fault = || bad_input(anyhow!("the run did not end in a fault"));
+    contrail_views::fault_of(recording).map(drop).ok_or_else(no_fault)
 }
 
 /// A script's query may reach past the end, but a person who names no real byte has mistyped.
@@ -155,37 +144,40 @@ pub(crate) fn first_selected(
 }
 
 impl Options {
-    /// The term for the bytes that are asked about, and the first event that has any.
+    /// The bytes that are asked about, and the first event that has any.
     pub(crate) fn asked(
         &self,
         recording: &Recording,
         side: Side,
         numbers: Range,
-    ) -> anyhow::Result<(Term, Entry)> {
-        let mut asked =
+    ) -> anyhow::Result<(Selector, Entry)> {
+        let term =
             Term { events: numbers, bytes: self.bytes.unwrap_or(Range::ALL), ..Term::EVERYTHING };
-        let first_asked = first_selected(recording, side, asked)?;
-        if let Some(text) = &self.text {
-            let missing = || anyhow!("{side} {} does not contain {text:?}", numbers.first);
-            let first = memchr::memmem::find(&first_asked.bytes, text.as_bytes());
-            let first = first.ok_or_else(missing).map_err(bad_input)? as u64;
-            asked.bytes = Range { first, last: first + text.len() as u64 - 1 };
-        }
-        Ok((asked, first_asked))
+        let first_asked = first_selected(recording, side, term)?;
+        let Some(text) = &self.text else {
+            return Ok((Selector { terms: vec![term] }, first_asked));
+        };
+        let terms = terms_of_text(recording, side, term, text)?;
+        let missing = || match numbers.first == numbers.last {
+            true => anyhow!("{side} {} does not contain {text:?}", numbers.first),
+            false => anyhow!("none of those {side}s contains {text:?}"),
+        };
+        let &first = terms.first().ok_or_else(missing).map_err(bad_input)?;
+        Ok((Selector { terms }, first_selected(recording, side, first)?))
     }
 
     /// The inputs and the outputs. Only the side that was not `asked` about is sifted.
     async fn answer(
-        &self,
+        &mut self,
         target: &Target,
         recording: &Recording,
         query: &Query,
         asked: Side,
     ) -> anyhow::Result<[Found; 2]> {
-        let mut ends = Ends::default();
+        let (mut ends, allowance) = (Ends::default(), self.local.resources.set_aside());
         let mut gather = |rows: &[Row]| {
             rows.iter().for_each(|row| ends.add(row));
-            Ok(())
+            allowance.check(ends.memory_bytes())
         };
         target.answer(query, &self.local, &mut gather).await?;
 
@@ -199,132 +191,39 @@ impl Options {
         let siftings = [Side::Inputs, Side::Outputs]
             .map(|side| Some(if side == asked { &plain } else { &sifted }));
         let [inputs, outputs] = ends.finish(recording, query, siftings)?;
+        let [for_inputs, for_outputs] = siftings.map(|one| one.cloned().unwrap_or_default());
         Ok([
-            Found::read(recording, Side::Inputs, inputs)?,
-            Found::read(recording, Side::Outputs, outputs)?,
+            Found { side: Side::Inputs, involved: inputs, sifting: for_inputs },
+            Found { side: Side::Outputs, involved: outputs, sifting: for_outputs },
         ])
     }
 }
 
-impl Found {
-    fn read(recording: &Recording, side: Side, involved: Involved) -> anyhow::Result<Found> {
-        let (mut entries, mut reader) = (Vec::new(), recording.event_bytes(side));
-        for one in &involved.listed {
-            let (event, marked) = (one.event, one.offsets.clone());
-            entries.push(Entry { side, event, bytes: reader.of(&event)?.to_vec(), marked });
-        }
-        Ok(Found { side, involved, listed: with_requests(recording, entries)? })
-    }
-
-    fn json(&self) -> Value {
-        let Involved { events, bytes, channels, times, nearly_all, matching, groups, .. } =
-            &self.involved;
-        let (first_time, last_time) =
-            times.map(|(first, last)| (Big(first.0), Big(last.0))).unzip();
-        let entry = |(entry, request): &(Entry, Option<Entry>)| {
-            let mut json = json!(entry);
-            if let Some(request) = request {
-                json["request"] = json!(request);
-            }
-            json
-        };
-        let group = |EventGroup { name, events, first }: &EventGroup| json!({ "name": name, "events": events.0, "first": first.0 });
-        json!({
-            "events": events, "bytes": bytes, "channels": channels,
-            "first_time": first_time, "last_time": last_time,
-            "nearly_all": nearly_all, "matching": matching,
-            "listed": Vec::from_iter(self.listed.iter().map(entry)),
-            "groups": Vec::from_iter(groups.iter().map(group)),
-        })
-    }
-
-    /// The answer in words. `next` is the question to offer if it is empty.
-    async fn tell(
-        &self,
-        recording: &Recording,
-        query: &Query,
-        next: &str,
-        options: &Options,
-    ) -> anyhow::Result<String> {
-        let Involved { events, bytes, channels, times, nearly_all, matching, groups, .. } =
-            &self.involved;
-        let (policy, noun) = (query.policy, noun(self.side));
-        let verb = if self.side == Side::Inputs { "Influenced by" } else { "Touched" };
-        let Some((first, last)) = *times else {
-            let advice = match contrail_views::is_backward(recording, query).await? {
-                true => advice::BACKWARD.into(),
-                false => advice::after_nothing(policy, next),
-            };
-            return Ok(format!("{verb} no {noun} under policy {policy}.\n{advice}"));
-        };
-        let when = match [first, last].map(words::time) {
-            [first, last] if first == last => format!("at {first}"),
-            [first, last] => format!("from {first} to {last}"),
-        };
-        let mut text = format!(
-            "{verb} {} of {} under policy {policy},\non {}, {when}:\n",
-            counted(*bytes, "byte"),
-            counted(*events, noun),
-            counted(*channels as u64, "channel"),
-        );
-        if *nearly_all {
-            text += &format!("{}\n", advice::after_nearly_all(policy, noun));
-        }
-        if let Some(contains) = &options.contains {
-            text += &format!("{} of them with {contains:?}.\n", HumanCount(*matching));
-        }
-        text.push('\n');
-        if options.group.is_none() {
-            return Ok(text + &self.list(&options.style));
-        }
-        for EventGroup { name, events, first } in groups {
-            let events = HumanCount(events.0).to_string();
-            text += &format!("{events:>12}  {name:<24}  the first is {noun} {}\n", first.0);
-        }
-        Ok(match matching - groups.iter().map(|group| group.events.0).sum::<u64>() {
-            0 => text,
-            rest => {
-                format!("{text}... and {rest} more in smaller groups; --limit or --all lists them")
-            }
-        })
-    }
-
-    fn list(&self, style: &Style) -> String {
-        let listed = tell_entries(&self.listed, style);
-        match self.involved.matching - self.listed.len() as u64 {
-            0 => listed,
-            rest => format!(
-                "{listed}... and {rest} more; --limit or --all lists them, and --contains, --sort or --group sifts them\n"
-            ),
-        }
-    }
-}
-
-/// Pairs each output with its request.
-pub(crate) fn with_requests(
+/// Selects where `text` first occurs in each of the events `among`.
+fn terms_of_text(
     recording: &Recording,
-    entries: Vec<Entry>,
-) -> anyhow::Result<Vec<(Entry, Option<Entry>)>> {
-    let is_reply = |entry: &&Entry| entry.side == Side::Outputs;
-    let replies: Vec<Event> = entries.iter().filter(is_reply).map(|entry| entry.event).collect();
-    let mut requests = contrail_views::requests_of(recording, &replies)?.into_iter();
-    let (mut paired, mut reader) = (Vec::new(), recording.event_bytes(Side::Inputs));
-    for entry in entries {
-        let request = match if is_reply(&&entry) { requests.next().flatten() } else { None } {
-            Some(event) => {
-                let bytes = reader.of(&event)?.to_vec();
-                Some(Entry { side: Side::Inputs, event, bytes, marked: Vec::new() })
+    side: Side,
+    among: Term,
+    text: &str,
+) -> anyhow::Result<Vec<Term>> {
+    let (mut terms, mut reader) = (Vec::<Term>::new(), recording.event_bytes(side));
+    for event in recording.search(side, &Selector { terms: vec![among] }, text.as_bytes()) {
+        let event = event?;
+        let first = memchr::memmem::find(reader.of(&event)?, text.as_bytes());
+        let first = first.expect("the search found it there") as u64;
+        let (number, bytes) =
+            (event.number.0, Range { first, last: first + text.len() as u64 - 1 });
+        match terms.last_mut() {
+            Some(last) if last.bytes == bytes && last.events.last + 1 == number => {
+                last.events.last = number;
             }
-            None => None,
-        };
-        paired.push((entry, request));
+            _ => terms.push(Term { events: Range::only(number), bytes, ..Term::EVERYTHING }),
+        }
+        if terms.len() > TEXT_PLACES_MAX {
+            return Err(bad_input(anyhow!(
+                "{text:?} lies at over {TEXT_PLACES_MAX} places; ask about the {side}s before {number}"
+            )));
+        }
     }
-    Ok(paired)
-}
-
-pub(crate) fn tell_entries(entries: &[(Entry, Option<Entry>)], style: &Style) -> String {
-    let tell = |(entry, request): &(Entry, Option<Entry>)| {
-        style.text(entry) + &request.as_ref().map_or(String::new(), Entry::as_request)
-    };
-    entries.iter().map(tell).collect()
+    Ok(terms)
 }

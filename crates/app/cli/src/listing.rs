@@ -75,12 +75,12 @@ impl Entry {
         self.text_within(LINES_MAX)
     }
 
-    /// One line, to stand under the reply.
-    pub(crate) fn as_request(&self) -> String {
+    /// Its number and its first line, to stand under a reply.
+    pub(crate) fn in_brief(&self) -> String {
         let excerpt = words::excerpt(&self.bytes, &[], 1);
         let (first, rest) = excerpt.split_once('\n').unwrap_or_default();
         let more = if rest.is_empty() { "" } else { "..." };
-        format!("    in reply to input {}: {}{more}\n", self.event.number, first.trim_start())
+        format!("input {}: {}{more}", self.event.number, first.trim_start())
     }
 
     fn text_within(&self, lines_max: usize) -> String {

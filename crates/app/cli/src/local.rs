@@ -22,10 +22,17 @@ const PROGRAM_BYTES: u64 = 32 << 20;
 /// `--jobs` may pass the machine's cores up to this. Many more would only make work of scheduling.
 const JOBS_ALWAYS_ALLOWED: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
+/// An [`Allowance`] is this part of `--memory`.
+const ALLOWANCE_DIVISOR: u64 = 8;
+
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Where a recording's linked graphs are kept, if anywhere.
 pub(crate) type GraphStore = Option<Arc<dyn ObjectStore>>;
+
+/// The memory in which a command sums an answer up, while the engine is still at work on it.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance(u64);
 
 /// A query for the engine on this machine.
 #[derive(Clone, Copy)]
@@ -85,7 +92,23 @@ impl Local {
     }
 }
 
+impl Allowance {
+    pub(crate) fn check(self, bytes: u64) -> anyhow::Result<()> {
+        match bytes <= self.0 {
+            true => Ok(()),
+            false => Err(over_budget("the answer is too large to sum up in this much memory")),
+        }
+    }
+}
+
 impl Resources {
+    /// Takes a part of the memory away from the engine.
+    pub(crate) fn set_aside(&mut self) -> Allowance {
+        let all = self.memory_bytes();
+        self.memory = Some(ByteSize(all - all / ALLOWANCE_DIVISOR));
+        Allowance(all / ALLOWANCE_DIVISOR)
+    }
+
     pub(crate) async fn run_sequential(
         &self,
         recording: &Recording,

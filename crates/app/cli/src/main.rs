@@ -11,6 +11,7 @@ mod decisions;
 mod executor;
 mod exit;
 mod files;
+mod found;
 mod influence;
 mod listing;
 mod local;

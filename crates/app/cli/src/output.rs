@@ -2,10 +2,12 @@
 
 use std::{
     fmt::Display,
-    io::{self, IsTerminal, Write},
+    io::{self, BufWriter, IsTerminal, Write},
 };
 
 use crate::{exit::ClosedPipe, progress};
+
+const BLOCK_BYTES: usize = 64 << 10;
 
 /// Standard output for an encoder. Pass its errors through [`reveal_closed_pipe`].
 #[derive(Debug)]
@@ -42,5 +44,16 @@ pub(crate) fn line(text: impl Display) -> anyhow::Result<()> {
 }
 
 pub(crate) fn json(value: &impl serde::Serialize) -> anyhow::Result<()> {
-    line(serde_json::to_string_pretty(value)?)
+    buffered(|out| {
+        serde_json::to_writer_pretty(&mut *out, value).map_err(io::Error::from)?;
+        Ok(writeln!(out)?)
+    })
+}
+
+/// For much text that comes in small pieces.
+pub(crate) fn buffered(
+    write: impl FnOnce(&mut BufWriter<Stream>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut out = BufWriter::with_capacity(BLOCK_BYTES, Stream);
+    write(&mut out).and_then(|()| Ok(out.flush()?)).map_err(reveal_closed_pipe)
 }

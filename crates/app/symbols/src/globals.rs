@@ -17,6 +17,15 @@ use crate::{
 pub struct Global {
     pub address: Address,
     pub size: u32,
+    pub bits: Option<Bits>,
+}
+
+/// A bit field within its bytes: from 1 to 64 bits, of which the lowest is in the first byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bits {
+    pub first: u32,
+    pub count: u32,
+    pub is_signed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,8 +78,7 @@ struct Part<'a> {
     kind: Entry<'a>,
     /// Those that are left, the outermost first. It is empty unless this is an array.
     dimensions: Vec<u64>,
-    /// For a bit field: how many bytes hold some of it.
-    bit_field_bytes: Option<u64>,
+    bits: Option<Bits>,
 }
 
 /// Each is listed in the error.
@@ -114,7 +122,7 @@ impl Global {
         let fits =
             address >= MEMORY_START.into() && address.saturating_add(size) <= MEMORY_END.into();
         match fits && size > 0 {
-            true => Ok(Global { address: Address(address as u32), size: size as u32 }),
+            true => Ok(Global { address: Address(address as u32), size: size as u32, bits: None }),
             false => Err(GlobalError::Unplaced),
         }
     }
@@ -156,7 +164,8 @@ impl<'t> Path<'t> {
                 Step::Element(index) => part.element(index)?,
             };
         }
-        Global::new(part.address, part.size().ok_or(GlobalError::Unplaced)?)
+        let size = part.size().ok_or(GlobalError::Unplaced)?;
+        Ok(Global { bits: part.bits, ..Global::new(part.address, size)? })
     }
 
     fn in_symbol_table(&self, elf: &[u8]) -> Result<Global, GlobalError> {
@@ -180,7 +189,7 @@ impl<'a> Part<'a> {
         let (mut kind, mut dimensions) = (types::type_of(unit, entry)?, Vec::new());
         for _ in 0..NESTED_ARRAYS_MAX {
             if kind.tag() != dw::DW_TAG_array_type {
-                return Some(Part { address, kind, dimensions, bit_field_bytes: None });
+                return Some(Part { address, kind, dimensions, bits: None });
             }
             for dimension in types::children(unit, &kind)? {
                 let from_bound = || number(&dimension, dw::DW_AT_upper_bound)?.checked_add(1);
@@ -193,8 +202,10 @@ impl<'a> Part<'a> {
 
     fn size(&self) -> Option<u64> {
         let is_pointer = self.kind.tag() == dw::DW_TAG_pointer_type;
-        let each = self.bit_field_bytes.or(number(&self.kind, dw::DW_AT_byte_size));
-        let each = each.or(is_pointer.then_some(4))?;
+        if let Some(Bits { first, count, .. }) = self.bits {
+            return Some((first + count).div_ceil(8).into());
+        }
+        let each = number(&self.kind, dw::DW_AT_byte_size).or(is_pointer.then_some(4))?;
         self.dimensions.iter().try_fold(each, |size, &count| size.checked_mul(count))
     }
 
@@ -210,16 +221,33 @@ impl<'a> Part<'a> {
             let names = members.iter().filter_map(|member| types::name(unit, member));
             return Err(GlobalError::NoField(name.into(), names.take(FIELDS_LISTED_MAX).collect()));
         };
-        let first_bit = number(member, dw::DW_AT_data_bit_offset);
-        let offset =
-            number(member, dw::DW_AT_data_member_location).or(first_bit.map(|bit| bit / 8));
-        let address = self.address.saturating_add(offset.unwrap_or(0));
-        let bits = first_bit.zip(number(member, dw::DW_AT_bit_size));
-        let bit_field_bytes = bits.map(|(first, len)| len.saturating_add(first % 8).div_ceil(8));
-        Ok(Part {
-            bit_field_bytes,
-            ..Part::of(unit, member, address).ok_or(GlobalError::Unplaced)?
-        })
+        let offset = number(member, dw::DW_AT_data_member_location).unwrap_or(0);
+        let part = Part::of(unit, member, self.address.saturating_add(offset));
+        match (part, number(member, dw::DW_AT_bit_size)) {
+            (Some(part), Some(count)) => part.bit_field(member, count),
+            (part, _) => part,
+        }
+        .ok_or(GlobalError::Unplaced)
+    }
+
+    /// The `count` bits that `member` has, of the word that begins here.
+    fn bit_field(self, member: &Entry<'a>, count: u64) -> Option<Part<'a>> {
+        let first = match member.attr_value(dw::DW_AT_bit_offset) {
+            // Before DWARF 5, compilers counted from the word's highest bit, and below 0 if packed.
+            Some(above) => {
+                let bytes = number(member, dw::DW_AT_byte_size).or(self.size())?;
+                let above = above.udata_value().map(|bits| bits as i64).or(above.sdata_value())?;
+                bytes.checked_mul(8)?.checked_sub_signed(above)?.checked_sub(count)?
+            }
+            None => number(member, dw::DW_AT_data_bit_offset).unwrap_or(0),
+        };
+        let is_signed = matches!(
+            self.kind.attr_value(dw::DW_AT_encoding),
+            Some(AttributeValue::Encoding(dw::DW_ATE_signed | dw::DW_ATE_signed_char))
+        );
+        let bits = Some(Bits { first: (first % 8) as u32, count: count as u32, is_signed });
+        let address = self.address.saturating_add(first / 8);
+        (1..=64).contains(&count).then_some(Part { address, bits, ..self })
     }
 
     fn element(mut self, index: u64) -> Result<Part<'a>, GlobalError> {

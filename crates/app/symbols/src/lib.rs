@@ -24,7 +24,7 @@ use object::{
 use crate::sections::Sections;
 pub use crate::{
     assembly::{REGISTER_NAMES, assembly},
-    globals::{Global, GlobalError},
+    globals::{Bits, Global, GlobalError},
     stack::call_stack,
 };
 

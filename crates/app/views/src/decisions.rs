@@ -13,14 +13,22 @@ use contrail_query::{Grain, Range, Row, RunSet};
 use contrail_recording::{Error, Recording, Replay, Side};
 use contrail_symbols::Symbols;
 
-use crate::requests::last_before;
-use crate::{RUNS_MAX, RowParser, TEXT_BYTES_MAX, excerpt, state};
+use crate::requests::{Request, last_before};
+use crate::{RUN_BYTES, RUNS_MAX, RowParser, TEXT_BYTES_MAX, excerpt, state};
+
+/// In a hash table, and again while all are sorted.
+const SUSPECT_BYTES: usize = 4 * size_of::<(u64, Evidence)>();
+/// The longest excerpt, in hex, and what is said about it.
+const LISTED_BYTES: usize = 3 * excerpt::LISTED_BYTES_MAX as usize;
 
 /// Takes the rows of a query about branches at the grain of events.
 #[derive(Debug)]
 pub struct DecisionReader {
     recording: Recording,
+    span: Span,
     request: Option<Event>,
+    /// Set in place of `request`, if the range covers several inputs that can be the request.
+    candidates: Option<Request>,
     reply: Option<Event>,
     /// For the suspects, and for the lines without any.
     limit: usize,
@@ -49,8 +57,8 @@ pub struct Locator<'a> {
 struct Site {
     first: InstructionCount,
     decisions: u64,
-    /// How many of them read an input other than the request.
-    decisions_with_suspects: u64,
+    /// How many of them read an input other than the request, by [`Evidence::is_remote`].
+    decisions_with_suspects: [u64; 2],
     /// By input number. It holds this site's likeliest `limit`, and perhaps some more.
     suspects: HashMap<u64, Evidence>,
     /// Evidence that is weaker than this cannot put an input among those.
@@ -60,6 +68,9 @@ struct Site {
 /// What one decision says of each input that it read. At one site, the least is the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Evidence {
+    /// Of several candidates, the last is most often the request. So the decisions before it count
+    /// for less, and so does its own being read.
+    is_remote: bool,
     /// How many inputs it read, apart from the request.
     inputs: u64,
     without_request: bool,
@@ -79,10 +90,13 @@ impl DecisionReader {
     pub fn new(recording: &Recording, span: Span, limit: usize) -> Result<DecisionReader, Error> {
         let call_at = |side, moment: InstructionCount| {
             let just_after = InstructionCount(moment.0.saturating_add(1));
-            last_before(recording, side, just_after, |event| event.instruction == moment)
+            let last = last_before(recording, side, just_after, Range::ALL)?;
+            Ok::<_, Error>(last.filter(|event| event.instruction == moment))
         };
         Ok(DecisionReader {
             recording: recording.clone(),
+            span,
+            candidates: None,
             request: call_at(Side::Inputs, span.start)?,
             reply: call_at(Side::Outputs, InstructionCount(span.end.0.saturating_sub(1)))?,
             limit,
@@ -90,6 +104,19 @@ impl DecisionReader {
             inputs: RunSet::default(),
             text: TextState::default(),
         })
+    }
+
+    /// The output whose call ends the range.
+    pub fn reply(&self) -> Option<Event> {
+        self.reply
+    }
+
+    /// If the range begins with the first of several inputs that can be the request, none of them is
+    /// taken for it. This must precede the rows.
+    pub fn consider(&mut self, request: Request) {
+        if matches!(request, Request::Several { first, .. } if self.request == Some(first)) {
+            (self.request, self.candidates) = (None, Some(request));
+        }
     }
 
     /// Rows must come in ascending order. `pc` is where the row's decision was made.
@@ -103,17 +130,30 @@ impl DecisionReader {
         let request = self.request.map(|request| request.number.0);
         let with_request = holds(&row.sources, request);
         let inputs = count(&row.sources) - u64::from(with_request);
-        let evidence =
-            Evidence { without_request: !with_request, inputs, moment: Reverse(moment), pc };
-        if inputs > 0 {
+        let last = self.candidates.and_then(Request::last);
+        let is_remote = last.is_some_and(|last| moment < last.instruction);
+        let without_request = !with_request;
+        let evidence = Evidence { is_remote, without_request, inputs, moment: Reverse(moment), pc };
+        let last = last.map(|last| last.number.0).filter(|&last| holds(&row.sources, Some(last)));
+        if inputs > u64::from(last.is_some()) {
+            site.decisions_with_suspects[usize::from(is_remote)] += 1;
             let latest_first =
                 row.sources.iter().rev().flat_map(|run| (run.first..=run.last).rev());
-            site.suspect(
-                latest_first.filter(|&input| Some(input) != request),
-                evidence,
-                self.limit,
-            );
+            let others = latest_first.filter(|&input| ![request, last].contains(&Some(input)));
+            site.suspect(others, evidence, self.limit);
         }
+        if let Some(last) = last {
+            site.decisions_with_suspects[1] += 1;
+            site.suspect([last].into_iter(), Evidence { is_remote: true, ..evidence }, self.limit);
+        }
+    }
+
+    /// About the most memory that finishing now would take.
+    pub fn memory_bytes(&self) -> u64 {
+        let suspects: usize = self.sites.values().map(|site| site.suspects.len()).sum();
+        let listed = suspects.min(self.limit);
+        (self.inputs.runs_held() * RUN_BYTES + suspects * SUSPECT_BYTES + listed * LISTED_BYTES)
+            as u64
     }
 
     /// Takes a row as text, and says whether it wants another.
@@ -162,7 +202,13 @@ impl DecisionReader {
         };
         let inputs = std::mem::take(&mut self.inputs).into_runs();
         let has_request = holds(&inputs, self.request.map(|request| request.number.0));
+        let candidates = self.candidates.unwrap_or(Request::Absent);
+        let exchange = self.request.or(candidates.last()).zip(self.reply);
         Ok(Decisions {
+            first_instruction: Big(self.span.start.0),
+            last_instruction: Big(self.span.end.0.saturating_sub(1)),
+            candidates: candidates.candidates(&self.recording)?,
+            across_channels: exchange.is_some_and(|(input, reply)| input.channel != reply.channel),
             request: listed(Side::Inputs, self.request)?,
             reply: listed(Side::Outputs, self.reply)?,
             decisions: Big(sites.iter().map(|(_, site)| site.decisions).sum()),
@@ -178,9 +224,15 @@ impl DecisionReader {
         let all = self.sites.values().flat_map(|site| &site.suspects);
         let mut suspects: Vec<_> = all.map(|(&input, &evidence)| (input, evidence)).collect();
         suspects.sort_by_cached_key(
-            |&(input, Evidence { inputs, without_request, moment, pc })| {
-                let dilution = inputs.saturating_mul(self.sites[&pc].decisions_with_suspects);
-                (dilution, without_request, moment, Reverse(input))
+            |&(input, Evidence { is_remote, inputs, without_request, moment, pc })| {
+                let decisions = self.sites[&pc].decisions_with_suspects[usize::from(is_remote)];
+                (
+                    is_remote,
+                    inputs.saturating_mul(decisions),
+                    without_request,
+                    moment,
+                    Reverse(input),
+                )
             },
         );
         let mut listed = HashSet::new();
@@ -216,7 +268,6 @@ impl Site {
         evidence: Evidence,
         limit: usize,
     ) {
-        self.decisions_with_suspects += 1;
         if self.weakest_wanted.is_some_and(|weakest| evidence > weakest) {
             return;
         }

@@ -10,7 +10,7 @@ use contrail_query::{Grain, Observed, Query, Range, Row, RunSet};
 use contrail_recording::{Error, Recording, Side, identities};
 
 use crate::requests::last_before;
-use crate::{AnswerReader, RUNS_MAX, RowParser, Stop, TEXT_BYTES_MAX, excerpt};
+use crate::{AnswerReader, RUN_BYTES, RUNS_MAX, RowParser, Stop, TEXT_BYTES_MAX, excerpt};
 
 /// An answer is said to hold nearly every event if it has this share of at least so many.
 const NEARLY_ALL_PERCENT: u64 = 80;
@@ -18,6 +18,8 @@ const NEARLY_ALL_EVENTS_MIN: u64 = 50;
 /// Events of any further group are counted together.
 const GROUPS_MAX: usize = 10_000;
 const WORD_BYTES_MAX: usize = 24;
+/// How many events are listed at a time. Twice as many are held, which take about 8 MB.
+const BATCH_EVENTS: usize = 1 << 15;
 
 /// The sources and the sinks of an answer, without the ties between them.
 #[derive(Debug, Default)]
@@ -50,9 +52,20 @@ pub struct Involved {
     pub nearly_all: bool,
     /// How many contain the text.
     pub matching: u64,
+    /// The first batch of them, or a later one after [`Involved::list_more`].
     pub listed: Vec<Marked>,
     pub groups: Vec<EventGroup>,
     pub cut_short: bool,
+    rest: Rest,
+}
+
+/// Where the events after a batch are to be found.
+#[derive(Debug, Default)]
+struct Rest {
+    grain: Grain,
+    runs: Vec<Range>,
+    /// How many are still to be listed, with the present batch.
+    events: usize,
 }
 
 /// An event, and the ascending offsets of its bytes that take part.
@@ -84,7 +97,7 @@ pub(crate) fn is_nearly_all(
 ) -> Result<bool, Error> {
     let Some(span) = span.filter(|_| events >= NEARLY_ALL_EVENTS_MIN) else { return Ok(false) };
     let count_before = |moment| {
-        let last = last_before(recording, side, moment, |_| true)?;
+        let last = last_before(recording, side, moment, Range::ALL)?;
         Ok::<_, Error>(last.map_or(0, |event| event.number.0 + 1))
     };
     let possible = match side {
@@ -98,6 +111,10 @@ impl Ends {
     pub fn add(&mut self, row: &Row) {
         self.sources.add(&row.sources);
         self.sinks.add(&[Range::only(row.sink)]);
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        ((self.sources.runs_held() + self.sinks.runs_held()) * RUN_BYTES) as u64
     }
 
     /// The sources and the sinks, as maximal runs.
@@ -135,8 +152,8 @@ impl Ends {
             let nearly_all = is_nearly_all(recording, side, involved.events, span)?;
             Ok(Involved { nearly_all, ..involved })
         };
-        let inputs = find(Side::Inputs, &sources, for_inputs)?;
-        let outputs = find(Side::Outputs, &sinks, for_outputs)?;
+        let inputs = find(Side::Inputs, sources, for_inputs)?;
+        let outputs = find(Side::Outputs, sinks, for_outputs)?;
         Ok([inputs, outputs])
     }
 
@@ -185,19 +202,20 @@ impl Involved {
         recording: &Recording,
         side: Side,
         grain: Grain,
-        runs: &[Range],
+        runs: Vec<Range>,
         sifting: &Sifting,
     ) -> Result<Involved, Error> {
         let (mut involved, mut channels) = (Involved::default(), HashSet::new());
         let (mut groups, mut reader) = (Groups::default(), recording.event_bytes(side));
+        let batch = sifting.limit.min(BATCH_EVENTS);
         let needs_bytes = !sifting.contains.is_empty() || sifting.grouping == Some(Grouping::Word);
         let finder = memchr::memmem::Finder::new(&sifting.contains);
-        for event in recording.events_among(side, grain, runs) {
+        for event in recording.events_among(side, grain, &runs) {
             if sifting.deadline.is_some_and(|deadline| Instant::now() > deadline) {
                 involved.cut_short = true;
                 break;
             }
-            let marked = Marked::among(event?, grain, runs);
+            let marked = Marked::among(event?, grain, &runs);
             let Event { channel, time, .. } = marked.event;
             channels.insert(channel);
             involved.events += 1;
@@ -213,23 +231,68 @@ impl Involved {
                 groups.add(group_name(grouping, &marked.event, bytes), &marked.event);
             }
             involved.listed.push(marked);
-            if involved.listed.len() / 2 > sifting.limit {
-                sifting.keep_the_first(&mut involved.listed);
+            if involved.listed.len() / 2 > batch {
+                sifting.keep_the_first(&mut involved.listed, batch);
             }
         }
-        sifting.keep_the_first(&mut involved.listed);
+        sifting.keep_the_first(&mut involved.listed, batch);
+        involved.rest = Rest { grain, runs, events: sifting.limit.min(involved.matching as usize) };
         Ok(Involved { channels: channels.len(), groups: groups.largest(sifting.limit), ..involved })
+    }
+
+    /// Replaces `listed` with the next batch, which is empty after the last. `side` and `sifting`
+    /// must be those that these were found with.
+    pub fn list_more(
+        &mut self,
+        recording: &Recording,
+        side: Side,
+        sifting: &Sifting,
+    ) -> Result<(), Error> {
+        let Rest { grain, runs, events } = &mut self.rest;
+        *events -= self.listed.len();
+        let last = std::mem::take(&mut self.listed).pop();
+        let Some(last) = last.filter(|_| *events > 0) else { return Ok(()) };
+        if sifting.order == Order::Earliest {
+            let next = identities(&last.event, *grain).last + 1;
+            runs.retain(|run| run.last >= next);
+            runs[0].first = runs[0].first.max(next);
+        }
+        let (batch, mut reader) = (BATCH_EVENTS.min(*events), recording.event_bytes(side));
+        let finder = memchr::memmem::Finder::new(&sifting.contains);
+        for event in recording.events_among(side, *grain, runs) {
+            let marked = Marked::among(event?, *grain, runs);
+            if sifting.rank(&marked) > sifting.rank(&last)
+                && (sifting.contains.is_empty() || finder.find(reader.of(&marked.event)?).is_some())
+            {
+                self.listed.push(marked);
+            }
+            if sifting.order == Order::Earliest && self.listed.len() == batch {
+                break;
+            }
+            if self.listed.len() / 2 > batch {
+                sifting.keep_the_first(&mut self.listed, batch);
+            }
+        }
+        sifting.keep_the_first(&mut self.listed, batch);
+        Ok(())
     }
 }
 
 impl Sifting {
-    fn keep_the_first(&self, events: &mut Vec<Marked>) {
-        match self.order {
-            Order::Earliest => {}
-            Order::Latest => events.sort_by_key(|one| Reverse(one.event.number)),
-            Order::Bytes => events.sort_by_key(|one| (Reverse(one.bytes()), one.event.number)),
-        }
-        events.truncate(self.limit);
+    fn keep_the_first(&self, events: &mut Vec<Marked>, count: usize) {
+        events.sort_unstable_by_key(|one| self.rank(one));
+        events.truncate(count);
+    }
+
+    /// The least is listed first, and no two events have the same.
+    fn rank(&self, marked: &Marked) -> (Reverse<u64>, u64) {
+        let number = marked.event.number.0;
+        let weight = match self.order {
+            Order::Earliest => 0,
+            Order::Latest => number,
+            Order::Bytes => marked.bytes(),
+        };
+        (Reverse(weight), number)
     }
 }
 
@@ -327,6 +390,32 @@ mod tests {
         let groups = sift(&most, Sifting { grouping: Some(Grouping::Word), ..plain }).groups;
         let groups = groups.iter().map(|group| (&group.name[..], group.events.0, group.first.0));
         assert_eq!(Vec::from_iter(groups), [("GET", 66, 1), ("PUT", 34, 0)]);
+    }
+
+    #[test]
+    fn batches_hold_every_event_once_and_in_order() {
+        let count = 3 * BATCH_EVENTS as u64;
+        let text = |index: u64| ["a", "ab", "c"][index as usize % 3].to_owned();
+        let recording = echo((0..count).map(|index| (1, text(index))));
+        for order in [Order::Earliest, Order::Latest, Order::Bytes] {
+            let (mut ends, last) = (Ends::default(), recording.facts().input_bytes - 1);
+            ends.add(&Row { sink: last, sources: vec![Range { first: 0, last }] });
+            let (contains, limit) = (b"a".into(), 2 * BATCH_EVENTS - 1);
+            let sifting = Sifting { order, contains, limit, ..Sifting::default() };
+            let found = ends.finish(&recording, &Query::default(), [Some(&sifting), None]);
+            let ([mut inputs, _], mut listed) = (found.unwrap(), Vec::new());
+            while !inputs.listed.is_empty() {
+                listed.extend(numbers(&inputs));
+                inputs.list_more(&recording, Side::Inputs, &sifting).unwrap();
+            }
+            let mut expected = Vec::from_iter((0..count).filter(|index| index % 3 < 2));
+            match order {
+                Order::Earliest => {}
+                Order::Latest => expected.reverse(),
+                Order::Bytes => expected.sort_by_key(|index| Reverse(index % 3)),
+            }
+            assert!(listed == expected[..limit], "{order:?}");
+        }
     }
 
     #[test]

@@ -23,9 +23,9 @@ pub use excerpt::event;
 pub use involved::{Ends, Involved, Marked, Sifting, is_backward};
 pub use page::PageReader;
 pub use picture::PictureReader;
-pub use requests::{reply, requests_of};
+pub use requests::{Reach, Request, reply, request_of, requests_of};
 pub use search::{Search, search};
-pub use state::{VariableError, crash, moment_of, variable};
+pub use state::{VariableError, crash, fault_of, last_message, moment_of, variable};
 pub use timeline::timeline;
 
 /// Takes in as much of an answer's canonical text as one view needs.
@@ -54,6 +54,8 @@ pub enum Stop {
 const TEXT_BYTES_MAX: usize = 256 << 20;
 /// The most runs that one view holds, at 16 bytes each.
 const RUNS_MAX: usize = 4 << 20;
+/// What a run takes while its set is sorted.
+const RUN_BYTES: usize = size_of::<contrail_query::Range>() * 3 / 2;
 /// About the most memory that one view takes.
 pub const VIEW_BYTES_MAX: u64 = (RUNS_MAX * size_of::<contrail_query::Range>()) as u64;
 

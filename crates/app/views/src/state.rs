@@ -1,16 +1,20 @@
 //! What the machine held at one moment: at a crash, or in a variable. Each replays from the last
 //! checkpoint before that moment, without taint.
 
-use contrail_api::{Big, Crash, Frame, Operand, Variable};
-use contrail_machine::{End, Fault, Instruction, InstructionCount, Memory, Op, Register, Time};
+use contrail_api::{Big, BitField, Crash, Frame, Operand, Variable};
+use contrail_machine::{
+    End, Event, Fault, Instruction, InstructionCount, Memory, Op, Register, Time,
+};
 use contrail_query::{Range, Selector, Term};
 use contrail_recording::{Error, Recording, Replay, Side};
-use contrail_symbols::{Global, GlobalError, REGISTER_NAMES, Symbols, assembly, call_stack};
+use contrail_symbols::{Bits, Global, GlobalError, REGISTER_NAMES, Symbols, assembly, call_stack};
 
 use crate::excerpt;
-use crate::requests::last_message_before;
+use crate::requests::{MESSAGE_CHANNELS, last_before};
 
 const VARIABLE_BYTES_SHOWN_MAX: u32 = 64;
+/// The one call whose buffer has a fixed length.
+const CLOCK_CALL: u32 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum VariableError {
@@ -20,12 +24,21 @@ pub enum VariableError {
     Recording(#[from] Error),
 }
 
-/// `None` if the run ended in an exit.
+/// `None` if the run ended in an exit, or has not ended.
+pub fn fault_of(recording: &Recording) -> Option<Fault> {
+    match recording.end() {
+        End::Exit { .. } | End::Fault(Fault::CutShort) => None,
+        End::Fault(fault) => Some(fault),
+    }
+}
+
+pub fn last_message(recording: &Recording) -> Result<Option<Event>, Error> {
+    last_before(recording, Side::Inputs, recording.facts().instructions, MESSAGE_CHANNELS)
+}
+
+/// `None` unless the run ended in a fault.
 pub fn crash(recording: &Recording) -> Result<Option<Crash>, Error> {
-    let fault = match recording.end() {
-        End::Exit { .. } | End::Fault(Fault::CutShort) => return Ok(None),
-        End::Fault(fault) => fault,
-    };
+    let Some(fault) = fault_of(recording) else { return Ok(None) };
     let (end, program) = (recording.facts().instructions, recording.program());
     let mut replay = replay_to(recording, InstructionCount(end.0.saturating_sub(1)))?;
     let next = |replay: &Replay| program.instruction_at(replay.machine().cpu.pc);
@@ -45,8 +58,9 @@ pub fn crash(recording: &Recording) -> Result<Option<Crash>, Error> {
         value: machine.cpu.registers[register.index()],
         variable: symbols.in_register(machine.cpu.pc, register.index()),
     };
-    let blamed = instruction.map_or(Vec::new(), |instruction| blamed_registers(fault, instruction));
-    let request = last_message_before(recording, end)?;
+    let call = machine.cpu.registers[Register::A7.index()];
+    let blamed = instruction.map_or(Vec::new(), |last| blamed_registers(fault, last, call));
+    let request = last_message(recording)?;
     Ok(Some(Crash {
         reason: fault.to_string(),
         instruction: Big(machine.cpu.instructions.0),
@@ -65,12 +79,19 @@ pub fn variable(
     name: &str,
     time: Option<Time>,
 ) -> Result<Variable, VariableError> {
-    let Global { address, size } = Global::find(recording.elf(), name)?;
+    let Global { address, size, bits } = Global::find(recording.elf(), name)?;
     let moment = moment_of(recording, time.unwrap_or(Time(u64::MAX)))?;
     let replay = replay_to(recording, moment)?;
     let bytes = replay.machine().memory.read(address, size.min(VARIABLE_BYTES_SHOWN_MAX));
-    let hex = hex::encode(bytes.expect("a global lies within memory"));
-    Ok(Variable { address: address.0, size, instruction: Big(moment.0), hex })
+    let bytes = bytes.expect("a global lies within memory");
+    let bits = bits.map(|Bits { first, count, is_signed }| {
+        let all = bytes.iter().rfold(0, |all, &byte| all << 8 | i128::from(byte));
+        let value = all >> first & ((1 << count) - 1);
+        let is_negative = is_signed && value >> (count - 1) == 1;
+        BitField { first, count, value: (value - (i128::from(is_negative) << count)).to_string() }
+    });
+    let hex = hex::encode(bytes);
+    Ok(Variable { address: address.0, size, instruction: Big(moment.0), hex, bits })
 }
 
 /// When the guest has done all that it did by `time`: at the call of the first later input, or else
@@ -86,10 +107,12 @@ pub(crate) fn replay_to(recording: &Recording, moment: InstructionCount) -> Resu
     recording.replay_from(moment, Memory::new().map_err(Error::host)?)
 }
 
-fn blamed_registers(fault: Fault, instruction: Instruction) -> Vec<Register> {
+/// `call` is the number of the call, if the instruction is one.
+fn blamed_registers(fault: Fault, instruction: Instruction, call: u32) -> Vec<Register> {
     match fault {
         Fault::Load { .. } | Fault::Store { .. } => vec![instruction.rs1],
         Fault::Fetch | Fault::Illegal if instruction.op == Op::Jalr => vec![instruction.rs1],
+        Fault::CallBuffer { .. } if call == CLOCK_CALL => vec![Register::A0],
         Fault::CallBuffer { .. } => vec![Register::A0, Register::A1],
         Fault::UnknownCall { .. } => vec![Register::A7],
         Fault::Fetch | Fault::Illegal | Fault::Breakpoint | Fault::Stopped | Fault::CutShort => {

@@ -57,13 +57,40 @@ pub struct Variable {
     pub instruction: Big,
     /// Its first 64 bytes.
     pub hex: String,
+    /// Present for a bit field. The other fields then describe the bytes that hold it, and since
+    /// taint is by byte, its sources include those of its neighbours there.
+    pub bits: Option<BitField>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BitField {
+    /// Counted from the lowest bit of the first byte.
+    pub first: u32,
+    pub count: u32,
+    /// In decimal, and perhaps negative.
+    pub value: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RequestOfReply {
     pub reply: Excerpt,
-    /// The last input on the output's channel before it. Failing that, the last message on any.
+    /// Absent unless just one input can be its request. That is on the output's channel, or on any
+    /// if no input has come on that one.
     pub request: Option<Excerpt>,
+    /// Present if several can be.
+    pub candidates: Option<Candidates>,
+    /// The latest input that can be its request.
+    pub last_input: Option<Excerpt>,
+    /// The search reached its limit, so it is unknown which earlier inputs can be the request.
+    pub cut_short: bool,
+}
+
+/// The inputs that can be a reply's request: all since its channel last had none unanswered.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Candidates {
+    pub count: Big,
+    pub first: Excerpt,
+    pub last: Excerpt,
 }
 
 /// The answer to a query about `branches`, by source line. The counts and the sets are exact. The
@@ -72,6 +99,14 @@ pub struct RequestOfReply {
 pub struct Decisions {
     /// The input whose call starts the range. It is never among the suspects.
     pub request: Option<Excerpt>,
+    /// Present in place of `request` if the range covers several inputs that can be the request.
+    /// They count as any other input does.
+    pub candidates: Option<Candidates>,
+    /// The request, or the last candidate, is on another channel than the reply.
+    pub across_channels: bool,
+    /// The range that was looked at, with both ends.
+    pub first_instruction: Big,
+    pub last_instruction: Big,
     /// The output whose call ends the range.
     pub reply: Option<Excerpt>,
     /// How many decisions read a selected input.
@@ -82,7 +117,7 @@ pub struct Decisions {
     pub line_count: u32,
     /// Those with suspects, the likeliest first, and then others in the order of the run.
     pub lines: Vec<DecisionLine>,
-    /// The answer was too long to read, so later decisions are missing.
+    /// The answer or the range was too long, so later decisions are missing.
     pub cut_short: bool,
 }
 

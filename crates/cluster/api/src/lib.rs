@@ -20,8 +20,9 @@ pub use cluster::{ClusterView, LoadPage, LoadRequest, LoadedNode, NodeLoad, Node
 pub use error::{ApiError, ErrorCode};
 pub use explanations::{Code, Explanation, ExplanationRequest, Place, Repeats, Step, StepKind};
 pub use investigation::{
-    AnswerEvents, AnswerEventsRequest, Crash, DecisionLine, Decisions, EventGroup, Frame, Grouping,
-    Operand, Order, RequestOfReply, Suspect, Variable, VariableRequest,
+    AnswerEvents, AnswerEventsRequest, BitField, Candidates, Crash, DecisionLine, Decisions,
+    EventGroup, Frame, Grouping, Operand, Order, RequestOfReply, Suspect, Variable,
+    VariableRequest,
 };
 pub use number::Big;
 pub use queries::{

@@ -80,6 +80,7 @@ impl LocalServer {
             memory_bytes: config.memory_bytes.into(),
             edition: contrail_engine::EDITION.into(),
         };
+        let times = recording.time_span().await?;
         let entry = SavedRecording {
             id: recording.id().to_string(),
             claim: String::new(),
@@ -91,8 +92,8 @@ impl LocalServer {
             chunks: recording.manifest().chunks().len() as u64,
             stored_bytes: recording.manifest().stored_bytes().into(),
             facts: run_facts(recording.facts().clone()),
-            first_time: recording.times().map(|(first, _)| first.0.into()),
-            last_time: recording.times().map(|(_, last)| last.0.into()),
+            first_time: times.map(|(first, _)| first.0.into()),
+            last_time: times.map(|(_, last)| last.0.into()),
             labels: Default::default(),
             held: false,
         };

@@ -36,6 +36,8 @@ pub struct Outline {
     pub positions: Range,
     pub instructions: Range,
     pub times: Range,
+    /// Of the channels that carry messages, and of the clock and random bytes.
+    pub channels: [Option<Range>; 2],
 }
 
 /// Goes through the events of some blocks of an index, fetching one block ahead.
@@ -107,8 +109,8 @@ impl Recording {
     /// One for each block of the index, in order. They come from the manifest, at no cost.
     pub fn outlines(&self, side: Side) -> impl Iterator<Item = Outline> {
         self.contents().log(side).index.iter().map(|block| {
-            let Summary { numbers, positions, instructions, times, .. } = block.summary;
-            Outline { numbers, positions, instructions, times }
+            let Summary { numbers, positions, instructions, times, channels, .. } = block.summary;
+            Outline { numbers, positions, instructions, times, channels }
         })
     }
 
@@ -142,6 +144,13 @@ impl Recording {
             len: self.contents().log(side).bytes.len(),
             reader: self.log_reader(side),
         }
+    }
+}
+
+impl Outline {
+    /// False only if none of its events is on any of these channels.
+    pub fn may_hold(&self, channels: Range) -> bool {
+        self.channels.iter().flatten().any(|own| own.overlaps(channels))
     }
 }
 

@@ -125,7 +125,8 @@ impl Manifest {
         &self.facts
     }
 
-    /// The times of the first event and of the last, if there are any.
+    /// The times of the first event and of the last, if there are any. The first may be 0, so a run
+    /// is dated by [`time_span`](Self::time_span).
     pub fn times(&self) -> Option<(Time, Time)> {
         let blocks = || self.contents.inputs.index.iter().chain(self.contents.outputs.index.iter());
         let first = blocks().map(|block| block.summary.times.first).min()?;

@@ -3,7 +3,7 @@
 use std::{ops::Range, path::Path, sync::Arc};
 
 use contrail_jit::Native;
-use contrail_machine::{End, InstructionCount, LoadError, PAGE_SIZE, Program, Time};
+use contrail_machine::{End, InstructionCount, LoadError, PAGE_SIZE, Program};
 use object_store::ObjectStore;
 
 use crate::{
@@ -163,11 +163,6 @@ impl Recording {
 
     pub(crate) fn native(&self) -> &Native {
         &self.0.native
-    }
-
-    /// The times of the first event and of the last, if there are any.
-    pub fn times(&self) -> Option<(Time, Time)> {
-        self.0.manifest.times()
     }
 
     /// Ascending from 0, and each below the run's length: so a run of no instructions has none.

@@ -107,7 +107,7 @@ impl Queue {
 /// Cuts `time` into ever longer parts. An early match on one side then need not wait for the whole
 /// of the other side to be searched.
 fn windows(recording: &Recording, time: Range) -> Vec<Range> {
-    let (start, end) = recording.times().unwrap_or_default();
+    let (start, end) = recording.manifest().times().unwrap_or_default();
     let (start, end) = (time.first.max(start.0), time.last.min(end.0));
     let cuts = [256, 16].map(|parts| start + end.saturating_sub(start) / parts);
     let lasts = cuts.into_iter().filter(|&cut| cut < end).chain([time.last]);

@@ -12,7 +12,8 @@ use serde_json::Value;
 use crate::{
     advice,
     exit::bad_input,
-    influence::{first_selected, tell_entries, with_requests},
+    found::tell_with_request,
+    influence::first_selected,
     listing::{Entry, Style},
     local::{self, Resources},
     output, progress, remote, story,
@@ -103,8 +104,9 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             format!("`contrail why {rec} --output {number}` shows the decisions that led to it.");
         format!("No flow under policy {policy}.\n{}", advice::after_nothing(policy, &next))
     };
-    let ends = tell_entries(&with_requests(&recording, vec![input, output])?, &Style::default());
-    output::line(format!("{ends}\n{verdict}"))
+    let [input, output] =
+        [input, output].map(|end| tell_with_request(&recording, end, &Style::default()));
+    output::line(format!("{}{}\n{verdict}", input?, output?))
 }
 
 /// The event, with its byte marked if one was named.

@@ -2,10 +2,10 @@
 
 use bytesize::ByteSize;
 use contrail_api::{Big, Crash, Graph, GraphState};
-use contrail_machine::{End, Fault, RANDOM_CHANNEL, Time};
+use contrail_machine::{End, Fault};
 use contrail_node::describe_graph;
-use contrail_query::{Policy, Range, Selector, Term};
-use contrail_recording::{Facts, Recording, Side};
+use contrail_query::Policy;
+use contrail_recording::{Facts, Recording};
 use indicatif::HumanCount;
 use serde::Serialize;
 
@@ -55,10 +55,10 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         None => local_graphs(&arguments.target).await?,
     };
     if arguments.json {
-        let description = Description { crash, ..Description::of(&recording) };
+        let description = Description { crash, ..Description::of(&recording).await? };
         return output::json(&WithGraphs { description, graphs });
     }
-    output::line(text(&recording)?)?;
+    output::line(text(&recording).await?)?;
     for graph in graphs.iter().filter(|graph| graph.state != GraphState::Absent) {
         output::line(format!("{:14}{}: {}", "graph", graph.policy, link::describe(graph)))?;
     }
@@ -83,15 +83,15 @@ async fn local_graphs(target: &Target) -> anyhow::Result<Vec<Graph>> {
 }
 
 impl Description<'_> {
-    pub(super) fn of(recording: &Recording) -> Description<'_> {
+    pub(super) async fn of(recording: &Recording) -> anyhow::Result<Description<'_>> {
         let (exit_code, fault) = match recording.end() {
             End::Exit { code } => (Some(code), None),
             End::Fault(Fault::CutShort) => (None, None),
             End::Fault(fault) => (None, Some(fault.to_string())),
         };
         let (first_time, last_time) =
-            recording.times().map(|(first, last)| (Big(first.0), Big(last.0))).unzip();
-        Description {
+            recording.time_span().await?.map(|(first, last)| (Big(first.0), Big(last.0))).unzip();
+        Ok(Description {
             id: recording.id().to_string(),
             facts: recording.facts(),
             exit_code,
@@ -101,14 +101,14 @@ impl Description<'_> {
             last_time,
             checkpoints: recording.checkpoints().len(),
             stored_bytes: recording.manifest().stored_bytes(),
-        }
+        })
     }
 }
 
-pub(super) fn text(recording: &Recording) -> anyhow::Result<String> {
+pub(super) async fn text(recording: &Recording) -> anyhow::Result<String> {
     let facts = recording.facts();
     let events = |count, bytes| format!("{} ({})", HumanCount(count), ByteSize(bytes));
-    let times = times_of_traffic(recording)?.map_or("no events".into(), |(first, last)| {
+    let times = recording.time_span().await?.map_or("no events".into(), |(first, last)| {
         format!("{} to {} UTC", words::time(first), words::time(last))
     });
     let end = match recording.end() {
@@ -132,13 +132,4 @@ pub(super) fn text(recording: &Recording) -> anyhow::Result<String> {
         ),
     ];
     Ok(lines.map(|(name, value)| format!("{name:14}{value}")).join("\n"))
-}
-
-/// The run's clock stands at 0 until the first message, which says nothing of when it ran.
-fn times_of_traffic(recording: &Recording) -> anyhow::Result<Option<(Time, Time)>> {
-    let Some((Time(0), last)) = recording.times() else { return Ok(recording.times()) };
-    let channels = Range { first: 0, last: u64::from(RANDOM_CHANNEL.0) - 1 };
-    let messages = Selector { terms: vec![Term { channels, ..Term::EVERYTHING }] };
-    let first = recording.events(Side::Inputs, &messages).next().transpose()?;
-    Ok(Some((first.map_or(Time(0), |message| message.time), last)))
 }

@@ -186,8 +186,8 @@ impl Destination {
             _ => anyhow::Error::new(error).context(failed(&place)),
         })?;
         match (self.json, &self.out) {
-            (true, _) => output::json(&info::Description::of(&recording)),
-            (false, Some(_)) => output::line(info::text(&recording)?),
+            (true, _) => output::json(&info::Description::of(&recording).await?),
+            (false, Some(_)) => output::line(info::text(&recording).await?),
             (false, None) => output::line(recording.id()),
         }
     }

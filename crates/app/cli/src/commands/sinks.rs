@@ -1,8 +1,9 @@
 //! `contrail sinks`
 
-use contrail_machine::Time;
-use contrail_query::{Observed, Range, Selector};
+use contrail_machine::{InstructionCount, Time};
+use contrail_query::{Observed, Range};
 use contrail_recording::{Recording, Side};
+use contrail_views::Request;
 use indicatif::HumanCount;
 
 use crate::{
@@ -50,7 +51,7 @@ async fn comparisons(
     most_instructions: u64,
     options: Options,
 ) -> anyhow::Result<()> {
-    let (asked, input) = options.asked(recording, Side::Inputs, numbers)?;
+    let (sources, input) = options.asked(recording, Side::Inputs, numbers)?;
     let Options { policy, filter, style, local, .. } = options;
     let times = filter.term()?.time;
     let moment = |time| contrail_views::moment_of(recording, Time(time));
@@ -59,9 +60,10 @@ async fn comparisons(
     let wanted_end = moment(times.last)?.max(first);
     let last = wanted_end.0.min(first.0.saturating_add(most_instructions - 1));
 
-    let (sources, instructions) = (Selector { terms: vec![asked] }, Range { first: first.0, last });
-    let question = Question { target, recording, sources, instructions, policy };
-    let mut decisions = question.ask(&local, &style).await?;
+    let (instructions, request) = (Range { first: first.0, last }, Request::Absent);
+    let question = Question { target, recording, sources, instructions, request, policy };
+    let mut decisions = question.ask(local, &style).await?;
+    decisions.cut_short |= last < wanted_end.0;
     // The only input that these decisions can have read is the one that was asked about.
     decisions.lines.iter_mut().for_each(|line| line.suspects.clear());
     decisions.lines.sort_by_key(|line| line.instruction.0);
@@ -69,18 +71,19 @@ async fn comparisons(
         return output::json(&decisions);
     }
 
-    let moments = [first, contrail_machine::InstructionCount(last)];
+    let moments = [decisions.first_instruction, decisions.last_instruction]
+        .map(|moment| InstructionCount(moment.0));
     let [from, to] = recording.times_at(&moments)?[..] else { unreachable!("one for each moment") };
     let mut text = format!(
         "{}\nRead by {} on {} under policy {policy},\nin the {} instructions from {} to {}.\n",
         style.text(&input),
         counted(decisions.decisions.0, "decision"),
         counted(decisions.line_count.into(), "line"),
-        HumanCount(last - first.0),
+        HumanCount(moments[1].0 - moments[0].0),
         words::time(from),
         words::time(to),
     );
-    if last < wanted_end.0 {
+    if decisions.cut_short {
         text += "Later decisions were not looked at; --from moves the window.\n";
     }
     text.push('\n');

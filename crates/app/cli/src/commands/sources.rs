@@ -1,7 +1,7 @@
 //! `contrail sources`
 
 use anyhow::anyhow;
-use contrail_api::Variable;
+use contrail_api::{BitField, Variable};
 use contrail_machine::{InstructionCount, Time};
 use contrail_query::{Observed, Range};
 use contrail_recording::{Recording, Side};
@@ -11,7 +11,7 @@ use indicatif::HumanCount;
 use crate::{
     crash,
     exit::bad_input,
-    influence::{self, State, crash_of},
+    influence::{self, State, expect_a_fault},
     target::Target,
     values,
     words::counted,
@@ -56,7 +56,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn at_the_fault(target: &Target, recording: &Recording) -> anyhow::Result<State> {
-    let crash = crash_of(recording)?;
+    expect_a_fault(recording)?;
+    let crash = contrail_views::crash(recording)?.expect("it ended in a fault");
     let registers: Vec<Range> =
         crash.operands.iter().map(|one| Range::only(one.number.into())).collect();
     let next =
@@ -87,7 +88,10 @@ fn of_variable(recording: &Recording, name: &str, time: Option<Time>) -> anyhow:
         "{name}  {} at {address:#x}  after {} instructions\n    {}\n",
         counted(size.into(), "byte"),
         HumanCount(instruction.0),
-        value(&hex::decode(&variable.hex)?, size),
+        match &variable.bits {
+            Some(bits) => value_of_bits(bits),
+            None => value(&hex::decode(&variable.hex)?, size),
+        },
     );
     Ok(State {
         observed: Observed::state(InstructionCount(instruction.0), &[], &[memory]),
@@ -113,4 +117,12 @@ fn value(bytes: &[u8], size: u32) -> String {
         signed @ ..0 => format!("{number}, or {signed}, or {escaped}"),
         _ => format!("{number}, or {escaped}"),
     }
+}
+
+fn value_of_bits(BitField { first, count, value }: &BitField) -> String {
+    format!(
+        "{value}, in {} from bit {first}\nTaint is by byte, so its sources include those of the \
+         fields that share its bytes.",
+        counted((*count).into(), "bit")
+    )
 }

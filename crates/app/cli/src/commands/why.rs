@@ -1,17 +1,18 @@
 //! `contrail why`
 
-use anyhow::anyhow;
-use contrail_api::{Decisions, Excerpt};
-use contrail_machine::InstructionCount;
-use contrail_query::{Policy, Range, Term};
+use anyhow::bail;
+use contrail_api::{Candidates, Decisions};
+use contrail_machine::Event;
+use contrail_query::{Observed, Policy, Range, Term};
 use contrail_recording::{Recording, Side};
+use contrail_views::{Reach, Request, last_message, request_of};
 use indicatif::HumanCount;
 
 use crate::{
     advice::POLICY_HELP,
     decisions::{self, Question},
     exit::bad_input,
-    influence::{crash_of, first_selected},
+    influence::{expect_a_fault, first_selected},
     listing::{Entry, Filter, Style},
     local::Local,
     output,
@@ -34,6 +35,9 @@ pub(crate) struct Arguments {
     /// Ask about the fault that ended the run
     #[arg(long, group = "subject")]
     fault: bool,
+    /// Take this input for its request [default: cover every input that can be]
+    #[arg(long, value_name = "N", value_parser = values::count, conflicts_with = "instructions")]
+    request: Option<u64>,
     /// Look at this many instructions before it [default: all since its request]
     #[arg(long, value_name = "N", value_parser = values::positive_count)]
     instructions: Option<u64>,
@@ -48,56 +52,88 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { target, output, instructions, policy, filter, style, local, .. } = arguments;
+    let Arguments { target, output, request, instructions, policy, filter, style, local, .. } =
+        arguments;
     let recording = target.open().await?;
-    let (request, InstructionCount(last)) = ends(&recording, output)?;
-    let first = match (instructions, request) {
-        (Some(instructions), _) => last.saturating_sub(instructions),
-        (None, Some(request)) => request.instruction.0,
-        (None, None) => {
-            let problem =
-                "no message came shortly before it; say how far back to look with --instructions";
-            return Err(bad_input(anyhow!(problem)));
-        }
+    let reply = output.map(|number| event(&recording, Side::Outputs, number)).transpose()?;
+    if reply.is_none() {
+        expect_a_fault(&recording)?;
+    }
+    let last = reply.map_or(recording.facts().instructions, |reply| reply.instruction).0;
+    let request = match (request, instructions, reply) {
+        (Some(number), ..) => Request::One(event(&recording, Side::Inputs, number)?),
+        (None, Some(_), _) => Request::Absent,
+        (None, None, Some(reply)) => request_of(&recording, reply, Reach::WHOLE_RUN)?,
+        (None, None, None) => last_message(&recording)?.map_or(Request::Absent, Request::One),
+    };
+    let first = match instructions {
+        Some(instructions) => last.saturating_sub(instructions),
+        None => start_of(request, last).map_err(bad_input)?,
     };
     let question = Question {
         target: &target,
         recording: &recording,
         sources: contrail_query::Selector { terms: vec![filter.term()?] },
         instructions: Range { first, last },
+        request,
         policy,
     };
-    let decisions = question.ask(&local, &style).await?;
+    let decisions = question.ask(local, &style).await?;
     match style.json {
         true => output::json(&decisions),
-        false => output::line(tell(&decisions, last - first, &style).trim_end()),
+        false => output::line(tell(&decisions, &style).trim_end()),
     }
 }
 
-/// The request, and the moment of the output or of the fault.
-fn ends(
-    recording: &Recording,
-    output: Option<u64>,
-) -> anyhow::Result<(Option<Excerpt>, InstructionCount)> {
-    let Some(number) = output else {
-        return Ok((crash_of(recording)?.request, recording.facts().instructions));
-    };
+fn event(recording: &Recording, side: Side, number: u64) -> anyhow::Result<Event> {
     let term = Term { events: Range::only(number), ..Term::EVERYTHING };
-    let reply = first_selected(recording, Side::Outputs, term)?.event;
-    let request = contrail_views::reply(recording, reply.number)?.and_then(|pair| pair.request);
-    Ok((request, reply.instruction))
+    Ok(first_selected(recording, side, term)?.event)
 }
 
-fn tell(decisions: &Decisions, instructions: u64, style: &Style) -> String {
-    let Decisions { request, reply, inputs, line_count, lines, .. } = decisions;
-    let mut text: String = [request, reply]
-        .into_iter()
-        .flatten()
-        .map(|event| style.text(&Entry::from(event)))
-        .collect();
+/// Where a range that ends at instruction `last` must start, to cover the request.
+fn start_of(request: Request, last: u64) -> anyhow::Result<u64> {
+    match request {
+        Request::One(input) if input.instruction.0 > last => {
+            bail!("input {} came later, so it cannot be the request", input.number)
+        }
+        Request::Several { first, last: latest, count }
+            if last - first.instruction.0 >= Observed::BRANCH_INSTRUCTIONS_MAX =>
+        {
+            bail!(
+                "its request can be any of {count} inputs, from input {} to input {}, and one \
+                 question cannot cover them all; choose one with --request, or a range with \
+                 --instructions",
+                first.number,
+                latest.number
+            )
+        }
+        Request::One(first) | Request::Several { first, .. } => Ok(first.instruction.0),
+        Request::Absent | Request::CutShort { .. } => {
+            bail!("no message came before it; say how far back to look with --instructions")
+        }
+    }
+}
+
+fn tell(decisions: &Decisions, style: &Style) -> String {
+    let Decisions { request, candidates, reply, inputs, line_count, lines, .. } = decisions;
+    let ends = candidates.iter().flat_map(|candidates| [&candidates.first, &candidates.last]);
+    let mut text: String =
+        ends.chain(request).chain(reply).map(|event| style.text(&Entry::from(event))).collect();
+    if decisions.across_channels {
+        text += "\nThe range begins with a message of another channel than the reply's.";
+    }
+    if let Some(Candidates { count, first, last }) = candidates {
+        text += &format!(
+            "\nThe request can be any of {}, from input {} to input {}. This covers them all, and \
+             --request chooses one.",
+            counted(count.0, "input"),
+            first.number.0,
+            last.number.0,
+        );
+    }
     text += &format!(
         "\nIn {} instructions, {} on {} read an input.\n",
-        HumanCount(instructions),
+        HumanCount(decisions.last_instruction.0 - decisions.first_instruction.0),
         counted(decisions.decisions.0, "decision"),
         counted((*line_count).into(), "line"),
     );

@@ -66,7 +66,7 @@ fn sources_point_at_the_bytes_involved() {
 output 30  2023-11-14 22:13:20.000  channel 1  bytes 1-2 of 3
     -60
      ^^
-    in reply to input 79: ADD n51 -60
+    in reply to one of 16 inputs, from input 9 to input 79: ADD n51 -60
 
 Influenced by 2 bytes of 1 input under policy table,
 on 1 channel, at 2023-11-14 22:13:20.000:
@@ -134,7 +134,9 @@ fn a_run_is_dated_from_its_first_message() {
     let case = contrail_testkit::conformance::cases().into_iter().find(|case| case.name == "calls");
     let folder = Folder::with_guest(&case.unwrap().guest);
     folder.ok("contrail record guest.elf --traffic traffic.bin --out rec");
-    assert_eq!(folder.json("contrail info rec --json")["first_time"], "0");
+    let first_message =
+        &folder.json("contrail events rec --inputs --channel 0-1000 --json")["events"][0];
+    assert_eq!(folder.json("contrail info rec --json")["first_time"], first_message["time"]);
     let shown = folder.ok("contrail info rec");
     assert!(shown.contains("time          2023-11-14"), "{shown}");
 }

@@ -11,6 +11,7 @@ mod harness;
 mod live;
 mod programs;
 mod questions;
+mod requests;
 mod resources;
 mod tables;
 mod tutorial;

@@ -10,27 +10,35 @@ use crate::{bad_input::BAD_INPUT, harness::Folder};
 const DAY: [&str; 9] =
     ["A1 250", "A2 700", "A3 40", "L0 500", "V1 1", "T0 ", "F2 ", "N0 12", "C0 "];
 
+const KIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../guests/kit");
+pub(crate) const RECORD: &str = "contrail record shop.elf --traffic traffic.bin --out";
+
 /// A folder with `rec`, in which the shop gets one request each second.
 fn shop(requests: &[impl AsRef<str>], then: &str) -> Folder {
-    let (folder, kit) =
-        (Folder::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../../guests/kit"));
-    let mut traffic = Vec::new();
-    let mut writer = TrafficWriter::new(&mut traffic).unwrap();
-    for (second, request) in (0..).zip(requests) {
-        let (time, bytes) = (Time(second * 1_000_000_000), request.as_ref().into());
-        writer.write(&Message { time, channel: Channel(7), bytes }).unwrap();
-    }
-    drop(writer);
-    folder.write("traffic.bin", traffic);
-    folder.write("shop.c", include_str!("shop.c"));
-    folder.ok(&format!(
-        "'{kit}/build' -o shop.elf shop.c && '{kit}/embed-sources' shop.elf shop.c && {then} && \
-         contrail record shop.elf --traffic traffic.bin --out rec --checkpoint-every 50"
-    ));
+    let messages = (0..).zip(requests).map(|(second, request)| (second, 7, request.as_ref()));
+    let folder = built(include_str!("shop.c"), &Vec::from_iter(messages));
+    folder.ok(&format!("{then} && {RECORD} rec --checkpoint-every 50"));
     folder
 }
 
-fn each<'a>(list: &'a Value, pointer: &str) -> Vec<&'a Value> {
+/// A folder for [`RECORD`]. Each message has its second, its channel and its text.
+pub(crate) fn built(source: &str, messages: &[(u64, u32, &str)]) -> Folder {
+    let folder = Folder::new();
+    let mut traffic = Vec::new();
+    let mut writer = TrafficWriter::new(&mut traffic).unwrap();
+    for &(second, channel, text) in messages {
+        let (time, channel) = (Time(second * 1_000_000_000), Channel(channel));
+        writer.write(&Message { time, channel, bytes: text.into() }).unwrap();
+    }
+    drop(writer);
+    folder.write("traffic.bin", traffic);
+    folder.write("shop.c", source);
+    folder
+        .ok(&format!("'{KIT}/build' -o shop.elf shop.c && '{KIT}/embed-sources' shop.elf shop.c"));
+    folder
+}
+
+pub(crate) fn each<'a>(list: &'a Value, pointer: &str) -> Vec<&'a Value> {
     list.as_array().unwrap().iter().map(|item| item.pointer(pointer).unwrap()).collect()
 }
 
@@ -124,17 +132,22 @@ fn a_stripped_guest_has_no_variables_but_its_crash_is_still_traced() {
 fn why_finds_the_request_that_voided_a_row_and_those_behind_a_choice() {
     let folder = shop(&DAY, "true");
     assert_eq!(sources(&folder, "--output 0"), json!(["A2 700", "A3 40"]));
-    for (output, line, inputs) in
-        [(0, "order->is_void", &["4"][..]), (1, "> shop.limit", &["3", "1"])]
-    {
+    for (output, line, inputs) in [
+        ("0 --request 5", "order->is_void", &["4"][..]),
+        ("1 --request 6", "> shop.limit", &["3", "1"]),
+    ] {
         let why = folder.json(&format!("contrail why rec --output {output} --json"));
         let first = &why["lines"][0];
         assert!(first["code"]["text"].as_str().unwrap().contains(line), "{why}");
         assert_eq!(each(&first["suspects"], "/input/number"), inputs);
         assert_eq!(why["inputs"], inputs.len().to_string());
     }
-    let told = folder.ok("contrail why rec --output 1 --limit 1");
+    let told = folder.ok("contrail why rec --output 1 --request 6 --limit 1");
     assert!(told.contains("is a guess") && told.contains("... and 1 more"), "{told}");
+    // Most of the shop's messages get no reply, so unless one is named, each can be the request.
+    let why = folder.json("contrail why rec --output 1 --json");
+    assert_eq!(each(&why["lines"][0]["suspects"], "/input/number"), ["3", "1"]);
+    assert_eq!((&why["request"], &why["candidates"]["count"]), (&Value::Null, &json!("7")));
 
     let compared = folder.json("contrail sinks rec --input 4 --compared --from 5e9 --json");
     assert_eq!(each(&compared["lines"], "/code/function"), ["total"]);
@@ -178,4 +191,69 @@ fn a_large_answer_is_called_large_and_can_be_sifted() {
     let found = &folder.json(&format!("{all} --contains {word} --sort latest --json"))["inputs"];
     assert_eq!(found["matching"], groups[0]["events"]);
     assert!(each(&found["listed"], "/number").is_sorted_by(|a, b| a.as_u64() > b.as_u64()));
+}
+
+/// The marked bytes of each input of an answer.
+fn marked(folder: &Folder, options: &str) -> Vec<String> {
+    let answer = folder.json(&format!("contrail sources rec {options} --json"));
+    let of_input = |input: &Value| {
+        let [first, last] = [0, 1].map(|end| input["marked"][0][end].as_u64().unwrap() as usize);
+        input["text"].as_str().unwrap()[first..=last].to_owned()
+    };
+    answer["inputs"]["listed"].as_array().unwrap().iter().map(of_input).collect()
+}
+
+#[test]
+fn a_text_is_looked_for_in_each_event_of_a_range() {
+    let texts = ["no fault", "ERROR 17", "18 ERROR", "19 ERROR", "20 is ok"];
+    let folder = built("int main(void) {}", &texts.map(|text| (0, 1, text)));
+    folder.write("shop.elf", contrail_testkit::echo_elf(8));
+    folder.ok(&format!("{RECORD} rec"));
+    assert_eq!(marked(&folder, "--output 1-2 --text ERROR"), ["ERROR"; 2]);
+    assert_eq!(marked(&folder, "--output 0- --text ERROR"), ["ERROR"; 3]);
+    folder.fails("contrail sources rec --output 0- --text absent", 2, &["none of those outputs"]);
+}
+
+#[test]
+fn a_window_of_comparisons_that_ends_early_says_so_in_json_too() {
+    let folder = shop(&DAY, "true");
+    let compared = "contrail sinks rec --input 4 --compared";
+    assert_eq!(folder.json(&format!("{compared} --json"))["cut_short"], false);
+    assert_eq!(folder.json(&format!("{compared} --instructions 9 --json"))["cut_short"], true);
+    assert!(folder.ok(&format!("{compared} --instructions 9")).contains("were not looked at"));
+}
+
+#[test]
+fn a_bit_field_is_shown_without_its_neighbours() {
+    let source =
+        "struct { char pad; unsigned zone : 3, lane : 9; int tilt : 4; } parcel = {1, 5, 300, -2};
+                  int main(void) { __asm__ volatile(\"\" :: \"r\"(&parcel) : \"memory\"); }";
+    let folder = built(source, &[]);
+    for version in [4, 5] {
+        folder.ok(&format!(
+            "'{KIT}/build' -gdwarf-{version} -o shop.elf shop.c && {RECORD} {version}"
+        ));
+        for (field, value) in [("zone", "5, in"), ("lane", "300, in"), ("tilt", "-2, in")] {
+            let told = folder.ok(&format!("contrail sources {version} --variable parcel.{field}"));
+            assert!(told.contains(&format!("\n    {value}")), "DWARF {version}: {told}");
+        }
+    }
+}
+
+#[test]
+fn a_bad_buffer_is_blamed_only_on_the_registers_that_its_call_reads() {
+    for (call, blamed) in [(3, "A"), (4, "AB")] {
+        let source = format!(
+            r#"#include <contrail.h>
+            unsigned char in[2];
+            int main(void) {{
+                contrail_recv(in, 2);
+                __asm__ volatile("lbu a0, 0(%0); lbu a1, 1(%0); li a7, {call}; ecall"
+                                 :: "r"(in) : "a0", "a1", "a7", "memory");
+            }}"#
+        );
+        let folder = built(&source, &[(0, 1, "AB")]);
+        folder.ok(&format!("{RECORD} rec"));
+        assert_eq!(marked(&folder, "--fault"), [blamed]);
+    }
 }

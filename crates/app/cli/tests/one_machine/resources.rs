@@ -55,6 +55,18 @@ fn bench_times_every_way_and_each_phase() {
 }
 
 #[test]
+fn memory_bounds_a_listing_of_every_event() {
+    let folder = echoed(100_000, 16);
+    for options in ["--json", "--sort latest"] {
+        let sources = format!("sources rec --output 0- --all --jobs 2 --memory 192MiB {options}");
+        let peak_mebibytes: u64 = folder.ok(&weighed(&sources)).parse().unwrap();
+        assert!(peak_mebibytes <= 192, "{options}: {peak_mebibytes} MiB");
+    }
+    let answer = folder.json("contrail sources rec --output 0-39999 --all --json");
+    assert_eq!(answer["outputs"]["listed"][39_999]["request"]["number"], 39_999);
+}
+
+#[test]
 fn memory_bounds_the_engines_whole_process() {
     const LIMIT_MEBIBYTES: u64 = 192;
     for guest in ["routing", "blowup"] {

@@ -11,7 +11,7 @@ use contrail_api::{
 use contrail_machine::{EventNumber, Time};
 use contrail_query::{Grain, Observed};
 use contrail_recording::Side;
-use contrail_views::{DecisionReader, Ends, Sifting, Stop};
+use contrail_views::{DecisionReader, Ends, Reach, Sifting, Stop};
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path, malformed};
@@ -67,7 +67,7 @@ async fn variable(
     variable.map(Json).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))
 }
 
-/// An output, and the input that it is taken to answer.
+/// An output, and the inputs that it can answer.
 #[utoipa::path(get, path = "/v1/recordings/{id}/replies/{number}", tag = "views",
     params(("id" = String, Path), ("number" = Big, Path)),
     responses((status = OK, body = RequestOfReply), (status = "default", body = ApiError)))]
@@ -138,6 +138,10 @@ async fn answer_decisions(
     turn.make(&*service, reading.recording.id(), move || {
         let mut reader =
             DecisionReader::new(&reading.recording, span, LISTED_MAX).map_err(unreadable)?;
+        if let Some(reply) = reader.reply() {
+            let request = contrail_views::request_of(&reading.recording, reply, Reach::VIEW);
+            reader.consider(request.map_err(unreadable)?);
+        }
         let mut wants_more = Ok(true);
         let stop = reading.feed(&mut |line: &str| {
             wants_more = reader.add_line(line, |moment| sites.pc_at(moment));

@@ -60,7 +60,8 @@ async fn timeline(
 ) -> Result<Json<Timeline>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
     let recording = service.open(parse("recording ID", &id)?).await?;
-    let (first, last) = recording.times().map_or((0, 0), |(first, last)| (first.0, last.0));
+    let span = recording.time_span().await.map_err(unreadable)?;
+    let (first, last) = span.map_or((0, 0), |(first, last)| (first.0, last.0));
     let times = range("time", from.map_or(first, |from| from.0), to.map_or(last, |to| to.0))?;
     turn.make(&*service, recording.id(), move || {
         contrail_views::timeline(&recording, times).map_err(unreadable)

@@ -1,0 +1,243 @@
+//! Printing the events of an answer as they are read, since there may be more than memory holds.
+
+use std::io::Write;
+
+use contrail_api::{Big, EventGroup};
+use contrail_machine::{Event, EventNumber};
+use contrail_query::Query;
+use contrail_recording::{EventBytes, Recording, Side};
+use contrail_views::{Involved, Marked, Reach, Request, Sifting, requests_of};
+use indicatif::HumanCount;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::{
+    advice,
+    listing::{Entry, Style, noun},
+    output,
+    words::{self, counted},
+};
+
+/// The events of one side that take part in an answer.
+pub(crate) struct Found {
+    pub(crate) side: Side,
+    pub(crate) involved: Involved,
+    pub(crate) sifting: Sifting,
+}
+
+/// An event, and if it is a reply, what is known of its request.
+#[derive(Serialize)]
+struct Listed {
+    #[serde(flatten)]
+    entry: Entry,
+    #[serde(flatten)]
+    origin: Option<Origin>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Origin {
+    Request(Entry),
+    Candidates { count: u64, first: EventNumber, last: Entry },
+    RequestSearchCutShort { last_input: Option<Entry> },
+}
+
+/// Prints the object `head`, with a further key for each of the `sides`.
+pub(crate) fn print_json(
+    recording: &Recording,
+    head: Value,
+    sides: impl IntoIterator<Item = Found>,
+) -> anyhow::Result<()> {
+    output::buffered(|out| {
+        write!(out, "{}", left_open(&head))?;
+        for found in sides {
+            write!(out, ",\n\"{}s\":{},\"listed\":[", found.side, left_open(&found.totals()))?;
+            let mut separator = "\n";
+            found.for_each(recording, |listed| {
+                out.write_all(std::mem::replace(&mut separator, ",\n").as_bytes())?;
+                Ok(serde_json::to_writer(&mut *out, &listed).map_err(std::io::Error::from)?)
+            })?;
+            write!(out, "\n]}}")?;
+        }
+        Ok(writeln!(out, "}}")?)
+    })
+}
+
+pub(crate) fn tell_with_request(
+    recording: &Recording,
+    entry: Entry,
+    style: &Style,
+) -> anyhow::Result<String> {
+    let request = requests(recording, entry.side, vec![entry.event])?[0];
+    let origin = Origin::read(&mut recording.event_bytes(Side::Inputs), request)?;
+    Ok(Listed { entry, origin }.text(style))
+}
+
+impl Found {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.involved.events == 0
+    }
+
+    /// The answer in words. `next` is the question to offer if it is empty.
+    pub(crate) async fn print_text(
+        self,
+        recording: &Recording,
+        query: &Query,
+        next: &str,
+        style: &Style,
+    ) -> anyhow::Result<()> {
+        let Involved { events, bytes, channels, times, nearly_all, matching, .. } = self.involved;
+        let (policy, noun) = (query.policy, noun(self.side));
+        let verb = if self.side == Side::Inputs { "Influenced by" } else { "Touched" };
+        let Some((first, last)) = times else {
+            let advice = match contrail_views::is_backward(recording, query).await? {
+                true => advice::BACKWARD.into(),
+                false => advice::after_nothing(policy, next),
+            };
+            return output::line(format!("{verb} no {noun} under policy {policy}.\n{advice}"));
+        };
+        let when = match [first, last].map(words::time) {
+            [first, last] if first == last => format!("at {first}"),
+            [first, last] => format!("from {first} to {last}"),
+        };
+        output::line(format!(
+            "{verb} {} of {} under policy {policy},\non {}, {when}:",
+            counted(bytes, "byte"),
+            counted(events, noun),
+            counted(channels as u64, "channel"),
+        ))?;
+        if nearly_all {
+            output::line(advice::after_nearly_all(policy, noun))?;
+        }
+        if !self.sifting.contains.is_empty() {
+            let contains = String::from_utf8_lossy(&self.sifting.contains);
+            output::line(format!("{} of them with {contains:?}.", HumanCount(matching)))?;
+        }
+        if matching == 0 {
+            return Ok(());
+        }
+        output::line("")?;
+        match self.sifting.grouping {
+            Some(_) => self.print_groups(),
+            None => self.print_list(recording, style),
+        }
+    }
+
+    pub(crate) fn print_list(self, recording: &Recording, style: &Style) -> anyhow::Result<()> {
+        let mut rest = self.involved.matching;
+        output::buffered(|out| {
+            self.for_each(recording, |listed| {
+                rest -= 1;
+                Ok(out.write_all(listed.text(style).as_bytes())?)
+            })
+        })?;
+        match rest {
+            0 => Ok(()),
+            _ => output::line(format!(
+                "... and {rest} more; --limit or --all lists them, and --contains, --sort or --group sifts them"
+            )),
+        }
+    }
+
+    fn print_groups(&self) -> anyhow::Result<()> {
+        let (mut rest, noun) = (self.involved.matching, noun(self.side));
+        for EventGroup { name, events, first } in &self.involved.groups {
+            rest -= events.0;
+            let events = HumanCount(events.0).to_string();
+            output::line(format!("{events:>12}  {name:<24}  the first is {noun} {}", first.0))?;
+        }
+        match rest {
+            0 => Ok(()),
+            _ => output::line(format!(
+                "... and {rest} more in smaller groups; --limit or --all lists them"
+            )),
+        }
+    }
+
+    fn totals(&self) -> Value {
+        let Involved { events, bytes, channels, times, nearly_all, matching, groups, .. } =
+            &self.involved;
+        let (first_time, last_time) =
+            times.map(|(first, last)| (Big(first.0), Big(last.0))).unzip();
+        let group = |EventGroup { name, events, first }: &EventGroup| json!({ "name": name, "events": events.0, "first": first.0 });
+        json!({
+            "events": events, "bytes": bytes, "channels": channels,
+            "first_time": first_time, "last_time": last_time,
+            "nearly_all": nearly_all, "matching": matching,
+            "groups": Vec::from_iter(groups.iter().map(group)),
+        })
+    }
+
+    fn for_each(
+        self,
+        recording: &Recording,
+        mut take: impl FnMut(Listed) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let Found { side, mut involved, sifting } = self;
+        let [mut reader, mut inputs] = [side, Side::Inputs].map(|side| recording.event_bytes(side));
+        while !involved.listed.is_empty() {
+            let events = involved.listed.iter().map(|one| one.event).collect();
+            let requests = requests(recording, side, events)?;
+            for (Marked { event, offsets }, request) in involved.listed.iter().zip(requests) {
+                let (bytes, marked) = (reader.of(event)?.to_vec(), offsets.clone());
+                let entry = Entry { side, event: *event, bytes, marked };
+                take(Listed { entry, origin: Origin::read(&mut inputs, request)? })?;
+            }
+            involved.list_more(recording, side, &sifting)?;
+        }
+        Ok(())
+    }
+}
+
+impl Listed {
+    fn text(&self, style: &Style) -> String {
+        const CUT_SHORT: &str = "the search for its request was cut short";
+        let origin = match &self.origin {
+            None => return style.text(&self.entry),
+            Some(Origin::Request(request)) => format!("in reply to {}", request.in_brief()),
+            Some(Origin::Candidates { count, first, last }) => format!(
+                "in reply to one of {}, from input {} to {}",
+                counted(*count, "input"),
+                first,
+                last.in_brief()
+            ),
+            Some(Origin::RequestSearchCutShort { last_input: None }) => CUT_SHORT.into(),
+            Some(Origin::RequestSearchCutShort { last_input: Some(last) }) => {
+                format!("{CUT_SHORT}; it came after {}", last.in_brief())
+            }
+        };
+        format!("{}    {origin}\n", style.text(&self.entry))
+    }
+}
+
+impl Origin {
+    fn read(inputs: &mut EventBytes, request: Request) -> anyhow::Result<Option<Origin>> {
+        let mut read = |event: Event| {
+            let bytes = inputs.of(&event)?.to_vec();
+            anyhow::Ok(Entry { side: Side::Inputs, event, bytes, marked: Vec::new() })
+        };
+        Ok(Some(match request {
+            Request::Absent => return Ok(None),
+            Request::One(input) => Origin::Request(read(input)?),
+            Request::Several { first, last, count } => {
+                Origin::Candidates { count, first: first.number, last: read(last)? }
+            }
+            Request::CutShort { last } => {
+                Origin::RequestSearchCutShort { last_input: last.map(read).transpose()? }
+            }
+        }))
+    }
+}
+
+/// An input has no request.
+fn requests(recording: &Recording, side: Side, events: Vec<Event>) -> anyhow::Result<Vec<Request>> {
+    Ok(match side {
+        Side::Inputs => vec![Request::Absent; events.len()],
+        Side::Outputs => requests_of(recording, &events, Reach::VIEW)?,
+    })
+}
+
+/// The text of an object that is not empty, without its closing brace.
+fn left_open(object: &Value) -> String {
+    object.to_string().strip_suffix('}').expect("it is an object").into()
+}
