@@ -25,7 +25,7 @@ pub use crate::compact::{Compactor, Expander, MalformedRow};
 pub use crate::cursor::{Cursor, last_sink_in, rows_through};
 pub use crate::part_store::PartStore;
 pub use crate::reader::{PartMemory, Reader, Reservation};
-pub use crate::writer::{SpareParts, Writer};
+pub use crate::writer::{SpareParts, UNCHARGED_BYTES_MAX, Writer};
 
 /// Up to this size, an answer lies inside its index.
 pub const INLINE_BYTES_MAX: usize = 32 << 10;
@@ -58,6 +58,8 @@ pub enum Error {
     Lost(&'static str),
     #[error("the answer cannot be kept, because the store is full; select less, or make room")]
     StoreFull,
+    #[error("this node has no memory for another large answer")]
+    NoMemory,
     #[error("the store failed: {0}")]
     Store(String),
     #[error("the answer's writer stopped before its end")]

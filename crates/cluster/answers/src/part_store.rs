@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::mem::replace;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -25,11 +26,18 @@ pub struct PartStore {
     path: Path,
     /// Takes the parts once the answer has been promised. All clones share it.
     reserve: Arc<OnceLock<Arc<dyn ObjectStore>>>,
+    packed_bytes: Arc<AtomicU64>,
 }
 
 impl PartStore {
     pub fn new(store: Arc<dyn ObjectStore>, query: impl std::fmt::Display) -> PartStore {
-        PartStore { store, path: format!("answers/{query}").into(), reserve: Arc::default() }
+        let (reserve, packed_bytes) = Default::default();
+        PartStore { store, path: format!("answers/{query}").into(), reserve, packed_bytes }
+    }
+
+    /// What the parts that this and its clones have put take in the store, those under way included.
+    pub fn packed_bytes(&self) -> u64 {
+        self.packed_bytes.load(Ordering::Relaxed)
     }
 
     /// From now on parts go to `reserve`, which is the same store with a higher limit. If even that
@@ -81,6 +89,7 @@ impl PartStore {
     pub(crate) async fn put(self, part: usize, hash: [u8; 32], text: Bytes) -> Result<(), Error> {
         let packed = spawn_blocking(move || compress(&text).expect("writing to memory")).await;
         let packed = Bytes::from(packed.map_err(|error| Error::Store(error.to_string()))?);
+        self.packed_bytes.fetch_add(packed.len() as u64, Ordering::Relaxed);
         let mut is_refused = false;
         loop {
             let store = self.reserve.get().unwrap_or(&self.store);

@@ -14,16 +14,20 @@ use crate::{Answer, Error, PART_BYTES};
 const PIECE_BYTES_MAX: usize = 256 << 10;
 /// Parts being fetched at once, if there is memory for them.
 const FETCHES_MAX: usize = 4;
-/// How often a reader that was refused memory for its next part asks again.
-const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a reader or a writer that was refused memory asks again.
+pub(crate) const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Pays for the parts that a reader fetches from the store.
+/// Pays for the parts that a reader fetches from the store, or a writer sends there.
 pub trait PartMemory: Debug + Send + Sync {
     fn try_reserve(&self, bytes: u64) -> Option<Reservation>;
 }
 
 /// Dropped when the part's bytes are.
-pub type Reservation = Box<dyn Send>;
+pub type Reservation = Box<dyn Reserved>;
+
+pub trait Reserved: Debug + Send + Sync {}
+
+impl<T: Debug + Send + Sync> Reserved for T {}
 
 struct FetchedPart {
     text: Bytes,

@@ -8,9 +8,12 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use proptest::prelude::*;
 use sha2::{Digest, Sha256};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::{Answer, Cursor, Error, PART_BYTES, PartStore, SpareParts, Writer};
+use crate::{
+    Answer, Cursor, Error, PART_BYTES, PartMemory, PartStore, Reservation, SpareParts, Writer,
+};
 
 /// Sinks 0, 2, 4 and so on, with `runs` runs of about 13 bytes each.
 fn rows(runs: impl IntoIterator<Item = u64>) -> Vec<Row> {
@@ -125,6 +128,35 @@ async fn spare_parts_carry_one_large_answer_past_a_stalled_store_and_come_back()
     assert!(timeout(hour, write_with(&part_store, &rows, &spare)).await.is_err());
     drop(first);
     assert!(timeout(hour, write_with(&part_store, &rows, &spare)).await.is_ok());
+}
+
+/// Has room for one reservation.
+#[derive(Debug)]
+struct OnePlace(Arc<Semaphore>);
+
+impl PartMemory for OnePlace {
+    fn try_reserve(&self, _: u64) -> Option<Reservation> {
+        Some(Box::new(self.0.clone().try_acquire_owned().ok()?))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_pays_before_it_holds_much_and_until_its_answer_is_stored() {
+    let memory = Arc::new(OnePlace(Semaphore::new(1).into()));
+    let writer = || {
+        let part_store = PartStore::new(Arc::new(InMemory::new()), "query");
+        Writer::new(part_store, SpareParts::new(0)).charged_to(memory.clone())
+    };
+    let [small, large] = [rows([10]), rows([100_000])].map(|rows| canonical_text(&rows));
+    let mut first = writer();
+    first.append(large.as_bytes()).await.unwrap();
+    writer().append(small.as_bytes()).await.unwrap();
+    let mut second = writer();
+    assert!(matches!(second.append(large.as_bytes()).await, Err(Error::NoMemory)));
+    assert_eq!(second.answer().bytes_in_memory(), 0);
+    first.close();
+    first.store().await.unwrap();
+    writer().append(large.as_bytes()).await.unwrap();
 }
 
 #[tokio::test]

@@ -2,16 +2,28 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use contrail_api::AnswerSummary;
 use memchr::{memchr, memchr_iter, memrchr};
 use sha2::{Digest, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Answer, Error, INLINE_BYTES_MAX, IndexEntry, PART_BYTES, PartStore, Text};
+use crate::reader::MEMORY_POLL_INTERVAL;
+use crate::{
+    Answer, Error, INLINE_BYTES_MAX, IndexEntry, PART_BYTES, PartMemory, PartStore, Reservation,
+    Text,
+};
 
+/// A writer holds this much text before it asks for memory.
+pub const UNCHARGED_BYTES_MAX: usize = 128 << 10;
+/// The part that is being filled, the one on its way to the store, and that one's compressed copy.
+const CHARGE_BYTES: u64 = 3 * PART_BYTES as u64;
+/// The writers that hold the memory may be waiting for workers that this writer's job holds.
+const MEMORY_WAIT_MAX: Duration = Duration::from_secs(30);
 const PUTS_AT_ONCE: usize = 8;
 /// A sink and its tab.
 const ROW_HEAD_BYTES_MAX: usize = 21;
@@ -30,6 +42,9 @@ pub struct Writer {
     /// One for each held part, in the same order.
     puts: VecDeque<AbortOnDropHandle<Result<(), Error>>>,
     put_slots: Arc<Semaphore>,
+    /// `None` stands for no limit, or for one that has been paid.
+    memory: Option<Arc<dyn PartMemory>>,
+    charge: Option<Reservation>,
     spare: SpareParts,
     borrowed: Vec<OwnedSemaphorePermit>,
     rows: u64,
@@ -61,6 +76,8 @@ impl Writer {
             text: watch::Sender::default(),
             puts: VecDeque::new(),
             put_slots: Arc::new(Semaphore::new(PUTS_AT_ONCE)),
+            memory: None,
+            charge: None,
             spare,
             borrowed: Vec::new(),
             rows: 0,
@@ -72,13 +89,21 @@ impl Writer {
         }
     }
 
+    pub fn charged_to(mut self, memory: Arc<dyn PartMemory>) -> Writer {
+        self.memory = Some(memory);
+        self
+    }
+
     pub fn answer(&self) -> Answer {
         Answer { part_store: self.part_store.clone(), text: self.text.subscribe() }
     }
 
-    /// Takes the next bytes of canonical text, cut anywhere. It waits only while the store is behind.
-    /// After an error the writer must be dropped.
+    /// Takes the next bytes of canonical text, cut anywhere. It waits only for its memory, and while the
+    /// store is behind. After an error the writer must be dropped.
     pub async fn append(&mut self, mut rest: &[u8]) -> Result<(), Error> {
+        if self.bytes() + rest.len() as u64 > UNCHARGED_BYTES_MAX as u64 {
+            self.pay().await?;
+        }
         while !rest.is_empty() {
             if self.text.borrow().index.tail.len() == PART_BYTES {
                 self.seal().await?;
@@ -92,6 +117,20 @@ impl Writer {
             // Hashing a part takes milliseconds, and heartbeats share this thread.
             tokio::task::yield_now().await;
         }
+        Ok(())
+    }
+
+    async fn pay(&mut self) -> Result<(), Error> {
+        let Some(memory) = self.memory.take() else { return Ok(()) };
+        let reserve = async {
+            loop {
+                if let Some(reservation) = memory.try_reserve(CHARGE_BYTES) {
+                    return reservation;
+                }
+                sleep(MEMORY_POLL_INTERVAL).await;
+            }
+        };
+        self.charge = Some(timeout(MEMORY_WAIT_MAX, reserve).await.map_err(|_| Error::NoMemory)?);
         Ok(())
     }
 
@@ -138,7 +177,8 @@ impl Writer {
         while !self.puts.is_empty() {
             self.finish_oldest_put().await?;
         }
-        self.is_stored = true;
+        // Whoever keeps the writer any longer must pay for [`Answer::bytes_in_memory`].
+        (self.is_stored, self.charge) = (true, None);
         Ok(self.text.borrow().index.encode())
     }
 

@@ -161,6 +161,7 @@ impl Node {
             catalog: storage.catalog.clone(),
             tokens: tokens.clone(),
             spare_parts: SpareParts::new(memory.written_parts),
+            lingering_bytes: memory.lingering_answers,
             limits: settings.limits.clone(),
             quotas: quotas.clone(),
             leave: leave.clone(),

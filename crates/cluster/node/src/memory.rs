@@ -1,6 +1,8 @@
 //! How a node divides its `memory`. Every pool of the front process is sized here, and the engine
 //! gets what is left, so that all of them can be full at once.
 
+use crate::queries::COORDINATED_MAX;
+
 const MIB: u64 = 1 << 20;
 /// Above this part of its memory, in eighths, a node would have too little left to replay with.
 const FRONT_EIGHTHS_MAX: u64 = 3;
@@ -14,7 +16,11 @@ pub(crate) struct MemoryPlan {
     /// Chunks need only last while neighbouring epochs start. The disk serves later readers.
     pub(crate) chunks: u64,
     pub(crate) open_recordings: u64,
-    /// The parts that answers borrow on their way to the store.
+    /// What each large answer needs on its way to the store.
+    pub(crate) answer_writers: u64,
+    /// Finished answers that wait a little for their reader.
+    pub(crate) lingering_answers: u64,
+    /// The parts that answers borrow beyond that, on their way to the store.
     pub(crate) written_parts: u64,
     pub(crate) requests: u64,
     pub(crate) bodies: u64,
@@ -32,8 +38,10 @@ impl MemoryPlan {
         MemoryPlan {
             chunks: part(32, 0),
             open_recordings: part(64, 128),
+            answer_writers: part(64, 144),
+            lingering_answers: part(256, 16),
             // One answer may borrow half, which carries 32 MiB past a stalled store.
-            written_parts: part(32, 96),
+            written_parts: part(64, 96),
             requests: part(128, 128),
             // The largest manifest is half of the least.
             bodies: part(128, 64),
@@ -60,6 +68,8 @@ impl MemoryPlan {
         let MemoryPlan {
             chunks,
             open_recordings,
+            answer_writers,
+            lingering_answers,
             written_parts,
             requests,
             bodies,
@@ -72,7 +82,9 @@ impl MemoryPlan {
         let fixed =
             VIEWS * contrail_views::VIEW_BYTES_MAX + contrail_peers::QUEUED_BYTES_MAX as u64;
         let server = requests + bodies + audit_entries + streams + read_parts + long_rows;
-        chunks + open_recordings + written_parts + server + fixed
+        let beginnings = (COORDINATED_MAX * contrail_answers::UNCHARGED_BYTES_MAX) as u64;
+        let answers = beginnings + answer_writers + written_parts + lingering_answers;
+        chunks + open_recordings + answers + server + fixed
     }
 }
 

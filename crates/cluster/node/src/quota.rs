@@ -50,6 +50,7 @@ pub(crate) struct Quotas {
     /// The three pools of a results stream are apart, so that no stream waits for what it holds.
     streams: FairPool,
     answer_parts: FairPool,
+    answer_writers: FairPool,
     long_rows: FairPool,
 }
 
@@ -102,6 +103,7 @@ impl Quotas {
             audit_entries: FairPool::new("requests that await the audit log", memory.audit_entries),
             streams: FairPool::new("streams", memory.streams),
             answer_parts: FairPool::new("parts of answers", memory.read_parts),
+            answer_writers: FairPool::new("large answers", memory.answer_writers),
             long_rows: FairPool::new("long rows", memory.long_rows),
         }
     }
@@ -112,6 +114,10 @@ impl Quotas {
             row: self.long_rows.empty_permit(user),
             parts: self.answer_parts_for(user),
         })
+    }
+
+    pub(crate) fn answer_writers_for(&self, user: &str) -> Arc<dyn PartMemory> {
+        Arc::new(self.answer_writers.empty_permit(user))
     }
 
     pub(crate) fn answer_parts_for(&self, user: &str) -> Arc<dyn PartMemory> {

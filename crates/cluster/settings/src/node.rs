@@ -108,9 +108,13 @@ pub enum Durability {
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     pub cores_per_query: u32,
-    /// A query whose answer passes this size fails.
+    /// A larger answer is not stored, but computed as it is read.
     #[serde(serialize_with = "exact_size")]
     pub answer_size: ByteSize,
+    /// What a user's answers may take in the store together, compressed, and at most a tenth of the
+    /// store. Further ones are computed as they are read. Administrators have no such limit.
+    #[serde(serialize_with = "exact_size")]
+    pub answer_room_per_user: ByteSize,
     /// How many queries a user may run at once. Administrators have no such limit.
     pub queries_per_user: u32,
     /// How much of the cluster's capacity those may reserve together. A first query always fits.
@@ -153,6 +157,7 @@ impl Default for Limits {
         Limits {
             cores_per_query: 800,
             answer_size: ByteSize::gb(10),
+            answer_room_per_user: ByteSize::gb(100),
             queries_per_user: 16,
             share_per_user_percent: 75,
             query_retention_seconds: 7 * 86_400,

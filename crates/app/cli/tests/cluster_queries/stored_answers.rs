@@ -197,3 +197,22 @@ async fn revoking_a_token_ends_its_queries_and_no_others() {
     site.on(GATEWAYS, TestCluster::resume);
     assert_answer(&site.client, &spared, &expected).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn past_a_users_room_in_the_store_answers_are_computed_on_demand() {
+    let limits = Limits { answer_room_per_user: bytesize::ByteSize::kb(1), ..Limits::default() };
+    let bench = Bench::start(limits).await;
+    let (site, recording) = (&bench.site, bench.site.record_echo(ECHOES).await);
+    let ask = async |user: &str, echoes| {
+        let (client, (query, expected)) =
+            (site.through_as(0, &site.token_for(user).await.secret), echo(echoes));
+        let id = client.submit(&recording, &query).await.unwrap().id;
+        assert_answer(&client, &id, &expected).await;
+        ended(&client, &id).await.answer.unwrap().on_demand
+    };
+    assert!(!ask("ann", 10).await);
+    eventually("her room is used up", async || ask("ann", 10).await).await;
+    assert!(ask("ann", ECHOES).await);
+    assert!(!ask("ann", 1).await, "an answer that lies in etcd needs no room");
+    assert!(!ask("bob", 10).await);
+}

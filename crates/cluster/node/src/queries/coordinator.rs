@@ -12,10 +12,11 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
+use super::answer_room::AnswerRoom;
 use super::attempt::{Attempt, Phase};
 use super::failures::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT, RecentAdvances};
 use super::leases::LEASE_LIFE;
-use super::query_store::{Claim, QuerySnapshot};
+use super::query_store::{Claim, QuerySnapshot, StoredAnswer};
 use super::record::{Record, state_of, unix_milliseconds};
 use super::writing::{WriteError, write_answer};
 use super::{Dependencies, Queries};
@@ -52,7 +53,7 @@ pub(super) enum Start {
 enum Stop {
     Answered {
         summary: AnswerSummary,
-        index: Vec<u8>,
+        stored: StoredAnswer,
     },
     /// The answer is too large to store.
     OnDemand(AnswerSummary),
@@ -129,7 +130,8 @@ impl Queries {
         if claim.record.is_owed() {
             part_store.promise(self.parts.catalog.owed_answer_store());
         }
-        let writer = Writer::new(part_store.clone(), self.parts.spare_parts.clone());
+        let writer = Writer::new(part_store.clone(), self.parts.spare_parts.clone())
+            .charged_to(self.parts.quotas.answer_writers_for(&claim.record.user));
         let attempt = Arc::new(Attempt::new(writer.answer()));
         if let Some(older) = self.attempts.lock().unwrap().insert(claim.id, attempt.clone()) {
             older.abandon();
@@ -173,7 +175,7 @@ impl Coordinator {
             () = leave.cancelled() => Stop::LetGo,
         };
         match stop {
-            Stop::Answered { summary, index } => _ = self.finish(Ok(summary), Some(&index)).await,
+            Stop::Answered { summary, stored } => _ = self.finish(Ok(summary), Some(&stored)).await,
             Stop::OnDemand(summary) => _ = self.finish(Ok(summary), None).await,
             // The store refused a part just before the answer was promised.
             Stop::Failed(error)
@@ -230,7 +232,10 @@ impl Coordinator {
         let bytes_max = if is_promised { u64::MAX } else { limits.answer_size.as_u64() };
         // The workers are free once the run is released, however long the store takes.
         let release = |run| self.queries.link_after(record, run);
-        let summary = write_answer(engine, record, (run, release), writer, bytes_max).await?;
+        let room =
+            (!is_promised).then(|| AnswerRoom::new(&self.queries, &self.claim, &self.part_store));
+        let summary =
+            write_answer(engine, record, (run, release), writer, (bytes_max, room)).await?;
         if summary.on_demand {
             return Ok(Stop::OnDemand(summary));
         }
@@ -241,7 +246,9 @@ impl Coordinator {
             return Err(Stop::Failed(ApiError::new(ErrorCode::Internal, problem)));
         }
         self.attempt.enter(Phase::Complete(summary.clone()));
-        Ok(Stop::Answered { summary, index: writer.store().await? })
+        let index = writer.store().await?;
+        let stored = StoredAnswer { index, packed_bytes: self.part_store.packed_bytes() };
+        Ok(Stop::Answered { summary, stored })
     }
 
     /// Returns when the claim is over. Until then, saves how far the query has come.
@@ -342,13 +349,17 @@ impl Coordinator {
     }
 
     /// False if the claim was over.
-    async fn finish(&self, outcome: Result<AnswerSummary, ApiError>, index: Option<&[u8]>) -> bool {
+    async fn finish(
+        &self,
+        outcome: Result<AnswerSummary, ApiError>,
+        stored: Option<&StoredAnswer>,
+    ) -> bool {
         let Queries { query_store, metrics, .. } = &*self.queries;
         let progress = self.attempt.progress();
         let mut record = self.record().ended(outcome.clone(), Some(progress.clone()));
-        record.committed_digest.take_if(|_| index.is_some());
+        record.committed_digest.take_if(|_| stored.is_some());
         let is_saved = loop {
-            match query_store.finish(&self.claim, &record, index).await {
+            match query_store.finish(&self.claim, &record, stored).await {
                 Ok(is_saved) => break is_saved,
                 Err(error) if self.claim.lease.confirmed_within(DOUBT_AFTER * 4) => {
                     tracing::warn!(%error, "cannot save the query's end yet");

@@ -223,7 +223,8 @@ impl Entry {
         let unwritable = |error| ApiError::new(ErrorCode::StoreFailed, error);
         let produce = async {
             let run = (run, |run| queries.link_after(&record, run));
-            match write_answer(&queries.engine, &record, run, &mut writer, bytes_max).await {
+            match write_answer(&queries.engine, &record, run, &mut writer, (bytes_max, None)).await
+            {
                 Ok(summary) if summary.on_demand => Ok(summary),
                 Ok(summary) => writer.store().await.map(|_| summary).map_err(unwritable),
                 Err(WriteError::Engine(failure)) => Err(explain(failure)),

@@ -4,6 +4,7 @@
 //! running out or a connection being refused, only prompts somebody to try a fenced write. Two
 //! coordinators may therefore overlap, which is harmless: they produce the same text.
 
+mod answer_room;
 mod attempt;
 mod calendar;
 mod coordinator;
@@ -52,6 +53,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use self::answer_room::AnswerSizes;
 use self::attempt::{Attempt, Feed};
 pub(crate) use self::coordinator::explain as api_error;
 use self::leases::Leases;
@@ -63,6 +65,7 @@ use self::record::Record;
 pub(crate) use self::record::unix_milliseconds;
 pub(crate) use self::sinks::Division;
 pub(crate) use self::status_view::load_of;
+pub(crate) use self::submit::COORDINATED_MAX;
 use crate::health::Health;
 use crate::metrics::QueryMetrics;
 use crate::quota::Quotas;
@@ -73,8 +76,6 @@ use crate::tokens::Tokens;
 const CONFLICTS_MAX: usize = 32;
 /// How long a status waits for a coordinator's progress before it goes without.
 const INSPECTION_TIMEOUT: Duration = Duration::from_millis(700);
-/// For finished answers that stay in memory a little longer.
-const LINGERING_BYTES_MAX: usize = 128 << 20;
 
 pub(crate) struct Queries {
     etcd: Etcd,
@@ -85,6 +86,7 @@ pub(crate) struct Queries {
     attempts: Mutex<HashMap<QueryId, Arc<Attempt>>>,
     coordinators: TaskTracker,
     quarantine: Quarantine,
+    answer_sizes: AnswerSizes,
     /// Held while this node coordinates a query that may be killing its coordinators.
     suspect_slot: Arc<Semaphore>,
     lingering_room: Semaphore,
@@ -100,6 +102,8 @@ pub(crate) struct Dependencies {
     pub(crate) catalog: Catalog,
     pub(crate) tokens: Arc<Tokens>,
     pub(crate) spare_parts: SpareParts,
+    /// For finished answers that stay in memory a little longer.
+    pub(crate) lingering_bytes: u64,
     pub(crate) limits: Limits,
     pub(crate) quotas: Arc<Quotas>,
     /// Tells the coordinators to hand their queries over.
@@ -113,12 +117,13 @@ impl Queries {
             query_store: QueryStore::new(etcd.clone(), metrics.failed.clone()),
             leases: Leases::new(etcd.clone()),
             etcd,
+            lingering_room: Semaphore::new(parts.lingering_bytes as usize),
             parts,
             attempts: Mutex::default(),
             coordinators: TaskTracker::new(),
             quarantine: Quarantine::default(),
+            answer_sizes: AnswerSizes::new(),
             suspect_slot: Arc::new(Semaphore::new(1)),
-            lingering_room: Semaphore::new(LINGERING_BYTES_MAX),
             metrics,
         })
     }

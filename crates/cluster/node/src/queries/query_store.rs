@@ -12,6 +12,7 @@
 //! | `ended-links/ID` | the same for a link, so that links displace no query | likewise |
 //! | `large/USER/ID` | until a large query expires | nothing; they are counted |
 //! | `answers/ID` | once it is done | the answer's index, or a small answer itself |
+//! | `answer-sizes/USER/ID` | while its answer has parts that are wanted | their bytes in the store |
 //! | `marks/ID` | while it needs a coordinator, once it has run for a while | its furthest [`Advance`] |
 //! | `leftovers/ID` | from an end with no stored answer until its parts are deleted | nothing |
 //! | `divisions/ID` | from when its ranges are first asked for, until it expires | its [`Division`] |
@@ -46,6 +47,7 @@ const ENDED: &str = "/contrail/ended/";
 const ENDED_LINKS: &str = "/contrail/ended-links/";
 const ANSWERS: &str = "/contrail/answers/";
 const LARGE: &str = "/contrail/large/";
+const ANSWER_SIZES: &str = "/contrail/answer-sizes/";
 const MARKS: &str = "/contrail/marks/";
 const LEFTOVERS: &str = "/contrail/leftovers/";
 const DIVISIONS: &str = "/contrail/divisions/";
@@ -92,6 +94,12 @@ pub(super) struct Claim {
     pub(super) record: Record,
     pub(super) revision: i64,
     pub(super) lease: Lease,
+}
+
+pub(super) struct StoredAnswer {
+    pub(super) index: Vec<u8>,
+    /// Of its parts in the store.
+    pub(super) packed_bytes: u64,
 }
 
 /// What decides whether a new query may be saved.
@@ -324,6 +332,15 @@ impl QueryStore {
         self.fenced(claim, vec![TxnOp::put(key(MARKS, claim.id), encode(&mark), None)]).await
     }
 
+    pub(super) async fn save_answer_size(&self, claim: &Claim, bytes: u64) -> Result<(), ApiError> {
+        self.fenced(claim, vec![put_answer_size(claim, bytes)]).await.map(drop)
+    }
+
+    pub(super) async fn answer_sizes(&self, user: &str) -> Result<HashMap<QueryId, u64>, ApiError> {
+        let entries = self.etcd.list(&answer_sizes_prefix(user)).await.map_err(unavailable)?;
+        entries.iter().map(|entry| Ok((id_in(entry)?, decode(entry)?))).collect()
+    }
+
     /// Changes nothing else in the record, so a late copy cannot undo a committed digest.
     pub(super) async fn save_failures(
         &self,
@@ -358,10 +375,13 @@ impl QueryStore {
         &self,
         claim: &Claim,
         record: &Record,
-        index: Option<&[u8]>,
+        stored: Option<&StoredAnswer>,
     ) -> Result<bool, ApiError> {
         let mut changes = end(claim.id, record);
-        changes.extend(index.map(|index| TxnOp::put(key(ANSWERS, claim.id), index, None)));
+        if let Some(StoredAnswer { index, packed_bytes }) = stored {
+            changes.push(TxnOp::put(key(ANSWERS, claim.id), index.as_slice(), None));
+            changes.extend((*packed_bytes > 0).then(|| put_answer_size(claim, *packed_bytes)));
+        }
         Ok(self.count_failure(record, self.fenced(claim, changes).await?))
     }
 
@@ -481,10 +501,19 @@ impl QueryStore {
 
     /// Removes every trace of a query that has ended, if nothing has changed since `snapshot`.
     pub(super) async fn forget(&self, snapshot: &QuerySnapshot) -> Result<(), ApiError> {
-        let large = large_prefix(&snapshot.record);
-        let keys =
-            [QUERIES, ended_prefix(&snapshot.record), ANSWERS, &large, MARKS, LEFTOVERS, DIVISIONS]
-                .map(|prefix| key(prefix, snapshot.id));
+        let (large, sizes) =
+            (large_prefix(&snapshot.record), answer_sizes_prefix(&snapshot.record.user));
+        let keys = [
+            QUERIES,
+            ended_prefix(&snapshot.record),
+            ANSWERS,
+            &large,
+            &sizes,
+            MARKS,
+            LEFTOVERS,
+            DIVISIONS,
+        ]
+        .map(|prefix| key(prefix, snapshot.id));
         let mut deletes = Vec::from(keys.map(|key| TxnOp::delete(key, None)));
         deletes.push(free_key(snapshot.id, &snapshot.record));
         self.txn(Txn::new().when(snapshot.unchanged()).and_then(deletes)).await.map(drop)
@@ -547,6 +576,7 @@ fn end(id: QueryId, record: &Record) -> Vec<TxnOp> {
     ];
     if record.needs_no_parts() && !record.is_link() {
         changes.push(TxnOp::put(key(LEFTOVERS, id), "", None));
+        changes.push(TxnOp::delete(key(&answer_sizes_prefix(&record.user), id), None));
     }
     changes
 }
@@ -581,6 +611,14 @@ fn ended_prefix(record: &Record) -> &'static str {
 
 fn large_prefix(record: &Record) -> String {
     format!("{LARGE}{}/", record.user)
+}
+
+fn answer_sizes_prefix(user: &str) -> String {
+    format!("{ANSWER_SIZES}{user}/")
+}
+
+fn put_answer_size(claim: &Claim, bytes: u64) -> TxnOp {
+    TxnOp::put(key(&answer_sizes_prefix(&claim.record.user), claim.id), encode(&bytes), None)
 }
 
 fn is_large(record: &Record) -> bool {

@@ -11,7 +11,7 @@ use contrail_recording::RecordingId;
 
 use super::calendar::Calendar;
 use super::failures::RecentAdvances;
-use super::query_store::{Claim, QueryStore, idempotency_key};
+use super::query_store::{Claim, QueryStore, StoredAnswer, idempotency_key};
 use super::record::{Record, new_id};
 
 const RECORDING: RecordingId = RecordingId([7; 32]);
@@ -77,7 +77,8 @@ impl Bench {
         let summary =
             AnswerSummary { rows: 0.into(), bytes: 0.into(), sha256: None, on_demand: false };
         let record = claim.record.clone().ended(Ok(summary), None);
-        self.query_store.finish(claim, &record, Some(b"index")).await.unwrap()
+        let stored = StoredAnswer { index: b"index".into(), packed_bytes: 1 };
+        self.query_store.finish(claim, &record, Some(&stored)).await.unwrap()
     }
 
     async fn state(&self, claim: &Claim) -> QueryState {

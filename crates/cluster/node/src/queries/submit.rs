@@ -17,8 +17,8 @@ use super::{CONFLICTS_MAX, Queries, contended};
 use crate::health::HealthCondition;
 use crate::stored::unavailable;
 
-/// Each has 36 MiB for its answer. Another node can take the query, so this is not "busy".
-const COORDINATED_MAX: usize = 128;
+/// Each may hold the beginning of its answer. Another node can take the query, so this is not "busy".
+pub(crate) const COORDINATED_MAX: usize = 128;
 /// How long an admission may wait on a store that is out of reach, before the client tries elsewhere.
 const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Spread at random, so that those refused together do not return together.

@@ -2,15 +2,17 @@
 //!
 //! Nothing tells an answer's size before it is computed, and first rows must not wait. So every answer
 //! is begun as a stored one. If its beginning forecasts too much, and it comes from the linked graph,
-//! a sample of all its sinks is computed beside it, and settles the matter.
+//! a sample of all its sinks is computed beside it, and settles the matter. An answer for which its user
+//! has no room left in the store is given up in the same way.
 
-use contrail_answers::{Writer, last_sink_in};
+use contrail_answers::{INLINE_BYTES_MAX, Writer, last_sink_in};
 use contrail_api::AnswerSummary;
 use contrail_engine::{Admission, Engine, Failure, Run};
 use contrail_query::Range;
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use memchr::memchr_iter;
 
+use super::answer_room::AnswerRoom;
 use super::record::{Record, new_id};
 use super::sinks::{Sinks, count};
 
@@ -40,9 +42,9 @@ pub(super) async fn write_answer(
     record: &Record,
     (mut run, release): (Run, impl FnOnce(Run)),
     writer: &mut Writer,
-    bytes_max: u64,
+    (bytes_max, mut room): (u64, Option<AnswerRoom<'_>>),
 ) -> Result<AnswerSummary, WriteError> {
-    let (mut beginning, mut forecast, mut last_sink) = (Size::default(), Size::default(), 0);
+    let (mut beginning, mut last_sink) = (Size::default(), 0);
     let (mut sinks, mut sampled, mut is_sampling) = (None, None, false);
     let mut sample = std::pin::pin!(Fuse::terminated());
     while beginning.bytes <= bytes_max && sampled.is_none_or(|size: Size| size.bytes <= bytes_max) {
@@ -58,10 +60,15 @@ pub(super) async fn write_answer(
             return Ok(writer.close());
         };
         beginning.add(&text);
+        last_sink = last_sink_in(&text).unwrap_or(last_sink);
+        if let Some(room) = room.as_mut().filter(|_| beginning.bytes > INLINE_BYTES_MAX as u64)
+            && !room.allows_more().await
+        {
+            break;
+        }
         if beginning.bytes <= bytes_max {
             writer.append(&text).await.map_err(WriteError::Store)?;
         }
-        last_sink = last_sink_in(&text).unwrap_or(last_sink);
         if beginning.bytes <= bytes_max / FORECAST_BASIS_DIVISOR {
             continue;
         }
@@ -70,7 +77,7 @@ pub(super) async fn write_answer(
             None => sinks.insert(record.sinks(engine).await.map_err(WriteError::Engine)?),
         };
         let fraction = sinks.fraction_through(last_sink);
-        forecast = beginning.extrapolated(fraction);
+        let forecast = beginning.extrapolated(fraction);
         if forecast.bytes > bytes_max && !is_sampling && run.monitor().reads_graph() {
             is_sampling = true;
             sample.set(take_sample(engine, record, sinks.clone(), fraction, bytes_max).fuse());
@@ -81,6 +88,11 @@ pub(super) async fn write_answer(
     if !sample.is_terminated() {
         sampled = sample.await;
     }
+    let sinks = match sinks {
+        Some(sinks) => sinks,
+        None => record.sinks(engine).await.map_err(WriteError::Engine)?,
+    };
+    let forecast = beginning.extrapolated(sinks.fraction_through(last_sink));
     let Size { rows, bytes } = sampled.filter(|size| size.bytes > bytes_max).unwrap_or(forecast);
     Ok(AnswerSummary { rows: rows.into(), bytes: bytes.into(), sha256: None, on_demand: true })
 }
