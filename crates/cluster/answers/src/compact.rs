@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use contrail_query::{Range, write_runs};
-use memchr::{memchr, memchr_iter};
+use memchr::{memchr, memchr_iter, memrchr};
 
 const DIGIT_BITS: u32 = 5;
 const RADIX: u8 = 1 << DIGIT_BITS;
@@ -16,8 +16,18 @@ const ZERO: u8 = b'0';
 
 #[derive(Debug, Default)]
 pub struct Compactor {
-    /// The canonical text of the last row's sources.
+    /// The canonical text of the last row's sources, unless that came in pieces.
     last_sources: Bytes,
+    /// Within a row that comes in pieces.
+    open_row: Option<SourceCompactor>,
+}
+
+/// How far one row's sources have been read.
+#[derive(Debug, Default)]
+struct SourceCompactor {
+    previous: u64,
+    number: u64,
+    is_run: bool,
 }
 
 #[derive(Debug, Default)]
@@ -31,9 +41,29 @@ pub struct Expander {
 pub struct MalformedRow;
 
 impl Compactor {
-    /// `rows` is whole lines of canonical text, which are trusted.
+    /// `rows` is canonical text as a [`Cursor`](crate::Cursor) passes it on, which is trusted.
     pub fn compact(&mut self, rows: &Bytes) -> Bytes {
-        let (mut text, mut start) = (Vec::new(), 0);
+        let mut text = Vec::new();
+        let mut first = 0;
+        if let Some(open_row) = &mut self.open_row {
+            let newline = memchr(b'\n', rows);
+            first = newline.map_or(rows.len(), |newline| newline + 1);
+            open_row.compact(&rows[..first], &mut text);
+            text.extend(self.open_row.take_if(|_| newline.is_some()).map(|_| b'\n'));
+        }
+        let end = memrchr(b'\n', rows).map_or(first, |newline| newline + 1);
+        self.compact_whole_rows(&rows.slice(first..end), &mut text);
+        if end < rows.len() {
+            let tab = end + memchr(b'\t', &rows[end..]).expect("a row's first piece has its tab");
+            text.extend_from_slice(&rows[end..=tab]);
+            self.open_row.insert(SourceCompactor::default()).compact(&rows[tab + 1..], &mut text);
+            self.last_sources.clear();
+        }
+        text.into()
+    }
+
+    fn compact_whole_rows(&mut self, rows: &Bytes, text: &mut Vec<u8>) {
+        let mut start = 0;
         let mut last_sources = &self.last_sources[..];
         let mut last_place = None;
         for end in memchr_iter(b'\n', rows) {
@@ -41,7 +71,7 @@ impl Compactor {
             let sources = &rows[tab + 1..=end];
             text.extend_from_slice(&rows[start..=tab]);
             if sources != last_sources {
-                compact_sources(sources, &mut text);
+                SourceCompactor::default().compact(sources, text);
             }
             text.push(b'\n');
             (last_sources, last_place, start) = (sources, Some(tab + 1..=end), end + 1);
@@ -49,7 +79,6 @@ impl Compactor {
         if let Some(place) = last_place {
             self.last_sources = rows.slice(place);
         }
-        text.into()
     }
 }
 
@@ -81,18 +110,21 @@ impl Expander {
     }
 }
 
-fn compact_sources(sources: &[u8], text: &mut Vec<u8>) {
-    let (mut previous, mut number, mut is_run) = (0, 0_u64, false);
-    for &byte in sources {
-        if byte.is_ascii_digit() {
-            number = number * 10 + u64::from(byte - b'0');
-            continue;
+impl SourceCompactor {
+    fn compact(&mut self, sources: &[u8], text: &mut Vec<u8>) {
+        let SourceCompactor { mut previous, mut number, mut is_run } = *self;
+        for &byte in sources {
+            if byte.is_ascii_digit() {
+                number = number * 10 + u64::from(byte - b'0');
+                continue;
+            }
+            write_number(number - previous, text);
+            if byte != b'-' && !is_run {
+                text.push(ZERO);
+            }
+            (previous, number, is_run) = (number, 0, byte == b'-');
         }
-        write_number(number - previous, text);
-        if byte != b'-' && !is_run {
-            text.push(ZERO);
-        }
-        (previous, number, is_run) = (number, 0, byte == b'-');
+        *self = SourceCompactor { previous, number, is_run };
     }
 }
 

@@ -9,6 +9,7 @@
 
 mod compact;
 mod cursor;
+mod json;
 mod part_store;
 mod reader;
 #[cfg(test)]
@@ -22,7 +23,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use crate::compact::{Compactor, Expander, MalformedRow};
-pub use crate::cursor::{Cursor, last_sink_in, rows_through};
+pub use crate::cursor::{Cursor, RowsThrough, last_sink_in};
+pub use crate::json::JsonRows;
 pub use crate::part_store::PartStore;
 pub use crate::reader::{PartMemory, Reader, Reservation};
 pub use crate::writer::{SpareParts, UNCHARGED_BYTES_MAX, Writer};

@@ -1,6 +1,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use contrail_api::JsonRow;
 use contrail_query::{Range, Row, canonical_text};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
@@ -12,7 +14,8 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::{
-    Answer, Cursor, Error, PART_BYTES, PartMemory, PartStore, Reservation, SpareParts, Writer,
+    Answer, Compactor, Cursor, Error, Expander, JsonRows, PART_BYTES, PartMemory, PartStore,
+    Reservation, RowsThrough, SpareParts, Writer,
 };
 
 /// Sinks 0, 2, 4 and so on, with `runs` runs of about 13 bytes each.
@@ -186,5 +189,51 @@ proptest! {
             }
         }
         prop_assert_eq!(passed, text);
+    }
+}
+
+/// What a node does with an answer on its way to a client, with rows of up to 800 KB.
+fn pieces_through(text: &[u8], last: u64, breaks: Vec<(usize, usize)>) -> Vec<Bytes> {
+    let (mut cursor, mut bound) = (Cursor::splitting(Some(0)), RowsThrough::new(last));
+    let mut pieces = Vec::new();
+    for (piece_bytes, length) in breaks.into_iter().chain([(99_991, usize::MAX)]) {
+        cursor.restart();
+        for piece in text[..length.min(text.len())].chunks(piece_bytes) {
+            let rows = cursor.feed(piece);
+            assert!(rows.len() <= piece_bytes + (256 << 10));
+            if !rows.is_empty() {
+                let (wanted, is_past) = bound.feed(rows);
+                pieces.push(wanted);
+                if is_past {
+                    return pieces;
+                }
+            }
+        }
+    }
+    pieces
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn a_long_row_is_passed_on_and_converted_in_pieces(
+        runs in prop::collection::vec(prop_oneof![Just(2_u64), Just(25_000), 1..60_000_u64], 1..8),
+        breaks in prop::collection::vec((1000..900_000_usize, 0..2_000_000_usize), 0..5),
+        last in 0..16_u64,
+    ) {
+        let mut rows = rows(runs.iter().copied());
+        rows.iter_mut().for_each(|row| row.sources.insert(0, Range { first: 5, last: 70 }));
+        let pieces = pieces_through(canonical_text(&rows).as_bytes(), last, breaks);
+        rows.retain(|row| (1..=last).contains(&row.sink));
+        let expected = canonical_text(&rows).into_bytes();
+        prop_assert!(pieces.concat() == expected);
+
+        let (mut compactor, mut json) = (Compactor::default(), JsonRows::default());
+        let compact = Vec::from_iter(pieces.iter().map(|piece| compactor.compact(piece))).concat();
+        prop_assert!(Expander::default().expand(&mut compact.into(), usize::MAX).unwrap() == expected);
+        let line = |row| serde_json::to_string(&JsonRow::from(row)).unwrap() + "\n";
+        let lines = Vec::from_iter(pieces.iter().map(|piece| json.convert(piece))).concat();
+        prop_assert!(lines == rows.into_iter().map(line).collect::<String>().as_bytes());
     }
 }

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use contrail_answers::{PartMemory, Reservation};
-use contrail_api::ApiError;
+use contrail_api::{ApiError, ErrorCode};
 use contrail_settings::Limits;
 use tokio::sync::Notify;
 
@@ -27,9 +27,9 @@ const REQUEST_BYTES: u64 = MIB / 2;
 const STREAM_BYTES: u64 = 2 * MIB;
 /// The flow-control window of a stream that is relayed from another node.
 const RELAY_BYTES: u64 = 4 * MIB;
-/// [`STREAM_BYTES`] covers an unfinished row of up to this length.
+/// [`STREAM_BYTES`] covers a row of up to this length that a view gathers.
 const SHORT_ROW_BYTES: u64 = MIB / 4;
-/// A row is held as text, parsed, and written as JSON.
+/// A view holds a row twice as text, and parsed.
 const COPIES_OF_A_ROW: u64 = 4;
 /// How long a request that has no body waits for room before it is refused.
 const WAIT_MAX: Duration = Duration::from_secs(5);
@@ -87,9 +87,12 @@ pub(crate) struct Permit {
 #[derive(Debug)]
 pub(crate) struct StreamMemory {
     buffers: Permit,
-    row: Permit,
     pub(crate) parts: Arc<dyn PartMemory>,
 }
+
+/// The memory of a view, which needs each row whole.
+#[derive(Debug)]
+pub(crate) struct RowMemory(Permit);
 
 impl Quotas {
     pub(crate) fn new(memory: &MemoryPlan, limits: &Limits) -> Quotas {
@@ -111,9 +114,12 @@ impl Quotas {
     pub(crate) fn open_stream(&self, user: &str) -> Result<StreamMemory, ApiError> {
         Ok(StreamMemory {
             buffers: self.streams.try_take(user, STREAM_BYTES)?,
-            row: self.long_rows.empty_permit(user),
             parts: self.answer_parts_for(user),
         })
+    }
+
+    pub(crate) fn long_rows_for(&self, user: &str) -> RowMemory {
+        RowMemory(self.long_rows.empty_permit(user))
     }
 
     pub(crate) fn answer_writers_for(&self, user: &str) -> Arc<dyn PartMemory> {
@@ -194,15 +200,22 @@ impl StreamMemory {
     pub(crate) fn cover_relay(&self) -> Result<(), ApiError> {
         self.buffers.try_resize(STREAM_BYTES + RELAY_BYTES)
     }
+}
 
-    /// A row must be whole before it is sent. One that is too long for any share takes half of the
-    /// pool, so a node serves at most two such at a time, for two users.
-    pub(crate) fn cover_row(&self, bytes: usize) -> Result<(), ApiError> {
-        let needed = (bytes as u64 * COPIES_OF_A_ROW).min(self.row.pool.0.capacity / 2);
-        if bytes as u64 <= SHORT_ROW_BYTES || needed <= self.row.amount.load(Ordering::Relaxed) {
+impl RowMemory {
+    pub(crate) fn cover(&self, row_bytes: usize) -> Result<(), ApiError> {
+        let (RowMemory(permit), needed) = (self, row_bytes as u64 * COPIES_OF_A_ROW);
+        if needed > permit.pool.0.capacity {
+            let reason = format!(
+                "a view on a node with this `memory` reads no row of over {} MiB; use `contrail results`",
+                permit.pool.0.capacity / COPIES_OF_A_ROW / MIB
+            );
+            return Err(ApiError::new(ErrorCode::OverBudget, reason));
+        }
+        if row_bytes as u64 <= SHORT_ROW_BYTES || needed <= permit.amount.load(Ordering::Relaxed) {
             return Ok(());
         }
-        self.row.try_resize(needed)
+        permit.try_resize(needed)
     }
 }
 
@@ -235,12 +248,13 @@ mod tests {
     }
 
     #[test]
-    fn a_user_streams_one_huge_row_at_a_time_and_leaves_room_for_another_user() {
+    fn a_view_pays_for_all_of_a_long_row_and_leaves_room_for_another_user() {
         let quotas = Quotas::new(&MemoryPlan::of(1 << 30), &Limits::default());
-        let [first, second, other] = ["ann", "ann", "bob"].map(|user| quotas.open_stream(user));
-        first.as_ref().unwrap().cover_row(1 << 30).unwrap();
-        second.as_ref().unwrap().cover_row(1000).unwrap();
-        second.as_ref().unwrap().cover_row(1 << 30).unwrap_err();
-        other.unwrap().cover_row(1 << 30).unwrap();
+        let [first, second, other] = ["ann", "ann", "bob"].map(|user| quotas.long_rows_for(user));
+        assert_eq!(first.cover(1 << 30).unwrap_err().code, ErrorCode::OverBudget);
+        first.cover(8 << 20).unwrap();
+        second.cover(1000).unwrap();
+        second.cover(8 << 20).unwrap_err();
+        other.cover(8 << 20).unwrap();
     }
 }

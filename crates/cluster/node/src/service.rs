@@ -86,7 +86,8 @@ pub(crate) type Pieces = Box<dyn PieceSource>;
 
 #[async_trait::async_trait]
 pub(crate) trait PieceSource: Send {
-    /// Whole rows, or a note. Stop after an end or an error.
+    /// Rows, or a note. A long row comes in pieces, and notes may come between those. Stop after an
+    /// end or an error.
     async fn next(&mut self) -> Piece;
 }
 

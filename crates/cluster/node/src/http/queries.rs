@@ -1,6 +1,5 @@
 //! Routes that submit, watch and cancel queries, and stream their answers.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,7 +8,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use contrail_answers::{Compactor, rows_through};
+use contrail_answers::{Compactor, JsonRows, RowsThrough};
 use contrail_api::{
     ApiError, Big, COMPACT_ROWS, EpochList, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK,
     NewQuery, Note, QueryFilter, QueryPage, QueryStatus, RangeList, RangesRequest, ResultsFormat,
@@ -17,10 +16,8 @@ use contrail_api::{
 };
 use contrail_engine::QueryId;
 use contrail_peers::Piece;
-use contrail_query::Row;
 use contrail_recording::RecordingId;
 use futures::stream;
-use tokio::task::block_in_place;
 use utoipa_axum::routes;
 
 use super::admission::Allowance;
@@ -33,16 +30,20 @@ use crate::service::{PieceSource, Pieces, Service};
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
 const RANGES_MAX: u32 = 4096;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(450);
-/// A longer row would hold up the other tasks of its thread, heartbeats among them.
-const MOST_BYTES_CONVERTED_AT_ONCE: usize = 8 << 20;
 
 /// One response's body.
 struct Lines {
     results: Pieces,
-    format: ResultsFormat,
-    /// Only for a reader of canonical rows that accepts compact ones.
-    compactor: Option<Compactor>,
+    spelling: Spelling,
     progress_sent_at: Option<Instant>,
+    /// Only a part of the last row has been sent, so no note can follow.
+    is_within_row: bool,
+}
+
+enum Spelling {
+    Json(JsonRows),
+    Canonical,
+    Compact(Compactor),
 }
 
 /// An answer's rows up to a last sink. Its `end` still says that the whole query is done.
@@ -51,7 +52,7 @@ struct Bounded {
     id: QueryId,
     /// `None` once the last sink has been passed.
     rows: Option<Pieces>,
-    last: u64,
+    bound: RowsThrough,
 }
 
 pub(super) fn routes() -> SharedRoutes {
@@ -194,23 +195,25 @@ async fn query_results(
     let id = parse_id(&id)?;
     let mut results = service.results(&token, id, SinkRange { after, through }, memory).await?;
     if let Some(Big(last)) = through {
-        results = Box::new(Bounded { service, id, rows: Some(results), last });
+        results =
+            Box::new(Bounded { service, id, rows: Some(results), bound: RowsThrough::new(last) });
     }
     let accepted = headers.get(header::ACCEPT).and_then(|types| types.to_str().ok());
-    let is_compact = format == ResultsFormat::Canonical
-        && accepted.is_some_and(|types| types.split(',').any(|one| one.trim() == COMPACT_ROWS));
-    let compactor = is_compact.then(Compactor::default);
-    let lines = Lines { results, format, compactor, progress_sent_at: None };
-    let body = stream::unfold(Some(lines), |lines| async {
-        let mut lines = lines?;
-        let (text, is_last) = lines.next().await;
-        Some((Ok::<_, Infallible>(text), (!is_last).then_some(lines)))
-    });
-    let content_type = match format {
-        ResultsFormat::Ndjson => "application/x-ndjson",
-        ResultsFormat::Canonical if is_compact => COMPACT_ROWS,
-        ResultsFormat::Canonical => "text/plain; charset=utf-8",
+    let accepts_compact =
+        accepted.is_some_and(|types| types.split(',').any(|one| one.trim() == COMPACT_ROWS));
+    let (spelling, content_type) = match format {
+        ResultsFormat::Ndjson => (Spelling::Json(JsonRows::default()), "application/x-ndjson"),
+        ResultsFormat::Canonical if accepts_compact => {
+            (Spelling::Compact(Compactor::default()), COMPACT_ROWS)
+        }
+        ResultsFormat::Canonical => (Spelling::Canonical, "text/plain; charset=utf-8"),
     };
+    let lines = Lines { results, spelling, progress_sent_at: None, is_within_row: false };
+    let body = stream::try_unfold(Some(lines), async |lines| {
+        let Some(mut lines) = lines else { return Ok::<_, ApiError>(None) };
+        let (text, is_last) = lines.next().await?;
+        Ok(Some((text, (!is_last).then_some(lines))))
+    });
     let headers = [(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::from_stream(body)).into_response())
 }
@@ -223,7 +226,7 @@ impl PieceSource for Bounded {
                 Piece::Text(rows) => rows,
                 note => return note,
             };
-            let (rows, is_past) = rows_through(rows, self.last);
+            let (rows, is_past) = self.bound.feed(rows);
             self.rows.take_if(|_| is_past);
             if !rows.is_empty() {
                 return Piece::Text(rows);
@@ -241,53 +244,75 @@ impl PieceSource for Bounded {
 }
 
 impl Lines {
-    /// Some whole lines, and whether they are the last.
-    async fn next(&mut self) -> (Bytes, bool) {
+    /// Some text, and whether it is the last. An error within a row breaks the response, since ending
+    /// the line would make the row look whole. The client hears of the error when it asks again.
+    async fn next(&mut self) -> Result<(Bytes, bool), ApiError> {
         loop {
             match self.results.next().await {
-                Piece::Text(rows) if rows.len() > MOST_BYTES_CONVERTED_AT_ONCE => {
-                    return (block_in_place(|| self.rows(rows)), false);
-                }
-                Piece::Text(rows) => return (self.rows(rows), false),
+                Piece::Text(rows) => return Ok((self.rows(rows), false)),
+                Piece::Note(Note::Error(error)) if self.is_within_row => return Err(error),
                 Piece::Note(note @ Note::Progress(_)) => {
-                    if self.progress_sent_at.is_none_or(|at| at.elapsed() >= PROGRESS_INTERVAL) {
+                    let is_due =
+                        self.progress_sent_at.is_none_or(|at| at.elapsed() >= PROGRESS_INTERVAL);
+                    if is_due && !self.is_within_row {
                         self.progress_sent_at = Some(Instant::now());
-                        return (self.note(&note), false);
+                        return Ok((self.note(&note), false));
                     }
                 }
-                Piece::Note(note) => return (self.note(&note), true),
+                Piece::Note(note) => return Ok((self.note(&note), true)),
             }
         }
     }
 
     fn rows(&mut self, canonical: Bytes) -> Bytes {
-        if let Some(compactor) = &mut self.compactor {
-            return compactor.compact(&canonical);
+        self.is_within_row = !canonical.ends_with(b"\n");
+        match &mut self.spelling {
+            Spelling::Json(rows) => rows.convert(&canonical),
+            Spelling::Canonical => canonical,
+            Spelling::Compact(compactor) => compactor.compact(&canonical),
         }
-        if self.format == ResultsFormat::Canonical {
-            return canonical;
-        }
-        let mut text = Vec::with_capacity(3 * canonical.len());
-        for line in String::from_utf8_lossy(&canonical).lines() {
-            let row: Row = line.parse().expect("the text was written from rows, and checked");
-            push_line(&mut text, &JsonRow::from(row));
-        }
-        text.into()
     }
 
     fn note(&self, note: &Note) -> Bytes {
-        let mut text =
-            Vec::from_iter((self.format == ResultsFormat::Canonical).then_some(NOTE_MARK));
-        push_line(&mut text, note);
+        assert!(!self.is_within_row, "an answer ends with a whole row");
+        let is_marked = !matches!(self.spelling, Spelling::Json(_));
+        let mut text = Vec::from_iter(is_marked.then_some(NOTE_MARK));
+        serde_json::to_writer(&mut text, note).expect("a note is JSON");
+        text.push(b'\n');
         text.into()
     }
-}
-
-fn push_line(text: &mut Vec<u8>, value: &impl serde::Serialize) {
-    serde_json::to_writer(&mut *text, value).expect("rows and notes are JSON");
-    text.push(b'\n');
 }
 
 pub(super) fn parse_id(text: &str) -> Result<QueryId, ApiError> {
     text.parse().map_err(|_| unknown_query(text))
+}
+
+#[cfg(test)]
+mod tests {
+    use contrail_api::Progress;
+
+    use super::*;
+
+    #[async_trait::async_trait]
+    impl<const PIECES: usize> PieceSource for std::array::IntoIter<Piece, PIECES> {
+        async fn next(&mut self) -> Piece {
+            Iterator::next(self).unwrap()
+        }
+    }
+
+    #[tokio::test]
+    async fn no_note_follows_a_part_of_a_row() {
+        let error = ApiError::new(ErrorCode::Cancelled, "");
+        let pieces = [
+            Piece::Text("1\t2,".into()),
+            Piece::Note(Note::Progress(Progress::default())),
+            Piece::Text("4".into()),
+            Piece::Note(Note::Error(error.clone())),
+        ];
+        let (results, spelling) = (Box::new(pieces.into_iter()), Spelling::Canonical);
+        let mut lines = Lines { results, spelling, progress_sent_at: None, is_within_row: false };
+        assert_eq!(lines.next().await, Ok(("1\t2,".into(), false)));
+        assert_eq!(lines.next().await, Ok(("4".into(), false)));
+        assert_eq!(lines.next().await, Err(error));
+    }
 }

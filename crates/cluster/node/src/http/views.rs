@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
+use contrail_answers::Cursor;
 use contrail_api::{
     AnswerPage, AnswerPageRequest, ApiError, Big, ErrorCode, EventPage, EventSearch, EventSide,
     Excerpt, ExcerptRequest, Note, Picture, PictureRequest, QueryState, SinkRange, Timeline,
@@ -19,7 +20,7 @@ use super::extract::{Caller, Parameters, Path, malformed};
 use super::queries::parse_id;
 use super::recordings::parse;
 use super::{Shared, SharedRoutes};
-use crate::quota::Permit;
+use crate::quota::{Permit, RowMemory};
 use crate::service::{Pieces, Service, unless_deleted, unreadable};
 
 const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
@@ -37,6 +38,7 @@ pub(super) struct Reading {
     pub(super) query: Query,
     pieces: Pieces,
     is_running: bool,
+    row_memory: RowMemory,
 }
 
 pub(super) fn routes() -> SharedRoutes {
@@ -180,6 +182,7 @@ impl Reading {
                 .results(&turn.token, id, SinkRange { after, through: None }, memory)
                 .await?,
             is_running: status.state == QueryState::Running,
+            row_memory: service.quotas().long_rows_for(&turn.token.user),
         })
     }
 
@@ -195,11 +198,13 @@ impl Reading {
     /// Blocks. A running query sends its progress a few times a second, so a note with no rows
     /// since the one before shows that there are no more yet.
     pub(super) fn feed(&mut self, reader: &mut impl AnswerReader) -> Result<Stop, ApiError> {
-        let mut is_flowing = false;
+        let (mut is_flowing, mut whole_rows) = (false, Cursor::after(None));
         loop {
             match Handle::current().block_on(self.pieces.next()) {
-                Piece::Text(rows) => {
+                Piece::Text(text) => {
                     is_flowing = true;
+                    let rows = whole_rows.feed(&text);
+                    self.row_memory.cover(whole_rows.unfinished_bytes())?;
                     if !String::from_utf8_lossy(&rows).lines().all(|line| reader.take(line)) {
                         return Ok(Stop::Full);
                     }

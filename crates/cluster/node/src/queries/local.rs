@@ -65,7 +65,7 @@ struct LocalResults {
     /// Takes over from the feed once the answer has turned out too large to store.
     on_demand: Option<OnDemand>,
     cursor: Cursor,
-    memory: Arc<StreamMemory>,
+    _memory: StreamMemory,
 }
 
 impl LocalQueries {
@@ -181,8 +181,16 @@ impl LocalQueries {
     ) -> Result<Pieces, ApiError> {
         let (engine, entry, after) = (self.engine.clone(), self.entry(id)?, after.map(|at| at.0));
         let feed = Feed::new(entry.attempt.clone(), after, memory.parts.clone());
-        let (cursor, memory) = (Cursor::after(after), Arc::new(memory));
-        Ok(Box::new(LocalResults { engine, entry, through, feed, on_demand: None, cursor, memory }))
+        let (cursor, _memory) = (Cursor::splitting(after), memory);
+        Ok(Box::new(LocalResults {
+            engine,
+            entry,
+            through,
+            feed,
+            on_demand: None,
+            cursor,
+            _memory,
+        }))
     }
 
     /// See [`Queries::link_after`](super::Queries::link_after).
@@ -259,8 +267,7 @@ impl LocalResults {
     /// The only user needs no share.
     fn read_on_demand(&self) -> OnDemand {
         let (engine, record) = (self.engine.clone(), self.entry.record.lock().unwrap().clone());
-        let range = SinkRange { after: self.cursor.last_sink().map(Big), through: self.through };
-        OnDemand::start(engine, record, range, self.memory.clone(), |computation| {
+        OnDemand::start(engine, record, (self.cursor.clone(), self.through), |computation| {
             computation.run(async |_| Ok(()))
         })
     }
@@ -285,9 +292,6 @@ impl PieceSource for LocalResults {
                     return Piece::Note(Note::Error(ApiError::new(ErrorCode::AnswerLost, reason)));
                 }
             };
-            if let Err(refusal) = self.memory.cover_row(self.cursor.unfinished_bytes()) {
-                return Piece::Note(Note::Error(refusal));
-            }
             if !rows.is_empty() {
                 return Piece::Text(rows);
             }

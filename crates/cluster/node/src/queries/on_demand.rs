@@ -6,12 +6,11 @@
 //! The range is computed in *slices*, one job each. Tasks whose text is not taken keep their memory, so
 //! a slice is as long as its reader takes in some seconds, and is dropped if the reader needs longer.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use contrail_answers::Cursor;
-use contrail_api::{AnswerSummary, ApiError, ErrorCode, Note, Progress, SinkRange};
+use contrail_api::{AnswerSummary, ApiError, Big, ErrorCode, Note, Progress};
 use contrail_engine::{Admission, Engine, Failure, Run};
 use contrail_peers::Piece;
 use contrail_query::Range;
@@ -24,7 +23,6 @@ use super::coordinator::explain;
 use super::record::{Record, new_id};
 use super::sinks::{Sinks, count};
 use super::submit::busy;
-use crate::quota::StreamMemory;
 use crate::service::{PieceSource, unreadable};
 use crate::stored::unavailable;
 
@@ -35,7 +33,9 @@ const SLICE_GROWTH_MAX: f64 = 16.0;
 /// waited for the workers, which bounds what is lost by starting again.
 const READER_WAIT_MAX: Duration = Duration::from_secs(20);
 const READER_WAIT_PER_WORKER_WAIT: u32 = 4;
-/// [`StreamMemory`] covers a few pieces of this size.
+/// A row that is begun anew costs its reader a silence, so a long one is waited for at this rate.
+const LONG_ROW_BYTES_PER_SECOND: usize = 1 << 20;
+/// A stream's memory covers a few pieces of this size.
 const PIECE_BYTES: usize = 256 << 10;
 
 /// The reader's end. Dropping it stops the work.
@@ -50,11 +50,10 @@ pub(super) struct OnDemand {
 pub(super) struct Computation {
     engine: Engine,
     record: Record,
-    range: SinkRange,
+    through: Option<Big>,
     /// Of the whole answer, as estimated.
     answer_bytes: u64,
     cursor: Cursor,
-    memory: Arc<StreamMemory>,
     rows: mpsc::Sender<Bytes>,
     /// [`READER_WAIT_MAX`], except in a test.
     reader_wait_max: Duration,
@@ -65,21 +64,18 @@ impl OnDemand {
     pub(super) fn start<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
         engine: Engine,
         record: Record,
-        range: SinkRange,
-        memory: Arc<StreamMemory>,
+        (cursor, through): (Cursor, Option<Big>),
         drive: impl FnOnce(Computation) -> F,
     ) -> OnDemand {
         let ending = record.ending.clone().expect("the query is done");
         let summary = ending.outcome.expect("the query is done");
         let (sender, rows) = mpsc::channel(1);
-        let (answer_bytes, cursor) = (summary.bytes.0, Cursor::after(range.after.map(|at| at.0)));
         let computation = Computation {
             engine,
             record,
-            range,
-            answer_bytes,
+            through,
+            answer_bytes: summary.bytes.0,
             cursor,
-            memory,
             rows: sender,
             reader_wait_max: READER_WAIT_MAX,
         };
@@ -116,11 +112,11 @@ impl Computation {
         take_share: impl FnOnce(f64) -> F,
     ) -> Result<(), ApiError> {
         let sinks = self.record.sinks(&self.engine).await.map_err(explain)?;
-        let through = self.range.through.map_or(u64::MAX, |sink| sink.0);
+        let through = self.through.map_or(u64::MAX, |sink| sink.0);
         let (first, last) = (self.next_event(&sinks), sinks.event_of(through));
         let (first, last) = tokio::try_join!(first, last).map_err(unreadable)?;
         let (mut rest, mut take_share, mut _held) = (Range { first, last }, Some(take_share), None);
-        let mut events = match self.range.through {
+        let mut events = match self.through {
             Some(_) => f64::INFINITY,
             None => count(sinks.events()) * FIRST_SLICE_BYTES / self.answer_bytes as f64,
         };
@@ -178,11 +174,12 @@ impl Computation {
         while let Some(text) = run.next().await.map_err(explain)? {
             for piece in text.chunks(PIECE_BYTES) {
                 let rows = self.cursor.feed(piece);
-                self.memory.cover_row(self.cursor.unfinished_bytes())?;
                 if rows.is_empty() {
                     continue;
                 }
-                let (since, left) = (Instant::now(), allowed(waited).saturating_sub(waited));
+                let earned = self.cursor.open_row_bytes() / LONG_ROW_BYTES_PER_SECOND;
+                let limit = allowed(waited) + Duration::from_secs(earned as u64);
+                let (since, left) = (Instant::now(), limit.saturating_sub(waited));
                 let Ok(room) = timeout(left, self.rows.reserve()).await else {
                     drop(run);
                     _ = self.rows.send(rows).await;
@@ -206,7 +203,6 @@ fn lost(reason: impl std::fmt::Display) -> ApiError {
 mod tests {
     use std::fmt::Write;
 
-    use contrail_api::Big;
     use contrail_engine::{Config, Launcher};
     use contrail_machine::{Channel, Time};
     use contrail_query::Query;
@@ -214,8 +210,6 @@ mod tests {
     use tokio::task::block_in_place;
 
     use super::*;
-    use crate::memory::MemoryPlan;
-    use crate::quota::Quotas;
 
     /// Each has rows for several pieces, so slices are dropped in the middle of an event.
     const MESSAGES: u64 = 5;
@@ -243,10 +237,8 @@ mod tests {
         let summary = AnswerSummary { rows: Big(1), bytes: Big(1), sha256: None, on_demand: true };
         let record = Record::new("ann".into(), String::new(), recording.id(), Query::default());
         let engine = Engine::local(config, recording, None).unwrap();
-        let memory =
-            Quotas::new(&MemoryPlan::of(1 << 30), &Default::default()).open_stream("ann").unwrap();
-        let (record, range) = (record.ended(Ok(summary), None), SinkRange::default());
-        let mut reader = OnDemand::start(engine.clone(), record, range, memory.into(), |usual| {
+        let (record, range) = (record.ended(Ok(summary), None), (Cursor::splitting(None), None));
+        let mut reader = OnDemand::start(engine.clone(), record, range, |usual| {
             Computation { reader_wait_max: Duration::ZERO, ..usual }.run(async |_| Ok(()))
         });
 

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use contrail_api::{ApiError, ErrorCode, SinkRange, Token};
+use contrail_answers::Cursor;
+use contrail_api::{ApiError, Big, ErrorCode, Token};
 use contrail_etcd::Lease;
 
 use super::on_demand::OnDemand;
@@ -10,7 +11,6 @@ use super::query_store::QueryStore;
 use super::record::{Record, Share};
 use super::submit::{fits, share_is_full};
 use super::{CONFLICTS_MAX, Queries, contended};
-use crate::quota::StreamMemory;
 use crate::stored::unavailable;
 
 /// Is given back when it is dropped, or else when its lease runs out.
@@ -25,37 +25,29 @@ impl Queries {
         self: &Arc<Self>,
         reader: Token,
         record: Record,
-        range: SinkRange,
-        memory: Arc<StreamMemory>,
+        range: (Cursor, Option<Big>),
     ) -> OnDemand {
         let (queries, recording, policy) = (self.clone(), record.recording, record.query.policy);
-        OnDemand::start(
-            self.parts.engine.clone(),
-            record,
-            range,
-            memory,
-            async move |computation| {
-                let check_recording =
-                    async || match queries.query_store.recording_exists(recording).await? {
-                        true => Ok(()),
-                        false => Err(ApiError::new(
-                            ErrorCode::AnswerLost,
-                            "its recording has been deleted",
-                        )),
-                    };
-                let ((), has_workers) =
-                    tokio::try_join!(check_recording(), queries.find_workers(recording, policy))?;
-                if !has_workers {
-                    return Err(unavailable("too few nodes run this node's edition; ask another"));
-                }
-                let outcome = computation.run(|share| queries.take_place(&reader, share)).await;
-                // A recording that is deleted under the read looks damaged to the engine.
-                if outcome.is_err() {
-                    check_recording().await?;
-                }
-                outcome
-            },
-        )
+        OnDemand::start(self.parts.engine.clone(), record, range, async move |computation| {
+            let check_recording =
+                async || match queries.query_store.recording_exists(recording).await? {
+                    true => Ok(()),
+                    false => {
+                        Err(ApiError::new(ErrorCode::AnswerLost, "its recording has been deleted"))
+                    }
+                };
+            let ((), has_workers) =
+                tokio::try_join!(check_recording(), queries.find_workers(recording, policy))?;
+            if !has_workers {
+                return Err(unavailable("too few nodes run this node's edition; ask another"));
+            }
+            let outcome = computation.run(|share| queries.take_place(&reader, share)).await;
+            // A recording that is deleted under the read looks damaged to the engine.
+            if outcome.is_err() {
+                check_recording().await?;
+            }
+            outcome
+        })
     }
 
     /// `None` for an administrator, who has no share.

@@ -48,7 +48,7 @@ pub(crate) struct Results {
     is_lost: bool,
     repairs: u32,
     storeless_heartbeats: u32,
-    memory: Arc<StreamMemory>,
+    memory: StreamMemory,
 }
 
 enum Source {
@@ -73,7 +73,7 @@ impl Queries {
         {
             ending.outcome?;
         }
-        let (queries, cursor) = (self.clone(), Cursor::after(after.map(|sink| sink.0)));
+        let (queries, cursor) = (self.clone(), Cursor::splitting(after.map(|sink| sink.0)));
         let mut results = Results {
             queries,
             id,
@@ -85,7 +85,7 @@ impl Queries {
             is_lost: false,
             repairs: 0,
             storeless_heartbeats: 0,
-            memory: Arc::new(memory),
+            memory,
         };
         self.metrics.streams.inc();
         results.source = Some(results.search(Instant::now() + SEARCH_TIMEOUT).await?);
@@ -108,7 +108,8 @@ impl PieceSource for Results {
 
 impl Results {
     async fn try_next(&mut self) -> Result<Piece, ApiError> {
-        let mut deadline = Instant::now() + SEARCH_TIMEOUT;
+        let began = Instant::now();
+        let mut deadline = began + SEARCH_TIMEOUT;
         loop {
             let mut source = match self.source.take() {
                 Some(source) => source,
@@ -121,14 +122,19 @@ impl Results {
                 continue;
             };
             if let Source::OnDemand(_) = self.source.insert(source) {
-                // It gives whole rows, and no source follows it.
+                // It has gone on with a copy of the cursor, and no source follows it.
                 return Ok(piece);
             }
             let Piece::Text(text) = piece else { return Ok(piece) };
             let rows = self.cursor.feed(&text);
-            self.memory.cover_row(self.cursor.unfinished_bytes())?;
             if !rows.is_empty() {
                 return Ok(Piece::Text(rows));
+            }
+            // Skipping a long row that the client has must not look like silence.
+            if let Some(Source::Stored(_, _, progress)) = &self.source
+                && began.elapsed() >= HEARTBEAT
+            {
+                return Ok(Piece::Note(Note::Progress(progress.clone())));
             }
             deadline = Instant::now() + SEARCH_TIMEOUT;
         }
@@ -222,9 +228,9 @@ impl Results {
         };
         let summary = ending.outcome?;
         if summary.on_demand || is_beyond_repair {
-            let range = SinkRange { after: after.map(Big), through: self.through };
+            let range = (self.cursor.clone(), self.through);
             let (reader, record) = (self.reader.clone(), snapshot.record.clone());
-            let rows = self.queries.read_on_demand(reader, record, range, self.memory.clone());
+            let rows = self.queries.read_on_demand(reader, record, range);
             return Ok(Some(Source::OnDemand(rows)));
         }
         match Answer::open(self.queries.part_store(self.id), &snapshot.index) {
