@@ -38,7 +38,7 @@ impl MemoryPlan {
         MemoryPlan {
             chunks: part(32, 0),
             open_recordings: part(64, 128),
-            answer_writers: part(64, 144),
+            answer_writers: part(64, 120),
             lingering_answers: part(256, 16),
             // One answer may borrow half, which carries 32 MiB past a stalled store.
             written_parts: part(64, 96),

@@ -64,6 +64,10 @@ pub(crate) trait Service: Send + Sync {
         query: Query,
         cold: bool,
     ) -> Result<QueryStatus, ApiError>;
+    /// For a query whose request there is no room for. A node says `busy` unless `key` has made a query.
+    async fn refuse_unless_saved(&self, _token: &Token, _key: &[u8]) -> Result<(), ApiError> {
+        Ok(())
+    }
     async fn queries(&self, token: &Token, filter: QueryFilter) -> Result<QueryPage, ApiError>;
     async fn status(&self, id: QueryId) -> Result<QueryStatus, ApiError>;
     async fn epochs(&self, id: QueryId) -> Result<EpochList, ApiError>;
@@ -163,18 +167,26 @@ impl Service for Node {
         query: Query,
         cold: bool,
     ) -> Result<QueryStatus, ApiError> {
-        // A repeat is answered even if its recording has been deleted since.
-        let allowed = self.check_access(token, Subject::Recording(recording)).await;
-        if let Err(refusal) = allowed {
-            let is_gone = refusal.code == ErrorCode::UnknownRecording;
-            let repeat = is_gone.then(|| self.queries.find_repeat(token, key, recording, query));
-            return OptionFuture::from(repeat).await.transpose()?.flatten().ok_or(refusal);
-        }
-        let status = self.queries.submit(token, key, recording, query, cold).await?;
-        if let Ok(id) = status.id.parse() {
-            self.access.remember(id, recording, token.user.clone()).await;
-        }
-        Ok(status)
+        let submission = async {
+            // A repeat is answered even if its recording has been deleted since.
+            let allowed = self.check_access(token, Subject::Recording(recording)).await;
+            if let Err(refusal) = allowed {
+                let is_gone = refusal.code == ErrorCode::UnknownRecording;
+                let repeat =
+                    is_gone.then(|| self.queries.find_repeat(token, key, recording, query));
+                return OptionFuture::from(repeat).await.transpose()?.flatten().ok_or(refusal);
+            }
+            let status = self.queries.submit(token, key, recording, query, cold).await?;
+            if let Ok(id) = status.id.parse() {
+                self.access.remember(id, recording, token.user.clone()).await;
+            }
+            Ok(status)
+        };
+        self.queries.through_door(&token.user, key, submission).await
+    }
+
+    async fn refuse_unless_saved(&self, token: &Token, key: &[u8]) -> Result<(), ApiError> {
+        self.queries.refuse_unless_saved(&token.user, key).await
     }
 
     fn engine(&self) -> &Engine {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytesize::ByteSize;
-use contrail_api::{ErrorCode, NewUpload, QueryFilter, QueryState};
+use contrail_api::{ErrorCode, IDEMPOTENCY_KEY, NewUpload, QueryFilter, QueryState};
 use contrail_client::Client;
 use contrail_launcher::testing::TestCluster;
 use contrail_query::{Query, Range, Selector, Term};
@@ -56,6 +56,7 @@ async fn one_user_or_stranger_cannot_take_a_node() {
     bodies_that_never_come_block_nobody_and_end_with_their_token(&arena).await;
     unread_responses_block_nobody_and_end_with_their_token(&arena).await;
     large_queries_are_rationed(&arena).await;
+    a_new_query_that_finds_no_room_is_busy_and_a_repeat_is_not(&arena).await;
     every_wait_for_a_client_ends(&arena).await;
 }
 
@@ -124,6 +125,23 @@ async fn large_queries_are_rationed(arena: &Arena) {
     let second = arena.honest.queries(&filter).await.unwrap();
     assert_eq!(second.queries.last().unwrap().id, arena.large_answer);
     arena.honest_user_is_served().await;
+}
+
+async fn a_new_query_that_finds_no_room_is_busy_and_a_repeat_is_not(arena: &Arena) {
+    let (attacker, query) = (arena.attacker(0, "chuck").await, echo(1).0);
+    attacker.client.submit_once(&arena.recording, &query, "saved").await.unwrap();
+    let mut stuck = FuturesUnordered::new();
+    for _ in 0..8 {
+        let connection = arena.attacker(0, "chuck").await;
+        stuck.extend((0..32).map(|_| tokio::spawn(connection.stuck_query("new").send())));
+    }
+    let refusal = within_limit("a refusal", stuck.next()).await.unwrap().unwrap().unwrap();
+    assert_eq!(refusal.status(), StatusCode::TOO_MANY_REQUESTS);
+    assert!(refusal.headers().contains_key("retry-after"));
+    let repeat = within_limit("a reply", attacker.stuck_query("saved").send()).await.unwrap();
+    assert_eq!(repeat.status(), StatusCode::SERVICE_UNAVAILABLE);
+    arena.honest_user_is_served().await;
+    stuck.iter().for_each(|request| request.abort());
 }
 
 async fn every_wait_for_a_client_ends(arena: &Arena) {
@@ -226,6 +244,12 @@ impl Attacker {
         let url = format!("{}/v1/uploads/{upload}/chunks/{}", self.url, "0".repeat(64));
         let body = Body::wrap_stream(stream::pending::<std::io::Result<Vec<u8>>>());
         self.http.put(url).bearer_auth(&self.secret).body(body)
+    }
+
+    fn stuck_query(&self, key: &str) -> RequestBuilder {
+        let body = Body::wrap_stream(stream::pending::<std::io::Result<Vec<u8>>>());
+        let request = self.http.post(format!("{}/v1/queries", self.url)).bearer_auth(&self.secret);
+        request.header(IDEMPOTENCY_KEY, key).header("content-length", 100).body(body)
     }
 
     fn get(&self, path: &str) -> RequestBuilder {

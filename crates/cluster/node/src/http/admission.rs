@@ -11,7 +11,7 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use contrail_api::{ApiError, ErrorCode};
+use contrail_api::{ApiError, ErrorCode, IDEMPOTENCY_KEY};
 use contrail_settings::Secret;
 use tokio::time::sleep;
 
@@ -76,7 +76,13 @@ pub(super) async fn admit(
     let secret = bearer(request.headers())?;
     let token = service.authenticate(&secret).await?;
     connection.recognise(&token.user, &service.quotas().connections)?;
-    let slot = service.quotas().requests.try_take(&token.user, 1)?;
+    let slot = service.quotas().requests.try_take(&token.user, 1);
+    if slot.is_err() && request.method() == Method::POST && pattern_of(&request) == "/v1/queries" {
+        // Otherwise its client would try every other node too, and so add to their load.
+        let key = request.headers().get(IDEMPOTENCY_KEY).map(|key| key.as_bytes().to_vec());
+        service.refuse_unless_saved(&token, &key.unwrap_or_default()).await?;
+    }
+    let slot = slot?;
     let allowance = Allowance::new(&*service, &token.user);
     let entry = PendingEntry::begin(&*service, &token, &request)?;
     let subject = subject_of(&request)?;

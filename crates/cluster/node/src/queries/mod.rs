@@ -8,7 +8,9 @@ mod answer_room;
 mod attempt;
 mod calendar;
 mod coordinator;
+mod door;
 mod failures;
+mod key_checks;
 mod leases;
 mod links;
 mod local;
@@ -56,6 +58,8 @@ use tokio_util::task::TaskTracker;
 use self::answer_room::AnswerSizes;
 use self::attempt::{Attempt, Feed};
 pub(crate) use self::coordinator::explain as api_error;
+use self::door::Door;
+use self::key_checks::KeyChecks;
 use self::leases::Leases;
 pub(crate) use self::local::LocalQueries;
 use self::quarantine::Quarantine;
@@ -81,6 +85,8 @@ pub(crate) struct Queries {
     etcd: Etcd,
     query_store: QueryStore,
     leases: Leases,
+    door: Door,
+    key_checks: KeyChecks,
     parts: Dependencies,
     /// What this node coordinates, or has just finished.
     attempts: Mutex<HashMap<QueryId, Arc<Attempt>>>,
@@ -116,6 +122,8 @@ impl Queries {
         Arc::new(Queries {
             query_store: QueryStore::new(etcd.clone(), metrics.failed.clone()),
             leases: Leases::new(etcd.clone()),
+            door: Door::default(),
+            key_checks: KeyChecks::start(etcd.clone()),
             etcd,
             lingering_room: Semaphore::new(parts.lingering_bytes as usize),
             parts,

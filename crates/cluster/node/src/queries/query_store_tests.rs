@@ -11,6 +11,7 @@ use contrail_recording::RecordingId;
 
 use super::calendar::Calendar;
 use super::failures::RecentAdvances;
+use super::key_checks::KeyChecks;
 use super::query_store::{Claim, QueryStore, StoredAnswer, idempotency_key};
 use super::record::{Record, new_id};
 
@@ -203,4 +204,16 @@ async fn a_successor_finds_the_mark_and_moving_it_does_not_keep_the_successor_ou
     let found = query_store.read(old.id).await.unwrap().record.failures;
     assert_eq!(found.furthest, failures.furthest);
     assert!(!query_store.save_failures(&old, failures).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_many_keys_that_are_checked_together_each_gets_its_own_verdict() {
+    let bench = Bench::start().await;
+    let _saved = [bench.create("7").await.unwrap(), bench.create("250").await.unwrap()];
+    let checks = KeyChecks::start(bench.etcd.clone());
+    let check = async |key: usize| {
+        checks.is_saved(&idempotency_key("ann", key.to_string().as_bytes())).await.unwrap()
+    };
+    let verdicts = futures::future::join_all((0..1000).map(check)).await;
+    assert_eq!(Vec::from_iter((0..1000).filter(|&key| verdicts[key])), [7, 250]);
 }

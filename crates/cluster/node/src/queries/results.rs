@@ -233,6 +233,10 @@ impl Results {
             let rows = self.queries.read_on_demand(reader, record, range);
             return Ok(Some(Source::OnDemand(rows)));
         }
+        if snapshot.record.repairing && snapshot.index.is_empty() {
+            // It is not lost, but on its way to the store for the first time.
+            return Ok(None);
+        }
         match Answer::open(self.queries.part_store(self.id), &snapshot.index) {
             Ok(answer) => {
                 let progress = ending.progress.unwrap_or_default();

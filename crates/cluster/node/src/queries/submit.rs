@@ -1,4 +1,4 @@
-//! Admitting a query and saving it. Nothing waits here: it starts now or is refused.
+//! Admitting a query and saving it. Once it is through the [door](super::door), it starts now or is refused.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use contrail_engine::{Failure, QueryId};
 use contrail_query::Query;
 use contrail_recording::RecordingId;
 use contrail_settings::Limits;
+use tokio::time::timeout;
 use tracing::Instrument;
 
 use super::coordinator::{Start, explain};
@@ -21,6 +22,8 @@ use crate::stored::unavailable;
 pub(crate) const COORDINATED_MAX: usize = 128;
 /// How long an admission may wait on a store that is out of reach, before the client tries elsewhere.
 const STORE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A submission that is slow, as when its recording must be opened, keeps others waiting this long.
+const PLACE_HELD_MAX: Duration = Duration::from_millis(500);
 /// Spread at random, so that those refused together do not return together.
 const RETRY_AFTER_SECONDS: std::ops::RangeInclusive<u32> = 1..=3;
 /// With the default of 200 each, their records take under 1 GiB of etcd's 8.
@@ -29,6 +32,34 @@ const USERS_WITH_LARGE_QUERIES: u64 = 8;
 const LARGE_QUERY_RETRY_SECONDS: u32 = 3600;
 
 impl Queries {
+    /// Does `submission`, which must hold all that a new query costs, or refuses it as busy.
+    pub(crate) async fn through_door<T>(
+        &self,
+        user: &str,
+        key: &[u8],
+        submission: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        let place = self.door.enter(user).await;
+        if place.is_none() {
+            self.refuse_unless_saved(user, key).await?;
+        }
+        let mut submission = std::pin::pin!(submission);
+        if let Ok(outcome) = timeout(PLACE_HELD_MAX, &mut submission).await {
+            return outcome;
+        }
+        drop(place);
+        submission.await
+    }
+
+    /// For a query that this node has no room for. A repeat of a saved one is never busy.
+    pub(crate) async fn refuse_unless_saved(&self, user: &str, key: &[u8]) -> Result<(), ApiError> {
+        if self.key_checks.is_saved(&idempotency_key(user, key)).await? {
+            return Ok(());
+        }
+        self.metrics.refused.inc();
+        Err(busy("this node is busy with other new queries"))
+    }
+
     pub(crate) async fn submit(
         self: &Arc<Self>,
         token: &Token,
@@ -49,7 +80,11 @@ impl Queries {
         let mut outcome = self.admit_and_save(id, record.clone()).instrument(span).await;
         if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Busy) {
             // What filled the cluster may be this very query, saved meanwhile by an earlier try.
-            match self.query_store.preconditions(&record).await?.earlier {
+            let earlier = match self.key_checks.is_saved(&record.idempotency_key).await? {
+                true => self.query_store.preconditions(&record).await?.earlier,
+                false => None,
+            };
+            match earlier {
                 Some(earlier) => outcome = self.repeat(earlier, &record).await,
                 None => _ = self.metrics.refused.inc_by((!record.is_link()).into()),
             }
