@@ -9,8 +9,9 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use crate::cluster_file::{ClusterFile, FILE_NAME, Role};
+use crate::cluster_folder::{self, CLIENT_FILE};
 use crate::etcd::{self, backup};
-use crate::host_config::{self, CLIENT_FILE, HOSTS_FOLDER, HostConfig, IDENTITY_FILE};
+use crate::host_config::{HOSTS_FOLDER, HostConfig, IDENTITY_FILE};
 use crate::local::{self, Shape};
 use crate::process::{Process, State, Status};
 use crate::site::{self, Misuse, Site};
@@ -243,7 +244,7 @@ fn write_metrics(statuses: &[Status]) -> String {
 
 fn init(file: &Path, folder: &Path) -> Result<()> {
     let cluster = ClusterFile::load(file)?;
-    host_config::generate(&cluster, folder)?;
+    cluster_folder::generate(&cluster, folder)?;
     let configs = folder.join(HOSTS_FOLDER);
     eprintln!(
         "Copy each of the {} host configs in {} to its host.",
@@ -273,7 +274,7 @@ fn etcd_client(folder: &Path) -> Result<etcd::Client> {
 }
 
 fn rotate_certificates(folder: &Path) -> Result<()> {
-    let step = host_config::rotate_certificates(folder)?;
+    let step = cluster_folder::rotate_certificates(folder)?;
     let (effect, afterwards) = match step {
         1 => (
             "a new authority is trusted too",

@@ -8,6 +8,7 @@
 
 mod ceph;
 mod cluster_file;
+mod cluster_folder;
 pub mod command;
 #[cfg(test)]
 mod documentation_tests;

@@ -14,8 +14,8 @@ use contrail_settings::{Access, ByteSize, Limits};
 use crate::cluster_file::{
     ClusterFile, DEFAULT_FIRST_PORT, FILE_NAME, Host, PORTS_PER_HOST, Resources, Role,
 };
-use crate::host_config;
 use crate::node::{machine_cores, machine_memory};
+use crate::{cluster_folder, host_config};
 
 /// A block has 254 addresses; the bridge and the other roles take 14.
 pub(crate) const NODES_MAX: u8 = 240;
@@ -114,7 +114,7 @@ pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<BlockClaim> {
     host_config::create_private_folder(folder)?;
     let draft = tempfile::NamedTempFile::new_in(folder)?;
     contrail_settings::write(draft.path(), &cluster)?;
-    host_config::generate(&ClusterFile::load(draft.path())?, folder)?;
+    cluster_folder::generate(&ClusterFile::load(draft.path())?, folder)?;
     Ok(claim)
 }
 

@@ -17,7 +17,7 @@ use crate::local::{self, Shape};
 use crate::process::Process;
 use crate::site::{self, Site};
 use crate::supervisor::{Guarding, POLL, Supervisor};
-use crate::{Role, Status, ceph, etcd, guard, host_config, node};
+use crate::{Role, Status, ceph, cluster_folder, etcd, guard, node};
 
 const READY_LIMIT: Duration = Duration::from_secs(300);
 const CORES_PER_NODE: u32 = 2;
@@ -137,7 +137,7 @@ impl TestCluster {
 
     /// The path of `client.toml`, which holds the administrator's token.
     pub fn client_file(&self) -> PathBuf {
-        self.folder.path().join(host_config::CLIENT_FILE)
+        self.folder.path().join(cluster_folder::CLIENT_FILE)
     }
 
     pub fn client_settings(&self) -> Result<ClientSettings> {

@@ -7,7 +7,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::generation::Generation;
@@ -26,6 +26,7 @@ pub(super) struct Disk {
     folder: PathBuf,
     /// Lies outside the data folder, and so tells a lost disk from a new member.
     served_mark: PathBuf,
+    cluster_id: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +39,15 @@ pub(crate) struct Store {
     pub counts_from: Position,
 }
 
+/// What the guard writes down about a store, whose folder it names from the data folder.
+#[derive(Debug, Serialize, Deserialize)]
+struct Note {
+    /// Version 0.1.0 did not write it.
+    cluster_id: Option<String>,
+    #[serde(flatten)]
+    store: Store,
+}
+
 #[derive(Debug)]
 pub(super) struct Contents {
     pub holding: Holding,
@@ -47,7 +57,25 @@ pub(super) struct Contents {
 
 impl Disk {
     pub(super) fn new(process: &Process) -> Disk {
-        Disk { folder: process.data(), served_mark: process.run_folder().join("has-served") }
+        Disk {
+            folder: process.data(),
+            served_mark: process.run_folder().join("has-served"),
+            cluster_id: process.config.identity.cluster_id.clone(),
+        }
+    }
+
+    /// Another cluster's store must neither lead nor be deleted.
+    pub(super) fn check_is_ours(&self) -> Result<()> {
+        let started = self.folders().map(|store| store.join(STARTED_FILE));
+        let paths = started.chain([self.folder.join(ESTABLISHED_FILE)]);
+        let mut owners =
+            paths.filter_map(|path| contrail_settings::read::<Note>(&path).ok()?.cluster_id);
+        ensure!(
+            owners.all(|owner| owner == self.cluster_id),
+            "{} holds the data of another cluster: move it away, or choose another folder",
+            self.folder.display()
+        );
+        Ok(())
     }
 
     pub(super) fn established(&self) -> Option<Store> {
@@ -111,23 +139,24 @@ impl Disk {
     }
 
     fn read_note(&self, path: &Path) -> Option<Store> {
-        let note: Store = contrail_settings::read(path).ok()?;
-        Some(Store { folder: self.folder.join(note.folder), ..note })
+        let Note { store, .. } = contrail_settings::read(path).ok()?;
+        Some(Store { folder: self.folder.join(store.folder), ..store })
     }
 
     fn write_note(&self, path: &Path, store: &Store) -> Result<()> {
-        let note = Store { folder: store.folder.strip_prefix(&self.folder)?.into(), ..*store };
+        let store = Store { folder: store.folder.strip_prefix(&self.folder)?.into(), ..*store };
+        let note = Note { cluster_id: Some(self.cluster_id.clone()), store };
         Ok(contrail_settings::write(path, &note)?)
     }
 
     fn folders(&self) -> impl Iterator<Item = PathBuf> {
         let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let stores =
-            entries.filter(|it| it.file_name().to_string_lossy().starts_with(STORE_PREFIX));
+        let stores = entries.filter(|it| is_store_name(&it.file_name().to_string_lossy()));
         stores.map(|entry| entry.path())
     }
 
     fn remove_all_but(&self, kept: &[Store]) -> Result<()> {
+        self.check_is_ours()?;
         for folder in self.folders().filter(|folder| kept.iter().all(|it| it.folder != *folder)) {
             // A store that is half deleted must not count. Some stores were never started.
             let _ = fs::remove_file(folder.join(STARTED_FILE));
@@ -137,12 +166,19 @@ impl Disk {
     }
 }
 
+/// Only as the guard makes them. An operator's copy beside a store is none of its business.
+fn is_store_name(name: &str) -> bool {
+    let is_number = |it: &str| it.len() == 8 && it.bytes().all(|digit| digit.is_ascii_hexdigit());
+    name.strip_prefix(STORE_PREFIX).is_some_and(is_number)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn disk(folder: &Path) -> Disk {
-        Disk { folder: folder.join("data"), served_mark: folder.join("has-served") }
+        let (served_mark, cluster_id) = (folder.join("has-served"), "ours".to_owned());
+        Disk { folder: folder.join("data"), served_mark, cluster_id }
     }
 
     fn establish_first_store(disk: &Disk) -> Store {
@@ -150,6 +186,17 @@ mod tests {
         disk.mark_started(&store).unwrap();
         disk.establish(&store).unwrap();
         store
+    }
+
+    #[test]
+    fn a_store_of_version_0_1_0_counts() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = disk(folder.path());
+        fs::create_dir(&disk.folder).unwrap();
+        let note = "folder = 'store-0123abcd'\ngeneration = 1\n";
+        fs::write(disk.folder.join(ESTABLISHED_FILE), note).unwrap();
+        disk.check_is_ours().unwrap();
+        assert_eq!(disk.read(|_| Ok(Some(Position(1, 1)))).furthest.unwrap().generation, 1);
     }
 
     #[test]

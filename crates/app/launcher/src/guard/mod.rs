@@ -180,6 +180,7 @@ impl<'a, V: Voter> Guard<'a, V> {
     }
 
     fn read_disk(&self) -> Result<Contents> {
+        self.disk.check_is_ours()?;
         let contents = self.disk.read(|store| {
             ensure!(self.crashes < CRASHES_MAX, "the daemon keeps crashing on it");
             self.voter.position(store)

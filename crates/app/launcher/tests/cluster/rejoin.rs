@@ -1,5 +1,6 @@
 //! The rejoin guard. Every scenario runs on etcd's members and on Ceph's monitors.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -39,6 +40,7 @@ for_both!(
     a_member_that_never_stopped_can_accept_a_loss,
     only_an_operator_goes_on_after_most_disks_are_lost,
     disks_that_turn_up_again_need_no_decision,
+    a_member_deletes_only_the_stores_that_it_made,
     a_rejoiner_keeps_what_it_acknowledged_before_its_guard_noticed,
     a_second_keeps_what_it_acknowledged_before_its_guard_noticed,
     nothing_acknowledged_is_lost_under_load_and_random_faults;
@@ -226,13 +228,16 @@ fn a_member_that_was_given_up_is_shut_out_until_it_has_caught_up(trio: &Trio) {
     [second, third].iter().for_each(|name| trio.cluster.wait_until_ready(name).unwrap());
 
     let refusal = if trio.role == Role::Etcd { "unknown authority" } else { "could not decrypt" };
+    let refusals = || -> usize {
+        let logs = trio.names.iter().map(|name| trio.cluster.status(name).unwrap().log);
+        logs.map(|log| fs::read_to_string(log).unwrap().matches(refusal).count()).sum()
+    };
+    let earlier = refusals();
     trio.cluster.begin_start_without_guard(given_up).unwrap();
     eventually("a refusal of its credentials", || {
         let status = trio.cluster.status(given_up).unwrap();
         assert_eq!(status.state, State::Starting, "it was heard: {}", status.detail);
-        let logs = trio.names.iter().map(|name| trio.cluster.status(name).unwrap().log);
-        let mut logs = logs.map(|log| fs::read_to_string(log).unwrap());
-        logs.any(|log| log.contains(refusal)).then_some(()).ok_or(())
+        (refusals() > earlier).then_some(()).ok_or(())
     });
     assert_eq!((trio.count(0..WRITES), trio.count(later.clone())), (0, FEW_WRITES));
 
@@ -283,6 +288,27 @@ fn disks_that_turn_up_again_need_no_decision(trio: &Trio) {
     await_detail(&trio.cluster, third, "for an operator");
     folders.iter().for_each(|folder| fs::rename(away(folder), folder).unwrap());
     assert_eq!(trio.count(0..1), 1);
+}
+
+fn a_member_deletes_only_the_stores_that_it_made(trio: &Trio) {
+    let name = &trio.names[0];
+    let data = trio.cluster.status(name).unwrap().data;
+    let listing = || BTreeSet::from_iter(fs::read_dir(&data).unwrap().map(|it| it.unwrap().path()));
+    trio.cluster.kill(name).unwrap();
+    fs::create_dir(data.join("store-backup")).unwrap();
+    trio.cluster.start(name).unwrap();
+    assert!(data.join("store-backup").exists());
+
+    let foreign = Snapshot::take(&Trio::start(trio.role).cluster, name);
+    trio.cluster.kill(name).unwrap();
+    foreign.restore(&trio.cluster, name);
+    let before = listing();
+    trio.cluster.begin_start(name).unwrap();
+    eventually("the refusal", || {
+        assert_eq!(listing(), before);
+        let detail = trio.cluster.status(name).unwrap().detail;
+        detail.contains("another cluster").then_some(()).ok_or(detail)
+    });
 }
 
 fn a_founder_keeps_what_it_acknowledged_before_its_guard_noticed(trio: &Trio) {

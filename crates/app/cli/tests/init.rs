@@ -1,0 +1,130 @@
+//! What `cluster init` and `rotate-certificates` do to the files that they find.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use contrail_settings::{ClientSettings, Secret};
+use tempfile::TempDir;
+
+const EXAMPLE: &str = include_str!("../../../../deploy/cluster.toml");
+
+/// A working folder, with the example as `plan.toml` and an empty folder `cluster`.
+struct Scratch(TempDir);
+
+impl Scratch {
+    fn new() -> Scratch {
+        let scratch = Scratch(tempfile::tempdir().unwrap());
+        fs::create_dir(scratch.path("cluster")).unwrap();
+        scratch.write("plan.toml", EXAMPLE);
+        scratch
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    fn run(&self, words: &str) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_contrail"));
+        command.arg("cluster").args(words.split(' ')).current_dir(&self.0).output().unwrap()
+    }
+
+    /// Returns what the command said.
+    fn must(&self, words: &str) -> String {
+        let output = self.run(words);
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    fn check_is_refused_with_no_change(&self, words: &str) {
+        let before = files_in(self.0.path());
+        assert_eq!(self.run(words).status.code(), Some(2), "{words}");
+        assert!(files_in(self.0.path()) == before, "{words}");
+    }
+}
+
+fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = |path: PathBuf| match path.is_dir() {
+        true => files_in(&path),
+        false => [(path.clone(), fs::read(path).unwrap())].into(),
+    };
+    paths.flat_map(files).collect()
+}
+
+#[test]
+fn the_files_of_another_cluster_are_not_replaced() {
+    let other = Scratch::new();
+    other.must("init plan.toml");
+    for name in ["cluster/client.toml", "cluster/hosts/alpha/host.toml"] {
+        let scratch = Scratch::new();
+        scratch.write(name, &other.read(name));
+        scratch.check_is_refused_with_no_change("init plan.toml");
+
+        fs::remove_dir_all(scratch.path("cluster")).unwrap();
+        scratch.must("init plan.toml");
+        scratch.write(name, &other.read(name));
+        scratch.check_is_refused_with_no_change("init plan.toml");
+        scratch.check_is_refused_with_no_change("rotate-certificates");
+    }
+    let scratch = Scratch::new();
+    scratch.write("cluster/cluster.toml", &EXAMPLE.replace("bravo", "zulu"));
+    scratch.check_is_refused_with_no_change("init plan.toml");
+}
+
+#[test]
+fn voters_cannot_change_by_an_edit_of_the_folders_own_file() {
+    for secrets_name_voters in [true, false] {
+        let scratch = Scratch::new();
+        scratch.must("init plan.toml");
+        if !secrets_name_voters {
+            let mut secrets: toml::Table = scratch.read("cluster/secrets.toml").parse().unwrap();
+            secrets.remove("voters");
+            scratch.write("cluster/secrets.toml", &secrets.to_string());
+        }
+        scratch.write("cluster/cluster.toml", &EXAMPLE.replace("bravo", "zulu"));
+        scratch.check_is_refused_with_no_change("init cluster/cluster.toml");
+        scratch.check_is_refused_with_no_change("rotate-certificates");
+        scratch.must("init plan.toml");
+    }
+}
+
+#[test]
+fn what_the_operator_wrote_is_kept() {
+    let scratch = Scratch::new();
+    scratch.write("cluster/cluster.toml", EXAMPLE);
+    scratch.must("init cluster/cluster.toml");
+    let path = scratch.path("cluster/client.toml");
+    let token = Secret::new("the only copy");
+    let client = ClientSettings { token: token.clone(), ..ClientSettings::load(&path).unwrap() };
+    contrail_settings::write(&path, &client).unwrap();
+    (0..3).for_each(|_| drop(scratch.must("rotate-certificates")));
+    assert_eq!(scratch.read("cluster/cluster.toml"), EXAMPLE);
+
+    scratch.write("plan.toml", &format!("{EXAMPLE}\n[[host]]\nname = 'zulu'\nroles = ['node']\n"));
+    scratch.must("init plan.toml");
+    assert!(scratch.read("cluster/cluster.toml").contains("zulu"));
+    assert!(files_in(&scratch.path("cluster")).values().any(|file| file == EXAMPLE.as_bytes()));
+    assert_eq!(ClientSettings::load(&path).unwrap().token, token);
+}
+
+#[test]
+fn a_step_of_a_rotation_that_was_cut_short_is_finished_and_not_skipped() {
+    let (scratch, trusted) = (Scratch::new(), "cluster/hosts/bravo/ca.pem");
+    scratch.must("init plan.toml");
+    let before = scratch.read(trusted);
+    scratch.must("rotate-certificates");
+    scratch.write(trusted, &before);
+    assert!(scratch.must("rotate-certificates").contains("Step 1"));
+    assert!(scratch.must("rotate-certificates").contains("Step 2"));
+}
