@@ -15,7 +15,8 @@ scrape_configs:
 
   - job_name: contrail-etcd
     scheme: https
-    tls_config: { ca_file: ca.pem, cert_file: etcd-client.pem, key_file: etcd-client.key }
+    tls_config: { ca_file: ca.pem }
+    authorization: { credentials_file: etcd-metrics-token }
     file_sd_configs: [{ files: [etcd.json] }]
 
   # Each host's node exporter, which serves what `contrail cluster status --metrics` wrote.

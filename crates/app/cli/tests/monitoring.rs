@@ -99,18 +99,18 @@ impl Prometheus {
     /// Runs the project's own configuration, with the files listed in docs/operators/monitoring.md.
     fn start(cluster: &TestCluster, folder: &Folder) -> Prometheus {
         let node = cluster.node_settings(0).unwrap();
-        let (tls, client) = (&node.tls, cluster.client_settings().unwrap());
+        let client = cluster.client_settings().unwrap();
         folder.ok(&format!(
             "cp {FILES}/rules.yml . && sed s/15s/1s/ {FILES}/prometheus.yml >prometheus.yml && \
              contrail token issue prometheus --cluster client.toml >token"
         ));
-        let files = ["ca.pem", "etcd-client.pem", "etcd-client.key"];
-        for (from, to) in [&tls.ca, &tls.certificate, &tls.key].into_iter().zip(files) {
-            fs::copy(from, folder.path(to)).unwrap();
-        }
+        // It gets no host's certificate or key, which would open etcd's data.
+        folder.write("ca.pem", &client.ca_certificate);
+        let token = "etcd-metrics-token";
+        fs::copy(cluster.client_file().with_file_name(token), folder.path(token)).unwrap();
         let hosts = vec![serve_host_metrics(cluster)];
         for (file, urls) in
-            [("nodes", client.nodes), ("etcd", node.etcd.endpoints), ("hosts", hosts)]
+            [("nodes", client.nodes), ("etcd", cluster.etcd_metrics_urls()), ("hosts", hosts)]
         {
             let targets: Vec<_> = urls.iter().map(|url| url.replace("https://", "")).collect();
             folder.write(&format!("{file}.json"), json!([{ "targets": targets }]).to_string());

@@ -103,8 +103,9 @@ pub(crate) enum Port {
     EtcdPeer = 5,
     Monitor = 9,
     MonitorGuard = 10,
-    /// The storage daemon picks what it needs from here to the host's last port.
+    /// The storage daemon picks what it needs from here up to the next.
     Storage = 11,
+    EtcdMetrics = PORTS_PER_HOST as isize - 1,
 }
 
 impl ClusterFile {

@@ -16,9 +16,10 @@ use crate::host_config::{
     HOSTS_FOLDER, HostConfig, IDENTITY_FILE, Identity, create_private_folder, tls_files,
 };
 use crate::site::Misuse;
-use crate::{ceph, pool, tls};
+use crate::{ceph, etcd, pool, tls};
 
 pub(crate) const CLIENT_FILE: &str = "client.toml";
+const METRICS_TOKEN_FILE: &str = "etcd-metrics-token";
 const SECRETS_FILE: &str = "secrets.toml";
 /// More addresses than this in `client.toml` would add nothing to its chance of finding a node.
 const CLIENT_NODES_MAX: usize = 32;
@@ -107,7 +108,9 @@ fn is_present(path: &Path) -> bool {
 
 fn check_is_unused(folder: &Path, cluster: &ClusterFile) -> Result<()> {
     let own_file = (!holds_file_of(folder, cluster)).then_some(FILE_NAME);
-    for name in [CLIENT_FILE, HOSTS_FOLDER, IDENTITY_FILE].into_iter().chain(own_file) {
+    for name in
+        [CLIENT_FILE, METRICS_TOKEN_FILE, HOSTS_FOLDER, IDENTITY_FILE].into_iter().chain(own_file)
+    {
         ensure!(
             !is_present(&folder.join(name)),
             Misuse(format!(
@@ -199,6 +202,8 @@ fn write_cluster_file(folder: &Path, cluster: &ClusterFile) -> Result<()> {
 
 fn write_configs(folder: &Path, cluster: &ClusterFile, secrets: &Secrets) -> Result<()> {
     write_client_file(&folder.join(CLIENT_FILE), cluster, secrets)?;
+    let token = etcd::metrics::token(&secrets.store_key);
+    write_private(&folder.join(METRICS_TOKEN_FILE), token.reveal().as_bytes())?;
     for host in &cluster.hosts {
         let config = folder.join(HOSTS_FOLDER).join(&host.name);
         create_private_folder(&config)?;

@@ -15,6 +15,7 @@ mod documentation_tests;
 mod etcd;
 mod guard;
 mod host_config;
+mod listener;
 mod local;
 mod node;
 pub mod pool;

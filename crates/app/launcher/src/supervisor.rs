@@ -15,7 +15,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal};
 use crate::cluster_file::Role;
 use crate::host_config::create_private_folder;
 use crate::process::{Order, Process, Progress, State};
-use crate::{ceph, etcd, guard, node};
+use crate::{ceph, etcd, node};
 
 /// How often anything that waits looks again.
 pub(crate) const POLL: Duration = Duration::from_millis(100);
@@ -89,7 +89,7 @@ impl Supervisor {
         check_installed(self.process.role)?;
         create_private_folder(&self.process.data())?;
         match self.process.role {
-            Role::Etcd => guard::supervise(self, &etcd::Member::new(self)?, guarding),
+            Role::Etcd => etcd::supervise(self, guarding),
             Role::Monitor => ceph::supervise_monitor(self, guarding),
             Role::Storage => ceph::supervise_storage(self),
             Role::Gateway => ceph::supervise_gateway(self),

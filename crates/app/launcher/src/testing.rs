@@ -13,6 +13,7 @@ use contrail_settings::{ClientSettings, NodeSettings};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
+use crate::cluster_file::Port;
 use crate::local::{self, Shape};
 use crate::process::Process;
 use crate::site::{self, Site};
@@ -142,6 +143,12 @@ impl TestCluster {
 
     pub fn client_settings(&self) -> Result<ClientSettings> {
         Ok(ClientSettings::load(&self.client_file())?)
+    }
+
+    /// Where Prometheus finds the members of etcd.
+    pub fn etcd_metrics_urls(&self) -> Vec<String> {
+        let members = self.site.processes.iter().filter(|process| process.role == Role::Etcd);
+        members.map(|process| process.host().url(Port::EtcdMetrics)).collect()
     }
 
     pub fn status(&self, name: &str) -> Result<Status> {

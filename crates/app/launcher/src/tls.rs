@@ -137,6 +137,16 @@ pub(crate) fn mutual(files: &TlsFiles) -> Result<(Arc<ServerConfig>, Arc<ClientC
     Ok((Arc::new(server), Arc::new(client)))
 }
 
+/// A server that asks for no certificate.
+pub(crate) fn server(files: &TlsFiles) -> Result<Arc<ServerConfig>> {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let (chain, key) =
+        (certificates(&files.certificate)?, PrivateKeyDer::from_pem_file(&files.key)?);
+    let builder =
+        ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    Ok(Arc::new(builder.with_no_client_auth().with_single_cert(chain, key)?))
+}
+
 fn certificates(path: &std::path::Path) -> Result<Vec<CertificateDer<'static>>> {
     CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)

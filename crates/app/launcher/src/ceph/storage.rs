@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, pools, space};
-use crate::cluster_file::{PORTS_PER_HOST, Port};
+use crate::cluster_file::Port;
 use crate::host_config::create_private_folder;
 use crate::process::State;
 use crate::supervisor::{Crashed, Daemon, Ended, Supervisor};
@@ -190,7 +190,7 @@ fn daemon_command(setup: &Setup, store: &Path, identity: &Identity) -> Result<Co
         format!("--public-addr={}", first.ip()),
         format!("--cluster-addr={}", first.ip()),
         format!("--ms-bind-port-min={}", first.port()),
-        format!("--ms-bind-port-max={}", host.first_port() + PORTS_PER_HOST - 1),
+        format!("--ms-bind-port-max={}", host.port(Port::EtcdMetrics) - 1),
         format!("--crush-location=root=default host={}", process.name),
     ]);
     Ok(command)

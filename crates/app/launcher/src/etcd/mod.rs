@@ -3,6 +3,7 @@
 pub(crate) mod backup;
 mod client;
 mod log;
+pub(crate) mod metrics;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -14,9 +15,9 @@ pub(crate) use self::client::Client;
 use self::client::{Connection, Listed};
 use self::log::Log;
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
-use crate::guard::{Phase, Position, Reports, Store, Voter, generation};
+use crate::guard::{self, Phase, Position, Reports, Store, Voter, generation};
 use crate::process::Process;
-use crate::supervisor::{self, Supervisor};
+use crate::supervisor::{self, Ended, Guarding, Supervisor};
 use crate::{host_config, tls};
 
 /// The file in a store that says on which port its incarnation hears from its peers.
@@ -45,14 +46,21 @@ const FIXED_FLAGS: &[&str] = &[
 ];
 
 #[derive(Debug)]
-pub(crate) struct Member<'a> {
+struct Member<'a> {
     supervisor: &'a Supervisor,
     process: &'a Process,
     client: Client,
 }
 
+pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
+    // The member is needed more than its metrics are.
+    let _metrics = metrics::serve(&supervisor.process)
+        .inspect_err(|error| supervisor.note(&format!("cannot serve metrics: {error:#}")));
+    guard::supervise(supervisor, &Member::new(supervisor)?, guarding)
+}
+
 impl Member<'_> {
-    pub(crate) fn new(supervisor: &Supervisor) -> Result<Member<'_>> {
+    fn new(supervisor: &Supervisor) -> Result<Member<'_>> {
         let process = &supervisor.process;
         Ok(Member { supervisor, process, client: Client::for_cluster(&process.config)? })
     }

@@ -2,27 +2,22 @@
 //! its current phase. This cannot go through etcd or Ceph, since it is needed when they are down.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
-use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::io::Read;
+use std::net::TcpStream;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 
-use anyhow::{Context, Result};
-use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection, StreamOwned};
+use anyhow::Result;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 
 use super::generation::Generation;
 use crate::cluster_file::{Host, Port, Role};
+use crate::listener::{Listener, SILENCE_LIMIT, impatient};
 use crate::process::Process;
-use crate::supervisor::POLL;
 use crate::tls;
 
-const SILENCE_LIMIT: Duration = Duration::from_secs(2);
 const REPORT_BYTES_MAX: u64 = 64 << 10;
-const CONNECTIONS_MAX: usize = 64;
 
 /// Every member's phase, this one's too, by name. It is None for one that does not answer.
 pub(crate) type Reports = BTreeMap<String, Option<Phase>>;
@@ -92,32 +87,24 @@ pub(super) struct Exchange {
     process: Process,
     port: Port,
     client: Arc<ClientConfig>,
-    shared: Arc<Shared>,
-    server: Option<JoinHandle<()>>,
-}
-
-#[derive(Debug, Default)]
-struct Shared {
-    phase: Mutex<Option<Phase>>,
-    closed: AtomicBool,
+    phase: Arc<Mutex<Option<Phase>>>,
+    _listener: Listener,
 }
 
 impl Exchange {
     pub(super) fn open(process: &Process) -> Result<Exchange> {
         let port = if process.role == Role::Etcd { Port::EtcdGuard } else { Port::MonitorGuard };
         let (server, client) = tls::mutual(&process.config.tls_files())?;
-        let address = process.host().listen(port);
-        let listener =
-            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        listener.set_nonblocking(true)?;
-        let shared = Arc::<Shared>::default();
-        let served = shared.clone();
-        let server = Some(thread::spawn(move || served.serve(listener, &server)));
-        Ok(Exchange { process: process.clone(), port, client, shared, server })
+        let phase = Arc::<Mutex<_>>::default();
+        let published = phase.clone();
+        let _listener = Listener::open(process.host().listen(port), server, move |_| {
+            Ok(serde_json::to_vec(&*lock(&published))?)
+        })?;
+        Ok(Exchange { process: process.clone(), port, client, phase, _listener })
     }
 
     pub(super) fn publish(&self, phase: Phase) {
-        *self.shared.phase() = Some(phase);
+        *lock(&self.phase) = Some(phase);
     }
 
     pub(super) fn gather(&self) -> Reports {
@@ -134,7 +121,7 @@ impl Exchange {
 
     fn ask(&self, host: &Host) -> Result<Option<Phase>> {
         if host.name == self.process.host().name {
-            return Ok(self.shared.phase().clone());
+            return Ok(lock(&self.phase).clone());
         }
         let socket = TcpStream::connect_timeout(&host.resolve(self.port)?, SILENCE_LIMIT)?;
         let name = host.address().to_owned().try_into()?;
@@ -144,46 +131,6 @@ impl Exchange {
     }
 }
 
-impl Drop for Exchange {
-    fn drop(&mut self) {
-        self.shared.closed.store(true, Ordering::Relaxed);
-        // The next supervisor needs the port, whichever way the thread ended.
-        let _ = self.server.take().map(JoinHandle::join);
-    }
-}
-
-impl Shared {
-    fn phase(&self) -> std::sync::MutexGuard<'_, Option<Phase>> {
-        self.phase.lock().expect("nothing panics while it holds the phase")
-    }
-
-    fn serve(self: Arc<Self>, listener: TcpListener, config: &Arc<ServerConfig>) {
-        while !self.closed.load(Ordering::Relaxed) {
-            match listener.accept() {
-                // Each connection being answered holds one reference.
-                Ok((socket, _)) if Arc::strong_count(&self) < CONNECTIONS_MAX => {
-                    let (shared, config) = (self.clone(), config.clone());
-                    thread::spawn(move || shared.answer(socket, config));
-                }
-                _ => thread::sleep(POLL / 5),
-            }
-        }
-        // Closing would not free the port while a child that was just forked holds it too.
-        let _ = TcpStream::from(OwnedFd::from(listener)).shutdown(Shutdown::Both);
-    }
-
-    fn answer(&self, socket: TcpStream, config: Arc<ServerConfig>) -> Result<()> {
-        let mut stream = StreamOwned::new(ServerConnection::new(config)?, impatient(socket)?);
-        let report = serde_json::to_vec(&*self.phase())?;
-        stream.write_all(&report)?;
-        stream.conn.send_close_notify();
-        Ok(stream.flush()?)
-    }
-}
-
-fn impatient(socket: TcpStream) -> Result<TcpStream> {
-    socket.set_nodelay(true)?;
-    socket.set_read_timeout(Some(SILENCE_LIMIT))?;
-    socket.set_write_timeout(Some(SILENCE_LIMIT))?;
-    Ok(socket)
+fn lock(phase: &Mutex<Option<Phase>>) -> MutexGuard<'_, Option<Phase>> {
+    phase.lock().expect("nothing panics while it holds the phase")
 }

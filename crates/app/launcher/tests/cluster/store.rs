@@ -144,4 +144,7 @@ fn strangers_are_refused() {
     // This client trusts the cluster, and has no certificate of its own.
     let etcd = &store.cluster.node_settings(0).unwrap().etcd.endpoints[0];
     assert!(store.http.get(format!("{etcd}/version")).send().is_err());
+    let metrics = store.cluster.etcd_metrics_urls().remove(0);
+    let guessed = store.http.get(format!("{metrics}/metrics")).bearer_auth("a guess");
+    assert_eq!(guessed.send().unwrap().status(), 401);
 }
