@@ -10,6 +10,8 @@ manifest. A manifest is removed only once a stored one is shown to continue it, 
 
 A deletion that names a claim which etcd has lost enters it first, since 404 would pass for success.
 
+A final manifest never replaces another that is sound, whatever etcd expects.
+
 **Tests.** `rollback.rs` `a_hold_that_only_the_store_knows_is_neither_overwritten_nor_overlooked`, `a_run_cannot_be_forked_from_before_its_lost_lengths` and
 `a_claim_that_etcd_has_lost_is_still_deleted_for_good`.
 

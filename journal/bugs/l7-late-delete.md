@@ -11,7 +11,7 @@ A change that has nothing to do still uses its version up, and so does a new upl
 either.
 
 **Tests.** `identity.rs` `a_late_request_reaches_no_newer_claim_and_undoes_no_later_change`; `greedy_users.rs`
-`a_repeated_deletion_is_not_forbidden_and_a_late_one_takes_no_new_upload`.
+`a_late_deletion_takes_no_new_upload`.
 
 **Cost.** One more request for each change, which a node of 0.1.0 does not know. A request with only an ID or a name still works, and means the claim that fits
 when it arrives: no server can tell a late one from a new one.

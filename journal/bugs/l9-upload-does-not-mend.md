@@ -9,6 +9,8 @@ etcd under a lease. A damaged chunk is left out of `received`, or replaced from 
 
 Once damage is known, the chunks that a step did not reach are asked for too, so no list of bad ones is kept. Reads try every claim, on workers too.
 
+A copy of a run that was cut short becomes a claim of its own, but also mends its user's run of the same name, whose earlier lengths have no other folder.
+
 **Tests.** `mending.rs`.
 
 **Cost.** Such an upload reads the whole recording back, and its manifest is answered `busy` until then. A client of 0.1.0 gives up at that, if the check takes

@@ -6,6 +6,6 @@
 
 **Fix.** It is 404 `unknown_recording`. The message names another claim only if the caller may read that one.
 
-**Tests.** `greedy_users.rs` `a_repeated_deletion_is_not_forbidden_and_a_late_one_takes_no_new_upload`.
+**Tests.** `greedy_users.rs` `a_repeated_deletion_is_not_forbidden`.
 
 **Cost.** An outsider's `DELETE` is 404 too, since a former owner cannot be told from one.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use contrail_etcd::{PutOptions, TxnOp};
+use contrail_etcd::{DeleteOptions, PutOptions, TxnOp};
 use contrail_recording::ChunkHash;
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::state::{Seen, check_key, encode};
+use crate::state::{Seen, check_key, checks_key, encode};
 use crate::uploading::Contents;
 use crate::{Catalog, Error, UploadId};
 
@@ -69,15 +69,21 @@ impl Catalog {
         let verdicts = self.take_step(folder, copy, &left).await?;
         let bad = left.iter().zip(&verdicts).filter(|(_, is_sound)| !**is_sound);
         let missing = Vec::from_iter(bad.map(|(hash, _)| *hash));
-        if missing.is_empty() && verdicts.len() == left.len() {
-            return self.change([], [TxnOp::delete(key, None)]).await.map(drop);
-        }
         progress.advance(&left, &verdicts);
         self.save_progress(&key, progress).await?;
-        Err(match missing.is_empty() {
-            true => Error::Checking { left: left.len() - verdicts.len(), total },
-            false => Error::Incomplete { missing, total },
-        })
+        if !missing.is_empty() {
+            return Err(Error::Incomplete { missing, total });
+        }
+        match left.len() - verdicts.len() {
+            0 => Ok(()),
+            left => Err(Error::Checking { left, total }),
+        }
+    }
+
+    /// So that the next acknowledgement of the upload rests on checks of its own.
+    pub(crate) async fn forget_checks(&self, upload: UploadId) -> Result<(), Error> {
+        let all = DeleteOptions::new().with_prefix();
+        self.change([], [TxnOp::delete(checks_key(upload), Some(all))]).await.map(drop)
     }
 
     /// Whether each of the first chunks is sound, for as many as there is time, and at least one.

@@ -4,6 +4,7 @@
 //! everything that was acknowledged, so every change of a folder begins here. Nothing in this module
 //! removes anything that has no tombstone.
 
+use crate::growing::new_chunks;
 use crate::state::{Folder, Seen, Stage};
 use crate::uploading::Contents;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
@@ -38,18 +39,14 @@ impl Catalog {
             else {
                 return Ok(None);
             };
-            let new_chunks = crate::growing::new_chunks(name, &folder.value, &contents).await?;
-            match folder.value.recording {
-                Some(expected) if expected != contents.id => {
-                    let actual = contents.id;
-                    return Err(Error::OtherRecording { upload: name, expected, actual });
-                }
-                // An uploaded copy of a run that was cut short cannot grow, and nor can one that ended.
-                None if is_final => {
-                    self.change([folder.unchanged()], [folder.holding(contents.id)]).await?;
-                    continue;
-                }
-                _ => {}
+            let new_chunks = new_chunks(name, &folder.value, &contents).await?;
+            // An uploaded copy of a run that was cut short cannot grow, and nor can one that ended.
+            if is_final && folder.value.recording != Some(contents.id) {
+                self.change([folder.unchanged()], [folder.holding(contents.id)]).await?;
+                continue;
+            }
+            if let Some(expected) = folder.value.recording.filter(|_| !is_final) {
+                return Err(Error::OtherRecording { upload: name, expected, actual: contents.id });
             }
             self.check_writable(name).await?;
             self.check_chunks(name, &new_chunks).await?;

@@ -84,7 +84,7 @@ pub struct Label {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Folder {
     pub(crate) stage: Stage,
-    /// Set at most once, and before the final manifest is written, so that a folder has only one.
+    /// Set before the final manifest is written, so that a folder has only one.
     /// Until then a saved folder can grow.
     pub(crate) recording: Option<RecordingId>,
     pub(crate) label: Label,
@@ -314,6 +314,10 @@ pub(crate) fn length_key(id: RecordingId, folder: UploadId) -> String {
 
 pub(crate) fn growth_key(folder: UploadId) -> String {
     format!("{GROWTH}{folder}/")
+}
+
+pub(crate) fn checks_key(upload: UploadId) -> String {
+    format!("{CHECKS}{upload}/")
 }
 
 pub(crate) fn check_key(upload: UploadId, folder: UploadId) -> String {

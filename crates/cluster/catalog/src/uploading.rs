@@ -160,6 +160,7 @@ impl Catalog {
             }
             outcome => outcome?,
         };
+        self.forget_checks(upload).await?;
         self.acknowledge(entry).await
     }
 
@@ -258,7 +259,11 @@ impl Catalog {
                 return self.merge_into(twin.folder, user, (upload, own), contents).await;
             }
             has_old_chunks |= has_manifest;
+            self.mend_runs_of_same_name(upload, label, contents).await?;
             self.store.put(&upload.label(), encode(label).into()).await?;
+        }
+        if saved.is_none() {
+            self.check_no_other_manifest(upload, contents).await?;
         }
         if has_old_chunks {
             self.check_listed(upload, contents).await?;
@@ -274,6 +279,41 @@ impl Catalog {
             self.remove(others.continued).await?;
         }
         Ok(entry)
+    }
+
+    /// A copy of one length of a run becomes a claim of its own. But the run's other lengths can be
+    /// read only from the run's folder, so that is mended too.
+    async fn mend_runs_of_same_name(
+        &self,
+        upload: UploadId,
+        label: &Label,
+        contents: &Contents,
+    ) -> Result<(), Error> {
+        for (entry, folder) in self.claims(contents.id).await? {
+            if folder.value.has_grown
+                && entry.label.owner == label.owner
+                && entry.requested_name() == label.name
+            {
+                self.check_listed(upload, contents).await?;
+                self.finish_check(upload, entry.folder, contents).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// etcd lets a folder have one final manifest, but may have forgotten that it has one already.
+    async fn check_no_other_manifest(
+        &self,
+        upload: UploadId,
+        contents: &Contents,
+    ) -> Result<(), Error> {
+        let stored = self.read(&upload.manifest()).await?;
+        if let Some(stored) = stored.filter(|stored| *stored != contents.bytes)
+            && let Ok(Contents { id: expected, .. }) = Contents::parse(stored).await
+        {
+            return Err(Error::OtherRecording { upload, expected, actual: contents.id });
+        }
+        Ok(())
     }
 
     /// Drops an upload that turned out to be a second copy of `saved`, once that is known to be

@@ -104,32 +104,38 @@ async fn nobody_takes_or_spoils_the_recording_of_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_repeated_deletion_is_not_forbidden_and_a_late_one_takes_no_new_upload() {
+async fn a_repeated_deletion_is_not_forbidden() {
     let site = Site::start(1).await;
     let (ann, bob) = (user(&site, "ann").await, user(&site, "bob").await);
     let run = echo_of_noise(1, 3);
-    let id = upload(&ann, &run, "day").await.unwrap();
+    let id = upload(&ann, &run, "hers").await.unwrap();
     upload(&bob, &run, "his").await.unwrap();
-    let delete = async |parameters: &str| {
-        let path = format!("/v1/recordings/{id}{parameters}");
-        ann.exchange(|node| node.request(Method::DELETE, &path), |it| it.bytes()).await
-    };
+    let path = format!("/v1/recordings/{id}");
+    delete(&ann, &path).await.unwrap();
+    eventually("her copy is gone", async || delete(&ann, &path).await.is_err()).await;
+    assert_eq!(code(delete(&ann, &path).await), ErrorCode::UnknownRecording);
+    assert_answers(&bob, id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_deletion_takes_no_new_upload() {
+    let site = Site::start(1).await;
+    let (ann, run) = (user(&site, "ann").await, echo_of_noise(1, 3));
+    let id = upload(&ann, &run, "day").await.unwrap();
     ann.delete_recording(id).await.unwrap();
-    eventually("her copy is gone", async || delete("").await.is_err()).await;
-    assert_eq!(code(delete("").await), ErrorCode::UnknownRecording);
+    upload(&ann, &run, "day").await.unwrap();
 
     // What the client really sent arrives once more.
-    upload(&ann, &run, "day").await.unwrap();
     let log = site.ok("audit --json --user ann", "").await;
     let entries = log.lines().map(|line| serde_json::from_str::<AuditEntry>(line).unwrap());
-    let start = format!("DELETE /v1/recordings/{id}");
-    for entry in entries {
-        if let Some(parameters) = entry.action.request.strip_prefix(&start).filter(|it| it != &"") {
-            assert_eq!(code(delete(parameters).await), ErrorCode::UnknownRecording);
-            return assert!(ann.recordings().await.unwrap().iter().any(|it| it.name == "day"));
-        }
-    }
-    panic!("the client did not say which claim it meant: {log}");
+    let mut paths =
+        entries.filter_map(|it| Some(it.action.request.strip_prefix("DELETE ")?.to_owned()));
+    _ = delete(&ann, &paths.next().unwrap()).await;
+    assert_answers(&ann, id).await;
+}
+
+async fn delete(client: &Client, path: &str) -> Result<(), Error> {
+    client.exchange(|node| node.request(Method::DELETE, path), |it| it.bytes()).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]

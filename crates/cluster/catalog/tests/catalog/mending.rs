@@ -71,6 +71,19 @@ async fn a_check_that_takes_many_requests_goes_on_where_it_stopped_and_finds_the
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_run_that_was_cut_short_mends_its_earlier_lengths() {
+    let fixture = Fixture::start().await;
+    let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 3));
+    let run = lengths[0].stage(catalog).await;
+    for length in &lengths[..3] {
+        length.send(catalog, run).await.unwrap();
+    }
+    damage(&fixture, run, &lengths[0].chunks[0].0.name()).await;
+    lengths[2].upload(catalog).await.unwrap();
+    lengths[0].assert_whole(catalog).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn reads_pass_over_a_damaged_copy_to_a_sound_one() {
     let fixture = Fixture::start().await;
     let (catalog, sample) = (&fixture.catalog, Sample::new(1));

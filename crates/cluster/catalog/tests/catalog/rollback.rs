@@ -143,6 +143,26 @@ async fn a_fork_that_slips_in_shares_no_summaries_with_the_lost_length_and_spare
     }
 }
 
+/// The other end was checked and entered in an etcd that had just forgotten the first.
+#[tokio::test(flavor = "multi_thread")]
+async fn another_end_of_a_run_overwrites_none_that_was_acknowledged() {
+    let fixture = Fixture::start().await;
+    let catalog = &fixture.catalog;
+    let (lengths, fork) = (Sample::lengths(0, 2), Sample::lengths_of(&[0, 9]));
+    let upload = lengths[0].stage(catalog).await;
+    lengths[0].finish(catalog, upload).await.unwrap();
+    let before = fixture.back_up().await;
+    assert!(matches!(fork[2].finish(catalog, upload).await, Err(Error::Incomplete { .. })));
+    let expecting_fork = fixture.back_up().await;
+    fixture.restore(before).await;
+    lengths[2].send(catalog, upload).await.unwrap();
+
+    fixture.restore(expecting_fork).await;
+    assert!(matches!(fork[2].send(catalog, upload).await, Err(Error::OtherRecording { .. })));
+    assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
+    lengths[2].assert_whole(catalog).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upload_that_is_acknowledged_again_is_young_again_even_if_etcd_forgets_that() {
     let mut fixture = Fixture::start().await;
