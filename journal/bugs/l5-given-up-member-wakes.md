@@ -1,7 +1,8 @@
 # L5. A member that was given up undoes later writes
 
 **How it showed.** etcd-0 was frozen with its guard, and etcd-2 lost its disk. After `accept-loss`, a recording and a query were acknowledged.
-Then etcd-0 woke. Both were gone on every node, and etcd-2 had crashed.
+Then etcd-0 woke. Both were gone on every node, and etcd-2 had crashed. With monitors, the woken one joined the quorum, and from then on
+they gave different answers: a key that had been written after `accept-loss` was there or not, by which monitor was asked.
 
 **The cause.** Only guards knew of generations, and only compared them at a start. To etcd and to the monitors, the woken daemon was still a voter
 in good standing. Its log had the later term, or more versions, so their own rules made it win.

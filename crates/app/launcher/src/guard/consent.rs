@@ -5,7 +5,7 @@
 //! for nothing, so none is left over for a later outage.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -23,14 +23,13 @@ pub(crate) fn accept_loss(process: &Process) -> Result<()> {
     let name = &process.name;
     let problem = format!("{name} is not an etcd member or a monitor that is waiting");
     ensure!(is_holding_back(process), Misuse(problem));
-    let draft = NamedTempFile::new_in(process.run_folder())?;
-    draft.as_file().lock()?;
-    let _offer = draft.persist(path(process))?;
+    let run_folder = process.run_folder();
+    let _offer = offer(&run_folder)?;
     let has_gone_on = || process.status().state == State::Ready;
-    let is_over = || !path(process).exists() || has_gone_on() || !process.has_supervisor();
+    let is_over = || !path(&run_folder).exists() || has_gone_on() || !process.has_supervisor();
     site::holds_within(OFFER_LIMIT, is_over);
     // Only one of the guard and this command can remove the file.
-    match fs::remove_file(path(process)) {
+    match fs::remove_file(path(&run_folder)) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
         Err(error) => Err(error.into()),
         Ok(()) if has_gone_on() => bail!("nothing was given up: {name} has a quorum again"),
@@ -47,11 +46,33 @@ pub(crate) fn is_holding_back(process: &Process) -> bool {
 }
 
 /// Takes the consent, if a command is offering it just now.
-pub(super) fn take(process: &Process) -> bool {
-    let is_offered = File::open(path(process)).is_ok_and(|file| file.try_lock_shared().is_err());
-    is_offered && fs::remove_file(path(process)).is_ok()
+pub(super) fn take(run_folder: &Path) -> bool {
+    let is_offered = File::open(path(run_folder)).is_ok_and(|file| file.try_lock_shared().is_err());
+    is_offered && fs::remove_file(path(run_folder)).is_ok()
 }
 
-fn path(process: &Process) -> PathBuf {
-    process.run_folder().join("accept-loss")
+/// The offer stands until the file that this returns is closed.
+fn offer(run_folder: &Path) -> Result<File> {
+    let draft = NamedTempFile::new_in(run_folder)?;
+    draft.as_file().lock()?;
+    Ok(draft.persist(path(run_folder))?)
+}
+
+fn path(run_folder: &Path) -> PathBuf {
+    run_folder.join("accept-loss")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn consent_is_taken_once_and_only_while_its_command_waits() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(path(folder.path()), "").unwrap();
+        assert!(!take(folder.path()));
+        let _offer = offer(folder.path()).unwrap();
+        assert!(take(folder.path()));
+        assert!(!take(folder.path()));
+    }
 }

@@ -193,7 +193,8 @@ impl<'a, V: Voter> Guard<'a, V> {
     /// Returns whether an operator has just accepted a loss.
     fn take_consent(&mut self, reports: &Reports) -> bool {
         let loss = rules::loss_to_accept(reports);
-        let Some(members) = loss.filter(|_| consent::take(&self.supervisor.process)) else {
+        let Some(members) = loss.filter(|_| consent::take(&self.supervisor.process.run_folder()))
+        else {
             return false;
         };
         self.supervisor.note(&format!("an operator has given up the logs of {members:?}"));
