@@ -175,7 +175,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: The fullest storage daemon is at 75%.
+              summary: The store is at 75%.
               runbook: the store is full
       - { alertname: ContrailStoreFull, eval_time: 35m, exp_alerts: [] }
       - alertname: ContrailStoreFull

@@ -106,7 +106,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "The fullest storage daemon is at {{ $value | humanizePercentage }}."
+          summary: "The store is at {{ $value | humanizePercentage }}."
           runbook: the store is full
 
       - alert: ContrailStoreFull

@@ -151,3 +151,29 @@ async fn transfers_survive_faults_and_an_acknowledgement_means_three_copies() {
     let saved = client.recordings().await.unwrap();
     assert!(saved.len() == 7 && saved.iter().all(|recording| recording.name != "refused"));
 }
+
+/// Ceph answers for an object as soon as a third daemon is meant to have it.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_upload_is_acknowledged_while_its_third_copies_are_only_planned() {
+    let site = Site::start();
+    site.generate("day", 1);
+    site.upload("day", || {}).await;
+    let ceph = |command: &str, argument: &str| site.cluster.ceph(command, &[argument.into()]);
+    ceph("osd set", "key=norecover").unwrap();
+    site.cluster.kill("storage-0").and_then(|()| site.cluster.kill("storage-1")).unwrap();
+
+    let source = existing_folder(&site.folder.path("day")).unwrap();
+    let impatient = site.client.clone().with_retry_timeout(Duration::ZERO);
+    let deadline = std::time::Instant::now() + Duration::from_secs(300);
+    loop {
+        let error = impatient.upload(&*source, "day", &|_, _| {}).await.unwrap_err();
+        if error.to_string().contains("making copies") {
+            break;
+        }
+        assert!(std::time::Instant::now() < deadline, "{error}");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    ceph("osd unset", "key=norecover").unwrap();
+    let patient = site.client.clone().with_retry_timeout(Duration::from_secs(600));
+    patient.upload(&*source, "day", &|_, _| {}).await.unwrap();
+}

@@ -405,6 +405,34 @@ fn a_storage_host_hands_over_its_copies_and_leaves() {
 }
 
 #[test]
+fn an_option_under_which_no_storage_daemon_starts_replaces_no_disk() {
+    let scratch = tempfile::tempdir().unwrap();
+    let core = "etcd monitor storage";
+    let file = hosts(5, &[core, core, core, "storage gateway node", "gateway"]);
+    assert!(init(&scratch, &file).status.success());
+    let cluster = Folder(scratch.path().join("cluster"));
+    cluster.must("up");
+    let recording = upload(&cluster.0);
+    let restart_with = |options: &str| {
+        cluster.must("down");
+        assert!(init(&scratch, &format!("{file}{options}")).status.success());
+    };
+    let stores = || {
+        let path = |host| format!("hosts/h{host}/data/storage-h{host}/store/identity.toml");
+        [0, 1, 2, 3].map(|host| fs::read_to_string(cluster.0.join(path(host))).unwrap())
+    };
+    let before = stores();
+
+    restart_with("[ceph]\nms_cluster_type = 'async+rdma'\n");
+    let refusal = String::from_utf8(cluster.command("up").output().unwrap().stderr).unwrap();
+    assert_eq!(stores(), before);
+    assert!(refusal.contains("nor on an empty one"), "{refusal}");
+    restart_with("");
+    cluster.must("up");
+    as_user(&cluster.0, &format!("replay {recording}"));
+}
+
+#[test]
 fn a_host_config_holds_only_the_secrets_of_its_roles() {
     let scratch = tempfile::tempdir().unwrap();
     let core = "etcd monitor storage";

@@ -73,7 +73,7 @@ enum Action {
     RotateCertificates,
     /// Run one host's config in the foreground, and restart whatever ends.
     Run,
-    /// Let etcd or the monitors go on without the members whose disks are gone for good.
+    /// Let etcd, the monitors or the storage daemons go on without the members whose disks are gone for good.
     ///
     /// Acknowledged writes that only those members held are lost.
     AcceptLoss {
@@ -292,6 +292,6 @@ fn rotate_certificates(folder: &Path) -> Result<()> {
 }
 
 fn accept_loss(process: &Process) -> Result<()> {
-    guard::accept_loss(process)?;
+    process.accept_loss()?;
     start(process)
 }

@@ -141,6 +141,14 @@ impl Process {
         }
     }
 
+    /// Lets a process that waits for others go on without them.
+    pub(crate) fn accept_loss(&self) -> Result<()> {
+        match self.role {
+            Role::Storage => crate::ceph::accept_loss(self),
+            _ => crate::guard::accept_loss(self),
+        }
+    }
+
     pub(crate) fn give(&self, order: Order) -> Result<()> {
         fs::create_dir_all(self.run_folder())?;
         Ok(fs::write(self.order_path(order), "")?)

@@ -62,6 +62,10 @@ pub(crate) struct Daemon<'a> {
     child: Child,
 }
 
+/// A program that runs beside the daemon. Dropping it kills it.
+#[derive(Debug)]
+pub(crate) struct Helper(Child);
+
 impl Supervisor {
     pub(crate) fn new(process: Process) -> Result<Supervisor> {
         create_private_folder(&process.run_folder())?;
@@ -155,6 +159,11 @@ impl Supervisor {
         let child = self.spawn_with_output(command, self.log.try_clone()?)?;
         self.update(|progress| progress.daemon = Some(child.id()));
         Ok(Daemon { supervisor: self, child })
+    }
+
+    /// Starts a program beside the daemon. `status` does not show it.
+    pub(crate) fn spawn_helper(&self, command: Command) -> Result<Helper> {
+        self.spawn_with_output(command, self.log.try_clone()?).map(Helper)
     }
 
     /// Runs a short-lived program to its end, and returns what it printed.
@@ -256,6 +265,14 @@ impl Drop for Daemon<'_> {
         let _ = self.child.wait();
         self.supervisor
             .update(|progress| (progress.daemon, progress.state) = (None, State::Starting));
+    }
+}
+
+impl Drop for Helper {
+    fn drop(&mut self) {
+        // Either call fails only if the program is gone already.
+        let _ = self.0.kill();
+        let _ = self.0.wait();
     }
 }
 

@@ -18,7 +18,7 @@ use crate::local::{self, Shape};
 use crate::process::Process;
 use crate::site::{self, Site};
 use crate::supervisor::{Guarding, POLL, Supervisor};
-use crate::{Role, Status, ceph, cluster_folder, etcd, guard, node};
+use crate::{Role, Status, ceph, cluster_folder, etcd, node};
 
 const READY_LIMIT: Duration = Duration::from_secs(300);
 const CORES_PER_NODE: u32 = 2;
@@ -201,7 +201,7 @@ impl TestCluster {
 
     /// What `contrail cluster accept-loss` does.
     pub fn accept_loss(&self, name: &str) -> Result<()> {
-        guard::accept_loss(self.site.find(name)?)
+        self.site.find(name)?.accept_loss()
     }
 
     /// What `contrail cluster ceph` does, such as `("osd pool set", ["pool=...", ...])`.

@@ -51,7 +51,7 @@ impl Catalog {
         let manifest = upload.growing_manifest(&length);
         self.store.put(&upload.length(length.id), encode(&length).into()).await?;
         self.store.put(&manifest, contents.bytes.clone().into()).await?;
-        let entry = self.commit(upload, own, contents).await?;
+        let entry = self.commit_with_copies(upload, own, contents).await?;
         if entry.is_some() {
             self.remove(self.other_manifests(upload, &own.value, contents).await?.continued)
                 .await?;

@@ -43,6 +43,7 @@
 mod checking;
 mod choosing;
 mod cleaning;
+mod copies;
 mod deleting;
 mod derived;
 mod error;
@@ -63,6 +64,7 @@ use std::time::Duration;
 
 use contrail_etcd::{Compare, CompareOp, Etcd, TxnOp};
 use contrail_recording::RecordingId;
+pub use contrail_settings::Space;
 use contrail_settings::{Durability, Limits};
 use object_store::ObjectStore;
 
@@ -74,7 +76,6 @@ pub use crate::quota::Quota;
 use crate::reading::ChunkNames;
 pub use crate::reading::Shelf;
 pub use crate::retention::heartbeat_period;
-pub use crate::space::Space;
 use crate::space::SpaceTracker;
 pub use crate::state::{Entry, Label, Length, UploadId};
 use crate::state::{lengths_key, pins_key};

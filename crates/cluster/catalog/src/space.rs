@@ -1,7 +1,7 @@
 //! Keeps the store from filling up, so that deleting always works.
 //!
-//! Every large write first asks [`Catalog::admit_write`], which goes by the fullest storage daemon's
-//! latest report: see [`Fullness`] for who is refused when. A store that sends no reports is never
+//! Every large write first asks [`Catalog::admit_write`], which goes by the storage daemons' latest
+//! reports: see [`Fullness`] for who is refused when. A store that sends no reports is never
 //! full, unless it says so itself.
 
 use std::collections::VecDeque;
@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use contrail_settings::{Fullness, SPACE_REPORTS_PREFIX, SpaceReport};
+use contrail_settings::{Fullness, SPACE_REPORTS_PREFIX, Space, SpaceReport};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use object_store::path::Path;
@@ -39,15 +39,6 @@ const LARGE_USER_PART: f64 = 0.1;
 const SMALL_ANSWER_BYTES_MAX: u64 = 64 << 10;
 const USERS_CACHED_MAX: u64 = 1024;
 
-/// How full the store is.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Space {
-    /// Of the fullest storage daemon.
-    pub used_ratio: f64,
-    /// How much the whole store could hold, counting each object once.
-    pub capacity_bytes: u64,
-}
-
 /// What one node knows of the store's space.
 #[derive(Debug)]
 pub(crate) struct SpaceTracker {
@@ -73,12 +64,6 @@ pub(crate) enum Purpose {
 pub(crate) struct Admitting {
     pub(crate) catalog: Catalog,
     pub(crate) purpose: Purpose,
-}
-
-impl Space {
-    pub fn fullness(&self) -> Fullness {
-        Fullness::of(self.used_ratio)
-    }
 }
 
 impl SpaceTracker {
@@ -145,9 +130,7 @@ impl Catalog {
         let found = self.etcd.list(SPACE_REPORTS_PREFIX).await?;
         let reports: Vec<SpaceReport> =
             found.iter().filter_map(|each| serde_json::from_slice(each.value()).ok()).collect();
-        let capacity_bytes = reports.iter().map(|each| each.size_bytes / each.copies.max(1)).sum();
-        let fullest = reports.iter().map(SpaceReport::used_ratio).max_by(f64::total_cmp);
-        Ok(fullest.map(|used_ratio| Space { used_ratio, capacity_bytes }))
+        Ok(Space::of(&reports))
     }
 
     pub(crate) async fn admit_write(&self, purpose: &Purpose, bytes: u64) -> Result<(), Error> {

@@ -5,7 +5,6 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use contrail_recording::{Chunk, ChunkHash, Manifest, RecordingId};
-use contrail_settings::{ATTESTED_COPIES_KEY, Durability};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -17,8 +16,6 @@ use crate::space::Purpose;
 use crate::state::{Folder, Seen, Stage, absent, encode, length_key, name_key, put};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Label, LabelChange, Length, UploadId};
 
-/// The promise: a recording is acknowledged only once it is on this many machines.
-const COPIES_MIN: u32 = 3;
 const OPEN_UPLOADS_PER_USER_MAX: usize = 256;
 const CHECKS_AT_ONCE: usize = 64;
 /// That of a recording of 100 GB is about half of this.
@@ -168,6 +165,8 @@ impl Catalog {
     async fn acknowledge(&self, entry: Entry) -> Result<Entry, Error> {
         let renewed = self.renew(entry.folder).await?.ok_or(Error::UnknownUpload(entry.folder))?;
         self.store_label(entry.folder, &renewed.label).await?;
+        // Any write may have waited out the loss of a machine, so this comes last.
+        self.await_copies().await?;
         Ok(Entry { label: renewed.label, ..entry })
     }
 
@@ -273,7 +272,7 @@ impl Catalog {
         self.seal(upload, contents, &others).await?;
         let entry = match saved {
             Some(entry) => Some(entry),
-            None => self.commit(upload, own, contents).await?,
+            None => self.commit_with_copies(upload, own, contents).await?,
         };
         if entry.is_some() {
             self.remove(others.continued).await?;
@@ -420,14 +419,24 @@ impl Catalog {
         Ok(())
     }
 
-    /// A listing reads only the bucket's index. Ceph does not answer for an object itself while it
-    /// has too few copies, so this also finds a machine that was lost after a chunk was written.
+    /// A listing reads only the bucket's index. This asks for each object itself.
     pub(crate) async fn check_chunks(&self, name: UploadId, chunks: &[Chunk]) -> Result<(), Error> {
         let check = async |Chunk { hash, size }| match self.size(&name.chunk(hash)).await? {
             Some(stored) if stored == size => Ok(()),
             _ => Err(Error::Incomplete { missing: vec![hash], total: chunks.len() }),
         };
         stream::iter(chunks.to_vec()).map(check).buffered(CHECKS_AT_ONCE).try_collect().await
+    }
+
+    /// Like [`Catalog::commit`], but nothing is listed before it has its copies.
+    pub(crate) async fn commit_with_copies(
+        &self,
+        upload: UploadId,
+        before: &Seen<Folder>,
+        contents: &Contents,
+    ) -> Result<Option<Entry>, Error> {
+        self.await_copies().await?;
+        self.commit(upload, before, contents).await
     }
 
     /// Enters a length whose manifest is stored. The folder must not have been doomed since it was
@@ -479,24 +488,6 @@ impl Catalog {
             }
         }
         Ok(folder.value)
-    }
-
-    async fn check_durability(&self) -> Result<(), Error> {
-        if self.durability == Durability::Vouched {
-            return Ok(());
-        }
-        let attested = self.etcd.get(ATTESTED_COPIES_KEY).await?;
-        match attested.and_then(|found| found.value_str().ok()?.trim().parse::<u32>().ok()) {
-            Some(COPIES_MIN..) => Ok(()),
-            Some(copies) => Err(Error::NotDurable(format!(
-                "a recording must be on {COPIES_MIN} machines, and the store assures only {copies}"
-            ))),
-            None => Err(Error::NotDurable(
-                "nobody has lately confirmed that the store keeps enough copies (for a store of \
-                 your own, set `store.durability = \"vouched\"`)"
-                    .into(),
-            )),
-        }
     }
 }
 

@@ -145,7 +145,7 @@ pub(crate) async fn render(node: &Node) -> String {
         let is_full = space.fullness() >= contrail_settings::Fullness::NoUploads;
         sheet.gauge("store_full", "1 while all uploads are refused", is_full.into());
         let ratio = ConstGauge::new(space.used_ratio);
-        sheet.0.register("contrail_store_used_ratio", "Of the fullest storage daemon", ratio);
+        sheet.0.register("contrail_store_used_ratio", "With room kept for a lost host", ratio);
     }
 
     sheet.health(node);

@@ -19,11 +19,11 @@ use serde::de::DeserializeOwned;
 pub use crate::access::{Access, SignOnSettings};
 pub use crate::client::ClientSettings;
 pub use crate::node::{
-    ATTESTED_COPIES_KEY, Durability, Endpoint, EtcdSettings, GATEWAYS_PER_NODE, Limits,
-    NodeSettings, POOL_MARK, StoreSettings, TlsFiles,
+    ATTESTED_COPIES_KEY, COPIES_ASKED_KEY, COPIES_CONFIRMED_KEY, COPIES_MIN, Durability, Endpoint,
+    EtcdSettings, GATEWAYS_PER_NODE, Limits, NodeSettings, POOL_MARK, StoreSettings, TlsFiles,
 };
 pub use crate::secret::Secret;
-pub use crate::space::{Fullness, SPACE_REPORTS_PREFIX, SpaceReport};
+pub use crate::space::{Fullness, SPACE_REPORTS_PREFIX, Space, SpaceReport};
 
 /// A settings file that cannot be used.
 #[derive(Debug, thiserror::Error)]

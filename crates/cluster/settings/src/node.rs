@@ -11,6 +11,13 @@ use crate::{Access, Error, Secret};
 /// before it acknowledges it. The launcher works that out from Ceph's own maps every few seconds
 /// and holds the key under a lease, so it is absent when nobody has checked lately.
 pub const ATTESTED_COPIES_KEY: &str = "/contrail/store/copies";
+/// A node writes this key to ask whether every object has [`COPIES_MIN`] full copies now.
+pub const COPIES_ASKED_KEY: &str = "/contrail/store/copies-asked";
+/// The launcher's answer: a revision of [`COPIES_ASKED_KEY`], as a decimal number, after which it
+/// has seen all those copies. While some are lacking, it does not answer.
+pub const COPIES_CONFIRMED_KEY: &str = "/contrail/store/copies-confirmed";
+/// The promise: a recording is acknowledged only once it is on this many machines.
+pub const COPIES_MIN: usize = 3;
 
 /// Stands for each node's own name, in settings that a pool of nodes share.
 pub const POOL_MARK: &str = "*";

@@ -14,6 +14,16 @@ pub struct SpaceReport {
     pub copies: u64,
 }
 
+/// How full the store is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Space {
+    /// Of the fullest storage daemon, or of all the others together if the largest were lost and
+    /// its copies made anew, whichever is more.
+    pub used_ratio: f64,
+    /// How much the store could hold without its largest daemon, counting each object once.
+    pub capacity_bytes: u64,
+}
+
 /// Each step refuses more kinds of writes than the one before. No step refuses a deletion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fullness {
@@ -35,6 +45,28 @@ impl SpaceReport {
     }
 }
 
+impl Space {
+    /// `None` if there are no reports.
+    pub fn of(reports: &[SpaceReport]) -> Option<Space> {
+        let largest = reports.iter().max_by_key(|report| report.size_bytes)?;
+        // Where each daemon has a copy of everything, the loss of one moves nothing.
+        let has_spare_daemon = reports.len() as u64 > largest.copies;
+        let spare_bytes = if has_spare_daemon { largest.size_bytes } else { 0 };
+        let size_bytes = reports.iter().map(|report| report.size_bytes).sum::<u64>() - spare_bytes;
+        let used_bytes = reports.iter().map(|report| report.used_bytes).sum();
+        let after_loss = SpaceReport { size_bytes, used_bytes, ..*largest };
+        let ratios = reports.iter().map(SpaceReport::used_ratio);
+        Some(Space {
+            used_ratio: ratios.fold(after_loss.used_ratio(), f64::max),
+            capacity_bytes: size_bytes / largest.copies.max(1),
+        })
+    }
+
+    pub fn fullness(&self) -> Fullness {
+        Fullness::of(self.used_ratio)
+    }
+}
+
 impl Fullness {
     pub fn of(used_ratio: f64) -> Fullness {
         use Fullness::*;
@@ -42,7 +74,7 @@ impl Fullness {
         steps.into_iter().find(|step| used_ratio >= step.begins_at()).unwrap_or(Roomy)
     }
 
-    /// The used part of the fullest daemon's disk.
+    /// As a [`Space::used_ratio`].
     pub fn begins_at(self) -> f64 {
         match self {
             Fullness::Roomy => 0.0,
@@ -52,5 +84,24 @@ impl Fullness {
             Fullness::NoUploads => 0.85,
             Fullness::NoWrites => 0.89,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn percent_used(sizes_and_uses: &[(u64, u64)]) -> f64 {
+        let report = |&(size_bytes, used_bytes)| SpaceReport { size_bytes, used_bytes, copies: 4 };
+        let reports = Vec::from_iter(sizes_and_uses.iter().map(report));
+        (100.0 * Space::of(&reports).unwrap().used_ratio).round()
+    }
+
+    #[test]
+    fn the_room_that_a_lost_host_would_need_counts_as_used() {
+        assert_eq!(percent_used(&[(100, 68); 5]), 85.0);
+        assert_eq!(percent_used(&[(100, 85); 4]), 85.0);
+        assert_eq!(percent_used(&[(100, 50), (100, 50), (100, 50), (100, 50), (200, 100)]), 75.0);
+        assert_eq!(percent_used(&[(100, 90), (100, 10), (100, 10), (100, 10), (100, 10)]), 90.0);
     }
 }

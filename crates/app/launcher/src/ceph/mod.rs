@@ -1,12 +1,20 @@
 //! Ceph as Contrail's store: monitors, storage daemons and S3 gateways.
 
+mod admission;
+mod copies;
 mod gateway;
+mod groups;
+mod history;
+mod map;
 mod monitor;
+mod pause;
 mod pools;
 mod rados;
 mod space;
 mod storage;
+mod stores;
 mod upkeep;
+mod witnesses;
 
 use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
@@ -15,11 +23,12 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use contrail_settings::{Secret, write_private};
 use serde_json::{Value, json};
 
+use self::admission::Admission;
 pub(crate) use self::gateway::supervise as supervise_gateway;
 pub(crate) use self::monitor::supervise as supervise_monitor;
 use self::rados::Session;
@@ -27,7 +36,7 @@ pub(crate) use self::space::warning as space_warning;
 pub(crate) use self::storage::supervise as supervise_storage;
 use crate::cluster_file::{Port, Role};
 use crate::host_config::create_private_folder;
-use crate::process::Process;
+use crate::process::{Process, State};
 use crate::site::{Misuse, Site};
 use crate::supervisor;
 
@@ -143,7 +152,18 @@ fn needed(key: &Option<Secret>) -> Result<&Secret> {
 
 /// Succeeds if every object in the store has all its copies.
 pub(crate) fn check_copies(site: &Site) -> Result<()> {
-    pools::check_copies(&connect_as_operator(site)?)
+    groups::check_all_copies(&connect_as_operator(site)?)
+}
+
+/// Lets the storage daemons that are waiting go on without those that they wait for.
+pub(crate) fn accept_loss(process: &Process) -> Result<()> {
+    let refusal = || Misuse(format!("{} waits for no storage host", process.name));
+    ensure!(process.status().state == State::Waiting, refusal());
+    let session = connect_as_operator(&Site { processes: vec![process.clone()] })?;
+    let given_up = Admission::default().give_up_the_missing(&session)?;
+    ensure!(!given_up.is_empty(), refusal());
+    eprintln!("The store goes on without {}.", given_up.join(", "));
+    Ok(())
 }
 
 /// Sends one command to the monitors as Ceph's administrator.

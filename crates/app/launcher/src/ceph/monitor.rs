@@ -12,7 +12,7 @@ use std::sync::mpsc;
 use anyhow::{Context, Result};
 use serde_json::json;
 
-use super::{ADMINISTRATOR, Setup, encode_key, keyring, needed, pools};
+use super::{ADMINISTRATOR, Setup, copies, encode_key, keyring, needed, pools};
 use crate::cluster_file::{Port, Role};
 use crate::guard::{self, Position, Reports, Store, Voter, generation};
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
@@ -31,6 +31,8 @@ pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
     std::thread::scope(|scope| {
         let (_running, ended) = mpsc::channel();
         scope.spawn(move || pools::tend(supervisor, setup, &ended));
+        let (_confirming, ended) = mpsc::channel();
+        scope.spawn(move || copies::confirm(supervisor, setup, &ended));
         guard::supervise(supervisor, &Monitor { supervisor, setup }, guarding)
     })
 }

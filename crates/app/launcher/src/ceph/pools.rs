@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use contrail_settings::ATTESTED_COPIES_KEY;
-use serde::Deserialize;
 use serde_json::json;
 
+use super::map::{Map, Pool, Rule, RuleStep};
 use super::upkeep::Upkeep;
 use super::{ADMINISTRATOR, GATEWAY, STORE_USER, Session, Setup, keyring, needed};
 use crate::cluster_file::{COPIES_KEPT, Role};
@@ -35,43 +35,6 @@ const DATA_GROUPS_PER_INDEX_GROUP: usize = 32;
 const ATTESTATION_PERIOD: Duration = Duration::from_secs(5);
 /// Long enough to outlast an election, or the loss of any one monitor.
 const ATTESTATION_LIFETIME: Duration = Duration::from_secs(120);
-
-#[derive(Debug, Deserialize)]
-pub(super) struct Map {
-    pub epoch: u64,
-    pub pools: Vec<Pool>,
-    osds: Vec<StorageDaemon>,
-}
-
-#[derive(Debug, Deserialize)]
-struct StorageDaemon {
-    up: u8,
-}
-
-#[derive(Debug, Deserialize)]
-pub(super) struct Pool {
-    pool: u64,
-    pub pool_name: String,
-    pub pg_num: u32,
-    pub pg_num_target: u32,
-    pub pg_placement_num: u32,
-    min_size: u32,
-    crush_rule: u32,
-    erasure_code_profile: String,
-}
-
-#[derive(Debug, Deserialize)]
-struct Rule {
-    rule_id: u32,
-    steps: Vec<RuleStep>,
-}
-
-#[derive(Debug, Deserialize)]
-struct RuleStep {
-    op: String,
-    #[serde(rename = "type")]
-    across: Option<String>,
-}
 
 /// Runs until the other end of `ended` is dropped.
 pub(super) fn tend(supervisor: &Supervisor, setup: &Setup, ended: &Receiver<()>) {
@@ -110,16 +73,6 @@ pub(super) fn tend(supervisor: &Supervisor, setup: &Setup, ended: &Receiver<()>)
     }
 }
 
-pub(super) fn daemons_up(session: &Session) -> Result<usize> {
-    Ok(session.query::<Map>("osd dump")?.daemons_up())
-}
-
-impl Map {
-    pub(super) fn daemons_up(&self) -> usize {
-        self.osds.iter().filter(|daemon| daemon.up == 1).count()
-    }
-}
-
 /// How many placement groups a pool should have at least.
 pub(super) fn groups_for(pool: &str, daemons: usize) -> u32 {
     // Among a few daemons, each has most groups anyway, and more groups only slow the start.
@@ -135,7 +88,7 @@ pub(super) fn groups_for(pool: &str, daemons: usize) -> u32 {
 
 fn create_pools(supervisor: &Supervisor, session: &Session) -> Result<()> {
     // Groups that are made on few daemons would have to move as soon as the rest appear.
-    let up = daemons_up(session)?;
+    let up = Map::read(session)?.daemons_up();
     ensure!(up >= COPIES_KEPT, "fewer than {COPIES_KEPT} storage daemons are up");
     let daemons = supervisor.process.config.cluster.hosts_with(Role::Storage).count();
     for pool in SMALL_POOLS.into_iter().chain([DATA_POOL]) {
@@ -165,26 +118,13 @@ fn admit_gateways(supervisor: &Supervisor, setup: &Setup, session: &Session) -> 
 }
 
 fn attest(supervisor: &Supervisor, session: &Session) -> Result<u32> {
-    let map: Map = session.query("osd dump")?;
+    let map = Map::read(session)?;
     ensure!(!map.pools.is_empty(), "there are no pools");
-    let copies = guaranteed_copies(&map.pools, &session.query::<Vec<_>>("osd crush rule dump")?);
+    let copies = guaranteed_copies(&map.pools, &Rule::read_all(session)?);
     etcd::Client::for_cluster(&supervisor.process.config)?.on_any(|member| {
         member.put(ATTESTED_COPIES_KEY, &copies.to_string(), Some(ATTESTATION_LIFETIME))
     })?;
     Ok(copies)
-}
-
-/// Succeeds if every object has all its copies, each in its final place. A manager would know at
-/// once, but needs Python. Without one, each placement group must be asked.
-pub(super) fn check_copies(session: &Session) -> Result<()> {
-    for pool in session.query::<Map>("osd dump")?.pools {
-        for group in (0..pool.pg_num).map(|number| format!("{}.{number:x}", pool.pool)) {
-            let state = session.group_state(&group)?;
-            let is_whole = state.starts_with("active+clean") && !state.contains("remapped");
-            ensure!(is_whole, "not all copies are in place: placement group {group} is {state}");
-        }
-    }
-    Ok(())
 }
 
 /// On how many hosts the weakest pool has an object when it acknowledges it.

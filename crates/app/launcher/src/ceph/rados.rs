@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use libloading::Library;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 /// Without these, a call waits for ever while the monitors have no quorum.
@@ -25,14 +26,15 @@ const OPTIONS: [(&std::ffi::CStr, &std::ffi::CStr); 5] = [
 ];
 
 const CALL_LIMIT: Duration = Duration::from_secs(10);
+const PROBE_LIMIT: Duration = Duration::from_secs(1);
 
 type Handle = *mut c_void;
 type Text = *const c_char;
 type Out = *mut *mut c_char;
 type Size = *mut usize;
-type GroupCommand = unsafe extern "C" fn(
+type CommandTo<Addressee> = unsafe extern "C" fn(
     Handle,
-    Text,
+    Addressee,
     *const Text,
     usize,
     Text,
@@ -62,7 +64,8 @@ struct Calls {
         Out,
         Size,
     ) -> c_int,
-    group_command: GroupCommand,
+    group_command: CommandTo<Text>,
+    daemon_command: CommandTo<c_int>,
     _library: Library,
 }
 
@@ -80,10 +83,18 @@ static CALLS: LazyLock<Result<Calls, libloading::Error>> = LazyLock::new(|| {
             free: *library.get(b"rados_buffer_free")?,
             monitor_command: *library.get(b"rados_mon_command")?,
             group_command: *library.get(b"rados_pg_command")?,
+            daemon_command: *library.get(b"rados_osd_command")?,
             _library: library,
         })
     }
 });
+
+enum Addressee {
+    Monitors,
+    /// The daemon that leads this placement group.
+    Group(CString),
+    Daemon(c_int),
+}
 
 /// A connection to the cluster, on which no call takes longer than [`CALL_LIMIT`].
 pub(super) struct Session(Option<Arc<Connection>>);
@@ -91,34 +102,53 @@ pub(super) struct Session(Option<Arc<Connection>>);
 impl Session {
     pub(super) fn open(configuration: &Path, user: &str) -> Result<Session> {
         let (configuration, user) = (configuration.to_owned(), user.to_owned());
-        let connection = bounded(move || Connection::open(&configuration, &user))?;
+        let connection = bounded(CALL_LIMIT, move || Connection::open(&configuration, &user))?;
         Ok(Session(Some(Arc::new(connection))))
     }
 
     /// Sends a command to the monitors. Returns its output, or its remark if it has none.
     pub(super) fn command(&self, request: &Value, input: &str) -> Result<String> {
-        self.send(None, request, input)
+        self.send(Addressee::Monitors, request, input, CALL_LIMIT)
     }
 
-    /// A placement group's state, such as `active+clean`, from the daemon that leads it.
-    pub(super) fn group_state(&self, group: &str) -> Result<String> {
+    /// Asks the daemon that leads a placement group about it.
+    pub(super) fn query_group<T: DeserializeOwned>(&self, group: &str) -> Result<T> {
         let request = json!({ "prefix": "query", "pgid": group, "format": "json" });
-        let answer = self.send(Some(CString::new(group)?), &request, "");
+        let answer = self.send(Addressee::Group(CString::new(group)?), &request, "", CALL_LIMIT);
         let answer = answer.with_context(|| format!("placement group {group} does not answer"))?;
-        let answer: Value = serde_json::from_str(&answer)?;
-        Ok(answer["state"].as_str().context("the group gives no state")?.to_owned())
+        serde_json::from_str(&answer).with_context(|| format!("cannot read the group {group}"))
+    }
+
+    /// Whether a storage daemon answers now. The map can list a dead one as up.
+    pub(super) fn is_answered_by(&self, daemon: i32) -> bool {
+        let request = json!({ "prefix": "version" });
+        self.send(Addressee::Daemon(daemon), &request, "", PROBE_LIMIT).is_ok()
     }
 
     /// Runs a command that takes no arguments and answers in JSON.
-    pub(super) fn query<T: serde::de::DeserializeOwned>(&self, command: &str) -> Result<T> {
-        let answer = self.command(&json!({ "prefix": command, "format": "json" }), "")?;
-        serde_json::from_str(&answer).with_context(|| format!("cannot read the `{command}`"))
+    pub(super) fn query<T: DeserializeOwned>(&self, command: &str) -> Result<T> {
+        self.query_with(json!({ "prefix": command }))
     }
 
-    fn send(&self, group: Option<CString>, request: &Value, input: &str) -> Result<String> {
+    pub(super) fn query_with<T: DeserializeOwned>(&self, mut request: Value) -> Result<T> {
+        request["format"] = json!("json");
+        let answer = self.command(&request, "")?;
+        serde_json::from_str(&answer).with_context(|| format!("cannot read {}", request["prefix"]))
+    }
+
+    fn send(&self, to: Addressee, request: &Value, input: &str, limit: Duration) -> Result<String> {
         let connection = self.0.clone().context("the session is closed")?;
         let (request, input) = (request.clone(), input.to_owned());
-        bounded(move || connection.send(group, &request, &input))
+        bounded(limit, move || connection.send(&to, &request, &input))
+    }
+}
+
+/// Turns Ceph's answer that there is no such thing into `None`.
+pub(super) fn if_found<T>(outcome: Result<T>) -> Result<Option<T>> {
+    let is_absent = |error: &std::io::Error| error.kind() == std::io::ErrorKind::NotFound;
+    match outcome {
+        Err(error) if error.downcast_ref().is_some_and(is_absent) => Ok(None),
+        outcome => outcome.map(Some),
     }
 }
 
@@ -126,7 +156,7 @@ impl Drop for Session {
     fn drop(&mut self) {
         let connection = self.0.take();
         // Nothing more can be done about a connection that will not close.
-        let _ = bounded(move || {
+        let _ = bounded(CALL_LIMIT, move || {
             drop(connection);
             Ok(())
         });
@@ -135,10 +165,13 @@ impl Drop for Session {
 
 /// The library's own timeouts do not always fire: a command has been seen to wait for minutes
 /// after the monitors were restarted. Such a call is left behind, with its thread.
-fn bounded<T: Send + 'static>(call: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+fn bounded<T: Send + 'static>(
+    limit: Duration,
+    call: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
     let (sender, receiver) = mpsc::channel();
     std::thread::spawn(move || drop(sender.send(call())));
-    receiver.recv_timeout(CALL_LIMIT).ok().context("Ceph does not answer")?
+    receiver.recv_timeout(limit).ok().context("Ceph does not answer")?
 }
 
 struct Connection {
@@ -171,20 +204,31 @@ impl Connection {
         }
     }
 
-    fn send(&self, group: Option<CString>, request: &Value, input: &str) -> Result<String> {
+    fn send(&self, to: &Addressee, request: &Value, input: &str) -> Result<String> {
         let text = CString::new(request.to_string())?;
         let (handle, words, input, size) =
             (self.handle, &text.as_ptr(), input.as_ptr().cast(), input.len());
         let (mut output, mut remark) = ((null_mut(), 0), (null_mut(), 0));
         let ((out, out_size), (note, note_size)) = (&mut output, &mut remark);
-        let Calls { monitor_command: to_monitors, group_command: to_group, .. } = self.calls;
+        let Calls {
+            monitor_command: to_monitors,
+            group_command: to_group,
+            daemon_command: to_daemon,
+            ..
+        } = self.calls;
         // SAFETY: the handle is connected, and the inputs outlive the call. The library leaves in
         // each output either null or a buffer of the stated length, which is ours to free.
         let (code, [output, remark]) = unsafe {
-            let code = match group.as_ref().map(|group| group.as_ptr()) {
-                None => to_monitors(handle, words, 1, input, size, out, out_size, note, note_size),
-                Some(group) => {
+            let code = match to {
+                Addressee::Monitors => {
+                    to_monitors(handle, words, 1, input, size, out, out_size, note, note_size)
+                }
+                Addressee::Group(group) => {
+                    let group = group.as_ptr();
                     to_group(handle, group, words, 1, input, size, out, out_size, note, note_size)
+                }
+                &Addressee::Daemon(id) => {
+                    to_daemon(handle, id, words, 1, input, size, out, out_size, note, note_size)
                 }
             };
             let take = |(start, length): (*mut c_char, usize)| {

@@ -1,25 +1,32 @@
 //! Tells the nodes, and `cluster status`, how full one storage daemon is. Ceph would tell only a
-//! manager, and by the time that it refuses writes it refuses those of a deletion too.
+//! manager, and by the time that it refuses writes it refuses those of a deletion too. Should that
+//! happen all the same, deletions get room of their own.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use contrail_settings::{Fullness, SPACE_REPORTS_PREFIX, SpaceReport};
+use contrail_settings::{Fullness, SPACE_REPORTS_PREFIX, Space, SpaceReport};
 use serde_json::json;
 
-use super::Setup;
+use super::map::Map;
+use super::{Session, Setup};
 use crate::cluster_file::COPIES_KEPT;
 use crate::etcd;
 use crate::process::Process;
+use crate::supervisor::Supervisor;
 
 const CHECK_PERIOD: Duration = Duration::from_millis(500);
 /// A smaller change of the used ratio waits for the next renewal.
 const CHANGE_WORTH_REPORTING: f64 = 0.005;
-const RENEWAL_PERIOD: Duration = Duration::from_secs(30);
-const REPORT_LIFETIME: Duration = Duration::from_secs(120);
-/// In the run folder.
-const REPORT_FILE: &str = "space.json";
+const RENEWAL_PERIOD: Duration = Duration::from_secs(5);
+/// A lost host's report is gone before Ceph copies its objects elsewhere, so they never count twice.
+const REPORT_LIFETIME: Duration = Duration::from_secs(25);
+/// Ceph's own default, from which it refuses every write.
+const FULL_RATIO: f64 = 0.95;
+const FULL_RATIO_FOR_DELETIONS: f64 = 0.98;
+/// In the run folder. It holds the whole store's [`Space`].
+const SPACE_FILE: &str = "space.json";
 
 /// Runs until the other end of `ended` is dropped.
 pub(super) fn report(setup: &Setup, ended: &Receiver<()>) {
@@ -39,16 +46,45 @@ pub(super) fn report(setup: &Setup, ended: &Receiver<()>) {
     }
 }
 
-/// What `cluster status` says of a daemon that is short of space.
+/// What `cluster status` says of a store that is short of space.
 pub(crate) fn warning(process: &Process) -> Option<String> {
-    let text = std::fs::read(process.run_folder().join(REPORT_FILE)).ok()?;
-    let ratio = serde_json::from_slice::<SpaceReport>(&text).ok()?.used_ratio();
+    let text = std::fs::read(process.run_folder().join(SPACE_FILE)).ok()?;
+    let ratio = serde_json::from_slice::<Space>(&text).ok()?.used_ratio;
     let state = match Fullness::of(ratio) {
         Fullness::Roomy => return None,
         Fullness::NoCaches | Fullness::NoLargeUsers | Fullness::NoLargeAnswers => "nearly full",
         Fullness::NoUploads | Fullness::NoWrites => "full",
     };
     Some(format!("{state}: {:.0}% is used; delete recordings or add storage", 100.0 * ratio))
+}
+
+/// Copies that are made after a loss can fill a daemon to Ceph's limit, where a deletion could not
+/// write its tombstone. So the copying is stopped and the limit raised, until there is room again.
+/// The nodes refuse all other writes long before.
+pub(super) fn keep_room_for_deletions(
+    supervisor: &Supervisor,
+    session: &Session,
+    map: &Map,
+) -> Result<()> {
+    let any_is = |state: &str| {
+        let mut running = map.daemons.iter().filter(|daemon| daemon.is_up());
+        running.any(|daemon| daemon.state.iter().any(|each| each == state))
+    };
+    let set_flag = |verb| session.command(&json!({ "prefix": verb, "key": "norecover" }), "");
+    let set_limit =
+        |ratio| session.command(&json!({ "prefix": "osd set-full-ratio", "ratio": ratio }), "");
+    let is_raised = map.full_ratio as f32 == FULL_RATIO_FOR_DELETIONS as f32;
+    // In each case the flag comes first, so that a step that is cut short is taken again.
+    if any_is("full") && !is_raised {
+        supervisor.note("a daemon is full: recovery stops, and the rest is kept for deletions");
+        set_flag("osd set")?;
+        set_limit(FULL_RATIO_FOR_DELETIONS)?;
+    } else if is_raised && !any_is("full") && !any_is("backfillfull") {
+        supervisor.note("there is room again, and recovery goes on");
+        set_flag("osd unset")?;
+        set_limit(FULL_RATIO)?;
+    }
+    Ok(())
 }
 
 fn measure(setup: &Setup) -> Result<SpaceReport> {
@@ -60,10 +96,17 @@ fn measure(setup: &Setup) -> Result<SpaceReport> {
 }
 
 fn publish(process: &Process, report: SpaceReport) -> Result<()> {
-    let (text, file) = (serde_json::to_string(&report)?, process.run_folder().join(REPORT_FILE));
-    // The nodes must hear even if the run folder's own disk is full.
-    let _ = contrail_settings::write_private(&file, text.as_bytes());
-    let key = format!("{SPACE_REPORTS_PREFIX}{}", process.name);
-    let client = etcd::Client::for_cluster(&process.config)?;
-    client.on_any(|member| member.put(&key, &text, Some(REPORT_LIFETIME)))
+    let (key, text) =
+        (format!("{SPACE_REPORTS_PREFIX}{}", process.name), json!(report).to_string());
+    let values = etcd::Client::for_cluster(&process.config)?.on_any(|member| {
+        member.put(&key, &text, Some(REPORT_LIFETIME))?;
+        member.values_under(SPACE_REPORTS_PREFIX)
+    })?;
+    let reports = Vec::from_iter(values.iter().flat_map(|value| serde_json::from_slice(value)));
+    if let Some(space) = Space::of(&reports) {
+        let file = process.run_folder().join(SPACE_FILE);
+        // The nodes have heard, even if the run folder's own disk is full.
+        let _ = contrail_settings::write_private(&file, &serde_json::to_vec(&space)?);
+    }
+    Ok(())
 }

@@ -1,203 +1,215 @@
 //! One storage daemon, on a plain file.
 //!
-//! Ceph itself brings an old disk up to date before it serves from it. An empty or damaged disk
-//! becomes a *new* daemon in the old one's place, which Ceph then fills. The old daemon is never
-//! declared lost and its files are never deleted: if they held the last copy of something, Ceph
-//! waits for them rather than go on without it.
+//! Any disk may be an old one, so the daemon starts only by leave of [`admission`]. An empty or
+//! damaged disk becomes a *new* daemon in the old one's place, which Ceph then fills. A store is
+//! replaced only if an empty one works where it does not, and running daemons hold all its objects.
+//! Even then its files are kept, and Ceph is never told that it is lost.
 
-use std::fs;
-use std::path::Path;
-use std::process::Command;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use contrail_settings::ByteSize;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring, pools, space};
-use crate::cluster_file::Port;
-use crate::host_config::create_private_folder;
+use super::admission::{self, Admission, Standing};
+use super::map::{Map, Tree};
+use super::stores::{self, Identity, Store};
+use super::{ADMINISTRATOR, Session, Setup, groups, history, space};
 use crate::process::State;
-use crate::supervisor::{Crashed, Daemon, Ended, Supervisor};
+use crate::supervisor::{Crashed, Daemon, Ended, Stopped, Supervisor};
 
-const DEFAULT_SIZE: ByteSize = ByteSize::gib(100);
-/// A store on which the daemon crashes this often before it is ready counts as damaged.
+/// A store on which the daemon crashes this often before it is ready may be damaged.
 const CRASHES_MAX: u32 = 3;
+/// A damaged store is replaced once each object has this many copies elsewhere. That is what the
+/// loss of two hosts leaves of four.
+const COPIES_ELSEWHERE_MIN: usize = 2;
+/// How long to wait for those copies before the store is tried again.
+const REPLACEMENT_PATIENCE: Duration = Duration::from_secs(30);
 const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
-const STORE_FOLDER: &str = "store";
-const UNTRIED_MARK: &str = "untried";
-/// A store is put aside only while this many other daemons run.
-const WITNESSES: usize = 2;
-/// Written last, so that a store which lacks it was never finished.
-const IDENTITY_FILE: &str = "identity.toml";
+/// Longer than a false alarm about a daemon lasts, and well short of the half minute after which
+/// Ceph gives its placement groups to others.
+const TROUBLE_PATIENCE: Duration = Duration::from_secs(8);
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct Identity {
-    #[serde(rename = "osd")]
-    id: i64,
-    uuid: String,
+struct Storage<'a> {
+    supervisor: &'a Supervisor,
+    setup: &'a Setup,
 }
 
-#[derive(Debug, Deserialize)]
-struct Map {
-    osds: Vec<Identity>,
-}
-
-#[derive(Debug, Deserialize)]
-struct Tree {
-    nodes: Vec<TreeNode>,
-}
-
-#[derive(Debug, Deserialize)]
-struct TreeNode {
-    name: String,
-    #[serde(default)]
-    children: Vec<i64>,
-}
+/// Tells whether a trouble has lasted for [`TROUBLE_PATIENCE`].
+#[derive(Default)]
+struct Trouble(Option<Instant>);
 
 pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
     let setup =
-        supervisor.wait_for("the monitors' addresses", || Setup::write(&supervisor.process))?;
-    let store = supervisor.process.data().join(STORE_FOLDER);
+        &supervisor.wait_for("the monitors' addresses", || Setup::write(&supervisor.process))?;
+    let storage = Storage { supervisor, setup };
     let mut crashes = 0;
     loop {
-        let found = contrail_settings::read::<Identity>(&store.join(IDENTITY_FILE)).ok();
-        let identity = match found.filter(|_| crashes < CRASHES_MAX) {
-            Some(identity) => identity,
-            None => {
-                if store.exists() {
-                    check_disk_is_to_blame(supervisor, &setup)?;
-                }
-                crashes = 0;
-                create(supervisor, &setup, &store)?
-            }
-        };
-        let is_known = supervisor.wait_for("the monitors", || {
-            take_place(supervisor, &setup.connect(ADMINISTRATOR)?, &identity)
-        })?;
-        // Monitors that have forgotten a daemon may have lost everything, and then its disk is
-        // all that is left.
-        ensure!(
-            is_known,
-            "the monitors do not know this disk. If its data is not needed, empty {} and start \
-             again",
-            supervisor.process.data().display()
-        );
-        let mut daemon = supervisor.spawn(daemon_command(&setup, &store, &identity)?)?;
-        let started = daemon.wait_until(|| {
-            ensure!(setup.ask_daemon("status")?["state"] == "active", "joining the cluster");
-            Ok(())
-        });
-        match started {
+        let (store, standing) = storage.choose_store(crashes)?;
+        let epoch = storage.await_admission(&store.identity, standing)?;
+        let mut daemon = supervisor.spawn(store.command(setup, setup.daemon("ceph-osd"))?)?;
+        match stores::await_joining(setup, &mut daemon) {
             Ok(()) => {
-                // On a full disk the mark stays, which only makes the next start more careful.
-                let _ = fs::remove_file(store.join(UNTRIED_MARK));
-                return std::thread::scope(|scope| {
-                    let (setup, (_running, ended)) = (&setup, std::sync::mpsc::channel());
-                    scope.spawn(move || space::report(setup, &ended));
-                    serve(supervisor, setup, daemon)
-                });
+                store.mark_as_tried();
+                crashes = 0;
+                storage.serve(daemon, store.identity.id, epoch)?;
             }
             // A crash on a store that has never worked would only repeat on another new one.
-            Err(error) if error.is::<Crashed>() && !store.join(UNTRIED_MARK).exists() => {
-                crashes += 1
-            }
+            Err(error) if error.is::<Crashed>() && !store.is_untried() => crashes += 1,
             Err(error) => return Err(error),
         }
     }
 }
 
-/// Reports the daemon as ready at once, and as filling until every object has all its copies.
-fn serve(supervisor: &Supervisor, setup: &Setup, mut daemon: Daemon<'_>) -> Ended {
-    supervisor.report(State::Ready, "filling: some objects may still lack a copy");
-    let is_filled = || pools::check_copies(&setup.connect(ADMINISTRATOR)?);
-    let mut checked = Instant::now();
-    loop {
-        daemon.watch()?;
-        if checked.elapsed() > FILL_CHECK_PERIOD {
-            if is_filled().is_ok() {
-                return daemon.serve();
+impl Storage<'_> {
+    fn connect(&self) -> Result<Session> {
+        self.setup.connect(ADMINISTRATOR)
+    }
+
+    /// The store that is there, or a new one if there is none or it may be replaced.
+    fn choose_store(&self, crashes: u32) -> Result<(Store, Standing)> {
+        let (supervisor, folder) = (self.supervisor, stores::folder(self.setup));
+        while folder.exists() {
+            let found = Store::open(&folder);
+            if crashes < CRASHES_MAX
+                && let Some(store) = found
+            {
+                return Ok((store, Standing::Waiting));
             }
-            checked = Instant::now();
+            if crashes == CRASHES_MAX
+                && let Some(Store { identity, .. }) = &found
+            {
+                self.check_disk_is_to_blame()?;
+                let announce =
+                    || admission::announce(&self.connect()?, identity.id, Standing::Lost);
+                supervisor.wait_for("the monitors", announce)?;
+            }
+            if self.await_copies_elsewhere()? {
+                break;
+            }
+            // Whatever kept it from starting may have passed.
+            if let Some(store) = Store::open(&folder) {
+                return Ok((store, Standing::Lost));
+            }
+        }
+        Ok((stores::create(supervisor, self.setup)?, Standing::Waiting))
+    }
+
+    fn check_disk_is_to_blame(&self) -> Result<()> {
+        match stores::try_an_empty_one(self.supervisor, self.setup) {
+            Err(error) if !error.is::<Stopped>() => Err(error.context(
+                "it starts neither on its store, which is kept, nor on an empty one. Look at its \
+                 log, and at the `[ceph]` options",
+            )),
+            outcome => outcome,
+        }
+    }
+
+    /// False if they have not shown within [`REPLACEMENT_PATIENCE`].
+    fn await_copies_elsewhere(&self) -> Result<bool> {
+        let started = Instant::now();
+        let what = format!(
+            "other hosts to hold all its objects, since it cannot start on its store. Bring them \
+             back, or mend the cause, or move {} away to give it up",
+            stores::folder(self.setup).display()
+        );
+        self.supervisor.wait_for(&what, || {
+            if started.elapsed() > REPLACEMENT_PATIENCE {
+                return Ok(false);
+            }
+            let session = self.connect()?;
+            groups::check_full_copies(&session, &Map::read(&session)?, COPIES_ELSEWHERE_MIN)?;
+            Ok(true)
+        })
+    }
+
+    /// Returns the last epoch before the daemon may start.
+    fn await_admission(&self, identity: &Identity, standing: Standing) -> Result<u64> {
+        let take_place = || self.take_place(&self.connect()?, identity);
+        // Monitors that have forgotten a daemon may have lost everything, and then its disk is
+        // all that is left.
+        ensure!(
+            self.supervisor.wait_for("the monitors", take_place)?,
+            "the monitors do not know this disk. If its data is not needed, empty {} and start \
+             again",
+            self.supervisor.process.data().display()
+        );
+        let mut admission = Admission::default();
+        self.supervisor.wait_for("other storage hosts", || {
+            let session = self.connect().context("the monitors are away")?;
+            admission.admit(&session, identity.id, standing)?;
+            Ok(Map::read(&session)?.epoch)
+        })
+    }
+
+    /// Takes the host's earlier daemons out of the placement. Returns false, having done nothing,
+    /// if the monitors do not know this one.
+    fn take_place(&self, session: &Session, identity: &Identity) -> Result<bool> {
+        if !identity.is_in(&Map::read(session)?) {
+            return Ok(false);
+        }
+        let tree = Tree::read(session)?;
+        for id in
+            tree.daemons_of(&self.supervisor.process.name).iter().filter(|&&id| id != identity.id)
+        {
+            let name = format!("osd.{id}");
+            session.command(&json!({ "prefix": "osd down", "ids": [name] }), "")?;
+            session.command(&json!({ "prefix": "osd crush remove", "name": name }), "")?;
+        }
+        Ok(true)
+    }
+
+    /// Returns without an error only if the daemon has been ended, and must be admitted anew.
+    fn serve(&self, mut daemon: Daemon<'_>, id: i32, epoch: u64) -> Result<()> {
+        let mut admission = Admission::default();
+        while let Err(error) = self.connect().and_then(|session| admission.resume_pools(&session)) {
+            self.supervisor.report(State::Waiting, &format!("for other storage hosts: {error:#}"));
+            (0..3).try_for_each(|_| daemon.watch())?;
+        }
+        std::thread::scope(|scope| {
+            let (_running, ended) = mpsc::channel();
+            scope.spawn(move || space::report(self.setup, &ended));
+            if self.fill(&mut daemon, || admission.lost_witnesses(&self.connect()?, id, epoch))? {
+                daemon.serve()?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Reports the daemon as ready, and as filling until every object has all its copies. False if
+    /// it loses its fellow witnesses before that.
+    fn fill(
+        &self,
+        daemon: &mut Daemon<'_>,
+        mut lost_witnesses: impl FnMut() -> Result<Vec<String>>,
+    ) -> Result<bool> {
+        self.supervisor.report(State::Ready, "filling: some objects may still lack a copy");
+        let (mut alone, mut unfilled) = (Trouble::default(), Trouble::default());
+        let mut set_aside = None;
+        loop {
+            let checked = Instant::now();
+            while checked.elapsed() < FILL_CHECK_PERIOD {
+                daemon.watch()?;
+            }
+            let Ok(session) = self.connect() else { continue };
+            if history::settle(&session).and_then(|()| groups::check_all_copies(&session)).is_ok() {
+                return Ok(true);
+            }
+            let lost = lost_witnesses().unwrap_or_default();
+            if alone.has_lasted(!lost.is_empty()) {
+                self.supervisor.note(&format!("it must not serve without {}", lost.join(", ")));
+                return Ok(false);
+            }
+            if unfilled.has_lasted(true) && set_aside.is_none() {
+                set_aside = Some(stores::offer_those_set_aside(self.supervisor, self.setup)?);
+            }
         }
     }
 }
 
-/// Where hardly any daemon starts, the cause is likelier a setting than every disk at once.
-fn check_disk_is_to_blame(supervisor: &Supervisor, setup: &Setup) -> Result<()> {
-    let up = supervisor
-        .wait_for("the monitors", || pools::daemons_up(&setup.connect(ADMINISTRATOR)?))?;
-    ensure!(up >= WITNESSES, "it cannot start on its store, which is kept while so few others run");
-    Ok(())
-}
-
-fn create(supervisor: &Supervisor, setup: &Setup, store: &Path) -> Result<Identity> {
-    let (uuid, key) = (uuid::Uuid::new_v4().to_string(), generate_key());
-    let id = supervisor.wait_for("the monitors", || {
-        let secrets = json!({ "cephx_secret": key.reveal() }).to_string();
-        let request = json!({ "prefix": "osd new", "uuid": uuid });
-        Ok(setup.connect(ADMINISTRATOR)?.command(&request, &secrets)?.trim().parse()?)
-    })?;
-    supervisor.report(State::Starting, "making a new store");
-    let identity = Identity { id, uuid };
-    // Only a store that could be made displaces the one that is there.
-    let draft = store.with_extension("draft");
-    if draft.exists() {
-        fs::remove_dir_all(&draft)?;
+impl Trouble {
+    fn has_lasted(&mut self, is_there: bool) -> bool {
+        self.0 = is_there.then(|| self.0.unwrap_or_else(Instant::now));
+        self.0.is_some_and(|since| since.elapsed() > TROUBLE_PATIENCE)
     }
-    create_private_folder(&draft)?;
-    let entry = keyring(&format!("osd.{id}"), &key, &[]);
-    contrail_settings::write_private(&draft.join("keyring"), entry.as_bytes())?;
-    let size = supervisor.process.host().resources.storage_size.unwrap_or(DEFAULT_SIZE);
-    let mut format = with_store(setup.program("ceph-osd"), &draft, &identity);
-    format.args(["--mkfs", "--osd-uuid", &identity.uuid]);
-    format.arg(format!("--bluestore-block-size={}", size.as_u64()));
-    supervisor.run_tool(format)?;
-    fs::write(draft.join(UNTRIED_MARK), "")?;
-    contrail_settings::write(&draft.join(IDENTITY_FILE), &identity)?;
-    if store.exists() {
-        let aside = store.with_file_name(format!("damaged-before-{id}"));
-        fs::rename(store, &aside)?;
-        supervisor.note(&format!("the damaged store is kept in {}", aside.display()));
-    }
-    fs::rename(draft, store)?;
-    fs::File::open(supervisor.process.data())?.sync_all()?;
-    Ok(identity)
-}
-
-/// Takes the host's earlier daemons out of the placement. Returns false, having done nothing, if
-/// the monitors do not know this one.
-fn take_place(supervisor: &Supervisor, session: &Session, identity: &Identity) -> Result<bool> {
-    if !session.query::<Map>("osd dump")?.osds.contains(identity) {
-        return Ok(false);
-    }
-    let tree: Tree = session.query("osd tree")?;
-    let here = tree.nodes.iter().filter(|node| node.name == supervisor.process.name);
-    for id in here.flat_map(|host| &host.children).filter(|&&id| id != identity.id) {
-        let name = format!("osd.{id}");
-        session.command(&json!({ "prefix": "osd down", "ids": [name] }), "")?;
-        session.command(&json!({ "prefix": "osd crush remove", "name": name }), "")?;
-    }
-    Ok(true)
-}
-
-fn daemon_command(setup: &Setup, store: &Path, identity: &Identity) -> Result<Command> {
-    let (process, host) = (&setup.process, setup.process.host());
-    let first = host.resolve(Port::Storage).context("cannot tell where to listen")?;
-    let mut command = with_store(setup.daemon("ceph-osd"), store, identity);
-    command.args([
-        format!("--public-addr={}", first.ip()),
-        format!("--cluster-addr={}", first.ip()),
-        format!("--ms-bind-port-min={}", first.port()),
-        format!("--ms-bind-port-max={}", host.port(Port::EtcdMetrics) - 1),
-        format!("--crush-location=root=default host={}", process.name),
-    ]);
-    Ok(command)
-}
-
-fn with_store(mut command: Command, store: &Path, identity: &Identity) -> Command {
-    command.args(["--id", &identity.id.to_string()]).arg("--osd-data").arg(store);
-    command.arg("--keyring").arg(store.join("keyring"));
-    command
 }

@@ -1,14 +1,15 @@
-//! Two of a Ceph manager's jobs, which the leading monitor's supervisor does in its place: trimming
-//! old maps, and splitting placement groups as the store grows.
+//! What the leading monitor's supervisor does for the whole store.
 //!
-//! Neither takes a step unless every object has all its copies, so neither adds to a recovery.
+//! Two of its jobs are a Ceph manager's: trimming old maps, and splitting placement groups as the
+//! store grows. Neither takes a step unless every object has all its copies, so neither adds to a recovery.
 
 use anyhow::Result;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::pools::{self, Map, Pool};
-use super::{Session, Setup};
+use super::admission::Admission;
+use super::map::{Map, Pool};
+use super::{Session, Setup, groups, history, pools, space};
 use crate::supervisor::Supervisor;
 
 /// Asking every placement group is dear, so trimming waits for this many new maps.
@@ -20,6 +21,7 @@ const GROUPS_MOVED_DIVISOR: u32 = 8;
 pub(super) struct Upkeep {
     /// The monitor has been told that no map before this one is needed.
     trimmed_to: u64,
+    admission: Admission,
 }
 
 #[derive(Debug, Deserialize)]
@@ -37,10 +39,14 @@ impl Upkeep {
         if Status::deserialize(setup.ask_daemon("mon_status")?)?.state != "leader" {
             return Ok(());
         }
-        let map: Map = session.query("osd dump")?;
+        let map = Map::read(session)?;
+        space::keep_room_for_deletions(supervisor, session, &map)?;
+        // The supervisor that paused the pools may have died since.
+        self.admission.resume_pools(session)?;
+        history::settle(session)?;
         let must_trim = map.epoch >= self.trimmed_to + MAPS_BETWEEN_TRIMS;
         let growth = map.pools.iter().find_map(|pool| Some((pool, next_growth(pool, &map)?)));
-        if !must_trim && growth.is_none() || pools::check_copies(session).is_err() {
+        if !must_trim && growth.is_none() || groups::check_all_copies(session).is_err() {
             return Ok(());
         }
         if must_trim {

@@ -15,13 +15,14 @@ use crate::site::Misuse;
 const FORMAT: u32 = 1;
 const EVERYTHING: &str = "/contrail/";
 /// Left out, as is every key under a lease.
-const NOT_KEPT: [&str; 4] = [
+const NOT_KEPT: [&str; 5] = [
     // The store is the catalog's backup, and knows of later uploads and deletions too.
     "/contrail/catalog/",
     // This counts time in revisions, and another etcd's revisions would expire every query at once.
     "/contrail/expiry/",
     "/contrail/joined/",
     "/contrail/launcher/",
+    "/contrail/store/",
 ];
 /// These belong to running queries.
 const KEPT_ALL_THE_SAME: &str = "/contrail/catalog/pins/";

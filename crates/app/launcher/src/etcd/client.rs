@@ -1,5 +1,6 @@
 //! The few calls to etcd that supervisors make, through its JSON interface.
 
+use std::io::{BufRead, BufReader};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -125,6 +126,29 @@ impl Connection<'_> {
         };
         let [key, value] = [key, value].map(|text| BASE64_STANDARD.encode(text));
         self.call("kv/put", json!({ "key": key, "value": value, "lease": lease })).map(drop)
+    }
+
+    /// The revision at which a key was last written, or 0 if it is absent.
+    pub(crate) fn revision_of(&self, key: &str) -> Result<u64> {
+        let answer = self.call("kv/range", json!({ "key": BASE64_STANDARD.encode(key) }))?;
+        Ok(answer["kvs"][0]["mod_revision"].as_str().unwrap_or("0").parse()?)
+    }
+
+    /// Returns once `key` has been written after `revision`, or else in a few seconds.
+    pub(crate) fn await_write(&self, key: &str, revision: u64) -> Result<()> {
+        let request = json!({ "create_request": { "key": BASE64_STANDARD.encode(key) } });
+        let response = self.http.post(format!("{}/v3/watch", self.url)).json(&request).send()?;
+        let mut messages = BufReader::new(response.error_for_status()?).lines();
+        // The first says that the watch has begun. An earlier write must be looked up.
+        messages.next().context("the watch has ended")??;
+        if self.revision_of(key)? == revision {
+            messages.next();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn values_under(&self, prefix: &str) -> Result<Vec<Vec<u8>>> {
+        self.list(prefix)?.iter().map(|pair| Ok(BASE64_STANDARD.decode(&pair.value)?)).collect()
     }
 
     /// The keys under `prefix`, which ends with a slash, all as they were at one revision.

@@ -19,7 +19,7 @@ use contrail_catalog::{Catalog, Error, Shelf, exists, pin, unpin};
 use contrail_etcd::{Txn, TxnOp};
 use contrail_machine::Memory;
 use contrail_recording::{ChunkHash, Options};
-use contrail_settings::{ATTESTED_COPIES_KEY, Durability};
+use contrail_settings::{ATTESTED_COPIES_KEY, COPIES_ASKED_KEY, COPIES_CONFIRMED_KEY, Durability};
 use contrail_store::ChunkCache;
 use futures::StreamExt;
 use futures::future::join;
@@ -73,7 +73,26 @@ async fn nothing_is_saved_unless_three_copies_are_attested() {
     assert!(matches!(sample.finish(&catalog, upload).await, Err(Error::NotDurable(_))));
     assert_eq!(catalog.list().await.unwrap(), []);
     attest("3").await;
-    sample.finish(&catalog, upload).await.unwrap();
+
+    // An answer to an earlier question does not count.
+    let question = async || loop {
+        match fixture.etcd.get(COPIES_ASKED_KEY).await.unwrap() {
+            Some(asked) => break asked.mod_revision(),
+            None => tokio::task::yield_now().await,
+        }
+    };
+    let confirm = async |revision: i64| {
+        let put = TxnOp::put(COPIES_CONFIRMED_KEY, revision.to_string(), None);
+        fixture.etcd.txn(Txn::new().and_then([put])).await.unwrap();
+    };
+    let (refused, ()) =
+        join(sample.finish(&catalog, upload), async { confirm(question().await - 1).await }).await;
+    assert!(matches!(refused, Err(Error::NotDurable(_))), "{refused:?}");
+    assert_eq!(catalog.list().await.unwrap(), []);
+    tokio::select! {
+        saved = sample.finish(&catalog, upload) => drop(saved.unwrap()),
+        () = async { loop { confirm(question().await).await } } => {}
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,73 @@
+//! Answers the nodes, which ask before each acknowledgement whether all objects have enough copies.
+//!
+//! Every monitor's supervisor answers, so the loss of one delays nothing.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError};
+
+use anyhow::Result;
+use contrail_settings::{COPIES_ASKED_KEY, COPIES_CONFIRMED_KEY, COPIES_MIN};
+use serde::Deserialize;
+
+use super::map::Map;
+use super::{ADMINISTRATOR, Session, Setup, groups};
+use crate::etcd;
+use crate::supervisor::{POLL, Supervisor};
+
+#[derive(Default)]
+struct Confirmer {
+    /// Kept between questions, since connecting takes longer than answering.
+    session: Option<Session>,
+    /// The map at which the copies were last seen. It takes a new map to lose one.
+    whole_at: Option<u64>,
+}
+
+#[derive(Debug, Deserialize)]
+struct MapSummary {
+    epoch: u64,
+}
+
+/// Runs until the other end of `ended` is dropped.
+pub(super) fn confirm(supervisor: &Supervisor, setup: &Setup, ended: &Receiver<()>) {
+    let mut last_problem = String::new();
+    while ended.recv_timeout(POLL * 3) == Err(RecvTimeoutError::Timeout) {
+        let problem = match Confirmer::default().answer(setup, ended) {
+            Ok(()) => return,
+            Err(error) => format!("uploads must wait: {error:#}"),
+        };
+        if problem != last_problem {
+            supervisor.note(&problem);
+            last_problem = problem;
+        }
+    }
+}
+
+impl Confirmer {
+    fn answer(&mut self, setup: &Setup, ended: &Receiver<()>) -> Result<()> {
+        let etcd = etcd::Client::for_cluster(&setup.process.config)?;
+        while ended.try_recv() == Err(TryRecvError::Empty) {
+            let asked_at = etcd.on_any(|member| member.revision_of(COPIES_ASKED_KEY))?;
+            let confirmed = etcd.on_any(|member| member.get(COPIES_CONFIRMED_KEY))?;
+            // A slow supervisor may have overwritten a newer answer, and mends that here.
+            if confirmed.unwrap_or("0".into()) == asked_at.to_string() {
+                etcd.on_any(|member| member.await_write(COPIES_ASKED_KEY, asked_at))?;
+                continue;
+            }
+            self.check_copies(setup)?;
+            etcd.on_any(|member| member.put(COPIES_CONFIRMED_KEY, &asked_at.to_string(), None))?;
+        }
+        Ok(())
+    }
+
+    fn check_copies(&mut self, setup: &Setup) -> Result<()> {
+        let session = match &self.session {
+            Some(session) => session,
+            None => self.session.insert(setup.connect(ADMINISTRATOR)?),
+        };
+        if Some(session.query::<MapSummary>("osd stat")?.epoch) != self.whole_at {
+            let map = Map::read(session)?;
+            groups::check_full_copies(session, &map, COPIES_MIN)?;
+            self.whole_at = Some(map.epoch);
+        }
+        Ok(())
+    }
+}

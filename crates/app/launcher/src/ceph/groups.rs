@@ -1,0 +1,104 @@
+//! Checks on every placement group. A manager would know at once, but needs Python. Without one,
+//! each group must be asked, which also means that only living daemons answer.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+
+use super::Session;
+use super::map::Map;
+
+const QUESTIONS_AT_ONCE: usize = 8;
+/// How long a daemon may take to learn of a new map.
+const MAP_LAG_LIMIT: Duration = Duration::from_secs(3);
+const MAP_LAG_PAUSE: Duration = Duration::from_millis(50);
+
+/// A placement group, as the daemon that leads it sees it.
+#[derive(Debug, Deserialize)]
+pub(super) struct Group {
+    /// Such as `active+undersized+degraded`.
+    state: String,
+    epoch: u64,
+    /// The daemons that serve it.
+    acting: Vec<i32>,
+    info: Info,
+}
+
+#[derive(Debug, Deserialize)]
+struct Info {
+    stats: Statistics,
+}
+
+#[derive(Debug, Deserialize)]
+struct Statistics {
+    /// The daemons that lack no object. Ceph leaves it empty while the group is clean.
+    avail_no_missing: Vec<String>,
+}
+
+impl Group {
+    pub(super) fn is(&self, state: &str) -> bool {
+        self.state.split('+').any(|each| each == state)
+    }
+
+    /// How many of the daemons that serve the group hold every object of it.
+    fn full_copies(&self) -> usize {
+        // Until then, nobody knows which objects there should be.
+        if !self.is("active") && !self.is("peered") {
+            return 0;
+        }
+        let is_full = |id: &&i32| self.info.stats.avail_no_missing.contains(&id.to_string());
+        self.acting.iter().filter(|id| self.is("clean") || is_full(id)).count()
+    }
+}
+
+/// Succeeds if every object has all its copies, each in its final place.
+pub(super) fn check_all_copies(session: &Session) -> Result<()> {
+    let is_whole = |group: &Group| group.is("active") && group.is("clean") && !group.is("remapped");
+    check(session, &Map::read(session)?, "not all copies are in place", is_whole)
+}
+
+/// Succeeds if every object is on at least `copies` daemons that are up in `map` or later.
+pub(super) fn check_full_copies(session: &Session, map: &Map, copies: usize) -> Result<()> {
+    let problem = format!("some objects may be on fewer than {copies} running daemons");
+    check(session, map, &problem, |group| group.full_copies() >= copies)
+}
+
+/// Succeeds if each group `holds` at `map` or later.
+pub(super) fn check(
+    session: &Session,
+    map: &Map,
+    problem: &str,
+    holds: impl Fn(&Group) -> bool + Sync,
+) -> Result<()> {
+    let names = Vec::from_iter(
+        map.pools
+            .iter()
+            .flat_map(|pool| (0..pool.pg_num).map(|number| format!("{}.{number:x}", pool.pool))),
+    );
+    let check_one = |name: &String| {
+        let group = ask(session, name, map.epoch)?;
+        ensure!(holds(&group), "{problem}: placement group {name} is {}", group.state);
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let shares = names.chunks(names.len().div_ceil(QUESTIONS_AT_ONCE).max(1));
+        let askers = Vec::from_iter(
+            shares.map(|share| scope.spawn(|| share.iter().try_for_each(check_one))),
+        );
+        askers.into_iter().try_for_each(|asker| asker.join().expect("asking does not panic"))
+    })
+}
+
+fn ask(session: &Session, name: &str, epoch_min: u64) -> Result<Group> {
+    let started = Instant::now();
+    loop {
+        let group: Group = session.query_group(name)?;
+        if group.epoch >= epoch_min {
+            return Ok(group);
+        }
+        ensure!(started.elapsed() < MAP_LAG_LIMIT, "placement group {name} goes by an old map");
+        thread::sleep(MAP_LAG_PAUSE);
+    }
+}

@@ -1,0 +1,134 @@
+//! What the monitors tell of the store, as far as supervisors read it.
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::Session;
+use super::rados::if_found;
+
+/// The daemons and the pools. Each change makes a new map, with the next epoch.
+#[derive(Debug, Deserialize)]
+pub(super) struct Map {
+    pub epoch: u64,
+    pub full_ratio: f64,
+    pub pools: Vec<Pool>,
+    #[serde(rename = "osds")]
+    pub daemons: Vec<StorageDaemon>,
+    /// Placement groups that are served by other daemons than their rule would choose.
+    #[serde(rename = "pg_temp")]
+    pub stand_ins: Vec<StandIn>,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct StorageDaemon {
+    #[serde(rename = "osd")]
+    pub id: i32,
+    pub uuid: String,
+    up: u8,
+    #[serde(rename = "in")]
+    placed: u8,
+    /// The epoch at which it last joined.
+    pub up_from: u64,
+    /// A group that it leads takes writes only once this has reached the group's last change.
+    pub up_thru: u64,
+    pub state: Vec<String>,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct StandIn {
+    #[serde(rename = "pgid")]
+    pub group: String,
+    #[serde(rename = "osds")]
+    pub daemons: Vec<i32>,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct Pool {
+    pub pool: u64,
+    pub pool_name: String,
+    pub pg_num: u32,
+    pub pg_num_target: u32,
+    pub pg_placement_num: u32,
+    pub size: u32,
+    pub min_size: u32,
+    pub crush_rule: u32,
+    pub erasure_code_profile: String,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct Rule {
+    pub rule_id: u32,
+    pub rule_name: String,
+    pub steps: Vec<RuleStep>,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct RuleStep {
+    pub op: String,
+    #[serde(rename = "type")]
+    pub across: Option<String>,
+}
+
+/// Which daemons belong to which host. One that has been replaced belongs to none.
+#[derive(Debug, Deserialize)]
+pub(super) struct Tree {
+    nodes: Vec<TreeNode>,
+}
+
+#[derive(Debug, Deserialize)]
+struct TreeNode {
+    name: String,
+    #[serde(default)]
+    children: Vec<i32>,
+}
+
+impl Map {
+    pub(super) fn read(session: &Session) -> Result<Map> {
+        session.query("osd dump")
+    }
+
+    /// `None` if that map has been trimmed.
+    pub(super) fn read_at(session: &Session, epoch: u64) -> Result<Option<Map>> {
+        if_found(session.query_with(json!({ "prefix": "osd dump", "epoch": epoch })))
+    }
+
+    pub(super) fn daemon(&self, id: i32) -> Option<&StorageDaemon> {
+        self.daemons.iter().find(|daemon| daemon.id == id)
+    }
+
+    pub(super) fn daemons_up(&self) -> usize {
+        self.daemons.iter().filter(|daemon| daemon.is_up()).count()
+    }
+}
+
+impl StorageDaemon {
+    pub(super) fn is_up(&self) -> bool {
+        self.up == 1
+    }
+
+    /// Whether groups are placed on it, be it up or down.
+    pub(super) fn is_in(&self) -> bool {
+        self.placed == 1
+    }
+}
+
+impl Rule {
+    pub(super) fn read_all(session: &Session) -> Result<Vec<Rule>> {
+        session.query("osd crush rule dump")
+    }
+}
+
+impl Tree {
+    pub(super) fn read(session: &Session) -> Result<Tree> {
+        session.query("osd tree")
+    }
+
+    pub(super) fn daemons_of(&self, host: &str) -> &[i32] {
+        self.nodes.iter().find(|node| node.name == host).map_or(&[], |node| &node.children)
+    }
+
+    pub(super) fn host_of(&self, daemon: i32) -> Option<&str> {
+        self.nodes.iter().find(|node| node.children.contains(&daemon)).map(|node| &node.name[..])
+    }
+}
