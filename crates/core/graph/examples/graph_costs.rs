@@ -66,9 +66,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     if let Some(kept) = kept.filter(|kept| !kept.exists()) {
         fs::create_dir(kept)?;
-        fs::write(kept.join("manifest"), manifest.encode())?;
-        for (index, name) in manifest.objects().iter().enumerate() {
-            fs::write(kept.join(index.to_string()), &objects.contents()[name])?;
+        let (name, bytes) = manifest.encode();
+        fs::write(kept.join("name"), name)?;
+        fs::write(kept.join("manifest"), bytes)?;
+        for (index, name) in manifest.objects().enumerate() {
+            fs::write(kept.join(index.to_string()), &objects.contents()[&name])?;
         }
     }
     let sizes = manifest.sizes().map(|(name, bytes)| format!("{name} {:.1}", megabytes(bytes)));
@@ -76,7 +78,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         "graph {:.1} MB ({}), manifest {} bytes, recording {:.1} MB",
         megabytes(manifest.stored_bytes()),
         sizes.join(", "),
-        manifest.encode().len(),
+        manifest.encode().1.len(),
         megabytes(recording.manifest().stored_bytes()),
     );
     let memory_bytes =
@@ -98,9 +100,12 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn load(folder: &Path, objects: &InMemory) -> Result<Manifest, Box<dyn Error>> {
-    let manifest = Manifest::decode(&fs::read(folder.join("manifest"))?)?;
-    for (index, name) in manifest.objects().iter().enumerate() {
-        objects.put(name, fs::read(folder.join(index.to_string()))?)?;
+    let manifest = Manifest::decode(
+        &fs::read_to_string(folder.join("name"))?,
+        &fs::read(folder.join("manifest"))?,
+    )?;
+    for (index, name) in manifest.objects().enumerate() {
+        objects.put(&name, fs::read(folder.join(index.to_string()))?)?;
     }
     Ok(manifest)
 }
@@ -152,7 +157,7 @@ fn link_all(
     });
     let notes = Vec::from_iter(written.iter().map(|written| &written[written.len() - 1][..]));
     let write = |at: usize| {
-        let mut bucket = link::BucketWriter::new(link::Layout::default());
+        let mut bucket = link::BucketWriter::new(link::Layout::default(), at, SHARDS);
         written.iter().for_each(|references| bucket.add(&references[at]).unwrap());
         bucket.finish(&format!("b{at}"), objects).unwrap()
     };

@@ -19,6 +19,8 @@ const ZSTD_LEVEL: i32 = 1;
 const LEAST_MATCH: u32 = 7;
 /// A shorter column cannot pay for a frame's header.
 const LEAST_COMPRESSED: usize = 48;
+/// A block of zstd takes at least four bytes, and gives at most 128 KiB.
+const MOST_COMPRESSION: usize = 32 << 10;
 
 pub(crate) type Hash = [u8; 16];
 
@@ -35,7 +37,13 @@ fn compressor() -> Compressor<'static> {
     compressor
 }
 
+/// For all that is stored. Whoever trusts the name of a manifest can so trust its whole graph.
 pub(crate) fn hash(bytes: &[u8]) -> Hash {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("it is longer")
+}
+
+/// For what never leaves a link. It does not stop a forger.
+pub(crate) fn quick_hash(bytes: &[u8]) -> Hash {
     XxHash3_128::oneshot(bytes).to_le_bytes()
 }
 
@@ -111,6 +119,7 @@ pub(crate) fn put_column(bytes: &mut Vec<u8>, column: &[u8]) {
 pub(crate) fn take_column(bytes: &mut &[u8], column: &mut Vec<u8>) -> Result<(), Error> {
     let (len, stored) = (take_varint(bytes)? as usize, take_section(bytes)?);
     column.clear();
+    ensure(len / MOST_COMPRESSION <= stored.len(), "a column is too long")?;
     column.try_reserve(len).map_err(|_| damaged("a column is too long"))?;
     if stored.len() == len {
         column.extend_from_slice(stored);

@@ -2,7 +2,7 @@ use std::io;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Something is missing, fails its checksum or is of another version. Trying again cannot help.
+    /// Something is missing, fails its checksum, is malformed or is of another version. Trying again cannot help.
     #[error("the linked graph is damaged: {0}")]
     Damaged(String),
     /// The store did not answer. Trying again may help.

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error,
     coding::{put_column, put_varint, take_column, take_varint, unzigzag, zigzag},
-    keys::Run,
+    error::ensure,
+    keys::{LISTS, Run},
 };
 
 /// The sides of a run, as indexes.
@@ -48,6 +49,14 @@ impl Outline {
             time: Range::only(event.time.0),
             longest: event.len,
         }
+    }
+
+    /// Whether some events could have these bounds. None is empty, or longer than `longest`.
+    pub(crate) fn is_possible(&self) -> bool {
+        let count = |run: Run| run.end.checked_sub(run.start).filter(|_| run.end < LISTS);
+        count(self.numbers).zip(count(self.positions)).is_some_and(|(events, bytes)| {
+            (events..=events.saturating_mul(self.longest.into())).contains(&bytes)
+        })
     }
 
     pub(crate) fn join(self, other: Outline) -> Outline {
@@ -126,11 +135,17 @@ pub(crate) fn decode(
 ) -> Result<Vec<u64>, Error> {
     let mut bytes = Vec::new();
     take_column(&mut stored, &mut bytes)?;
+    ensure(outline.numbers.len() <= bytes.len() as u64, "a column of events is cut short")?;
     let (mut rest, mut values) = (&bytes[..], vec![0; outline.numbers.len() as usize]);
     for value in &mut values {
         *value = take_varint(&mut rest)?;
     }
-    if column == TIMES {
+    if column == LENGTHS {
+        let is_length = |len: &u64| (1..=outline.longest.into()).contains(len);
+        let fit =
+            values.iter().all(is_length) && values.iter().sum::<u64>() == outline.positions.len();
+        ensure(fit, "the lengths of some events do not add up")?;
+    } else if column == TIMES {
         let mut time = 0_u64;
         for value in &mut values {
             time = time.wrapping_add(unzigzag(*value));

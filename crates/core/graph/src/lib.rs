@@ -6,9 +6,11 @@
 //! of its arguments and of [`Objects`]: there are no threads, no clock and no other I/O.
 
 mod cells;
+mod checks;
 mod coding;
 mod error;
 mod events;
+pub mod forgery;
 mod keys;
 pub mod link;
 mod manifest;
@@ -17,5 +19,5 @@ pub mod read;
 mod records;
 
 pub use error::Error;
-pub use manifest::Manifest;
+pub use manifest::{FORMAT_VERSION, Manifest, RULES_VERSION};
 pub use objects::{InMemory, Objects, Read};

@@ -4,7 +4,7 @@ use contrail_machine::Span;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error,
+    Error, checks,
     coding::{Hash, deserialize, hash, serialize},
     error::{damaged, ensure},
     events::Outline,
@@ -13,9 +13,10 @@ use crate::{
 
 const MAGIC: &[u8; 8] = b"CTRGRAPH";
 /// Raise this with any change to what is stored.
-const FORMAT_VERSION: u16 = 7;
-/// Raise this with any change to the taint rules of an existing policy.
-const RULES_VERSION: u16 = 1;
+pub const FORMAT_VERSION: u16 = 8;
+/// A digest of what the taint rules answer on a fixed set of runs. `tests/rules.rs` computes it, so
+/// no change of the rules passes the tests without outdating the graphs that were made before.
+pub const RULES_VERSION: u64 = 0x2116_f695_e71e_1d64;
 
 /// Describes the linked graph of one recording under one policy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,16 +118,21 @@ pub(crate) struct EventBlock {
 }
 
 impl Manifest {
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [header(), serialize(self)].concat();
-        bytes.extend(hash(&bytes));
-        bytes
+    /// The name of its object, and its bytes. The name holds their hash.
+    pub fn encode(&self) -> (String, Vec<u8>) {
+        let bytes = [header(), serialize(self)].concat();
+        (name_of(&bytes), bytes)
     }
 
-    /// A manifest of another format, or made under other taint rules, is [`Error::Damaged`].
-    pub fn decode(bytes: &[u8]) -> Result<Manifest, Error> {
-        let (bytes, sum) = bytes.split_last_chunk().ok_or_else(|| damaged("no manifest"))?;
-        ensure(hash(bytes) == *sum, "the manifest fails its checksum")?;
+    /// A manifest that does not match its name, is of another format, was made under other taint rules or
+    /// contradicts itself is [`Error::Damaged`].
+    pub fn decode(name: &str, bytes: &[u8]) -> Result<Manifest, Error> {
+        ensure(name_of(bytes) == name, "the manifest fails its checksum")?;
+        let manifest = Manifest::parse(bytes)?;
+        checks::manifest(&manifest).map(|()| manifest)
+    }
+
+    pub(crate) fn parse(bytes: &[u8]) -> Result<Manifest, Error> {
         let body = bytes.strip_prefix(&header()[..]);
         deserialize(body.ok_or_else(|| damaged("the manifest is of another version"))?)
     }
@@ -152,16 +158,18 @@ impl Manifest {
     }
 
     /// The names of the objects that it needs. Whatever else linking wrote can be deleted.
-    pub fn objects(&self) -> Vec<String> {
-        let names =
-            self.folders().map(|folder| (0..folder.objects).map(|index| folder.name(index)));
-        names.flatten().collect()
+    pub fn objects(&self) -> impl Iterator<Item = String> {
+        self.folders().flat_map(|folder| (0..folder.objects).map(|index| folder.name(index)))
     }
 
-    fn folders(&self) -> impl Iterator<Item = &Folder> {
+    pub(crate) fn folders(&self) -> impl Iterator<Item = &Folder> {
         let buckets = self.buckets.iter().map(|bucket| &bucket.folder);
         self.segments.iter().map(|segment| &segment.folder).chain(buckets)
     }
+}
+
+fn name_of(bytes: &[u8]) -> String {
+    format!("{:032x}/manifest", u128::from_be_bytes(hash(bytes)))
 }
 
 fn header() -> Vec<u8> {

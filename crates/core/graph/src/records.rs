@@ -180,6 +180,12 @@ impl Records {
         self.heads.iter().enumerate().map(|(index, head)| (*head, self.runs_of(index)))
     }
 
+    /// From the first head to the last. There must be one.
+    #[inline]
+    pub(crate) fn hull(&self) -> Run {
+        self.heads[0].run().hull(self.heads[self.len() - 1].run())
+    }
+
     /// The indexes of the records whose heads overlap `run`.
     #[inline]
     pub(crate) fn overlapping(&self, run: Run) -> std::ops::Range<usize> {

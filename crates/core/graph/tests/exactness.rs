@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, sync::Mutex};
 
 use bytes::Bytes;
 use contrail_graph::{
-    Error, InMemory, Manifest, Objects, Read,
+    Error, InMemory, Manifest, Objects, Read, forgery,
     link::{self, BucketWriter, Layout, LiveSet, Names, Transfers, Written},
     read::{self, Budget, Extent, IfShort, Part, Strategy},
 };
-use contrail_machine::{Channel, Event, InstructionCount, Observer, Span, Time};
+use contrail_machine::{Channel, Event, InstructionCount, Observer, Position, Span, Time};
 use contrail_query::{Grain, Observed, Policy, Query, Range, Selector, Term, canonical_text};
 use contrail_recording::{Message, TrafficWriter};
 use contrail_summary::{Logger, Summary};
@@ -132,7 +132,8 @@ fn link(
     }
     let (mut transfers, mut names) = (Transfers::default(), vec![Names::default(); shards]);
     let mut notes = Vec::new();
-    let mut buckets = Vec::from_iter((0..link::buckets(shards)).map(|_| BucketWriter::new(layout)));
+    let bucket = |index| BucketWriter::new(layout, index, shards);
+    let mut buckets = Vec::from_iter((0..link::buckets(shards)).map(bucket));
     for (index, pruned) in pruned.iter().rev().enumerate() {
         if random.random_ratio(1, 3) {
             transfers = Transfers::unpack(&misaligned(transfers.pack())[1..]).unwrap();
@@ -168,7 +169,8 @@ fn link(
     let needed = BTreeSet::from_iter(manifest.objects());
     let stored: usize = objects.contents().values().map(|object| object.len()).sum();
     assert_eq!((objects.contents().len(), stored as u64), (needed.len(), manifest.stored_bytes()));
-    Manifest::decode(&manifest.encode()).unwrap()
+    let (name, bytes) = manifest.encode();
+    Manifest::decode(&name, &bytes).unwrap()
 }
 
 fn extent(selector: &Selector, events: &[Event]) -> Extent {
@@ -243,6 +245,19 @@ impl Case {
             read::answer(&self.manifest, query, part, &self.objects, fixed(memory), &mut text)
         });
         (String::from_utf8(text).unwrap(), outcome)
+    }
+
+    /// Each way is tried, whichever fails.
+    fn read_every_way(&mut self, query: u64) -> Result<(), Error> {
+        let query = self.query(query);
+        let [backward, forward] =
+            [Strategy::Backward, Strategy::Forward].map(|it| self.random_parts(it));
+        let answers =
+            [self.planned_parts(&query), backward, forward].map(|it| self.answer(&query, &it).1);
+        let ends = [&self.history.inputs, &self.history.outputs]
+            .map(|events| events.choose(&mut self.random).map_or(Position(0), |it| it.position));
+        read::route(&self.manifest, ends, &self.objects)?;
+        answers.into_iter().collect()
     }
 
     fn check(mut self) {
@@ -344,14 +359,56 @@ fn damage_is_reported_and_never_gives_a_wrong_row() {
     assert!(reported.iter().all(|&count| count > 50), "{reported:?}");
 }
 
+/// A forged graph may lie, so the answers are not looked at.
+#[test]
+fn no_graph_crashes_its_reader_though_its_hashes_are_good() {
+    let (mut refused, mut answered) = (0, 0);
+    for seed in 0..60 {
+        let mut case = match seed % 3 {
+            0 => Case::of(tally(150, 3, 10, &mut StdRng::seed_from_u64(seed)), seed, 4),
+            _ => Case::new(seed, 1500, 3),
+        };
+        let (sound, (_, manifest)) = (case.objects.contents().clone(), case.manifest.encode());
+        for trial in 0..300 {
+            let (mut objects, mut manifest) = (sound.clone(), manifest.clone());
+            let at = case.random.random_range(0..sound.len() * 5 / 4 + 1);
+            match objects.values_mut().nth(at) {
+                Some(object) => *object = changed(object, &mut case.random).into(),
+                None => manifest = changed(&manifest, &mut case.random),
+            }
+            *case.objects.contents() = objects;
+            let outcome = forgery::with_good_hashes(&manifest, &case.objects).and_then(|forged| {
+                case.manifest = forged;
+                case.read_every_way(trial % QUERIES_PER_GRAPH)
+            });
+            match outcome {
+                Ok(()) => answered += 1,
+                Err(Error::Damaged(_)) => refused += 1,
+                Err(error) => panic!("seed {seed}, trial {trial}: {error}"),
+            }
+        }
+    }
+    assert!(refused > 1000 && answered > 1000, "{refused} refused, {answered} answered");
+}
+
+fn changed(bytes: &[u8], random: &mut StdRng) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    for _ in 0..random.random_range(1..4) {
+        let at = random.random_range(0..bytes.len());
+        let nearby = [bytes[at].wrapping_add(1), bytes[at].wrapping_sub(1), bytes[at] ^ 0x80];
+        bytes[at] = *[&nearby[..], &[0, 0xff, random.random()]].concat().choose(random).unwrap();
+    }
+    bytes
+}
+
 #[test]
 fn a_manifest_with_any_byte_changed_is_refused() {
-    let bytes = Case::new(1, 2000, 3).manifest.encode();
+    let (name, bytes) = Case::new(1, 2000, 3).manifest.encode();
     for at in 0..bytes.len() {
         let mut changed = bytes.clone();
         changed[at] ^= 1;
-        assert!(matches!(Manifest::decode(&changed), Err(Error::Damaged(_))));
-        assert!(matches!(Manifest::decode(&bytes[..at]), Err(Error::Damaged(_))));
+        assert!(matches!(Manifest::decode(&name, &changed), Err(Error::Damaged(_))));
+        assert!(matches!(Manifest::decode(&name, &bytes[..at]), Err(Error::Damaged(_))));
     }
 }
 
@@ -399,7 +456,7 @@ fn stages_refuse_what_belongs_to_another_epoch_or_attempt() {
     let layout = Layout { block_bytes: 1, ..Layout::default() };
     let other = layout.write_segment(pruned[1], &evaluated[1], &entries, "d", &objects).unwrap();
     let buckets = [0, 1].map(|index| {
-        let mut bucket = BucketWriter::new(Layout::default());
+        let mut bucket = BucketWriter::new(Layout::default(), index, 2);
         bucket.add(&first.references[index]).unwrap();
         assert!(is_refused(bucket.add(&second.references[1 - index])));
         bucket.add(&second.references[index]).unwrap();
@@ -414,6 +471,38 @@ fn stages_refuse_what_belongs_to_another_epoch_or_attempt() {
     assert!(is_refused(link::finish(&[second, first], &buckets)));
     assert!(is_refused(link::finish(&[first, second], &buckets[..1])));
     assert!(is_refused(link::finish(&[first, second], &[])));
+}
+
+/// The later segment's names are those of a link that cut the start of the run elsewhere.
+#[test]
+fn segments_of_two_attempts_are_refused_though_they_adjoin() {
+    let guest = echo([5, 9, 30, 2].into_iter());
+    let late = guest.history().instructions.0 - 3;
+    let objects = InMemory::default();
+    let attempt = |cuts: &[u64]| {
+        let summaries = summaries(&guest, Policy::Data, &cuts.iter().copied().collect());
+        let (mut live, mut transferred) = (LiveSet::default(), LiveSet::default());
+        let pruned = Vec::from_iter(summaries.iter().rev().map(|summary| {
+            let marks = live.cross(&link::extract(summary, 1)[0]).unwrap();
+            let [seeds, marks] = link::gather_marks(summary, &[&marks]).unwrap();
+            let chained = transferred.cross_transfer(summary, &seeds).unwrap();
+            link::prune(summary, [&marks, &chained]).unwrap()
+        }));
+        let (mut transfers, mut names) = (Transfers::default(), Names::default());
+        Vec::from_iter(pruned.iter().rev().map(|[transfer, pruned]| {
+            let evaluated = transfers.cross(transfer).unwrap();
+            let entries = names.cross(&link::name_exits(pruned, &evaluated).unwrap()[0]).unwrap();
+            link::write_segment([transfer, pruned], &evaluated, &[&entries], "s", &objects).unwrap()
+        }))
+    };
+    let finish = |segments: [&Written; 3]| {
+        let mut bucket = BucketWriter::new(Layout::default(), 0, 1);
+        segments.iter().for_each(|segment| bucket.add(&segment.references[0]).unwrap());
+        link::finish(&segments.map(|it| &it.note[..]), &[&bucket.finish("b", &objects).unwrap()])
+    };
+    let (one, other) = (attempt(&[2, late]), attempt(&[3, late]));
+    finish([&one[0], &one[1], &one[2]]).unwrap();
+    assert!(matches!(finish([&one[0], &one[1], &other[2]]), Err(Error::Damaged(_))));
 }
 
 #[test]

@@ -122,8 +122,8 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
             let budget = read::Budget { bytes, if_short };
             read::answer(&manifest, &job.query, part, host.objects(), budget, &mut text)?;
         }
-        Work::WriteBucket { references } => {
-            let mut bucket = link::BucketWriter::new(link::Layout::default());
+        Work::WriteBucket { index, references } => {
+            let mut bucket = link::BucketWriter::new(link::Layout::default(), *index, job.shards());
             for share in references {
                 bucket.add(&open(share, host)?)?;
             }
@@ -132,10 +132,10 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
         }
         Work::Publish { segments, buckets } => {
             let graph = link::finish(&slices(&open_all(segments)?), &slices(&open_all(buckets)?))?;
-            let (manifest, encoded) = (format!("{}/manifest", host.fresh_folder()), graph.encode());
+            let (manifest, encoded) = graph.encode();
             let manifest_bytes = encoded.len() as u32;
             host.objects().put(&manifest, encoded)?;
-            let objects = graph.objects().into_iter().chain([manifest.clone()]).collect();
+            let objects = graph.objects().chain([manifest.clone()]).collect();
             let stored_bytes = graph.stored_bytes() + u64::from(manifest_bytes);
             host.publish(LinkOutcome::Linked { manifest, manifest_bytes, stored_bytes, objects })?;
         }
@@ -148,7 +148,7 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
 
 pub fn read_manifest(name: &str, len: u32, objects: &dyn Objects) -> Result<Manifest, TaskError> {
     let read = contrail_graph::Read { name: name.to_owned(), offset: 0, len, is_shared: true };
-    Ok(Manifest::decode(&objects.get(&[read])?.concat())?)
+    Ok(Manifest::decode(name, &objects.get(&[read])?.concat())?)
 }
 
 /// A stage that needs no neighbour.

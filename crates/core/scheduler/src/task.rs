@@ -46,7 +46,7 @@ pub enum Work {
     /// Makes the text of one of the job's requests, from the recording or its linked graph.
     Inspect { request: usize },
     /// Stores one bucket of the forward index, given each segment's item for it.
-    WriteBucket { references: Vec<Blob> },
+    WriteBucket { index: usize, references: Vec<Blob> },
     /// Stores the graph's manifest, which makes the graph usable.
     Publish { segments: Vec<Blob>, buckets: Vec<Blob> },
     /// Stores the verdict that the graph would be too large.
@@ -189,7 +189,7 @@ impl Work {
     pub fn reads(&self) -> impl Iterator<Item = (Stored, Option<u32>)> {
         let (epochs, blobs): (&[EpochInput], [&[Blob]; 2]) = match self {
             Work::Epochs { epochs, carried, .. } => (epochs, [carried.as_slice(), &[]]),
-            Work::Merge { sources: blobs } | Work::WriteBucket { references: blobs } => {
+            Work::Merge { sources: blobs } | Work::WriteBucket { references: blobs, .. } => {
                 (&[], [blobs, &[]])
             }
             Work::Publish { segments, buckets } => (&[], [segments, buckets]),

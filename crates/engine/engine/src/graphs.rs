@@ -100,7 +100,8 @@ impl Graphs {
         let Ok(encoded) = self.read((id, policy), &[whole], Queue::Narrow).await else {
             return Lookup::Unknown;
         };
-        let Some(manifest) = encoded.and_then(|encoded| Manifest::decode(&encoded).ok()) else {
+        let Some(manifest) = encoded.and_then(|encoded| Manifest::decode(&name, &encoded).ok())
+        else {
             self.discard(id, policy, &name).await;
             return Lookup::Absent;
         };

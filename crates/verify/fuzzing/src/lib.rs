@@ -5,6 +5,7 @@
 
 mod elf;
 mod frontier;
+mod graph;
 mod messages;
 mod query;
 mod recording;
@@ -30,8 +31,9 @@ pub const MESSAGES: Target =
     Target { name: "messages", run: messages::run, samples: messages::samples };
 pub const FRONTIER: Target =
     Target { name: "frontier", run: frontier::run, samples: frontier::samples };
+pub const GRAPH: Target = Target { name: "graph", run: graph::run, samples: graph::samples };
 
-pub const TARGETS: [Target; 6] = [ELF, TRAFFIC, QUERY, RECORDING, MESSAGES, FRONTIER];
+pub const TARGETS: [Target; 7] = [ELF, TRAFFIC, QUERY, RECORDING, MESSAGES, FRONTIER, GRAPH];
 
 /// Stands between the parts of an input that has several. Unlike a length, it survives insertions.
 const SEPARATOR: &[u8] = b"\n--\n";

@@ -13,7 +13,7 @@ use crate::{
     Error, Objects,
     cells::{self, BUCKETS_MAX},
     coding::{Hash, deserialize, hash, put_section, serialize, take_section},
-    error::{damaged, ensure},
+    error::ensure,
     keys::{self, Run, TIERS, normalize},
     manifest::{Bucket, Kind, Segment, Stream},
     records::{Head, Records, SeriesEncoder},
@@ -61,7 +61,7 @@ struct ShareHeader {
 pub struct BucketWriter {
     layout: Layout,
     /// Its index, and how many buckets there are.
-    bucket: Option<(usize, usize)>,
+    bucket: (usize, usize),
     fingerprints: Vec<u8>,
     blocks: u64,
     /// By the high bits of a cell: entries with its low bits above a code. A merge of thousands of
@@ -140,8 +140,10 @@ impl References {
 }
 
 impl BucketWriter {
-    pub fn new(layout: Layout) -> BucketWriter {
-        let (bucket, fingerprints, blocks, groups) = Default::default();
+    /// For the bucket with this index, in a link with so many shards.
+    pub fn new(layout: Layout, index: usize, shards: usize) -> BucketWriter {
+        let (bucket, (fingerprints, blocks, groups)) =
+            ((index, buckets(shards)), Default::default());
         BucketWriter { layout, bucket, fingerprints, blocks, groups }
     }
 
@@ -149,7 +151,7 @@ impl BucketWriter {
     pub fn add(&mut self, mut share: &[u8]) -> Result<(), Error> {
         let ShareHeader { bucket, fingerprint, blocks: [earlier_kinds, all] } =
             deserialize(take_section(&mut share)?)?;
-        ensure(*self.bucket.get_or_insert(bucket) == bucket, "the buckets are mixed up")?;
+        ensure(self.bucket == bucket, "the buckets are mixed up")?;
         ensure(self.blocks + all < u64::from(IN_SKELETON / 2), "the graph has too many blocks")?;
         let code = |block: u64| match block < all {
             true => (self.blocks + block) << 1 | u64::from(block >= earlier_kinds),
@@ -177,7 +179,7 @@ impl BucketWriter {
 
     /// Stores the bucket as `prefix/...`, and returns a short note of it.
     pub fn finish(self, prefix: &str, objects: &dyn Objects) -> Result<Vec<u8>, Error> {
-        let (index, of) = self.bucket.ok_or_else(|| damaged("there are no segments"))?;
+        let (index, of) = self.bucket;
         let block_bytes = self.layout.block_bytes / INDEX_BLOCK_DIVISOR;
         let (mut stream, mut of_skeletons) =
             (StreamWriter::new([0; TIERS], block_bytes), Records::default());

@@ -21,6 +21,7 @@
 //! What passes between the stages is bytes, which the caller must keep from damage. They are in the
 //! host's byte order, need no alignment, and mean something only to the same build of this crate.
 
+mod basis;
 mod bucket;
 mod changes;
 mod live;
@@ -44,11 +45,11 @@ pub use names::Names;
 pub use segment::Written;
 pub use transfer::{Transfers, name_exits};
 
+use self::basis::Basis;
 use crate::{
-    Error, Manifest, Objects,
-    coding::{deserialize, hash},
+    Error, Manifest, Objects, checks,
+    coding::{Hash, deserialize, hash},
     error::ensure,
-    events::{INPUTS, OUTPUTS},
     manifest::{Bucket, Segment},
 };
 
@@ -105,16 +106,15 @@ pub fn write_segment(
     Layout::default().write_segment(pruned, evaluated, entries, prefix, objects)
 }
 
-/// Checks that the notes, each list in order, make up one graph from the start of the run.
+/// Checks that the notes, each list in order, make up one graph from the start of the run, and that
+/// every segment was named from the same pruned epochs.
 pub fn finish(segment_notes: &[&[u8]], bucket_notes: &[&[u8]]) -> Result<Manifest, Error> {
-    let segments = segment_notes.iter().map(|note| deserialize(note));
-    let segments: Vec<Segment> = segments.collect::<Result<_, _>>()?;
-    let mut reached = [0; 4];
-    for segment in &segments {
-        let [inputs, outputs] = [INPUTS, OUTPUTS].map(|side| segment.positions(side));
-        let starts = [segment.span.start.0, segment.nodes.start, inputs.start, outputs.start];
-        ensure(starts == reached, "the segments do not follow one another")?;
-        reached = [segment.span.end.0, segment.nodes.end, inputs.end, outputs.end];
+    let (mut segments, mut digest) = (Vec::<Segment>::new(), Hash::default());
+    for note in segment_notes {
+        let (basis, segment): (Basis, _) = deserialize(note)?;
+        ensure(basis.before == digest, "a segment is out of place, or of another attempt")?;
+        digest = basis.after;
+        segments.push(segment);
     }
     let segments_hash = hash(&Vec::from_iter(segments.iter().flat_map(bucket::fingerprint)));
     let bucket = |(index, note): (usize, &&[u8])| -> Result<Bucket, Error> {
@@ -124,11 +124,9 @@ pub fn finish(segment_notes: &[&[u8]], bucket_notes: &[&[u8]]) -> Result<Manifes
         ensure(fits, "a bucket is out of place, or was made from other segments")?;
         Ok(note.bucket)
     };
-    ensure(!bucket_notes.is_empty(), "the forward index is missing")?;
-    Ok(Manifest {
-        segments,
-        buckets: bucket_notes.iter().enumerate().map(bucket).collect::<Result<_, _>>()?,
-    })
+    let buckets = bucket_notes.iter().enumerate().map(bucket).collect::<Result<_, _>>()?;
+    let manifest = Manifest { segments, buckets };
+    checks::manifest(&manifest).map(|()| manifest)
 }
 
 /// Runs every stage on this thread, with one shard. The summaries tile the run, in order.
@@ -143,7 +141,7 @@ pub fn in_sequence(
         pruned.push(prune(summary, [&marks, &transferred.cross_transfer(summary, &seeds)?])?);
     }
     let (mut transfers, mut names, mut notes) = (Transfers::default(), Names::default(), vec![]);
-    let mut bucket = BucketWriter::new(Layout::default());
+    let mut bucket = BucketWriter::new(Layout::default(), 0, 1);
     for (index, [transfer, pruned]) in pruned.into_iter().rev().enumerate() {
         let evaluated = transfers.cross(&transfer)?;
         let entries = names.cross(&name_exits(&pruned, &evaluated)?[0])?;

@@ -7,12 +7,13 @@ use contrail_summary::{empty_with_room, gallop};
 use rustc_hash::FxHashMap;
 
 use super::{
+    basis::Basis,
     pieces::Piece,
     shards::{Label, PAGE, Stretch, put_pieces, take_pieces, take_stretches},
 };
 use crate::{
     Error,
-    coding::{put_varint, take_varint},
+    coding::{Hash, deserialize, put_section, serialize, take_section},
     error::ensure,
 };
 
@@ -25,6 +26,8 @@ const PIECES_PER_STRETCH: usize = 4;
 #[derive(Clone, Default)]
 pub struct Names {
     at: InstructionCount,
+    /// Of the pruned epochs that it has crossed.
+    digest: Hash,
     /// Clean and dead locations are in no piece. No page is empty.
     pages: FxHashMap<u32, Vec<Piece>>,
 }
@@ -33,9 +36,10 @@ impl Names {
     /// Moves from the start of the epoch to its end, given the shard's share of what
     /// [`super::name_exits`] made. Returns the names of the epoch's entries in the shard.
     pub fn cross(&mut self, mut exits: &[u8]) -> Result<Vec<u8>, Error> {
-        let label = Label::take(&mut exits)?;
-        self.advance(label.span)?;
+        let (label, basis) = (Label::take(&mut exits)?, Basis::take(&mut exits)?);
+        self.advance(label.span, basis)?;
         let (mut stretches, mut entries) = (Vec::new(), label.encode());
+        basis.put(&mut entries);
         take_stretches(&mut exits, &mut stretches)?;
         put_pieces(&mut entries, self.look_up(&stretches));
         take_stretches(&mut exits, &mut stretches)?;
@@ -47,20 +51,27 @@ impl Names {
         let mut pages = Vec::from_iter(&self.pages);
         pages.sort_unstable_by_key(|(number, _)| **number);
         let mut bytes = Vec::new();
-        put_varint(&mut bytes, self.at.0);
+        put_section(&mut bytes, &serialize(&(self.at, self.digest)));
         put_pieces(&mut bytes, pages.into_iter().flat_map(|(_, pieces)| pieces).copied());
         bytes
     }
 
     pub fn unpack(mut bytes: &[u8]) -> Result<Names, Error> {
-        let (at, pieces) = (InstructionCount(take_varint(&mut bytes)?), take_pieces(&mut bytes)?);
+        let (at, digest) = deserialize(take_section(&mut bytes)?)?;
+        let pieces = take_pieces(&mut bytes)?;
         let pages = pieces.chunk_by(|left, right| left.start / PAGE == right.start / PAGE);
-        Ok(Names { at, pages: pages.map(|page| (page[0].start / PAGE, page.to_vec())).collect() })
+        let pages = pages.map(|page| (page[0].start / PAGE, page.to_vec())).collect();
+        Ok(Names { at, digest, pages })
     }
 
-    pub(super) fn advance(&mut self, epoch: Span) -> Result<(), Error> {
+    pub(super) fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    pub(super) fn advance(&mut self, epoch: Span, basis: Basis) -> Result<(), Error> {
         ensure(epoch.start == self.at, "the epochs are out of order")?;
-        self.at = epoch.end;
+        ensure(basis.before == self.digest, "the names are those of another attempt")?;
+        (self.at, self.digest) = (epoch.end, basis.after);
         Ok(())
     }
 

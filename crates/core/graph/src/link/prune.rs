@@ -5,7 +5,7 @@ use std::ops::Range;
 use contrail_summary::{BLOCK, Port, Ports, Reach, Summary, empty_with_room, prefetch};
 
 use super::{
-    Layout,
+    Layout, basis,
     live::Marks,
     pieces::{Name, Piece},
     pruned::{
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Error,
-    coding::{put_column, put_section, put_varint},
+    coding::{put_column, put_section, put_varint, serialize},
     events::{self, INPUTS},
     keys::{self, Run, TIERS, normalize},
     records::{Head, SeriesEncoder},
@@ -79,9 +79,17 @@ impl Layout {
         let mut stored_flags = Vec::new();
         put_column(&mut stored_flags, &flags);
         let (span, shards) = (summary.span, marks.retired.len());
-        let header =
-            Header { span, shards, carried: carried.len(), first_plain, numbers, edges, positions };
-        let transfer = Transfer {
+        let header = Header {
+            span,
+            shards,
+            carried: carried.len(),
+            first_plain,
+            numbers,
+            edges,
+            positions,
+            digest: Default::default(),
+        };
+        let mut transfer = Transfer {
             header,
             used: &number_slots(&used, &mut parents, &mut exits),
             retired: &marks.retired_from_transfers,
@@ -91,7 +99,7 @@ impl Layout {
         };
         let ([entries, pages], mut stored_exits) = (deal_entries(&used, &marks.retired), vec![]);
         put_pieces(&mut stored_exits, pieces_within(&exits, &marks.read_exits));
-        let pruned = Pruned {
+        let mut pruned = Pruned {
             header,
             entries: &entries,
             pages: &pages,
@@ -101,6 +109,9 @@ impl Layout {
             flags: &stored_flags,
             events: &encode_events(&sides.map(|side| events::encode(side, self.events_per_block))),
         };
+        let header = serialize(&header);
+        let sections = [&header[..]].into_iter().chain(transfer.body()).chain(pruned.body());
+        [transfer.header.digest, pruned.header.digest] = [basis::digest(sections); 2];
         Ok([transfer.encode(), pruned.encode()])
     }
 }

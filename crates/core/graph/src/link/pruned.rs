@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error,
-    coding::{deserialize, put_section, serialize, take_section},
+    coding::{Hash, deserialize, put_section, serialize, take_section},
     events::Outline,
     keys::{LASTING, LISTS, Run, number_of},
 };
@@ -41,6 +41,8 @@ pub(super) struct Header {
     pub(super) edges: u64,
     /// By side, the position at which its events start.
     pub(super) positions: [u64; 2],
+    /// Of all else in the pruned epoch and its transfer.
+    pub(super) digest: Hash,
 }
 
 /// By side, its blocks of events, with their columns as they will be stored.
@@ -66,8 +68,12 @@ pub(super) struct Pruned<'a> {
 
 impl<'a> Pruned<'a> {
     pub(super) fn encode(&self) -> Vec<u8> {
-        let Pruned { header, entries, pages, exits, unions, rows, flags, events } = *self;
-        join_sections(&[&serialize(&header), entries, pages, exits, unions, rows, flags, events])
+        join_sections(&[&[&serialize(&self.header)[..]][..], &self.body()].concat())
+    }
+
+    pub(super) fn body(&self) -> [&'a [u8]; 7] {
+        let Pruned { entries, pages, exits, unions, rows, flags, events, .. } = *self;
+        [entries, pages, exits, unions, rows, flags, events]
     }
 
     pub(super) fn decode(mut bytes: &'a [u8]) -> Result<Pruned<'a>, Error> {

@@ -4,6 +4,7 @@ use contrail_summary::{empty_with_room, prefetch};
 
 use super::{
     Layout,
+    basis::Basis,
     bucket::{References, buckets},
     pieces::{Name, Piece, Slots},
     pruned::{EXPORTED, LASTS, Pruned, SHARED, SLOTS, UNIONS, numbers},
@@ -14,7 +15,7 @@ use super::{
 };
 use crate::{
     Error, Objects,
-    coding::{Hash, deserialize, hash, serialize, take_column, take_section, take_varint},
+    coding::{Hash, deserialize, quick_hash, serialize, take_column, take_section, take_varint},
     error::{damaged, ensure},
     events::{CHANNELS, INPUTS, OUTPUTS, Outline, list_channels},
     keys::{LASTING, LISTS, Run, TIER_SHIFT, TIERS, TRANSIENT, normalize},
@@ -75,7 +76,8 @@ impl Layout {
     ) -> Result<Written, Error> {
         let (transfer, pruned) = (Transfer::decode(transfer)?, Pruned::decode(pruned)?);
         let evaluated = Evaluated::decode(evaluated, &pruned.header)?;
-        let slots = gather_slots(&pruned, entries)?;
+        ensure(transfer.header.digest == pruned.header.digest, "the transfer is another's")?;
+        let slots = gather_slots(&pruned, evaluated.basis, entries)?;
         let mut flags = Vec::new();
         take_column(&mut { pruned.flags }, &mut flags)?;
         let mut writer = SegmentWriter::new(self, &pruned, &evaluated);
@@ -113,15 +115,20 @@ impl Layout {
             levels,
             changes,
         };
-        Ok(Written { note: serialize(&segment), references: references.encode(&segment, self) })
+        let note = serialize(&(evaluated.basis, &segment));
+        Ok(Written { note, references: references.encode(&segment, self) })
     }
 }
 
 /// What the epoch's slots hold. Each shard has numbered its own slots from 0.
-fn gather_slots(pruned: &Pruned<'_>, entries: &[&[u8]]) -> Result<Vec<Piece>, Error> {
+fn gather_slots(pruned: &Pruned<'_>, basis: Basis, entries: &[&[u8]]) -> Result<Vec<Piece>, Error> {
     ensure(entries.len() == pruned.header.shards, "a shard is missing")?;
     let shards = Label::strip_all(pruned.header.span, entries)?.into_iter();
-    let shards = shards.map(|mut bytes| take_pieces(&mut bytes)).collect::<Result<Vec<_>, _>>()?;
+    let pieces = |mut bytes| {
+        ensure(Basis::take(&mut bytes)? == basis, "the names are those of another attempt")?;
+        take_pieces(&mut bytes)
+    };
+    let shards = shards.map(pieces).collect::<Result<Vec<_>, _>>()?;
     let (mut slots, mut pages) = (Vec::new(), Vec::new());
     empty_with_room(&mut slots, shards.iter().map(Vec::len).sum());
     take_column(&mut { pruned.pages }, &mut pages)?;
@@ -307,7 +314,7 @@ impl<'a> SegmentWriter<'a> {
             let start = INLINED + (self.inlined.len() - runs.len()) as u64;
             return Name::of(Run::at(start, runs.len() as u64));
         }
-        let hash = hash(bytemuck::cast_slice(runs));
+        let hash = quick_hash(bytemuck::cast_slice(runs));
         let slot = u128::from_le_bytes(hash) as usize & (self.remembered.len() - 1);
         // A lasting union may not refer to a transient one, whose key is higher.
         if self.remembered[slot].0 != hash || self.remembered[slot].1.key() > key {

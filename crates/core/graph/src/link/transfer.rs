@@ -8,11 +8,11 @@
 use std::ops::Range;
 
 use bytemuck::cast_slice;
-use contrail_machine::Span;
 use contrail_summary::gallop;
 
 use super::{
     Names,
+    basis::Basis,
     pieces::{Name, Piece, Slots},
     pruned::{Header, Pruned, SLOTS, UNIONS, join_sections, numbers},
     shards::{Label, PAGE, PieceEncoder, Stretch, by_page, shard_of, take_pieces},
@@ -40,6 +40,7 @@ pub(super) struct Transfer<'a> {
 
 /// What the chain tells the later stages about an epoch.
 pub(super) struct Evaluated<'a> {
+    pub(super) basis: Basis,
     /// The number of the segment's first union.
     pub(super) first_node: u64,
     /// What the transfer's slots hold.
@@ -59,7 +60,8 @@ impl Transfers {
     /// Moves from the start of the epoch to its end, given the transfer that [`super::prune`] made.
     pub fn cross(&mut self, transfer: &[u8]) -> Result<Vec<u8>, Error> {
         let (transfer, first_node) = (Transfer::decode(transfer)?, self.next_node);
-        self.names.advance(transfer.header.span)?;
+        let basis = Basis::new(self.names.digest(), transfer.header.digest);
+        self.names.advance(transfer.header.span, basis)?;
         self.next_node += transfer.header.numbers;
         ensure(self.next_node < LISTS, "the graph has too many nodes")?;
         let pieces = self.names.look_up(transfer.used);
@@ -69,10 +71,10 @@ impl Transfers {
             let name = common_name(transfer.parents_of(union), &slots, &carried);
             carried.push(name.unwrap_or(Name::single(key)));
         }
-        let evaluated = Evaluated { first_node, slots: &pieces, carried: &carried };
+        let evaluated = Evaluated { basis, first_node, slots: &pieces, carried: &carried };
         let exits = resolve(transfer.exits, &transfer.header, &evaluated, &slots);
         self.names.replace(transfer.retired, &exits);
-        Ok(evaluated.encode(transfer.header.span))
+        Ok(evaluated.encode())
     }
 
     pub fn pack(&self) -> Vec<u8> {
@@ -98,6 +100,7 @@ pub fn name_exits(pruned: &[u8], evaluated: &[u8]) -> Result<Vec<Vec<u8>>, Error
     }
     let share = |(shard, exits): (usize, PieceEncoder)| {
         let mut bytes = Label { span: header.span, shard, of }.encode();
+        evaluated.basis.put(&mut bytes);
         bytes.extend_from_slice(take_section(&mut entries)?);
         exits.finish(&mut bytes);
         Ok(bytes)
@@ -223,14 +226,18 @@ pub(super) fn resolve(
 
 impl<'a> Transfer<'a> {
     pub(super) fn encode(&self) -> Vec<u8> {
-        join_sections(&[
-            &serialize(&self.header),
-            cast_slice(self.used),
-            cast_slice(self.retired),
-            cast_slice(self.carried),
-            cast_slice(self.parents),
-            cast_slice(self.exits),
-        ])
+        join_sections(&[&[&serialize(&self.header)[..]][..], &self.body()].concat())
+    }
+
+    pub(super) fn body(&self) -> [&'a [u8]; 5] {
+        let Transfer { used, retired, carried, parents, exits, .. } = *self;
+        [
+            cast_slice(used),
+            cast_slice(retired),
+            cast_slice(carried),
+            cast_slice(parents),
+            cast_slice(exits),
+        ]
     }
 
     pub(super) fn decode(mut bytes: &'a [u8]) -> Result<Transfer<'a>, Error> {
@@ -252,16 +259,17 @@ impl<'a> Transfer<'a> {
 }
 
 impl<'a> Evaluated<'a> {
-    fn encode(&self, span: Span) -> Vec<u8> {
-        let header = serialize(&(span, self.first_node));
+    fn encode(&self) -> Vec<u8> {
+        let header = serialize(&(self.basis, self.first_node));
         join_sections(&[&header, cast_slice(self.slots), cast_slice(self.carried)])
     }
 
     pub(super) fn decode(mut bytes: &'a [u8], header: &Header) -> Result<Evaluated<'a>, Error> {
-        let (span, first_node): (Span, u64) = deserialize(take_section(&mut bytes)?)?;
+        let (basis, first_node): (Basis, u64) = deserialize(take_section(&mut bytes)?)?;
         let (slots, carried) = (take_array(&mut bytes)?, take_array(&mut bytes)?);
-        let fits = span == header.span && carried.len() == header.carried;
-        ensure(fits, "the transfer is that of another epoch")?;
-        Ok(Evaluated { first_node, slots, carried })
+        let fits =
+            basis == Basis::new(basis.before, header.digest) && carried.len() == header.carried;
+        ensure(fits, "the transfer is that of another epoch or attempt")?;
+        Ok(Evaluated { basis, first_node, slots, carried })
     }
 }

@@ -189,8 +189,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
             if !last.contains(key) {
                 let index = blocks.partition_point(|block| block.heads.end <= key);
                 let block = blocks.get(index).ok_or_else(|| damaged("a node is missing"))?;
-                self.pending
-                    .insert((stream, index), Place::of_block(manifest, table, block.stored));
+                self.pending.insert((stream, index), Place::of_block(manifest, table, block));
                 last = block.heads;
             }
         }
@@ -260,11 +259,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
                 (self.reader.store.record_table(table)?, self.reader.store.manifest);
             let blocks = &blocks[..if earlier == stream { block } else { blocks.len() }];
             places.extend(
-                blocks
-                    .iter()
-                    .rev()
-                    .take(room)
-                    .map(|it| Place::of_block(manifest, table, it.stored)),
+                blocks.iter().rev().take(room).map(|it| Place::of_block(manifest, table, it)),
             );
         }
         if !places.is_empty() {
@@ -277,7 +272,7 @@ impl<'r, 'a> Sweep<'r, 'a> {
 
     fn visit(&mut self, records: &Records) {
         let sources = self.reader.sources.hull();
-        self.visiting = records.heads[0].run().hull(records.heads[records.len() - 1].run());
+        self.visiting = records.hull();
         for (index, head) in records.heads.iter().enumerate().rev() {
             let Some(State(state)) = self.states.get(head.start) else { continue };
             let user = state & !IS_OWNER;

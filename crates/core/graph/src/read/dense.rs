@@ -103,7 +103,7 @@ impl Reader<'_> {
                 blocks
                     .iter()
                     .rev()
-                    .map(|it| (it.heads, Place::of_block(manifest, tables[index], it.stored))),
+                    .map(|it| (it.heads, Place::of_block(manifest, tables[index], it))),
             );
         })?;
         Ok(found)

@@ -140,7 +140,7 @@ impl Reader<'_> {
         self.store.blocks_of(&tables, |group, table| {
             for &(.., index) in groups[group] {
                 if heads.is_none_or(|heads| heads.overlaps(table[index].heads)) {
-                    places.push(Place::of_block(manifest, tables[group], table[index].stored));
+                    places.push(Place::of_block(manifest, tables[group], &table[index]));
                 }
             }
         })?;
@@ -311,8 +311,7 @@ impl Search<'_, '_, '_> {
             return Ok(Some(Vec::new()));
         }
         let (manifest, store) = (self.rows.reader.store.manifest, &mut self.rows.reader.store);
-        let total: u64 = manifest.segments.iter().map(|segment| segment.blocks()).sum();
-        let (mut records, mut is_found) = (Records::default(), vec![false; total as usize]);
+        let (mut records, mut is_found) = (Records::default(), vec![false; store.blocks as usize]);
         let (cells, mut places) = (cells_by_bucket(manifest, keys), Vec::new());
         let buckets = Vec::from_iter((0..cells.len()).filter(|&bucket| !cells[bucket].is_empty()));
         let tables = Vec::from_iter(buckets.iter().map(|&bucket| Table::Index { bucket }));
@@ -322,7 +321,7 @@ impl Search<'_, '_, '_> {
             for block in table {
                 let own = &cells[block.heads.among(cells, |run| *run)];
                 if !own.is_empty() {
-                    places.push(Place::of_block(manifest, tables[index], block.stored));
+                    places.push(Place::of_block(manifest, tables[index], block));
                     wanted.push(own);
                 }
             }
@@ -410,6 +409,7 @@ impl Search<'_, '_, '_> {
                     Step::Block(_) => std::mem::take(&mut rest),
                     Step::Skeleton(_) => take_section(&mut rest)?,
                 })?;
+                self.rows.reader.store.check(&places[index], &records)?;
                 self.evaluate_records(
                     &records,
                     &mut new[usize::from(matches!(step, Step::Skeleton(_)))],

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::store::{Place, Store, Table};
 use crate::{
-    Error, Manifest, Objects,
+    Error, Manifest, Objects, checks,
     error::damaged,
     events::{INPUTS, OUTPUTS},
     keys::{LISTS, Run, TIER_SHIFT, number_of},
@@ -156,6 +156,7 @@ fn find_stays(
         let bytes = store.first_of(&places[done..])?;
         let mut series = &bytes[..];
         while records.decode_next(&mut series)? {
+            checks::records(&records)?;
             for (head, runs) in records.iter() {
                 for (_, stay) in holders.extract_if(head.run().iter(), |_, _| true) {
                     stays[stay].lasts_until = segment;
@@ -200,7 +201,7 @@ impl Cursor {
                 return Ok(None);
             };
             let ahead = blocks[..=index].iter().rev().take(BLOCKS_AHEAD);
-            let places = ahead.map(|block| Place::of_block(store.manifest, table, block.stored));
+            let places = ahead.map(|block| Place::of_block(store.manifest, table, block));
             store.decode_first(&Vec::from_iter(places), &mut self.records)?;
             self.heads = Some((table, blocks[index].heads));
         }

@@ -94,7 +94,7 @@ impl<'r, 'a> Rows<'r, 'a> {
                     (store.record_table(rows(folder))?, sinks.candidates(store, folder)?);
                 for block in &blocks[self.positions.among(&blocks, |block| block.heads)] {
                     if !block.heads.among(&stretches, |run| *run).is_empty() {
-                        let place = Place::of_block(store.manifest, rows(folder), block.stored);
+                        let place = Place::of_block(store.manifest, rows(folder), block);
                         candidates.push((block.heads.within(self.positions), place));
                     }
                 }

@@ -412,10 +412,7 @@ impl<'a> Selection<'a> {
         terms: &Terms,
     ) -> impl Iterator<Item = (usize, Place)> {
         let needed = (0..3).filter(|&column| terms.need_column(column, &block.outline, self.grain));
-        let table = Table::Events { side: self.side, segment };
-        needed.map(move |column| {
-            (column, Place::of_block(self.manifest, table, block.columns[column]))
-        })
+        needed.map(move |column| (column, Place::in_segment(segment, block.columns[column])))
     }
 
     fn load(

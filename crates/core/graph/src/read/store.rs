@@ -6,9 +6,10 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    Error, Manifest, Objects, Read,
+    Error, Manifest, Objects, Read, checks,
     coding::deserialize,
     error::ensure,
+    keys::Run,
     manifest::{EventBlock, Folder, Kind, RecordBlock, Stored, Stream},
     records::Records,
 };
@@ -28,6 +29,8 @@ pub(super) struct Place {
     /// Rows, and the unions that only they reach, are read by one part of a query. All else is
     /// history, which every later part and query may need.
     is_shared: bool,
+    /// For a block of records, its table and what that says of its heads.
+    listed: Option<(Table, Run)>,
 }
 
 /// One of a graph's tables.
@@ -42,6 +45,8 @@ type Address = (usize, u32, u32);
 
 pub(super) struct Store<'a> {
     pub(super) manifest: &'a Manifest,
+    /// How many blocks of records its segments have.
+    pub(super) blocks: u64,
     objects: &'a dyn Objects,
     /// As read: not yet checked or decompressed, since much that is read ahead is never used.
     cache: FxHashMap<Address, Bytes>,
@@ -55,14 +60,15 @@ pub(super) struct Store<'a> {
 }
 
 impl Place {
-    pub(super) fn of_block(manifest: &Manifest, table: Table, stored: Stored) -> Place {
+    pub(super) fn of_block(manifest: &Manifest, table: Table, block: &RecordBlock) -> Place {
         let is_shared = !matches!(table, Table::Records { kind: Kind::Transient | Kind::Rows, .. });
-        Place { folder: stream(manifest, table).0, stored, is_shared }
+        let (folder, listed) = (stream(manifest, table).0, Some((table, block.heads)));
+        Place { folder, stored: block.stored, is_shared, listed }
     }
 
-    /// Of what the manifest lists directly for a segment.
+    /// Of anything else in the folder of a segment.
     pub(super) fn in_segment(segment: usize, stored: Stored) -> Place {
-        Place { folder: segment, stored, is_shared: true }
+        Place { folder: segment, stored, is_shared: true, listed: None }
     }
 
     fn address(&self) -> Address {
@@ -78,6 +84,7 @@ impl<'a> Store<'a> {
     ) -> Self {
         Store {
             manifest,
+            blocks: manifest.segments.iter().map(|segment| segment.blocks()).sum(),
             objects,
             cache: FxHashMap::default(),
             oldest_first: VecDeque::new(),
@@ -193,7 +200,24 @@ impl<'a> Store<'a> {
         into: &mut Records,
     ) -> Result<(), Error> {
         self.decoded_bytes += u64::from(places[0].stored.len);
-        into.decode(&self.first_of(places)?)
+        into.decode(&self.first_of(places)?)?;
+        self.check(&places[0], into)
+    }
+
+    /// The records must be those of a block at `place`, or else of the skeleton there.
+    pub(super) fn check(&self, place: &Place, records: &Records) -> Result<(), Error> {
+        let segments = &self.manifest.segments;
+        let Some((table, heads)) = place.listed else {
+            return checks::block_of(&segments[place.folder], Kind::Lasting, records);
+        };
+        match table {
+            Table::Records { kind, segment } => {
+                checks::block_of(&segments[segment], kind, records)?
+            }
+            Table::Index { .. } => checks::block_of_index(self.blocks, records)?,
+            Table::Events { .. } => unreachable!("events are no records"),
+        }
+        ensure(records.hull() == heads, "a block is not the one that its table lists")
     }
 
     pub(super) fn prefetch_tables(
@@ -205,15 +229,18 @@ impl<'a> Store<'a> {
 
     pub(super) fn record_table(&mut self, table: Table) -> Result<Rc<[RecordBlock]>, Error> {
         if let Some(place) = self.unparsed(table) {
-            let blocks = deserialize(&self.first_of(&[place])?)?;
+            let blocks: Rc<[RecordBlock]> = deserialize(&self.first_of(&[place])?)?;
+            checks::record_table(stream(self.manifest, table).1, &blocks)?;
             self.record_tables.insert(table, blocks);
         }
         Ok(self.record_tables.get(&table).cloned().unwrap_or_default())
     }
 
     pub(super) fn event_table(&mut self, table: Table) -> Result<Rc<[EventBlock]>, Error> {
+        let Table::Events { side, segment } = table else { unreachable!("it lists no events") };
         if let Some(place) = self.unparsed(table) {
-            let blocks = deserialize(&self.first_of(&[place])?)?;
+            let blocks: Rc<[EventBlock]> = deserialize(&self.first_of(&[place])?)?;
+            checks::event_table(&self.manifest.segments[segment].events[side].0, &blocks)?;
             self.event_tables.insert(table, blocks);
         }
         Ok(self.event_tables.get(&table).cloned().unwrap_or_default())
@@ -239,7 +266,8 @@ impl<'a> Store<'a> {
         let (folder, stream) = stream(self.manifest, table);
         let is_parsed =
             self.record_tables.contains_key(&table) || self.event_tables.contains_key(&table);
-        stream.table.filter(|_| !is_parsed).map(|stored| Place { folder, stored, is_shared: true })
+        let stored = stream.table.filter(|_| !is_parsed)?;
+        Some(Place { folder, stored, is_shared: true, listed: None })
     }
 
     fn folder(&self, index: usize) -> &'a Folder {

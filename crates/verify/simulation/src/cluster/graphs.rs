@@ -81,7 +81,7 @@ impl Cluster {
             len: manifest_bytes,
             is_shared: true,
         }]);
-        let Ok(decoded) = bytes.and_then(|bytes| Manifest::decode(&bytes[0])) else {
+        let Ok(decoded) = bytes.and_then(|bytes| Manifest::decode(&manifest, &bytes[0])) else {
             graph.state = None;
             return None;
         };

@@ -366,7 +366,8 @@ impl Dataflow {
             (Method::Inspect { .. }, _) => Work::Inspect { request: index },
             (Method::Link { .. }, _) if index + 1 < self.finals.len() => {
                 let bundles = self.cells.iter().filter_map(|cell| cell.slots.last()?.blobs.get(1));
-                Work::WriteBucket { references: bundles.map(|bundle| bundle.item(index)).collect() }
+                let references = bundles.map(|bundle| bundle.item(index)).collect();
+                Work::WriteBucket { index, references }
             }
             (Method::Link { .. }, _) => {
                 let note = |slot: &Slot| slot.blobs.first().filter(|_| slot.is_done).cloned();

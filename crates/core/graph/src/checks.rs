@@ -1,0 +1,138 @@
+//! What the readers rely on. Each part of a graph is checked here when it is decoded.
+//!
+//! A hash shows only that a part is the one that the manifest names. These checks keep a graph that
+//! is malformed under good hashes from crashing its reader. They cannot tell a well-formed lie.
+
+use crate::{
+    Error, Manifest,
+    cells::{BUCKETS_MAX, LEVELS},
+    error::ensure,
+    events::{INPUTS, OUTPUTS, Outline},
+    keys::{LASTING, LISTS, Run, TIER_SHIFT, TIERS, TRANSIENT},
+    manifest::{EventBlock, Kind, RecordBlock, Segment, Skeleton, Stored, Stream},
+    records::{Head, Records},
+};
+
+/// Far above what one epoch or one bucket has, and low enough that no sum over a graph overflows.
+const FOLDER_BYTES_MAX: u64 = 1 << 36;
+const SEGMENTS_MAX: usize = 1 << 20;
+/// A summary numbers its vertices in 32 bits.
+const SEGMENT_NODES_MAX: u64 = 1 << 33;
+/// Every entry of a table has a hash of this size.
+const ENTRY_BYTES_MIN: u32 = 16;
+const KEYS_END: u64 = (TIERS as u64) << TIER_SHIFT;
+/// Above any cell of the index, which are the highest heads.
+const HEADS_END: u64 = 1 << 60;
+
+pub(crate) fn manifest(manifest: &Manifest) -> Result<(), Error> {
+    let Manifest { segments, buckets } = manifest;
+    ensure(segments.len() <= SEGMENTS_MAX, "there are too many segments")?;
+    let mut reached = [0; 4];
+    for segment in segments {
+        let span = Run { start: segment.span.start.0, end: segment.span.end.0 };
+        let runs = [span, segment.nodes, segment.positions(INPUTS), segment.positions(OUTPUTS)];
+        let follows = runs.iter().zip(reached).all(|(run, at)| run.start == at && at <= run.end);
+        ensure(follows, "the segments do not follow one another")?;
+        reached = runs.map(|run| run.end);
+        ensure(reached[1..].iter().all(|&end| end < LISTS), "a segment's keys are too high")?;
+        ensure(is_segment(segment), "a segment is malformed")?;
+    }
+    let has_buckets = buckets.len().is_power_of_two() && buckets.len() <= BUCKETS_MAX;
+    let has_index = has_buckets && buckets.iter().all(|bucket| is_stream(&bucket.stream));
+    ensure(has_index, "the forward index is malformed")?;
+    ensure(manifest.folders().all(|it| it.bytes <= FOLDER_BYTES_MAX), "a folder is too large")
+}
+
+pub(crate) fn record_table(stream: &Stream, blocks: &[RecordBlock]) -> Result<(), Error> {
+    let is_block = |block: &RecordBlock| !block.heads.is_empty() && is_stored(&block.stored);
+    let is_sound = blocks.len() == stream.blocks as usize
+        && blocks.iter().all(is_block)
+        && blocks.is_sorted_by(|left, right| left.heads.end <= right.heads.start);
+    ensure(is_sound, "a table of records is malformed")
+}
+
+/// The blocks must have just the events of `whole`, in order.
+pub(crate) fn event_table(whole: &Outline, blocks: &[EventBlock]) -> Result<(), Error> {
+    let mut reached = [whole.numbers.start, whole.positions.start];
+    for EventBlock { outline, columns } in blocks {
+        let is_sound = [outline.numbers.start, outline.positions.start] == reached
+            && !outline.numbers.is_empty()
+            && outline.is_possible()
+            && columns.iter().all(is_stored);
+        ensure(is_sound, "a table of events is malformed")?;
+        reached = [outline.numbers.end, outline.positions.end];
+    }
+    ensure(reached == [whole.numbers.end, whole.positions.end], "an event is missing")
+}
+
+/// What holds of any records of a graph.
+pub(crate) fn records(records: &Records) -> Result<(), Error> {
+    let is_run = |run: &Run| (run.start < run.end) & (run.end <= KEYS_END);
+    let is_head = |head: &Head| (head.len > 0) & (head.start < HEADS_END);
+    let is_sound = records.ends.last() == Some(&(records.runs.len() as u32))
+        && records.runs.iter().all(is_run)
+        && records.heads.iter().all(is_head)
+        && records.heads.is_sorted_by(|left, right| left.run().end <= right.start);
+    ensure(is_sound, "a block of records is malformed")
+}
+
+/// A block of the segment's nodes or rows. A skeleton's are of lasting unions.
+pub(crate) fn block_of(segment: &Segment, kind: Kind, block: &Records) -> Result<(), Error> {
+    records(block)?;
+    let Run { start, end } = segment.nodes;
+    let inputs = Run { start: 0, end: segment.positions(INPUTS).end };
+    let own = [LISTS, LASTING, TRANSIENT].map(|tier| Run { start: tier + start, end: tier + end });
+    let known = [inputs, Run::at(LISTS, end), Run::at(LASTING, end), own[2]];
+    let is_known = |run: Run| known[(run.start >> TIER_SHIFT) as usize % TIERS].includes(run);
+    let is_row = |(head, runs): (Head, &[Run])| {
+        !head.steps || runs[0].len() == 1 && is_known(Run::at(runs[0].start, head.len.into()))
+    };
+    let is_node = |(head, runs): (Head, &[Run])| {
+        let below = if kind == Kind::Lists { LISTS } else { head.start };
+        head == Head::single(head.start)
+            && runs.is_sorted_by(|left, right| left.end <= right.start)
+            && runs[runs.len() - 1].end <= below
+    };
+    let is_sound = block.runs.iter().all(|&run| is_known(run))
+        && match kind {
+            Kind::Rows => {
+                segment.positions(OUTPUTS).includes(block.hull()) && block.iter().all(is_row)
+            }
+            _ => own[kind as usize].includes(block.hull()) && block.iter().all(is_node),
+        };
+    ensure(is_sound, "a record refers to what cannot exist")
+}
+
+/// `blocks` is how many the segments have together.
+pub(crate) fn block_of_index(blocks: u64, block: &Records) -> Result<(), Error> {
+    records(block)?;
+    ensure(block.runs.iter().all(|run| run.end <= blocks), "the index names no block")
+}
+
+fn is_segment(segment: &Segment) -> bool {
+    let skeleton = match segment.skeleton {
+        Skeleton::Stored(stored) => Some(stored),
+        Skeleton::Empty | Skeleton::Omitted => None,
+    };
+    let [inputs, outputs] = segment.channels;
+    let has_events = |(outline, stream): &(Outline, Stream)| {
+        outline.is_possible()
+            && is_stream(stream)
+            && outline.numbers.is_empty() == stream.table.is_none()
+    };
+    segment.nodes.len() <= SEGMENT_NODES_MAX
+        && u32::from(segment.levels) < 1 << LEVELS
+        && segment.streams.iter().all(is_stream)
+        && segment.events.iter().all(has_events)
+        && [skeleton, segment.changes, inputs, outputs].iter().flatten().all(is_stored)
+}
+
+fn is_stream(Stream { table, blocks, bytes }: &Stream) -> bool {
+    *bytes <= FOLDER_BYTES_MAX
+        && *blocks <= table.map_or(0, |table| table.len / ENTRY_BYTES_MIN)
+        && table.iter().all(is_stored)
+}
+
+fn is_stored(stored: &Stored) -> bool {
+    stored.offset.checked_add(stored.len).is_some()
+}
