@@ -6,7 +6,9 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use bytesize::ByteSize;
-use contrail_engine::{Config, Engine, Failure, Monitor, Progress, QueryId, Source, Statistics};
+use contrail_engine::{
+    Config, Engine, Failure, Monitor, Progress, QueryId, Source, Statistics, Trust,
+};
 use contrail_oracle::Plan;
 use contrail_query::Query;
 use contrail_recording::Recording;
@@ -170,6 +172,7 @@ impl Resources {
             cache,
             cache_bytes: self.cache_size.as_u64(),
             graph_cache_bytes: 0,
+            trust: Trust::ThisUser,
             epoch_instructions: self.epoch_instructions,
             launcher: executor::launcher(),
         }

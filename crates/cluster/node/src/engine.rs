@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use contrail_engine::{
-    BlobId, Config, EDITION, Engine, Launcher, Library, Member, NodeId, Transport,
+    BlobId, Config, DiskCache, EDITION, Engine, Launcher, Library, Member, NodeId, Transport, Trust,
 };
 use contrail_peers::{Dialer, Links, PeerId, Roster};
 use contrail_recording::{Lineage, Recording, RecordingId};
@@ -40,6 +40,7 @@ pub(crate) fn start(
         cache: Some(settings.data.join("summaries")),
         cache_bytes: settings.summary_cache.as_u64(),
         graph_cache_bytes: settings.graph_cache.as_u64(),
+        trust: Trust::AnyWriter,
         cores_per_query: settings.limits.cores_per_query,
         epoch_instructions: settings.limits.epoch_instructions,
         launcher,
@@ -80,6 +81,10 @@ impl Library for Recordings {
 
     fn graph_store(&self, id: RecordingId) -> Option<Arc<dyn ObjectStore>> {
         Some(self.catalog.derived_store(&id))
+    }
+
+    fn disk_cache(&self) -> Option<&dyn DiskCache> {
+        Some(self.shelf.chunks())
     }
 }
 

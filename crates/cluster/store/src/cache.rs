@@ -4,6 +4,7 @@
 //! store. So nothing on the disk needs to be synced, locked or up to date: a file that is wrong in
 //! any way is a miss, and a file that cannot be written is one more fetch later.
 
+use std::cmp::Reverse;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::time::Instant;
 
 use blake3::Hash;
 use bytes::Bytes;
-use contrail_disk::Reserve;
+use contrail_disk::{DiskCache, Reserve};
 use moka::notification::RemovalCause;
 use moka::policy::EvictionPolicy;
 use tokio::sync::Semaphore;
@@ -21,6 +22,8 @@ use tokio::sync::Semaphore;
 const DISK_WRITES_MAX: usize = 16;
 /// What even the smallest file takes up.
 const DISK_BLOCK_BYTES: u64 = 4096;
+/// When the cache gives way it frees one part in this many more, so that it need not for every chunk.
+const SLACK_DIVISOR: u64 = 8;
 
 /// Chunks by hash: a few in memory, and more on the local disk. Clones share one cache.
 #[derive(Clone, Debug)]
@@ -63,9 +66,17 @@ struct Disk {
     folder: PathBuf,
     room: contrail_disk::Disk,
     budget_bytes: u64,
-    /// The size of each file. Eviction from here removes the file.
-    files: moka::sync::Cache<Hash, u64>,
+    /// Eviction from here removes the file.
+    files: moka::sync::Cache<Hash, Arc<ChunkFile>>,
     writes: Arc<Semaphore>,
+    /// Counts the reads and writes of files.
+    clock: AtomicU64,
+}
+
+#[derive(Debug)]
+struct ChunkFile {
+    bytes: u64,
+    used_at: AtomicU64,
 }
 
 impl ChunkCache {
@@ -97,13 +108,9 @@ impl ChunkCache {
     pub async fn clear(&self) {
         self.memory.invalidate_all();
         self.memory.run_pending_tasks().await;
-        let files = self.disk.files.clone();
-        let remove_files = move || {
-            files.iter().for_each(|(hash, _)| files.invalidate(&*hash));
-            files.run_pending_tasks();
-        };
+        let cache = self.clone();
         // This fails only if the program is stopping.
-        let _ = tokio::task::spawn_blocking(remove_files).await;
+        let _ = tokio::task::spawn_blocking(move || cache.empty()).await;
     }
 
     pub fn statistics(&self) -> CacheStatistics {
@@ -121,7 +128,8 @@ impl ChunkCache {
         hash: Hash,
         fetch: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, CacheError<E>> {
-        if self.disk.files.get(&hash).is_some() {
+        if let Some(file) = self.disk.files.get(&hash) {
+            file.used_at.store(self.disk.now(), Ordering::Relaxed);
             let disk = Arc::clone(&self.disk);
             if let Ok(Some(chunk)) = tokio::task::spawn_blocking(move || disk.read(hash)).await {
                 return Ok(chunk);
@@ -149,13 +157,27 @@ impl ChunkCache {
     }
 }
 
+impl DiskCache for ChunkCache {
+    fn bytes(&self) -> u64 {
+        self.disk.files.weighted_size()
+    }
+
+    fn give_way(&self) {
+        self.disk.give_way();
+    }
+
+    fn empty(&self) {
+        self.disk.shrink_to(0);
+    }
+}
+
 impl Disk {
     fn open(folder: PathBuf, budget_bytes: u64, reserve: Reserve) -> Disk {
         let owned = folder.clone();
         let files = moka::sync::Cache::builder()
             .eviction_policy(EvictionPolicy::lru())
             .max_capacity(budget_bytes)
-            .weigher(|_, size: &u64| weight(*size))
+            .weigher(|_, file: &Arc<ChunkFile>| weight(file.bytes))
             .eviction_listener(move |hash: Arc<Hash>, _, cause| {
                 if cause != RemovalCause::Replaced {
                     discard(&owned.join(hash.to_hex().as_str()));
@@ -165,7 +187,7 @@ impl Disk {
         for entry in std::fs::read_dir(&folder).into_iter().flatten().flatten() {
             let hash = Hash::from_hex(entry.file_name().as_encoded_bytes());
             match (hash, entry.metadata()) {
-                (Ok(hash), Ok(metadata)) => files.insert(hash, metadata.len()),
+                (Ok(hash), Ok(metadata)) => files.insert(hash, ChunkFile::new(metadata.len(), 0)),
                 _ => discard(&entry.path()),
             }
         }
@@ -177,7 +199,35 @@ impl Disk {
             budget_bytes,
             files,
             writes: Arc::new(Semaphore::new(DISK_WRITES_MAX)),
+            clock: AtomicU64::new(1),
         }
+    }
+
+    fn now(&self) -> u64 {
+        self.clock.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// The chunks keep at most half of the room that other files leave.
+    fn give_way(&self) {
+        let (held, spare) = (self.files.weighted_size(), self.room.spare_bytes());
+        if held > spare {
+            let half = if spare == 0 { 0 } else { held.midpoint(spare) };
+            self.shrink_to(half - half / SLACK_DIVISOR);
+        }
+    }
+
+    /// Removes the files that were used least recently.
+    fn shrink_to(&self, bytes_max: u64) {
+        let mut files = Vec::from_iter(self.files.iter());
+        files.sort_by_cached_key(|(_, file)| Reverse(file.used_at.load(Ordering::Relaxed)));
+        let mut bytes = 0;
+        for (hash, file) in files {
+            bytes += u64::from(weight(file.bytes));
+            if bytes > bytes_max {
+                self.files.invalidate(&*hash);
+            }
+        }
+        self.files.run_pending_tasks();
     }
 
     fn read(&self, hash: Hash) -> Option<Bytes> {
@@ -193,14 +243,21 @@ impl Disk {
         if u64::from(weight(chunk.len() as u64)) > self.budget_bytes {
             return Ok(());
         }
+        self.give_way();
         std::fs::create_dir_all(&self.folder)?;
         // Chunks hold customer data, and this file is for its owner's eyes only.
         let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
         self.room.with_room(chunk.len() as u64, || draft.write_all(chunk))?;
         draft.persist(self.folder.join(hash.to_hex().as_str()))?;
-        self.files.insert(hash, chunk.len() as u64);
+        self.files.insert(hash, ChunkFile::new(chunk.len() as u64, self.now()));
         self.files.run_pending_tasks();
         Ok(())
+    }
+}
+
+impl ChunkFile {
+    fn new(bytes: u64, used_at: u64) -> Arc<ChunkFile> {
+        Arc::new(ChunkFile { bytes, used_at: AtomicU64::new(used_at) })
     }
 }
 
@@ -288,6 +345,23 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let disk = Disk::open(folder.path().to_owned(), 1 << 20, Reserve::EVERYTHING);
         disk.write(blake3::hash(&chunk(0)), &chunk(0)).unwrap_err();
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+
+    #[tokio::test]
+    async fn chunks_give_their_room_back_when_the_disk_runs_short() {
+        let folder = tempfile::tempdir().unwrap();
+        let cache = on_disk(folder.path(), 8);
+        for number in [0, 1, 2, 3, 0] {
+            fetches(&cache, [number]).await;
+        }
+        cache.give_way();
+        assert_eq!(cache.bytes(), 4 * CHUNK_BYTES);
+        cache.disk.shrink_to(2 * CHUNK_BYTES);
+        assert_eq!(fetches(&cache, [0, 3]).await, 0);
+
+        let full = Disk::open(folder.path().to_owned(), 1 << 20, Reserve::EVERYTHING);
+        full.write(blake3::hash(&chunk(9)), &chunk(9)).unwrap_err();
         assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
     }
 

@@ -22,6 +22,16 @@ pub struct Disk {
     promised_bytes: AtomicU64,
 }
 
+/// Something that is kept on the disk only to save time, and so yields to the files of any task.
+pub trait DiskCache: Send + Sync {
+    /// What it would give back.
+    fn bytes(&self) -> u64;
+    /// Shrinks, if the disk has little to spare beside it. It waits for the disk.
+    fn give_way(&self);
+    /// Gives back all, for a task that has found the disk full. It waits for the disk.
+    fn empty(&self);
+}
+
 impl Reserve {
     /// Our Ceph monitors stop at 1%.
     pub const USUAL: Reserve = Reserve { percent: 5 };

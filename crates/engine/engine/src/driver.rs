@@ -5,7 +5,9 @@
 
 use std::{
     collections::HashMap,
-    fmt, io,
+    fmt,
+    fs::File,
+    io,
     sync::{
         Arc, Mutex, Weak,
         mpsc::{Receiver, SyncSender, sync_channel},
@@ -15,7 +17,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use contrail_executor::Executor;
 use contrail_scheduler::{
     Effect, Event, ExecutorId, JobId, Limits, Message, NodeId, Peer, QueryId, Series, Stored, TICK,
     TaskError, TaskId,
@@ -29,13 +30,13 @@ use tokio::{
 use tokio_util::task::TaskTracker;
 
 use crate::{
-    Config, Library, Statistics, Transport,
+    Config, DiskCache, Library, Statistics, Transport,
     files::{Files, PIECE_BYTES},
     graph_cache::PageCache,
     graphs::Graphs,
     lock,
     stalls::Stalls,
-    task::{self, Control, EXIT_TIMEOUT},
+    task::{self, Control, EXIT_TIMEOUT, Idle},
 };
 
 pub(crate) struct Driver {
@@ -48,7 +49,7 @@ pub(crate) struct Driver {
     pub(crate) runtime: Handle,
     pub(crate) statistics: Mutex<Statistics>,
     /// The executors that have no task.
-    pub(crate) idle: Mutex<HashMap<ExecutorId, Executor>>,
+    pub(crate) idle: Mutex<HashMap<ExecutorId, Idle>>,
     pub(crate) running: Mutex<HashMap<TaskId, mpsc::UnboundedSender<Control>>>,
     pub(crate) stalls: Mutex<Stalls>,
     /// Who waits for news of each job.
@@ -93,14 +94,15 @@ impl Driver {
         library: Arc<dyn Library>,
         transport: Arc<dyn Transport>,
     ) -> io::Result<Arc<Driver>> {
-        let files = Files::open(id, config.cache.as_deref())?;
+        let files = Files::open(id, config.cache.as_deref(), config.trust)?;
         let front_bytes = FRONT_BYTES + config.memory_bytes / FRONT_MEMORY_DIVISOR;
         let mut pool_bytes = config.memory_bytes.saturating_sub(front_bytes);
         let files_bytes_max = if files.is_in_memory() { pool_bytes / 2 } else { u64::MAX };
         if files.is_in_memory() {
             pool_bytes -= files_bytes_max;
         }
-        let disk_bytes = files.free_bytes().min(files_bytes_max);
+        let cached_bytes = library.disk_cache().map_or(0, DiskCache::bytes);
+        let disk_bytes = (files.free_bytes() + cached_bytes).min(files_bytes_max);
         let scratch_bytes = disk_bytes / 100 * (100 - SUMMARY_DISK_PERCENT);
         let unread_text_bytes =
             scratch_bytes / UNREAD_TEXT_DIVISOR / u64::from(config.cores.max(1));
@@ -123,7 +125,7 @@ impl Driver {
         let (inbox, messages) = sync_channel(INBOX_MESSAGES_MAX);
         let driver = Arc::new(Driver {
             id,
-            graphs: Graphs::new(library.clone(), front_bytes / 8, pages),
+            graphs: Graphs::new(library.clone(), config.trust, front_bytes / 8, pages),
             store_is_down: watch::Sender::new(false),
             config,
             library,
@@ -239,10 +241,30 @@ impl Driver {
             self.chores.wait().await;
         }
         // Left to the end of the process, the kernel would free them one after another.
-        for entry in self.files.remove_unnamed() {
+        for entry in self.files.remove_temporary() {
             self.chores.spawn_blocking_on(|| entry.delete(), &self.runtime);
         }
         self.chores.wait().await;
+        self.files.remove_overflow();
+    }
+
+    /// Makes a file for a task. The caches first make room for it, if room is short.
+    pub(crate) fn create_file(&self) -> io::Result<File> {
+        self.caches().for_each(DiskCache::give_way);
+        self.files.create()
+    }
+
+    /// For when a task has failed, while it still has its files. It may not fail again for a cache.
+    pub(crate) async fn empty_caches_if_disk_is_full(self: &Arc<Self>) {
+        if self.files.free_bytes() == 0 {
+            let driver = self.clone();
+            _ = tokio::task::spawn_blocking(move || driver.caches().for_each(DiskCache::empty))
+                .await;
+        }
+    }
+
+    fn caches(&self) -> impl Iterator<Item = &dyn DiskCache> {
+        self.library.disk_cache().into_iter().chain([&self.graphs.reads.cache as &dyn DiskCache])
     }
 
     /// The scheduler need not know. A task that is given one of these starts another in its place.
@@ -274,7 +296,7 @@ impl Driver {
             Effect::StopAt(task, cut) => control(task, Control::StopAt(cut)),
             Effect::Kill(task) => control(task, Control::Kill),
             Effect::Retire(id) => {
-                if let Some(executor) = lock(&self.idle).remove(&id) {
+                if let Some(Idle { executor, .. }) = lock(&self.idle).remove(&id) {
                     executor.kill();
                     let exit = async move { timeout(EXIT_TIMEOUT, executor.exit()).await };
                     self.chores.spawn_on(exit, &self.runtime);
@@ -291,10 +313,9 @@ impl Driver {
     }
 
     fn measure_disk(self: &Arc<Self>) {
-        // The cache of graphs gives its room back when that is needed, so it counts as free.
-        let pages = &self.graphs.reads.cache;
-        pages.give_way();
-        let free_bytes = self.files.free_bytes() + pages.bytes();
+        // The caches give their room back when that is needed, so it counts as free.
+        self.caches().for_each(DiskCache::give_way);
+        let free_bytes = self.files.free_bytes() + self.caches().map(DiskCache::bytes).sum::<u64>();
         self.with_peer(|peer| {
             let load = peer.load();
             let disk_bytes =

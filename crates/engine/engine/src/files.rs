@@ -1,7 +1,8 @@
 //! The files that tasks make. The kernel's page cache is their only cache in memory.
 //!
-//! A file has no name, so a crash leaves nothing behind. Only with a cache folder is a finished
-//! summary given one, which says all that a later process needs to know of it.
+//! A file has no name, so a crash leaves nothing behind. There are two exceptions. With a cache folder
+//! a finished summary gets [a name](crate::summary_names), for later processes. And once the files
+//! take their share of the descriptors, further ones get a name in an [`Overflow`].
 
 use std::{
     collections::HashMap,
@@ -18,20 +19,33 @@ use std::{
 
 use bytes::Bytes;
 use contrail_disk::{Disk, Reserve};
-use contrail_machine::{InstructionCount, Span};
-use contrail_query::Policy;
+use contrail_machine::Span;
 use contrail_recording::RecordingId;
 use contrail_scheduler::{BlobId, NodeId, Series, Stored, bundle};
 use object_store::{ObjectStore, local::LocalFileSystem, prefix::PrefixStore};
-use rustix::fs::{AtFlags, CWD};
+use rustix::{
+    fs::{AtFlags, CWD},
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 
-use crate::{EDITION, lock};
+use tempfile::TempPath;
+
+use crate::{
+    Trust, lock,
+    overflow::{self, Overflow},
+    summary_names,
+};
 
 #[derive(Debug)]
 pub(crate) struct Files {
     node: NodeId,
     disk: Disk,
     keeps_summaries: bool,
+    trust: Trust,
+    /// Each file that is kept open has a clone.
+    open_files: Arc<()>,
+    open_files_max: usize,
+    overflow: Mutex<Option<Overflow>>,
     entries: Mutex<HashMap<BlobId, Entry>>,
     next_id: AtomicU64,
 }
@@ -45,14 +59,22 @@ pub(crate) struct Entry {
 
 #[derive(Clone, Debug)]
 enum Place {
-    Unnamed(Arc<File>),
-    Named(PathBuf),
+    Temporary(Arc<Temporary>),
+    Cached(PathBuf),
+}
+
+/// A finished file, which is deleted when this is dropped.
+#[derive(Debug)]
+pub(crate) enum Temporary {
+    Open { file: File, _counted: Arc<()> },
+    Named(TempPath),
 }
 
 /// The most that one read of another node's file gives.
 pub(crate) const PIECE_BYTES: u64 = 2 << 20;
 const DERIVED: &str = "derived";
-const SUMMARY_EXTENSION: &str = "summary";
+/// Files may take one part in this many of the descriptors. Executors and connections need the rest.
+const DESCRIPTORS_DIVISOR: u64 = 4;
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 /// The system's folder for temporary files, or its other one if the first is kept in memory.
@@ -92,18 +114,31 @@ fn is_in_memory(folder: &Path) -> bool {
 }
 
 impl Files {
-    pub(crate) fn open(node: NodeId, cache: Option<&Path>) -> io::Result<Files> {
+    pub(crate) fn open(node: NodeId, cache: Option<&Path>, trust: Trust) -> io::Result<Files> {
         let folder = cache.map_or_else(temporary_folder, Path::to_owned);
         if cache.is_some() {
             fs::create_dir_all(&folder)?;
         }
-        // Each file without a name is a descriptor.
-        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-        let raised = rustix::process::Rlimit { current: limit.maximum, ..limit };
-        _ = rustix::process::setrlimit(rustix::process::Resource::Nofile, raised);
-        let (entries, next_id) = Default::default();
-        let disk = Disk::new(folder, Reserve::USUAL);
-        Ok(Files { node, disk, keeps_summaries: cache.is_some(), entries, next_id })
+        overflow::sweep(&folder);
+        let limit = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Ok(Files {
+            node,
+            disk: Disk::new(folder, Reserve::USUAL),
+            keeps_summaries: cache.is_some(),
+            trust,
+            open_files: Arc::default(),
+            open_files_max: (descriptors / DESCRIPTORS_DIVISOR) as usize,
+            overflow: Mutex::default(),
+            entries: Mutex::default(),
+            next_id: AtomicU64::default(),
+        })
+    }
+
+    /// Whether a summary may come back from a place where a forger could have changed it.
+    pub(crate) fn exposes_summaries(&self) -> bool {
+        self.keeps_summaries && self.trust == Trust::ThisUser
     }
 
     pub(crate) fn folder(&self) -> &Path {
@@ -119,7 +154,7 @@ impl Files {
         self.disk.bytes_above_reserve()
     }
 
-    /// Lists the summaries that earlier processes left, and deletes those of other editions.
+    /// Lists the summaries that earlier processes left, and deletes those that cannot be used.
     pub(crate) fn recover(&self) -> io::Result<Vec<(Series, Span, Stored)>> {
         let mut summaries = Vec::new();
         for entry in self
@@ -129,16 +164,16 @@ impl Files {
             .into_iter()
             .flatten()
         {
-            let path = entry?.path();
-            if path.extension().is_none_or(|extension| extension != SUMMARY_EXTENSION) {
+            let entry = entry?;
+            let (name, path) = (entry.file_name().to_string_lossy().into_owned(), entry.path());
+            let Some(metadata) = entry.metadata().ok().filter(fs::Metadata::is_file) else {
                 continue;
-            }
-            match (path.file_stem().and_then(|name| parse_name(name.to_str()?)), path.metadata()) {
-                (Some((series, span, hash)), Ok(metadata)) => {
-                    let entry = Entry { place: Place::Named(path), trusted_at: None };
-                    summaries.push((series, span, self.insert(entry, metadata.len(), hash)));
-                }
-                _ => _ = fs::remove_file(path),
+            };
+            if let Some((series, span, hash)) = summary_names::parse(&name, self.trust) {
+                let entry = Entry { place: Place::Cached(path), trusted_at: None };
+                summaries.push((series, span, self.insert(entry, metadata.len(), hash)));
+            } else if summary_names::is_of_any_edition(&name) {
+                _ = fs::remove_file(path);
             }
         }
         Ok(summaries)
@@ -157,23 +192,34 @@ impl Files {
         summary: Option<(Series, Span)>,
     ) -> Stored {
         let trusted_at = modified(&file);
-        let name =
-            summary.filter(|_| self.keeps_summaries).map(|(series, span)| name(series, span, hash));
-        let path = name.map(|name| self.disk.folder().join(name));
-        let link = |path: &PathBuf| {
-            rustix::fs::linkat(CWD, descriptor_path(&file), CWD, path, AtFlags::SYMLINK_FOLLOW)
-                .is_ok()
+        let name = |(series, span)| summary_names::name(series, span, hash, self.trust);
+        let name = summary.filter(|_| self.keeps_summaries).map(name);
+        let place = match name.map(|name| self.folder().join(name)).filter(|it| link(&file, it)) {
+            Some(path) => Place::Cached(path),
+            None => Place::Temporary(Arc::new(self.hold(file))),
         };
-        let place = path.filter(link).map_or_else(|| Place::Unnamed(Arc::new(file)), Place::Named);
         self.insert(Entry { place, trusted_at }, bytes, hash)
+    }
+
+    /// Takes a file that has been written whole, and that only the caller will know of.
+    pub(crate) fn hold(&self, file: File) -> Temporary {
+        if Arc::strong_count(&self.open_files) > self.open_files_max {
+            let mut overflow = lock(&self.overflow);
+            *overflow = overflow.take().or_else(|| Overflow::create(self.folder()).ok());
+            let path = overflow.as_mut().map(Overflow::next_path).filter(|path| link(&file, path));
+            if let Some(path) = path.and_then(|path| TempPath::try_from_path(path).ok()) {
+                return Temporary::Named(path);
+            }
+        }
+        Temporary::Open { file, _counted: self.open_files.clone() }
     }
 
     /// Opens a file for reading only, and says whether it can go unverified while it is in memory.
     pub(crate) fn get(&self, id: BlobId) -> Option<(File, bool)> {
         let Entry { place, trusted_at } = lock(&self.entries).get(&id)?.clone();
         let file = match &place {
-            Place::Unnamed(file) => reopen(file),
-            Place::Named(path) => File::open(path),
+            Place::Temporary(file) => file.open(),
+            Place::Cached(path) => File::open(path),
         };
         let file = file.ok()?;
         let is_trusted = trusted_at.is_some() && trusted_at == modified(&file);
@@ -191,10 +237,15 @@ impl Files {
     }
 
     /// Removes the files that no later process could use.
-    pub(crate) fn remove_unnamed(&self) -> Vec<Entry> {
+    pub(crate) fn remove_temporary(&self) -> Vec<Entry> {
         let mut entries = lock(&self.entries);
-        let unnamed = entries.extract_if(|_, entry| matches!(entry.place, Place::Unnamed(_)));
-        unnamed.map(|(_, entry)| entry).collect()
+        let temporary = entries.extract_if(|_, entry| matches!(entry.place, Place::Temporary(_)));
+        temporary.map(|(_, entry)| entry).collect()
+    }
+
+    /// For when the temporary files have been deleted.
+    pub(crate) fn remove_overflow(&self) {
+        lock(&self.overflow).take();
     }
 
     /// The `offset` counts from the start of the item, if one is named.
@@ -228,10 +279,25 @@ impl Files {
 
 impl Entry {
     pub(crate) fn delete(self) {
-        if let Place::Named(path) = self.place {
+        if let Place::Cached(path) = self.place {
             _ = fs::remove_file(path);
         }
     }
+}
+
+impl Temporary {
+    /// For reading only.
+    pub(crate) fn open(&self) -> io::Result<File> {
+        match self {
+            Temporary::Open { file, .. } => reopen(file),
+            Temporary::Named(path) => File::open(path),
+        }
+    }
+}
+
+/// Gives a file without a name one, if the file system can.
+fn link(file: &File, path: &Path) -> bool {
+    rustix::fs::linkat(CWD, descriptor_path(file), CWD, path, AtFlags::SYMLINK_FOLLOW).is_ok()
 }
 
 /// A descriptor of the same file that cannot write to it.
@@ -245,31 +311,4 @@ fn descriptor_path(file: &File) -> String {
 
 fn modified(file: &File) -> Option<SystemTime> {
     file.metadata().ok()?.modified().ok()
-}
-
-fn name(
-    Series { run, policy, sinks, shared_until }: Series,
-    Span { start, end }: Span,
-    hash: u128,
-) -> String {
-    let run = hex::encode(run);
-    format!(
-        "{EDITION}-{run}-{policy}-{sinks:x}-{}-{}-{}-{hash:x}.{SUMMARY_EXTENSION}",
-        shared_until.0, start.0, end.0
-    )
-}
-
-fn parse_name(name: &str) -> Option<(Series, Span, u128)> {
-    let fields: Vec<&str> = name.split('-').collect();
-    let [EDITION, run, policy, sinks, shared_until, start, end, hash] = fields[..] else {
-        return None;
-    };
-    let series = Series {
-        run: hex::decode(run).ok()?.try_into().ok()?,
-        policy: Policy::ALL.into_iter().find(|known| known.name() == policy)?,
-        sinks: u128::from_str_radix(sinks, 16).ok()?,
-        shared_until: InstructionCount(shared_until.parse().ok()?),
-    };
-    let span = Span::new(start.parse().ok()?, end.parse().ok()?);
-    Some((series, span, u128::from_str_radix(hash, 16).ok()?))
 }

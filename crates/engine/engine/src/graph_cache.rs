@@ -12,7 +12,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use contrail_disk::{Disk, Reserve};
+use contrail_disk::{Disk, DiskCache, Reserve};
 use contrail_recording::RecordingId;
 use object_store::path::Path;
 
@@ -69,10 +69,6 @@ impl PageCache {
         self.slots_max > 0
     }
 
-    pub(crate) fn bytes(&self) -> u64 {
-        lock(&self.state).slots.len() as u64 * PAGE_BYTES
-    }
-
     pub(crate) fn has(&self, id: &PageId) -> bool {
         lock(&self.state).pages.contains_key(id)
     }
@@ -114,14 +110,6 @@ impl PageCache {
         }
     }
 
-    /// Called now and then, and before each other file is made on the disk.
-    pub(crate) fn give_way(&self) {
-        let bytes = self.bytes();
-        if bytes > 0 && self.disk.spare_bytes() < bytes / LEAST_FREE_DIVISOR {
-            self.clear();
-        }
-    }
-
     pub(crate) fn clear(&self) {
         let old = std::mem::take(&mut *lock(&self.state));
         // Closing a large file takes long.
@@ -143,6 +131,24 @@ impl PageCache {
         };
         state.slots[slot].page = Some(id.clone());
         Some((file, slot))
+    }
+}
+
+impl DiskCache for PageCache {
+    fn bytes(&self) -> u64 {
+        lock(&self.state).slots.len() as u64 * PAGE_BYTES
+    }
+
+    fn give_way(&self) {
+        let bytes = self.bytes();
+        if bytes > 0 && self.disk.spare_bytes() < bytes / LEAST_FREE_DIVISOR {
+            self.clear();
+        }
+    }
+
+    fn empty(&self) {
+        let old = std::mem::take(&mut *lock(&self.state));
+        drop(old);
     }
 }
 

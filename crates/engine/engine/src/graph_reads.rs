@@ -14,6 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use contrail_disk::DiskCache;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     channel::oneshot,

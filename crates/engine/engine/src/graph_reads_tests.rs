@@ -12,6 +12,7 @@ use object_store::{
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 
 use crate::{
+    DiskCache,
     graph_cache::{ObjectId, PAGE_BYTES, PageCache},
     graph_reads::{GraphReads, Queue, ReadError, Wanted},
 };

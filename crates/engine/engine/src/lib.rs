@@ -5,6 +5,7 @@
 //! the peer ticks and messages, runs its tasks in executor processes, and keeps their files.
 //! All but the module `child` runs in the front process, so the engine runs no guest there.
 
+mod calls;
 mod child;
 mod driver;
 mod files;
@@ -12,14 +13,19 @@ mod graph_cache;
 mod graph_reads;
 #[cfg(test)]
 mod graph_reads_tests;
+mod graph_state;
 mod graphs;
 mod inspection;
 mod jobs;
+mod overflow;
 mod protocol;
 mod run;
+mod seal;
 mod stalls;
 mod statistics;
+mod summary_names;
 mod task;
+mod task_files;
 #[cfg(test)]
 mod task_tests;
 mod trace;
@@ -28,6 +34,7 @@ use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use contrail_disk::DiskCache;
 pub use contrail_executor::Launcher;
 pub use contrail_graph::read::{Route, Stay};
 use contrail_query::{Policy, Query};
@@ -43,9 +50,10 @@ pub use crate::{
     child::{serve, serve_with},
     files::{graph_folder, temporary_folder},
     graph_reads::GraphStatistics,
-    graphs::GraphState,
+    graph_state::GraphState,
     inspection::{AsJson, Findings, Inspection, InspectionError, Inspector, Site},
     run::{Monitor, Run},
+    seal::Trust,
     statistics::{Statistics, TaskStatistics},
 };
 use crate::{driver::Driver, jobs::Prepared};
@@ -65,6 +73,8 @@ pub struct Config {
     pub cache_bytes: u64,
     /// What pages of linked graphs may take of the same disk. None are needed if the store is local.
     pub graph_cache_bytes: u64,
+    /// Whose graphs and cached summaries are used. All others are ignored.
+    pub trust: Trust,
     pub cores_per_query: u32,
     /// Cuts epochs at every multiple of this, in place of the planner's choice. No answer depends
     /// on it, which is what it is for checking.
@@ -89,6 +99,10 @@ pub trait Library: Send + Sync {
     async fn lineage(&self, id: RecordingId) -> Option<Lineage>;
     /// Where the recording's linked graphs are kept. `None` if it has no such place.
     fn graph_store(&self, id: RecordingId) -> Option<Arc<dyn ObjectStore>>;
+    /// What the library keeps on the engine's disk, if anything.
+    fn disk_cache(&self) -> Option<&dyn DiskCache> {
+        None
+    }
 }
 
 #[async_trait]
@@ -216,12 +230,12 @@ impl Engine {
         self.0.graphs.read_state(id, policy).await
     }
 
-    /// Whether linking has anything to do. A graph that is outdated is deleted on the way.
+    /// Whether linking has anything to do. A graph that lacks an object is discarded on the way.
     pub async fn needs_link(&self, id: RecordingId, policy: Policy) -> Result<bool, Failure> {
         if self.0.library.graph_store(id).is_none() {
             return Err(Failure::Recording("this recording has no place for a graph".into()));
         }
-        self.0.graphs.look_up(id, policy).await;
+        self.0.graphs.discard_if_incomplete((id, policy)).await;
         Ok(self.graph(id, policy).await?.is_none())
     }
 
@@ -271,7 +285,7 @@ impl Engine {
 
     /// Deletes a graph, or the verdict that it is too large.
     pub async fn unlink(&self, id: RecordingId, policy: Policy) -> Result<(), Failure> {
-        self.0.graphs.delete(id, policy).await
+        self.0.graphs.delete((id, policy)).await
     }
 
     pub async fn open(&self, id: RecordingId) -> Result<Recording, Failure> {

@@ -29,6 +29,8 @@ pub(crate) struct Order {
     pub(crate) threads: u32,
     /// How many chunks a restore asks for at once.
     pub(crate) requests_at_once: usize,
+    /// Whether the hashes of summaries must stop a forger.
+    pub(crate) exposes_summaries: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,4 +106,35 @@ pub(crate) fn parse<T: DeserializeOwned>(frame: &Bytes) -> Option<(T, Bytes)> {
 /// It guards against damage, and not against an adversary.
 pub(crate) fn hash(bytes: &[u8]) -> u128 {
     twox_hash::XxHash3_128::oneshot(bytes)
+}
+
+/// Gives a file's hash. The quick kind is that of [`hash`].
+pub(crate) enum Hasher {
+    Quick(Box<twox_hash::XxHash3_128>),
+    Cryptographic(Box<blake3::Hasher>),
+}
+
+impl Hasher {
+    pub(crate) fn new(order: &Order, is_summary: bool) -> Hasher {
+        match is_summary && order.exposes_summaries {
+            true => Hasher::Cryptographic(Box::default()),
+            false => Hasher::Quick(Box::default()),
+        }
+    }
+
+    pub(crate) fn update(&mut self, bytes: &[u8]) {
+        match self {
+            Hasher::Quick(hasher) => hasher.write(bytes),
+            Hasher::Cryptographic(hasher) => _ = hasher.update(bytes),
+        }
+    }
+
+    pub(crate) fn finish(&self) -> u128 {
+        match self {
+            Hasher::Quick(hasher) => hasher.finish_128(),
+            Hasher::Cryptographic(hasher) => u128::from_le_bytes(
+                *hasher.finalize().as_bytes().first_chunk().expect("it is longer"),
+            ),
+        }
+    }
 }

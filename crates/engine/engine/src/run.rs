@@ -201,12 +201,15 @@ impl Run {
 
     /// A damaged or replaced graph costs time and never an answer: its successor, or else the query's
     /// own passes, go on from the byte that was reached. Those passes also take over from a read of one
-    /// part that no node has the memory for, since they can spread it over many.
+    /// part that no node has the memory for, since they can spread it over many, and from a read that keeps
+    /// crashing its executor.
     async fn fall_back(&mut self, failure: Failure) -> Result<(), Failure> {
-        let is_too_large =
-            |job: &mut Job| matches!(failure, Failure::OverBudget(_)) && job.is_one_task();
+        let is_unreadable = |job: &mut Job| match failure {
+            Failure::OverBudget(_) => job.is_one_task(),
+            _ => matches!(failure, Failure::Crashed(_)),
+        };
         if let Some(prepared) = &mut self.prepared
-            && prepared.linked.take_if(is_too_large).is_some()
+            && prepared.linked.take_if(is_unreadable).is_some()
         {
             let job = prepared.own_passes.clone();
             self.submit(job, Admission::Granted);

@@ -1,7 +1,7 @@
 //! The front's side of one task: it fetches the inputs, starts the executor, and answers its calls.
 //!
 //! An executor runs guests' code and is not trusted. It is given only the files that its task names,
-//! its own recording, and that recording's graph.
+//! its own recording, and that recording's graph. It never serves a second run.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -15,24 +15,27 @@ use std::{
 };
 
 use bytes::Bytes;
-use contrail_executor::{Executor, Exit, Frame};
+use contrail_executor::{Executor, Exit};
 use contrail_machine::{InstructionCount, Span};
 use contrail_recording::{InBulk, Recording, RecordingId};
 use contrail_scheduler::{
-    Blob, BlobId, Failure, Grant, Output, Phase, Position, Stored, TICK, TaskError, Work,
+    Blob, BlobId, Failure, Grant, Output, OutputKind, Phase, Position, Stored, TICK, TaskError,
+    Work,
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use object_store::GetOptions;
-use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+use tokio::{sync::mpsc, time::timeout};
 
 use crate::{
+    calls::{Calls, Cost},
     driver::Driver,
     failure,
-    files::reopen,
+    files::{Temporary, reopen},
     graph_reads::Queue,
     lock,
     protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
     stalls::Stall,
+    task_files::TaskFiles,
     with_causes,
 };
 
@@ -45,6 +48,13 @@ pub(crate) enum Control {
     Kill,
 }
 
+/// An executor between two tasks.
+pub(crate) struct Idle {
+    pub(crate) executor: Executor,
+    /// The only run whose code and data it has seen.
+    run: [u8; 32],
+}
+
 struct Session {
     driver: Arc<Driver>,
     grant: Grant,
@@ -52,12 +62,12 @@ struct Session {
     nonce: u128,
     recording: Option<Recording>,
     inputs: Inputs,
-    /// The file that the executor is writing.
-    created: Option<File>,
-    /// Frames on their way, and calls that wait for the store.
-    calls: JoinSet<()>,
-    /// Each call holds a clone until its reply is ready. From then on it waits only for the executor.
-    fetching: Arc<()>,
+    created: TaskFiles,
+    /// How many more outputs it may emit, other than text and summaries.
+    results_left: usize,
+    /// For a replay, what its summaries take so far.
+    sealed_bytes: u64,
+    calls: Calls,
     /// The executor's CPU time when the task began, and when it was last counted.
     cpu: [Duration; 2],
     is_suspended: bool,
@@ -79,7 +89,7 @@ struct Session {
 struct Inputs {
     local: HashSet<BlobId>,
     /// Copies of those that lie on other nodes, by node and ID.
-    files: HashMap<(u64, u64), File>,
+    files: HashMap<(u64, u64), Temporary>,
     /// A task may read thousands of items, so they share one file.
     items: HashMap<(u64, u64, u32), Range<usize>>,
     item_file: Option<File>,
@@ -87,6 +97,10 @@ struct Inputs {
 
 /// A process that waits for a disk cannot die, so its exit is not waited for any longer than this.
 pub(crate) const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// An executor puts any larger output in a file.
+const INLINE_BYTES_MAX: usize = 64 << 10;
+/// No stage makes more outputs for an epoch, nor more beside those.
+const RESULTS_PER_EPOCH: usize = 2;
 const FILES_FETCHED_AT_ONCE: usize = 8;
 /// Most items are small, so their time goes into round trips.
 const ITEMS_FETCHED_AT_ONCE: usize = 16;
@@ -96,11 +110,20 @@ const OBJECT_BYTES_MAX: u64 = 256 << 20;
 pub(crate) async fn run(
     driver: Arc<Driver>,
     grant: Grant,
-    executor: Option<Executor>,
+    idle: Option<Idle>,
     mut controls: mpsc::UnboundedReceiver<Control>,
 ) {
-    let (id, executor_id) = (grant.id, grant.executor);
-    let executor = executor.map_or_else(|| driver.config.launcher.spawn(), Ok);
+    let (id, executor_id, run) = (grant.id, grant.executor, grant.job.series.run);
+    let executor = match idle {
+        Some(idle) if idle.run == run => Ok(idle.executor),
+        Some(Idle { executor, .. }) => {
+            executor.kill();
+            // Its memory is part of this task's reservation.
+            _ = timeout(EXIT_TIMEOUT, executor.exit()).await;
+            driver.config.launcher.spawn()
+        }
+        None => driver.config.launcher.spawn(),
+    };
     let (outcome, survivor) = match executor {
         Ok(executor) => Session::new(driver.clone(), grant, executor).run(&mut controls).await,
         Err(error) => {
@@ -108,7 +131,7 @@ pub(crate) async fn run(
         }
     };
     let retained_bytes = survivor.as_ref().map(|executor| executor.usage().resident_bytes);
-    lock(&driver.idle).extend(survivor.map(|executor| (executor_id, executor)));
+    lock(&driver.idle).extend(survivor.map(|executor| (executor_id, Idle { executor, run })));
     lock(&driver.running).remove(&id);
     driver.with_peer(|peer| peer.task_ended(id, outcome, retained_bytes));
 }
@@ -117,9 +140,14 @@ impl Session {
     fn new(driver: Arc<Driver>, grant: Grant, executor: Executor) -> Session {
         let activity = if grant.task.work.is_replay() { "restore" } else { grant.task.work.name() };
         lock(&driver.statistics).tasks.entry(activity).or_default().count += 1;
-        let (recording, inputs, created, calls) = Default::default();
+        let (recording, inputs, created) = Default::default();
+        let calls = Calls::new(executor.clone());
         let (cpu, nonce) = ([executor.usage().cpu; 2], rand::random());
         let unsealed = grant.task.work.span().filter(|_| grant.task.work.is_replay());
+        let epochs = match &grant.task.work {
+            Work::Epochs { epochs, .. } => epochs.len(),
+            _ => 0,
+        };
         let ticks_stalled_max = lock(&driver.stalls).limit_ticks(Stall::of(&grant));
         Session {
             driver,
@@ -129,8 +157,9 @@ impl Session {
             recording,
             inputs,
             created,
+            results_left: RESULTS_PER_EPOCH * (epochs + 1),
+            sealed_bytes: 0,
             calls,
-            fetching: Arc::default(),
             cpu,
             is_suspended: false,
             awaits_memory: false,
@@ -155,10 +184,18 @@ impl Session {
             Err(error) => Some(Err(error)),
         };
         self.report(None);
+        if matches!(outcome, Some(Err(TaskError::Failed(Failure::OverBudget(_))))) {
+            self.driver.empty_caches_if_disk_is_full().await;
+        }
         if let Some(outcome) = outcome {
             // A call that the task left behind must not be answered in the middle of the next task.
             self.calls.shutdown().await;
             self.executor.resume();
+            if !self.created.are_released() {
+                self.executor.kill();
+                _ = timeout(EXIT_TIMEOUT, self.executor.exit()).await;
+                return (outcome, None);
+            }
             return (outcome, Some(self.executor));
         }
         self.executor.kill();
@@ -210,7 +247,9 @@ impl Session {
     ) -> Option<Result<(), TaskError>> {
         let Grant { job, task, memory_bytes, threads, .. } = self.grant.clone();
         let requests_at_once = self.recording.as_ref().map_or(0, Recording::requests_at_once);
-        let order = Order { nonce: self.nonce, job, task, memory_bytes, threads, requests_at_once };
+        let (nonce, exposes_summaries) = (self.nonce, self.driver.files.exposes_summaries());
+        let order =
+            Order { nonce, job, task, memory_bytes, threads, requests_at_once, exposes_summaries };
         self.executor.set_memory_limit(memory_bytes);
         // An executor may stop at its limit before it has read all of a large order, so the order is
         // sent within the loop. It is polled first, so that no other frame overtakes it.
@@ -218,7 +257,8 @@ impl Session {
         let mut sending = pin!(executor.send(frame(&ToExecutor::Run(order), &[], None)).fuse());
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        loop {
+        let mut done = None;
+        while done.is_none() {
             tokio::select! {
                 biased;
                 // If the executor has died, receiving finds out why.
@@ -241,27 +281,34 @@ impl Session {
                         return None;
                     }
                 }
-                received = self.executor.receive() => match parse(&received?.bytes) {
-                    Some((FromExecutor::Done(outcome), _)) => return Some(self.check(outcome)),
-                    Some((message, payload)) if self.is_possible(&message) => {
-                        self.handle(message, payload);
+                received = self.executor.receive(), if self.calls.has_room() => {
+                    let received = received?.bytes;
+                    match parse(&received) {
+                        Some((FromExecutor::Done(outcome), _)) => done = Some(self.check(outcome)),
+                        Some((message, payload)) if self.is_possible(&message, &payload) => {
+                            self.handle(message, payload, received.len());
+                        }
+                        _ => return self.condemn("its executor broke the protocol"),
                     }
-                    _ => {
-                        let lie = Failure::Crashed("its executor broke the protocol".into());
-                        self.verdict = Some(lie.into());
-                        return None;
-                    }
-                },
-                Some(_) = self.calls.join_next() => {}
+                }
+                Some(()) = self.calls.join_next() => {}
+            }
+            if !self.created.are_within_bounds(self.grant.memory_bytes) {
+                return self.condemn("its executor wrote more than it may");
             }
         }
+        done
+    }
+
+    fn condemn<T>(&mut self, reason: &str) -> Option<T> {
+        self.verdict = Some(Failure::Crashed(reason.into()).into());
+        None
     }
 
     /// Whether the executor's CPU time should be growing. That of a thread is not measured.
     fn should_run(&self) -> bool {
-        let awaits_store = Arc::strong_count(&self.fetching) > 1;
         let is_measured = self.executor.process_id().is_some();
-        is_measured && !self.is_suspended && !self.awaits_memory && !awaits_store
+        is_measured && !self.is_suspended && !self.awaits_memory && !self.calls.awaits_store()
     }
 
     fn is_stalled(&self) -> bool {
@@ -276,11 +323,13 @@ impl Session {
             Control::Suspend => self.executor.suspend(),
             Control::Resume => self.executor.resume(),
             Control::Grow(bytes) => {
-                self.awaits_memory = false;
+                (self.awaits_memory, self.grant.memory_bytes) = (false, bytes);
                 self.executor.set_memory_limit(bytes);
             }
             Control::StopAt(cut) => {
-                self.send(async move { frame(&ToExecutor::StopAt(cut), &[], None) })
+                self.calls.send(Cost::default(), async move {
+                    frame(&ToExecutor::StopAt(cut), &[], None)
+                });
             }
             Control::Kill => self.executor.kill(),
         }
@@ -300,31 +349,41 @@ impl Session {
     }
 
     /// The scheduler relies on these without checking them again.
-    fn is_possible(&self, message: &FromExecutor) -> bool {
+    fn is_possible(&self, message: &FromExecutor, payload: &[u8]) -> bool {
         let work = &self.grant.task.work;
+        let may_emit =
+            |kind| !work.is_replay() && (kind == OutputKind::Text || self.results_left > 0);
+        let may_seal = matches!(work, Work::Replay { bytes_max, .. } if self.sealed_bytes < (*bytes_max).max(1));
         match *message {
             FromExecutor::Verified(id) => work.files().iter().any(|file| file.id == id),
             FromExecutor::Position(nonce, Position { at, end, .. }) if nonce == self.nonce => {
                 (self.unsealed).is_some_and(|rest| at.max(rest.start) <= end && end <= rest.end)
             }
-            FromExecutor::Inline(_) => !work.is_replay(),
+            FromExecutor::Inline(kind) => may_emit(kind) && payload.len() <= INLINE_BYTES_MAX,
             FromExecutor::Written { content, bytes, .. } => {
-                let file = self.created.as_ref().and_then(|file| file.metadata().ok());
-                file.is_some_and(|file| file.len() == bytes)
+                self.created.written_bytes() == Some(bytes)
+                    && TaskFiles::may_have(bytes, self.grant.memory_bytes)
                     && match content {
                         Content::Summary(span) => self.unsealed.is_some_and(|rest| {
-                            span.start == rest.start && !span.is_empty() && rest.includes(span)
+                            may_seal
+                                && span.start == rest.start
+                                && !span.is_empty()
+                                && rest.includes(span)
                         }),
-                        Content::Other(_) => !work.is_replay(),
+                        Content::Other(kind) => may_emit(kind),
                     }
             }
+            FromExecutor::Call(_, Call::Create) => !self.created.is_writing(),
             FromExecutor::Call(..) | FromExecutor::Position(..) | FromExecutor::Done(_) => true,
         }
     }
 
-    fn handle(&mut self, message: FromExecutor, payload: Bytes) {
+    fn handle(&mut self, message: FromExecutor, payload: Bytes, frame_bytes: usize) {
         let (kind, blob) = match message {
-            FromExecutor::Call(number, call) => return self.answer(number, call, payload),
+            FromExecutor::Call(number, call) => {
+                let cost = Cost::of(&call, frame_bytes);
+                return self.answer(number, call, payload, cost);
+            }
             FromExecutor::Verified(id) => {
                 // A copy of another node's file says nothing of this node's file with the same ID.
                 if !self.inputs.files.keys().any(|&(_, fetched)| fetched == id.0) {
@@ -338,12 +397,13 @@ impl Session {
             FromExecutor::Position(..) | FromExecutor::Done(_) => return,
             FromExecutor::Inline(kind) => (kind, Blob::Inline(payload)),
             FromExecutor::Written { content, bytes, hash } => {
-                let Some(file) = self.created.take() else { return };
+                let Some(file) = self.created.finish(bytes) else { return };
                 match content {
                     Content::Other(kind) => {
                         (kind, Blob::Stored(self.driver.files.keep(file, bytes, hash, None)))
                     }
                     Content::Summary(span) => {
+                        self.sealed_bytes += bytes;
                         self.unsealed.iter_mut().for_each(|rest| rest.start = span.end);
                         let file = self.driver.files.keep(
                             file,
@@ -360,6 +420,7 @@ impl Session {
                 }
             }
         };
+        self.results_left -= usize::from(kind != OutputKind::Text);
         self.emit(kind.of(blob));
     }
 
@@ -393,7 +454,7 @@ impl Session {
         self.driver.with_peer(|peer| peer.task_advanced(self.grant.id, cpu, position));
     }
 
-    fn answer(&mut self, number: u64, call: Call, payload: Bytes) {
+    fn answer(&mut self, number: u64, call: Call, payload: Bytes, cost: Cost) {
         let reply = move |reply, payload: &[u8], file| {
             frame(&ToExecutor::Reply(number, reply), payload, file)
         };
@@ -409,24 +470,24 @@ impl Session {
         match call {
             Call::Open(_) | Call::OpenItem(..) | Call::Create => {
                 let (verdict, file) = self.open_or_create(&call);
-                self.send(async move { reply(verdict, &[], file) });
+                self.calls.send(cost, async move { reply(verdict, &[], file) });
             }
             Call::ReadRecording { name, in_bulk } => {
                 let recording = self.recording.clone();
-                self.send(
-                    async move { with_bytes(read_recording(recording, &name, in_bulk).await) },
-                );
+                self.calls.send(cost, async move {
+                    with_bytes(read_recording(recording, &name, in_bulk).await)
+                });
             }
-            Call::PrefetchGraph(reads) => self.send(async move {
+            Call::PrefetchGraph(reads) => self.calls.send(cost, async move {
                 driver.graphs.prefetch((id, policy), &reads, queue).await;
                 reply(Reply::Done, &[], None)
             }),
             Call::ReadGraph(reads) => {
-                self.send(async move {
+                self.calls.send(cost, async move {
                     with_bytes(driver.graphs.read((id, policy), &reads, queue).await)
                 });
             }
-            Call::WriteGraph { name } if may_write => self.send(async move {
+            Call::WriteGraph { name } if may_write => self.calls.send(cost, async move {
                 with_bytes(
                     driver
                         .graphs
@@ -435,13 +496,16 @@ impl Session {
                         .map(|()| Some(Bytes::new())),
                 )
             }),
-            Call::Publish(outcome) if may_write => self.send(async move {
-                with_bytes(
-                    driver.graphs.publish(id, policy, outcome).await.map(|()| Some(Bytes::new())),
-                )
+            Call::Publish(outcome) if may_write => self.calls.send(cost, async move {
+                with_bytes(match driver.graphs.publish((id, policy), outcome).await {
+                    Ok(()) => Ok(Some(Bytes::new())),
+                    Err(Failure::Graph(_)) => Ok(None),
+                    Err(failure) => Err(failure.to_string()),
+                })
             }),
             Call::WriteGraph { .. } | Call::Publish(_) => {
-                self.send(async move { with_bytes(Err("only linking may write".into())) });
+                self.calls
+                    .send(cost, async move { with_bytes(Err("only linking may write".into())) });
             }
         }
     }
@@ -454,18 +518,13 @@ impl Session {
             return (Reply::Item(range.clone()), copy);
         }
         let (Call::Open(file) | Call::OpenItem(file, _)) = call else {
-            self.driver.graphs.reads.cache.give_way();
-            let created = self.driver.files.create().and_then(|file| Ok((file.try_clone()?, file)));
-            return match created {
-                Ok((theirs, ours)) => {
-                    self.created = Some(ours);
-                    (Reply::Done, Some(theirs))
-                }
+            return match self.driver.create_file().and_then(|file| self.created.begin(file)) {
+                Ok(file) => (Reply::Done, Some(file)),
                 Err(error) => (Reply::Failed(error.to_string()), None),
             };
         };
         let opened = match self.inputs.files.get(&(file.node.0, file.id.0)) {
-            Some(copy) => reopen(copy).ok().map(|copy| (copy, false)),
+            Some(copy) => copy.open().ok().map(|copy| (copy, false)),
             None if file.node == self.driver.id && self.inputs.local.contains(&file.id) => {
                 self.driver.files.get(file.id)
             }
@@ -476,16 +535,6 @@ impl Session {
             Some((file, false)) => (Reply::Done, Some(file)),
             None => (Reply::NotFound, None),
         }
-    }
-
-    /// A suspended executor reads nothing, so no frame is waited for.
-    fn send(&mut self, frame: impl Future<Output = Frame> + Send + 'static) {
-        let (executor, fetching) = (self.executor.clone(), self.fetching.clone());
-        self.calls.spawn(async move {
-            let frame = frame.await;
-            drop(fetching);
-            _ = executor.send(frame).await;
-        });
     }
 }
 
@@ -521,7 +570,7 @@ async fn gather_inputs(
     let mut offset = 0;
     while let Some((key, item)) = items.try_next().await? {
         let range = offset..offset + item.len();
-        let file = inputs.item_file.take().map_or_else(|| driver.files.create(), Ok)?;
+        let file = inputs.item_file.take().map_or_else(|| driver.create_file(), Ok)?;
         inputs.item_file = Some(write_at(file, item.into(), offset as u64).await?);
         offset = range.end;
         inputs.items.insert(key, range);
@@ -534,16 +583,15 @@ async fn write_at(file: File, bytes: Bytes, offset: u64) -> io::Result<File> {
     tokio::task::spawn_blocking(write).await.map_err(io::Error::other)?
 }
 
-async fn copy(driver: Arc<Driver>, file: Stored) -> Result<((u64, u64), File), TaskError> {
-    driver.graphs.reads.cache.give_way();
-    let (mut copy, mut offset) = (driver.files.create()?, 0);
-    let mut pieces = pin!(driver.read_file(file));
+async fn copy(driver: Arc<Driver>, file: Stored) -> Result<((u64, u64), Temporary), TaskError> {
+    let (mut copy, mut offset) = (driver.create_file()?, 0);
+    let mut pieces = pin!(driver.clone().read_file(file));
     while let Some(piece) = pieces.try_next().await? {
         let at = offset;
         offset += piece.len() as u64;
         copy = write_at(copy, piece, at).await?;
     }
-    Ok(((file.node.0, file.id.0), copy))
+    Ok(((file.node.0, file.id.0), driver.files.hold(copy)))
 }
 
 async fn read_recording(

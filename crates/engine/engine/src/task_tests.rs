@@ -1,22 +1,25 @@
 //! What the front does with an executor that a guest has taken over, and how it reads a task's items.
 
-use std::{io::Write, time::Duration};
+use std::{fs::File, io::Write, path::Path, sync::Arc, time::Duration};
 
 use contrail_executor::{Channel, Frame};
 use contrail_machine::{InstructionCount, Span};
-use contrail_query::{Query, Range, Selector, Term};
-use contrail_recording::{Options, RecordingId, TrafficReader, record_in_memory};
-use contrail_scheduler::{BlobId, Failure, OutputKind, Phase, Position, TICK, TaskError};
+use contrail_query::{Policy, Query, Range, Selector, Term};
+use contrail_recording::{
+    Lineage, Options, Recording, RecordingId, TrafficReader, record_in_memory,
+};
+use contrail_scheduler::{BlobId, Failure, OutputKind, Phase, Position, TICK, TaskError, Work};
 use contrail_testkit::Guest;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 
 use crate::{
-    Config, Engine, Launcher, QueryId, Source,
+    Config, Engine, Launcher, Library, Local, NodeId, QueryId, Source, Trust,
     files::PIECE_BYTES,
     lock,
     protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
 };
 
+const MEMORY_BYTES: u64 = 4 << 30;
 /// A chunk of another recording, such as a node's cache holds.
 const FOREIGN_CHUNK: &str =
     "chunks/0000000000000000000000000000000000000000000000000000000000000000";
@@ -45,6 +48,11 @@ fn call(channel: &Channel, call: Call) -> Option<Reply> {
     }
 }
 
+fn create(channel: &Channel) -> Option<File> {
+    tell(channel, &FromExecutor::Call(0, Call::Create));
+    std::iter::from_fn(|| channel.receive()).find_map(|frame| frame.file)
+}
+
 fn write_empty_summary(channel: &Channel, span: Span, bytes: u64) -> Option<String> {
     call(channel, Call::Create)?;
     tell(channel, &FromExecutor::Written { content: Content::Summary(span), bytes, hash: 0 })
@@ -55,28 +63,44 @@ async fn engine_with(executor: fn(Channel)) -> (RecordingId, Engine) {
 }
 
 async fn engine_launching(launcher: Launcher) -> (RecordingId, Engine) {
-    let guest = Guest::random(1, 20_000);
+    let recording = recording(1);
+    recording.store().put(&FOREIGN_CHUNK.into(), "secret".into()).await.unwrap();
+    (recording.id(), Engine::local(config(launcher), recording, None).unwrap())
+}
+
+pub(crate) fn recording(seed: u64) -> Recording {
+    let guest = Guest::random(seed, 20_000);
     let mut traffic = TrafficReader::new(&guest.traffic[..]).unwrap();
     let messages = std::iter::from_fn(|| traffic.read_message().unwrap());
-    let recording = record_in_memory(&guest.elf, messages, &Options::default()).unwrap();
-    recording.store().put(&FOREIGN_CHUNK.into(), "secret".into()).await.unwrap();
-    let config = Config {
+    record_in_memory(&guest.elf, messages, &Options::default()).unwrap()
+}
+
+pub(crate) fn config(launcher: Launcher) -> Config {
+    Config {
         cores: 1,
-        memory_bytes: 1 << 40,
+        memory_bytes: MEMORY_BYTES,
         cache: None,
         cache_bytes: 0,
         graph_cache_bytes: 0,
+        trust: Trust::AnyWriter,
         cores_per_query: 1,
         epoch_instructions: None,
         launcher,
-    };
-    (recording.id(), Engine::local(config, recording, None).unwrap())
+    }
 }
 
 async fn failure_under(executor: fn(Channel)) -> Failure {
     let (id, engine) = engine_with(executor).await;
+    failure_of(&engine, id).await
+}
+
+async fn failure_of(engine: &Engine, id: RecordingId) -> Failure {
     let ask = async {
-        engine.admit(QueryId(0), id, Query::default(), Source::Replay).await?.next().await
+        engine
+            .admit(QueryId(rand::random()), id, Query::default(), Source::Replay)
+            .await?
+            .next()
+            .await
     };
     // The limit only turns a hang into a failure.
     tokio::time::timeout(Duration::from_secs(60), ask).await.unwrap().unwrap_err()
@@ -95,7 +119,16 @@ async fn an_executor_reads_no_chunk_that_its_recording_does_not_name() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_executor_that_lies_fails_its_own_query_and_nothing_else() {
-    let liars: [fn(Channel); 6] = [
+    let liars: [fn(Channel); 8] = [
+        |it| serve(&it, |channel, _| create(channel).and(create(channel)).and(None)),
+        |it| {
+            serve(&it, |channel, order| {
+                let (content, bytes) =
+                    (Content::Summary(order.task.work.span()?), 8 * MEMORY_BYTES);
+                create(channel)?.set_len(bytes).ok()?;
+                tell(channel, &FromExecutor::Written { content, bytes, hash: 0 })
+            })
+        },
         |it| serve(&it, |channel, _| tell(channel, &FromExecutor::Verified(BlobId(0)))),
         |it| serve(&it, |channel, _| tell(channel, &FromExecutor::Inline(OutputKind::Text))),
         |it| serve(&it, |channel, _| write_empty_summary(channel, Span::new(9, 3), 0)),
@@ -142,18 +175,23 @@ async fn an_executor_that_does_not_take_all_of_its_order_can_still_be_ended() {
     tokio::time::timeout(Duration::from_secs(60), await_tasks(0)).await.unwrap();
 }
 
-/// Each executor sends the calls, and then neither runs nor reads. Returns once there is a second.
-async fn await_replacement_after(calls: impl Iterator<Item = Call>) {
+/// Each executor sends the bytes, and then neither runs nor reads. In `folder` it adds a line to
+/// `starts` before, and makes `sent` after.
+async fn engine_sending(bytes: Vec<u8>, folder: &Path) -> (RecordingId, Engine) {
+    std::fs::write(folder.join("frames"), bytes).unwrap();
+    let script = "cd $0; echo >> starts; /bin/cat frames >&0 && echo > sent; exec /bin/sleep 600";
+    let arguments = vec!["-c".into(), script.into(), folder.into()];
+    engine_launching(Launcher::Process { program: "/bin/sh".into(), arguments }).await
+}
+
+/// Returns once there is a second executor, and says whether the front took all calls of the first.
+async fn await_replacement_after(calls: impl Iterator<Item = Call>) -> bool {
     let folder = tempfile::tempdir().unwrap();
     let frames = calls.flat_map(|call| {
         let bytes = frame(&FromExecutor::Call(0, call), &[], None).bytes;
         [&bytes.len().to_ne_bytes()[..], &bytes].concat()
     });
-    std::fs::write(folder.path().join("frames"), Vec::from_iter(frames)).unwrap();
-    let script = "cd $0; echo >> starts; /bin/cat frames >&0; exec /bin/sleep 600";
-    let arguments = vec!["-c".into(), script.into(), folder.path().into()];
-    let (id, engine) =
-        engine_launching(Launcher::Process { program: "/bin/sh".into(), arguments }).await;
+    let (id, engine) = engine_sending(frames.collect(), folder.path()).await;
     let _run = engine.admit(QueryId(0), id, Query::default(), Source::Replay).await.unwrap();
     let is_replaced = async {
         while std::fs::read(folder.path().join("starts")).unwrap_or_default().len() < 2 {
@@ -163,6 +201,7 @@ async fn await_replacement_after(calls: impl Iterator<Item = Call>) {
     // The limit only turns a hang into a failure.
     tokio::time::timeout(Duration::from_secs(60), is_replaced).await.expect("it is replaced");
     engine.shut_down().await;
+    folder.path().join("sent").exists()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -175,6 +214,111 @@ async fn a_frozen_executor_is_replaced_on_a_machine_with_no_peers() {
 async fn a_frozen_executor_is_replaced_while_replies_are_on_their_way() {
     let read = |_| Call::ReadRecording { name: FOREIGN_CHUNK.into(), in_bulk: false };
     await_replacement_after((0..2_000).map(read)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_front_takes_only_so_many_calls_whose_replies_are_not_read() {
+    let read = |_| Call::ReadRecording { name: FOREIGN_CHUNK.into(), in_bulk: false };
+    assert!(!await_replacement_after((0..200_000).map(read)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frame_that_is_longer_than_its_executors_memory_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let (id, engine) = engine_sending(MEMORY_BYTES.to_ne_bytes().into(), folder.path()).await;
+    assert!(matches!(failure_of(&engine, id).await, Failure::Crashed(_)));
+}
+
+struct TwoRecordings([Recording; 2]);
+
+#[async_trait::async_trait]
+impl Library for TwoRecordings {
+    async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
+        Ok(self.0.iter().find(|recording| recording.id() == id).unwrap().clone())
+    }
+
+    async fn lineage(&self, _: RecordingId) -> Option<Lineage> {
+        None
+    }
+
+    fn graph_store(&self, _: RecordingId) -> Option<Arc<dyn ObjectStore>> {
+        None
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_executor_is_given_the_tasks_of_only_one_run() {
+    let count_runs = |channel: Channel| {
+        let mut runs = std::collections::BTreeSet::new();
+        while let Some(received) = channel.receive() {
+            if let Some((ToExecutor::Run(order), _)) = parse(&received.bytes) {
+                runs.insert(order.job.series.run);
+                let report = Failure::Recording(runs.len().to_string());
+                tell(&channel, &FromExecutor::Done(Err(report.into())));
+            }
+        }
+    };
+    let library = Arc::new(TwoRecordings([1, 2].map(recording)));
+    let transport = Arc::new(Local { recording: recording(1), graph_store: None });
+    let config = config(Launcher::Thread(count_runs));
+    let engine = Engine::start(NodeId(0), config, library.clone(), transport).unwrap();
+    for recording in library.0.iter().cycle().take(4) {
+        assert_eq!(failure_of(&engine, recording.id()).await, Failure::Recording("1".into()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_executor_that_adds_to_a_file_which_it_has_handed_over_is_ended() {
+    let executor = |channel| {
+        serve(&channel, |channel, order| {
+            let (mut file, start) = (create(channel)?, order.task.work.span()?.start.0);
+            let content = Content::Summary(Span::new(start, start + 1));
+            tell(channel, &FromExecutor::Written { content, bytes: 0, hash: 0 });
+            // The reply shows that the front has taken the file.
+            call(channel, Call::ReadRecording { name: String::new(), in_bulk: false })?;
+            file.write_all(b"more").ok().and(None)
+        })
+    };
+    let expected = Failure::Crashed("its executor wrote more than it may".into());
+    assert_eq!(failure_under(executor).await, expected);
+}
+
+/// Passes each task on to a real executor, but dies when it is to read the graph.
+fn crash_on_graphs(front: Channel) {
+    let (real, runtime) = (Launcher::Thread(crate::serve), tokio::runtime::Runtime::new().unwrap());
+    let real = runtime.block_on(async { real.spawn().unwrap() });
+    let (sender, receiver) = (front.clone(), real.clone());
+    runtime.spawn(async move {
+        while let Some(frame) = receiver.receive().await {
+            _ = tokio::task::block_in_place(|| sender.send(frame));
+        }
+    });
+    while let Some(frame) = front.receive() {
+        if let Some((ToExecutor::Run(order), _)) = parse(&frame.bytes)
+            && matches!(order.task.work, Work::Read { .. })
+        {
+            return;
+        }
+        _ = runtime.block_on(real.send(frame));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_graph_whose_reader_keeps_crashing_costs_only_time() {
+    let (recording, store) = (recording(1), Arc::new(InMemory::new()));
+    let (id, config) = (recording.id(), config(Launcher::Thread(crash_on_graphs)));
+    let engine = Engine::local(config, recording, Some(store)).unwrap();
+    engine.admit_link(QueryId(0), id, Policy::Data).await.unwrap().next().await.unwrap();
+    let mut answers = Vec::new();
+    for (number, source) in [(1, Source::Replay), (2, Source::GraphIfLinked)] {
+        let mut run = engine.admit(QueryId(number), id, Query::default(), source).await.unwrap();
+        let mut text = Vec::new();
+        while let Some(more) = run.next().await.unwrap() {
+            text.extend(more);
+        }
+        answers.push(text);
+    }
+    assert!(!answers[0].is_empty() && answers[0] == answers[1]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

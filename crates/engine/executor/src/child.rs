@@ -100,6 +100,6 @@ impl Channel {
 
     /// `None` once the front has gone.
     pub fn receive(&self) -> Option<Frame> {
-        lock(&self.0.incoming).read(self.0.socket.as_fd()).ok()
+        lock(&self.0.incoming).read(self.0.socket.as_fd(), u64::MAX).ok()
     }
 }

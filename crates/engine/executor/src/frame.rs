@@ -74,12 +74,15 @@ impl Outgoing {
 }
 
 impl Incoming {
-    pub(crate) fn read(&mut self, socket: BorrowedFd<'_>) -> io::Result<Frame> {
+    /// A frame of more than `bytes_max` is [`io::ErrorKind::InvalidData`].
+    pub(crate) fn read(&mut self, socket: BorrowedFd<'_>, bytes_max: u64) -> io::Result<Frame> {
         while self.received < HEADER_BYTES {
             self.received += receive(socket, &mut self.header[self.received..], &mut self.file)?;
         }
         let len = u64::from_ne_bytes(self.header) as usize;
-        if self.body.len() != len {
+        if len as u64 > bytes_max {
+            return Err(io::ErrorKind::InvalidData.into());
+        } else if self.body.len() != len {
             // Zeroed memory costs nothing until it is written, so a false length does no harm.
             self.body = bytemuck::try_zeroed_vec(len).map_err(|()| io::ErrorKind::OutOfMemory)?;
         }

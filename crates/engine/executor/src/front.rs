@@ -7,7 +7,10 @@ use std::{
     os::{fd::AsFd, unix::net::UnixStream},
     panic,
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     thread,
 };
 
@@ -51,6 +54,8 @@ struct Handle {
     /// What a cancelled `send` left unfinished.
     outgoing: Mutex<Option<Outgoing>>,
     incoming: Mutex<Incoming>,
+    /// Its limit on memory, since it cannot have a longer frame to send.
+    frame_bytes_max: AtomicU64,
     /// `None` for a thread.
     process: Option<Arc<Process>>,
     exit: watch::Sender<Option<Exit>>,
@@ -83,7 +88,15 @@ impl Launcher {
             }
         };
         let (outgoing, incoming) = Default::default();
-        Ok(Executor(Arc::new(Handle { socket, outgoing, incoming, process, exit })))
+        let frame_bytes_max = AtomicU64::new(u64::MAX);
+        Ok(Executor(Arc::new(Handle {
+            socket,
+            outgoing,
+            incoming,
+            frame_bytes_max,
+            process,
+            exit,
+        })))
     }
 }
 
@@ -135,9 +148,13 @@ impl Executor {
     /// `None` once the executor has ended and all its frames have been received; [`Executor::exit`]
     /// then tells why. Cancelling the call loses nothing.
     pub async fn receive(&self) -> Option<Frame> {
-        let Handle { socket, incoming, .. } = &*self.0;
+        let Handle { socket, incoming, frame_bytes_max, exit, .. } = &*self.0;
         let mut incoming = incoming.lock().await;
-        let frame = socket.async_io(Interest::READABLE, || incoming.read(socket.as_fd())).await;
+        let read = || incoming.read(socket.as_fd(), frame_bytes_max.load(Relaxed));
+        let frame = socket.async_io(Interest::READABLE, read).await;
+        if frame.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            report(exit, Exit::Crashed("it sent a frame that is longer than its memory".into()));
+        }
         // An executor is of no use once its channel has failed.
         frame.inspect_err(|_| self.kill()).ok()
     }
@@ -165,6 +182,7 @@ impl Executor {
     /// Limits [`Usage::resident_bytes`]. It applies at once, so an executor that already holds more
     /// is stopped: let it call [`crate::release_memory`] before its limit is lowered.
     pub fn set_memory_limit(&self, bytes: u64) {
+        self.0.frame_bytes_max.store(bytes, Relaxed);
         self.0.process.iter().for_each(|process| process.set_memory_limit(bytes));
     }
 

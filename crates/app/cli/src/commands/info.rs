@@ -73,9 +73,11 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn local_graphs(target: &Target) -> anyhow::Result<Vec<Graph>> {
     let mut graphs = Vec::new();
-    if let Some(store) = target.graph_store(&target.open().await?) {
+    let recording = target.open().await?;
+    if let Some(store) = target.graph_store(&recording) {
         for policy in Policy::ALL {
-            let state = contrail_engine::GraphState::read(&*store, policy).await?;
+            let (key, trust) = ((recording.id(), policy), contrail_engine::Trust::ThisUser);
+            let state = contrail_engine::GraphState::read(&*store, key, trust).await?;
             graphs.push(describe_graph(policy, state));
         }
     }

@@ -81,6 +81,59 @@ fn the_graph_of_another_recording_changes_no_answer() {
 }
 
 #[test]
+fn a_graph_in_the_place_of_another_recordings_or_policys_changes_no_answer() {
+    let folder = two_recordings();
+    folder.ok("contrail link rec-1 && contrail link rec-2");
+    for (from, policy) in [("rec-1", "data"), ("rec-2", "copy")] {
+        let copy = format!(
+            "cp -r rec-2 moved && cd moved/derived/*/graphs && rm -r data && cp -r ../../../../{from}/derived/*/graphs/data {policy}"
+        );
+        folder.ok(&format!("rm -rf moved && {copy}"));
+        folder.write("q.json", format!(r#"{{"policy": "{policy}"}}"#));
+        let expected = folder.ok("contrail query moved --spec q.json --sequential");
+        assert!(folder.ok("contrail query moved --spec q.json") == expected, "{from}, {policy}");
+        assert!(!folder.ok("contrail info moved").contains("linked"));
+    }
+}
+
+/// Whoever else makes them can put in any ID, policy and hash.
+#[test]
+fn graphs_and_cached_summaries_are_believed_only_by_the_user_who_made_them() {
+    let folder = Folder::new();
+    folder.ok("contrail generate routing --instructions 1e6 --out rec && mkdir temporary");
+    folder.write("q.json", WIDE);
+    let as_user = |home: &str, command: &str| {
+        let user = format!("unset XDG_STATE_HOME; export HOME={home} TMPDIR=$PWD/temporary");
+        folder.ok(&format!("{user}; contrail {command} --jobs 2 --trace trace.json"));
+        folder.ok("cat trace.json")
+    };
+    let replays = |home, options| {
+        as_user(home, &format!("query rec --spec q.json {options}")).contains("\"replay\"")
+    };
+    // The last has no home that could be written to.
+    for (maker, other) in [("$PWD/ann", "$PWD/bob"), ("/dev/null", "$PWD/ann")] {
+        as_user(maker, "link rec");
+        assert_eq!([other, maker].map(|user| replays(user, "")), [true, false], "{maker}");
+        let cached = [maker, maker, other].map(|user| replays(user, "--cold --cache cache"));
+        assert_eq!(cached, [true, false, true], "{maker}");
+    }
+}
+
+#[test]
+fn a_run_of_no_instructions_is_linked() {
+    let mut elf = contrail_testkit::echo_elf(1);
+    let word = |at: usize| u32::from_le_bytes(elf[at..at + 4].try_into().unwrap()) as usize;
+    let (entry, segment) = (word(24), word(28));
+    let first_instruction = word(segment + 4) + entry - word(segment + 8);
+    elf[first_instruction..][..4].fill(0);
+    let folder = Folder::with_guest(&Guest { elf, traffic: b"TRAFFIC1".to_vec() });
+    folder.ok("contrail record guest.elf --traffic traffic.bin --out rec");
+    assert!(folder.ok("contrail link rec --jobs 1").starts_with("data: linked"));
+    assert!(folder.ok("contrail info rec").contains("data: linked"));
+    assert_eq!(folder.ok("echo {} | contrail query rec --spec -"), "");
+}
+
+#[test]
 fn linking_follows_no_symbolic_link_out_of_the_recording() {
     let folder = two_recordings();
     folder.ok("contrail link rec-1 && mkdir home && echo precious > home/file");

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Command, Output, Stdio},
 };
 
@@ -48,6 +48,7 @@ impl Folder {
             .args(["-o", "pipefail", "-c"])
             .arg(format!("contrail() {{ \"$PROGRAM\" \"$@\"; }}; {script}"))
             .env("PROGRAM", env!("CARGO_BIN_EXE_contrail"))
+            .env("XDG_STATE_HOME", Path::new(env!("CARGO_TARGET_TMPDIR")).join("state"))
             .env_remove("CONTRAIL_CACHE")
             .env_remove("CONTRAIL_CLUSTER")
             .current_dir(self.0.path())

@@ -148,6 +148,35 @@ fn a_cache_spares_the_next_process_its_replay() {
     assert!(!folder.path("none").exists());
 }
 
+#[test]
+fn a_cache_deletes_only_what_an_edition_of_the_program_has_put_there() {
+    let folder = generated("routing", "1e6");
+    let run = "5e".repeat(32);
+    let outdated = format!("0123456789ab-{run}-data-0-0-0-1000-1f.summary");
+    let copy = outdated.replace(".summary", " (copy).summary");
+    let users = ["notes.summary", "2026-03-02-routing-7-1-2-3.summary", &copy];
+    folder.ok("mkdir cache");
+    let names = users.into_iter().chain([&*outdated]);
+    names.for_each(|name| folder.write(&format!("cache/{name}"), "text"));
+    bench(&folder, "--only engine --cache cache --jobs 1");
+    let exists = |name: &str| folder.path("cache").join(name).exists();
+    assert_eq!((users.map(exists), exists(&outdated)), ([true; 3], false));
+}
+
+#[test]
+fn a_job_may_have_more_files_than_the_process_has_descriptors() {
+    let folder = generated("routing", "4e6");
+    folder.write("q.json", r#"{"grain": "event"}"#);
+    let expected = folder.ok("contrail query rec --spec q.json --sequential");
+    folder.ok("mkdir temporary");
+    for command in ["query rec --spec q.json", "link rec"] {
+        let limited = "ulimit -n 256; TMPDIR=$PWD/temporary contrail";
+        folder.ok(&format!("{limited} {command} --jobs 2 --epoch-instructions 10000"));
+        assert_eq!(folder.ok("find temporary -name 'contrail-overflow-*'"), "");
+    }
+    assert!(folder.ok("contrail query rec --spec q.json") == expected);
+}
+
 /// It is echoed, so it is an input and an output, each beyond one core's share of the memory.
 #[test]
 fn a_huge_event_borrows_the_memory_of_other_cores_or_is_refused() {

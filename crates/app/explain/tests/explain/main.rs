@@ -6,7 +6,7 @@ mod witness;
 use std::sync::Arc;
 
 use contrail_api::{Big, Explanation, ExplanationRequest, Place, StepKind};
-use contrail_engine::{Config, Engine, Failure, QueryId};
+use contrail_engine::{Config, Engine, Failure, QueryId, Trust};
 use contrail_explain::{Error, Explainer};
 use contrail_machine::Event;
 use contrail_query::{Policy, Query, Row};
@@ -47,6 +47,7 @@ impl Bench {
             cache: None,
             cache_bytes: 0,
             graph_cache_bytes: 0,
+            trust: Trust::AnyWriter,
             cores_per_query: 3,
             epoch_instructions: Some(stride),
             launcher: contrail_engine::Launcher::Thread(|channel| {

@@ -429,7 +429,10 @@ impl Coordinator {
 impl From<Failure> for Stop {
     fn from(failure: Failure) -> Stop {
         match failure {
-            Failure::Busy | Failure::Unavailable(_) => Stop::TransientFailure(explain(failure)),
+            // Only a link fails for its graph, and its next attempt makes all of that anew.
+            Failure::Busy | Failure::Unavailable(_) | Failure::Graph(_) => {
+                Stop::TransientFailure(explain(failure))
+            }
             Failure::Superseded => Stop::LetGo,
             _ => Stop::Failed(explain(failure)),
         }

@@ -203,7 +203,7 @@ fn lost(reason: impl std::fmt::Display) -> ApiError {
 mod tests {
     use std::fmt::Write;
 
-    use contrail_engine::{Config, Launcher};
+    use contrail_engine::{Config, Launcher, Trust};
     use contrail_machine::{Channel, Time};
     use contrail_query::Query;
     use contrail_recording::{Message, Options, record_in_memory};
@@ -230,6 +230,7 @@ mod tests {
             cache: None,
             cache_bytes: 0,
             graph_cache_bytes: 0,
+            trust: Trust::AnyWriter,
             cores_per_query: 2,
             epoch_instructions: None,
             launcher: Launcher::Thread(contrail_engine::serve),

@@ -16,12 +16,11 @@ use contrail_scheduler::{
 };
 use contrail_summary::Summary;
 use futures::{StreamExt, executor::block_on, stream};
-use twox_hash::XxHash3_128;
 
 use super::front::{Front, Response};
 use crate::{
     files::PIECE_BYTES,
-    protocol::{Call, Content, FromExecutor, Order, Reply, hash},
+    protocol::{Call, Content, FromExecutor, Hasher, Order, Reply},
 };
 
 pub(super) struct TaskHost<'a> {
@@ -34,7 +33,7 @@ pub(super) struct TaskHost<'a> {
 /// Hashes and counts what it writes.
 struct FileWriter {
     file: File,
-    hasher: XxHash3_128,
+    hasher: Hasher,
     bytes: u64,
 }
 
@@ -63,26 +62,30 @@ impl<'a> TaskHost<'a> {
             Response { reply: Reply::Failed(reason), .. } => return Err(io::Error::other(reason)),
             _ => return Err(io::Error::other("there is no descriptor for it")),
         };
-        let mut writer = FileWriter { file, hasher: XxHash3_128::new(), bytes: 0 };
+        let hasher = Hasher::new(self.order, matches!(content, Content::Summary(_)));
+        let mut writer = FileWriter { file, hasher, bytes: 0 };
         write(&mut writer)?;
-        let (bytes, hash) = (writer.bytes, writer.hasher.finish_128());
+        let (bytes, hash) = (writer.bytes, writer.hasher.finish());
+        drop(writer);
         self.front.tell(&FromExecutor::Written { content, bytes, hash }, &[]);
         Ok(bytes)
     }
 
-    /// A file that this node wrote, and that has not left the page cache since, needs no check.
-    fn map(&self, stored: Stored, may_trust: bool) -> Result<Bytes, TaskError> {
+    /// A summary that this node wrote, and that has not left the page cache since, needs no check.
+    fn map(&self, stored: Stored, is_summary: bool) -> Result<Bytes, TaskError> {
         let Response { reply, file, .. } = block_on(self.front.call(Call::Open(stored), &[]));
         let bytes = file.and_then(|file| map(&file).ok());
         let bytes = bytes
             .filter(|bytes| bytes.len() as u64 == stored.bytes)
             .ok_or(TaskError::Missing(stored))?;
         let is_trusted = matches!(reply, Reply::TrustedFile);
-        if !(may_trust && is_trusted && is_resident(&bytes)) {
-            if hash(&bytes) != stored.hash {
+        if !(is_summary && is_trusted && is_resident(&bytes)) {
+            let mut hasher = Hasher::new(self.order, is_summary);
+            hasher.update(&bytes);
+            if hasher.finish() != stored.hash {
                 return Err(TaskError::Missing(stored));
             }
-            if may_trust && !is_trusted {
+            if is_summary && !is_trusted {
                 self.front.tell(&FromExecutor::Verified(stored.id), &[]);
             }
         }
@@ -140,6 +143,7 @@ impl Host for TaskHost<'_> {
     fn publish(&self, outcome: LinkOutcome) -> Result<(), TaskError> {
         match block_on(self.front.call(Call::Publish(outcome), &[])).reply {
             Reply::Failed(reason) => Err(Failure::Unavailable(reason).into()),
+            Reply::NotFound => Err(Failure::Graph("some of it has been deleted".into()).into()),
             _ => Ok(()),
         }
     }
@@ -218,7 +222,7 @@ impl Write for FileWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         // A piece of this size is still in the processor's cache when the kernel copies it.
         let piece = &bytes[..bytes.len().min(256 << 10)];
-        self.hasher.write(piece);
+        self.hasher.update(piece);
         self.file.write_all(piece)?;
         self.bytes += piece.len() as u64;
         Ok(piece.len())

@@ -5,7 +5,7 @@ mod questions;
 
 use std::sync::Arc;
 
-use contrail_engine::{Config, Engine, GraphState, Launcher, QueryId, Source};
+use contrail_engine::{Config, Engine, GraphState, Launcher, QueryId, Source, Trust};
 use contrail_query::{Policy, Query, canonical_text};
 use contrail_recording::{Options, Recording, TrafficReader, record_in_memory};
 use contrail_testkit::{FUNNEL_HALF, Guest, funnel_elf, random_query};
@@ -25,6 +25,7 @@ fn config(cores: u32, epoch_instructions: Option<u64>) -> Config {
         cache: None,
         cache_bytes: 0,
         graph_cache_bytes: 1 << 20,
+        trust: Trust::AnyWriter,
         cores_per_query: 800,
         epoch_instructions,
         launcher: Launcher::Thread(contrail_engine::serve),
@@ -196,6 +197,19 @@ fn saved_summaries_spare_a_replay_and_damaged_ones_are_made_again() {
     }
     assert_eq!(instructions_logged(), cold);
     assert_eq!(instructions_logged(), 0);
+
+    // A summary under the name of another passes the hash in that name, if that is changed to fit.
+    let files = saved();
+    let fields = |file: &std::path::Path| {
+        Vec::from_iter(file.to_str().unwrap().rsplitn(3, '-').map(str::to_owned))
+    };
+    for (file, next) in files.iter().zip(files.iter().cycle().skip(1)) {
+        let ([seal, hash, _], [.., place]) = (&fields(file)[..], &fields(next)[..]) else {
+            panic!()
+        };
+        std::fs::rename(file, format!("{place}-{hash}-{seal}")).unwrap();
+    }
+    assert_eq!(instructions_logged(), cold);
 
     // What another edition saved is sound by its hash, and must be removed unread.
     for file in saved() {

@@ -3,35 +3,30 @@
 //! Each policy of a recording has a folder. Its object `state` is written last, and names the
 //! manifest or says that the graph would be too large. All else in the folder is immutable.
 
-use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
+mod publishing;
+#[cfg(test)]
+mod tests;
+
+use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use contrail_graph::{Manifest, Read};
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
-use contrail_scheduler::{Failure, LinkOutcome};
-use futures::{StreamExt, TryStreamExt, future::ready};
+use contrail_scheduler::Failure;
 use moka::future::Cache;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
-use serde::{Deserialize, Serialize};
 
 use crate::{
-    Library,
+    GraphState, Library, Trust,
     graph_cache::PageCache,
     graph_reads::{GraphReads, Queue, ReadError, Wanted},
     with_causes,
 };
 
-/// What became of linking a recording under one policy.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum GraphState {
-    Linked { manifest: String, manifest_bytes: u32, stored_bytes: u64 },
-    TooLarge { reason: String },
-}
-
 pub(crate) struct Graphs {
     library: Arc<dyn Library>,
+    trust: Trust,
     opened: Cache<Key, Arc<Graph>>,
     pub(crate) reads: Arc<GraphReads>,
 }
@@ -54,32 +49,23 @@ pub(crate) enum Lookup {
 
 type Key = (RecordingId, Policy);
 
-const STATE: &str = "state";
 /// A graph that was deleted is noticed at once by its missing blocks. This bounds only the memory.
 const OPENED_FOR: Duration = Duration::from_secs(600);
 /// No object of a graph is near this size, and an executor asks for far less at once.
 const READ_BYTES_MAX: u64 = 128 << 20;
 
-impl GraphState {
-    /// A state that cannot be understood counts as none, and is overwritten by the next linking.
-    pub async fn read(
-        store: &dyn ObjectStore,
-        policy: Policy,
-    ) -> Result<Option<GraphState>, Failure> {
-        match async { store.get(&path(policy, STATE)).await?.bytes().await }.await {
-            Ok(text) => Ok(serde_json::from_slice(&text).ok()),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(Failure::Unavailable(with_causes(&error))),
-        }
-    }
-}
-
 impl Graphs {
-    pub(crate) fn new(library: Arc<dyn Library>, memory_bytes: u64, cache: PageCache) -> Graphs {
+    pub(crate) fn new(
+        library: Arc<dyn Library>,
+        trust: Trust,
+        memory_bytes: u64,
+        cache: PageCache,
+    ) -> Graphs {
         // A decoded manifest is a few times the size of its bytes.
         let opened = Cache::builder().max_capacity(memory_bytes).time_to_idle(OPENED_FOR);
         Graphs {
             library,
+            trust,
             opened: opened.weigher(|_, graph: &Arc<Graph>| graph.bytes.saturating_mul(4)).build(),
             reads: Arc::new(GraphReads::new(cache)),
         }
@@ -96,18 +82,30 @@ impl Graphs {
             Ok(None) if self.store(id).is_ok() => return Lookup::Absent,
             _ => return Lookup::Unknown,
         };
+        match self.read_manifest((id, policy), name.clone(), bytes).await {
+            Ok(graph) => {
+                let graph = Arc::new(graph);
+                self.opened.insert((id, policy), graph.clone()).await;
+                Lookup::Linked(graph)
+            }
+            Err(Failure::Graph(_)) => {
+                self.discard(id, policy, &name).await;
+                Lookup::Absent
+            }
+            Err(_) => Lookup::Unknown,
+        }
+    }
+
+    async fn read_manifest(&self, key: Key, name: String, bytes: u32) -> Result<Graph, Failure> {
         let whole = Read { name: name.clone(), offset: 0, len: bytes, is_shared: true };
-        let Ok(encoded) = self.read((id, policy), &[whole], Queue::Narrow).await else {
-            return Lookup::Unknown;
-        };
-        let Some(manifest) = encoded.and_then(|encoded| Manifest::decode(&name, &encoded).ok())
-        else {
-            self.discard(id, policy, &name).await;
-            return Lookup::Absent;
-        };
-        let graph = Arc::new(Graph { manifest, name, bytes });
-        self.opened.insert((id, policy), graph.clone()).await;
-        Lookup::Linked(graph)
+        let encoded =
+            self.read(key, &[whole], Queue::Narrow).await.map_err(Failure::Unavailable)?;
+        let manifest = Manifest::decode(&name, &encoded.unwrap_or_default());
+        Ok(Graph {
+            manifest: manifest.map_err(|error| Failure::Graph(error.to_string()))?,
+            name,
+            bytes,
+        })
     }
 
     pub(crate) async fn read_state(
@@ -116,7 +114,7 @@ impl Graphs {
         policy: Policy,
     ) -> Result<Option<GraphState>, Failure> {
         let Ok(store) = self.store(id) else { return Ok(None) };
-        GraphState::read(&*store, policy).await
+        GraphState::read(&*store, (id, policy), self.trust).await
     }
 
     /// The bytes of the reads, one after another. `None` if an object is missing or too short.
@@ -152,49 +150,6 @@ impl Graphs {
         written.map(drop).map_err(|error| with_causes(&error))
     }
 
-    /// Makes the outcome the folder's state, unless another planner's graph is there already.
-    pub(crate) async fn publish(
-        &self,
-        id: RecordingId,
-        policy: Policy,
-        outcome: LinkOutcome,
-    ) -> Result<(), String> {
-        let (state, objects) = match outcome {
-            LinkOutcome::Linked { manifest, manifest_bytes, stored_bytes, objects } => {
-                (GraphState::Linked { manifest, manifest_bytes, stored_bytes }, objects)
-            }
-            LinkOutcome::TooLarge { reason } => (GraphState::TooLarge { reason }, Vec::new()),
-        };
-        let earlier = self.read_state(id, policy).await.map_err(|failure| failure.to_string())?;
-        if matches!(earlier, Some(GraphState::Linked { .. })) {
-            return Ok(());
-        }
-        let text = serde_json::to_vec(&state).expect("it has only plain fields");
-        self.write(id, policy, STATE, text.into()).await?;
-        let kept = objects.iter().map(String::as_str).chain([STATE]).map(|name| path(policy, name));
-        // What is left over only takes room, and goes when the recording does.
-        _ = self.delete_all_but(id, policy, kept.collect()).await;
-        Ok(())
-    }
-
-    /// Deletes the graph with this manifest, which is damaged, unless another has replaced it.
-    pub(crate) async fn discard(&self, id: RecordingId, policy: Policy, damaged: &str) {
-        tracing::warn!(recording = %id, %policy, "discarding a damaged or outdated graph");
-        self.opened.invalidate(&(id, policy)).await;
-        if let Ok(Some(GraphState::Linked { manifest, .. })) = self.read_state(id, policy).await
-            && manifest == damaged
-            && let Ok(store) = self.store(id)
-        {
-            // The other objects go when the next graph is published.
-            _ = store.delete(&path(policy, STATE)).await;
-        }
-    }
-
-    pub(crate) async fn delete(&self, id: RecordingId, policy: Policy) -> Result<(), Failure> {
-        self.opened.invalidate(&(id, policy)).await;
-        self.delete_all_but(id, policy, BTreeSet::new()).await.map_err(Failure::Unavailable)
-    }
-
     pub(crate) async fn close(&self, id: RecordingId, policy: Policy) {
         self.opened.invalidate(&(id, policy)).await;
     }
@@ -202,19 +157,6 @@ impl Graphs {
     pub(crate) fn forget_cached(&self) {
         self.opened.invalidate_all();
         self.reads.cache.clear();
-    }
-
-    async fn delete_all_but(
-        &self,
-        id: RecordingId,
-        policy: Policy,
-        kept: BTreeSet<Path>,
-    ) -> Result<(), String> {
-        let store = self.store(id)?;
-        let all = store.list(Some(&folder(policy))).map_ok(|object| object.location);
-        let unwanted = all.try_filter(move |path| ready(!kept.contains(path))).boxed();
-        let deleted = store.delete_stream(unwanted).try_for_each(|_| ready(Ok(())));
-        deleted.await.map_err(|error| with_causes(&error))
     }
 
     fn store(&self, id: RecordingId) -> Result<Arc<dyn ObjectStore>, String> {
@@ -247,6 +189,6 @@ fn folder(policy: Policy) -> Path {
 }
 
 /// A `..` in the name is escaped, so no name leads out of the folder.
-fn path(policy: Policy, name: &str) -> Path {
+pub(crate) fn path(policy: Policy, name: &str) -> Path {
     Path::from(format!("{}/{name}", folder(policy)))
 }
