@@ -82,10 +82,15 @@ const provider = (issuer: string, nodeUrl: string) =>
     ],
     pkce: { required: () => true },
     features: { deviceFlow: { enabled: true } },
-    claims: { email: ["email"], groups: ["groups"] },
+    claims: { email: ["email", "email_verified"], groups: ["groups"] },
     findAccount: (_, sub) => ({
       accountId: sub,
-      claims: () => ({ sub, email: `${sub}@example.com`, groups: GROUPS[sub] }),
+      claims: () => ({
+        sub,
+        email: `${sub}@example.com`,
+        email_verified: true,
+        groups: GROUPS[sub],
+      }),
     }),
   });
 

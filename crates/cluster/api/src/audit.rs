@@ -25,6 +25,9 @@ pub struct AuditedAction {
     /// The HTTP status, which is 403 for a refusal.
     pub status: u16,
     pub recording: Option<String>,
+    /// The claims that held the recording then. All lengths of a run have the same claim.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub claims: Vec<String>,
     pub query: Option<String>,
     /// What the request's body asked for: the start of a query, a list of readers, or a token.
     pub detail: Option<String>,
@@ -37,7 +40,10 @@ pub struct AuditFilter {
     /// Leaves out what is older.
     pub since_unix_milliseconds: Option<Big>,
     pub user: Option<String>,
+    /// Unless it has been deleted, this stands for every length of its run.
     pub recording: Option<String>,
+    /// Separated by commas. An entry fits if it has one of these, or the `recording`.
+    pub claims: Option<String>,
     /// The `next` of the page before.
     pub after: Option<String>,
 }
@@ -47,4 +53,16 @@ pub struct AuditFilter {
 pub struct AuditPage {
     pub entries: Vec<AuditEntry>,
     pub next: Option<String>,
+}
+
+impl AuditFilter {
+    pub fn fits(&self, AuditEntry { unix_milliseconds, action, .. }: &AuditEntry) -> bool {
+        let mut claims = self.claims.iter().flat_map(|claims| claims.split(','));
+        let is_about_it = (self.recording.is_none() && self.claims.is_none())
+            || (self.recording.is_some() && self.recording == action.recording)
+            || claims.any(|claim| action.claims.iter().any(|own| own == claim));
+        is_about_it
+            && unix_milliseconds.0 >= self.since_unix_milliseconds.unwrap_or_default().0
+            && self.user.as_ref().is_none_or(|user| *user == action.user)
+    }
 }

@@ -141,6 +141,11 @@ impl Catalog {
         if claims.is_empty() { Err(Error::UnknownRecording(id)) } else { Ok(claims) }
     }
 
+    /// Like [`Catalog::claims_on`], but only their folders, which takes one small read.
+    pub async fn folders_holding(&self, id: RecordingId) -> Result<Vec<UploadId>, Error> {
+        Ok(self.folders_of(id).await?.into_iter().map(|(folder, _)| folder).collect())
+    }
+
     /// The oldest claim on a recording.
     pub async fn describe(&self, id: RecordingId) -> Result<Entry, Error> {
         Ok(self.claims_on(id).await?.swap_remove(0))

@@ -4,10 +4,11 @@
 //! Administrators may read everything. Once a recording is deleted, only its user may read a query.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, QueryStatus, SavedRecording, Token};
-use contrail_catalog::Entry;
+use contrail_catalog::{Entry, UploadId};
 use contrail_engine::QueryId;
 use contrail_recording::RecordingId;
 use moka::future::Cache;
@@ -33,6 +34,8 @@ pub(crate) struct AccessControl {
     default_readers: Vec<String>,
     /// By the token's ID. A refusal is never remembered, so a new reader gets in at once.
     granted: Cache<(String, RecordingId), ()>,
+    /// The folders that hold a recording, which for a length are those of its run.
+    folders: Cache<RecordingId, Arc<[UploadId]>>,
     /// Each query's recording and user, which never change.
     queries: Cache<QueryId, (RecordingId, String)>,
 }
@@ -41,7 +44,8 @@ impl AccessControl {
     pub(crate) fn new(default_readers: Vec<String>) -> Result<AccessControl, ApiError> {
         check_readers(&default_readers)?;
         let granted = Cache::builder().max_capacity(REMEMBERED_MAX).time_to_live(TRUST_FOR).build();
-        Ok(AccessControl { default_readers, granted, queries: Cache::new(REMEMBERED_MAX) })
+        let folders = Cache::builder().max_capacity(REMEMBERED_MAX).time_to_live(TRUST_FOR).build();
+        Ok(AccessControl { default_readers, granted, folders, queries: Cache::new(REMEMBERED_MAX) })
     }
 
     /// A claim as the API shows it, with the readers that are in force.
@@ -61,6 +65,24 @@ impl Node {
             Subject::Recording(id) => Ok(id),
             Subject::Query(id) => Ok(self.origin(id).await?.0),
         }
+    }
+
+    /// Empty if there is no such recording. It may be two seconds old.
+    pub(crate) async fn folders_holding(
+        &self,
+        id: RecordingId,
+    ) -> Result<Arc<[UploadId]>, ApiError> {
+        let read = async {
+            let folders = self.storage.catalog.folders_holding(id).await.map_err(refusal)?;
+            Ok(folders.into())
+        };
+        let folders = self.access.folders.try_get_with(id, read).await;
+        let folders = folders.map_err(Arc::<ApiError>::unwrap_or_clone)?;
+        // It may be uploaded in a moment.
+        if folders.is_empty() {
+            self.access.folders.invalidate(&id).await;
+        }
+        Ok(folders)
     }
 
     pub(crate) async fn check_access(
@@ -114,13 +136,26 @@ impl Node {
         if token.administrator {
             return Ok(());
         }
-        let mut is_readable = HashMap::<String, bool>::new();
-        for claim in self.all_claims().await? {
-            *is_readable.entry(claim.id.clone()).or_default() |= may_read(token, &claim);
+        let mut grants = HashMap::<UploadId, bool>::new();
+        // A recording that has been deleted has `None`.
+        let mut is_readable = HashMap::<String, Option<bool>>::new();
+        for entry in self.storage.catalog.list().await.map_err(refusal)? {
+            let (folder, claim) = (entry.folder, self.access.show(entry));
+            grants.insert(folder, may_read(token, &claim));
+            if grants[&folder] {
+                is_readable.insert(claim.id, Some(true));
+            }
         }
-        queries.retain(|query| {
-            is_readable.get(&query.recording).copied().unwrap_or(query.user == token.user)
-        });
+        // The list has only each run's newest length.
+        for query in &*queries {
+            if !is_readable.contains_key(&query.recording) {
+                let id = query.recording.parse().expect("a status has a recording's ID");
+                let folders = self.storage.catalog.folders_holding(id).await.map_err(refusal)?;
+                let verdict = folders.iter().filter_map(|folder| grants.get(folder)).max();
+                is_readable.insert(query.recording.clone(), verdict.copied());
+            }
+        }
+        queries.retain(|query| is_readable[&query.recording].unwrap_or(query.user == token.user));
         Ok(())
     }
 

@@ -96,6 +96,7 @@ pub async fn run(
         () = http::serve(api_listener, Some(acceptor), router, client_timeout, leave) => {}
         () = node.watchdog.feed() => {}
         () = node.audit.keep_storing() => {}
+        () = node.audit.keep_settling(etcd, &node.storage.catalog) => {}
         () = node.storage.catalog.clone().keep_clean(abandoned_after, retention) => {}
         () = node.storage.shelf.clone().keep_closing_deleted() => {}
         outcome = peers => outcome.context("cannot serve other nodes")?,
@@ -104,7 +105,7 @@ pub async fn run(
         () = queries.follow_workers() => {}
         () = health.watch(etcd, &node.storage.gateways, engine) => {}
     }
-    // The node's own log has the entries too, so a stalled store does not hold the node back.
+    // The spool has the entries too, so a stalled store does not hold the node back.
     let audit = tokio::time::timeout(LEAVE_TIMEOUT / 3, node.audit.store_waiting());
     let leaving = async {
         tokio::select! {
@@ -169,7 +170,8 @@ impl Node {
         let queries = Queries::new(etcd.clone(), parts);
         let access = AccessControl::new(settings.access.default_readers.clone())
             .context("`access.default_readers`")?;
-        let audit = AuditLog::new(settings.name.clone(), Arc::new(storage.gateways.clone()));
+        let (store, spool) = (Arc::new(storage.gateways.clone()), settings.data.join("audit"));
+        let audit = AuditLog::new(settings.name.clone(), store, spool);
         let provider = settings.access.sign_on.clone().map(Provider::new).transpose()?;
         Ok(Node {
             access,

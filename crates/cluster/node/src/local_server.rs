@@ -179,6 +179,10 @@ impl Service for LocalService {
     }
 
     /// The only token is that of the user who opened the recording.
+    async fn claims_holding(&self, _: RecordingId) -> Result<Vec<String>, ApiError> {
+        Ok(Vec::new())
+    }
+
     async fn authorize(&self, _: &Token, _: Subject) -> Result<(), ApiError> {
         Ok(())
     }

@@ -27,6 +27,8 @@ pub(crate) trait Service: Send + Sync {
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError>;
     fn audit_log(&self) -> Option<&AuditLog>;
     async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError>;
+    /// For the audit log. Empty if there is no such recording.
+    async fn claims_holding(&self, id: RecordingId) -> Result<Vec<String>, ApiError>;
     /// Unless a method takes a token, its caller must have asked this first.
     async fn authorize(&self, token: &Token, subject: Subject) -> Result<(), ApiError>;
     async fn cluster(&self) -> Result<ClusterView, ApiError>;
@@ -118,6 +120,10 @@ impl Service for Node {
 
     async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError> {
         Node::recording_of(self, subject).await
+    }
+
+    async fn claims_holding(&self, id: RecordingId) -> Result<Vec<String>, ApiError> {
+        Ok(self.folders_holding(id).await?.iter().map(ToString::to_string).collect())
     }
 
     async fn authorize(&self, token: &Token, subject: Subject) -> Result<(), ApiError> {

@@ -12,8 +12,8 @@ use contrail_settings::SignOnSettings;
 use jsonwebtoken::jwk::JwkSet;
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation};
 use reqwest::{Certificate, RequestBuilder, Url};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
@@ -24,6 +24,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const CALLS_AT_ONCE: usize = 8;
 const METADATA_KEPT_FOR: Duration = Duration::from_secs(300);
 const GROUPS_MAX: usize = 256;
+const EMAIL: &str = "email";
+const EMAIL_VERIFIED: &str = "email_verified";
 
 pub(crate) struct Provider {
     settings: SignOnSettings,
@@ -36,9 +38,17 @@ pub(crate) struct Provider {
 #[derive(Debug, PartialEq)]
 pub(crate) struct Identity {
     pub(crate) user: String,
+    /// The provider's own name for the person, which unlike an address is never given to another.
+    pub(crate) subject: Subject,
     pub(crate) groups: Vec<String>,
     pub(crate) administrator: bool,
     pub(crate) session_seconds: u64,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Subject {
+    pub(crate) issuer: String,
+    pub(crate) sub: String,
 }
 
 pub(crate) enum Redemption {
@@ -129,9 +139,10 @@ impl Provider {
         let keys = self.call(self.http.get(&metadata.jwks_uri)).await?.into_result()?;
         let mut claims = verify(&self.settings, &tokens.id_token, &keys)
             .map_err(|error| refused(format!("its ID token is not valid: {error}")))?;
-        let wanted = [&self.settings.user_claim, &self.settings.groups_claim];
+        let verified = (self.settings.user_claim == EMAIL).then_some(EMAIL_VERIFIED);
+        let wanted = [&*self.settings.user_claim, &self.settings.groups_claim];
         if let Some(endpoint) = metadata.userinfo_endpoint
-            && wanted.iter().any(|&claim| claims[claim].is_null())
+            && wanted.into_iter().chain(verified).any(|claim| claims[claim].is_null())
         {
             let request = self.http.get(endpoint).bearer_auth(tokens.access_token);
             add_user_info(&mut claims, self.call(request).await?.into_result()?)?;
@@ -200,9 +211,18 @@ fn verify(settings: &SignOnSettings, id_token: &str, keys: &JwkSet) -> anyhow::R
     Ok(jsonwebtoken::decode(id_token, &key, &validation)?.claims)
 }
 
-fn add_user_info(claims: &mut Value, info: serde_json::Map<String, Value>) -> Result<(), ApiError> {
+fn add_user_info(
+    claims: &mut Value,
+    mut info: serde_json::Map<String, Value>,
+) -> Result<(), ApiError> {
     if info.get("sub") != claims.get("sub") {
         return Err(refused("the provider describes another user than its ID token names"));
+    }
+    // An address and the word that it is verified count only if they come together.
+    if claims[EMAIL].is_null() {
+        claims[EMAIL_VERIFIED] = Value::Null;
+    } else if info.get(EMAIL) != claims.get(EMAIL) {
+        info.remove(EMAIL_VERIFIED);
     }
     for (name, value) in info {
         if claims[&name].is_null() {
@@ -215,10 +235,15 @@ fn add_user_info(claims: &mut Value, info: serde_json::Map<String, Value>) -> Re
 fn identify(settings: &SignOnSettings, claims: &Value) -> Result<Identity, ApiError> {
     let missing = || refused(format!("the provider gives no `{}`", settings.user_claim));
     let user = claims[&settings.user_claim].as_str().ok_or_else(missing)?;
-    let verified = &claims["email_verified"];
-    if settings.user_claim == "email" && (*verified == false || *verified == "false") {
-        return Err(refused(format!("the provider has not verified the address {user}")));
+    let is_verified = match &claims[EMAIL_VERIFIED] {
+        Value::Null => settings.trust_unverified_email,
+        verified => *verified == true || *verified == "true",
+    };
+    if settings.user_claim == EMAIL && !is_verified {
+        let reason = format!("the provider does not say that it has verified the address {user}");
+        return Err(refused(reason));
     }
+    let sub = claims["sub"].as_str().ok_or_else(|| refused("the provider gives no `sub`"))?;
     let groups = &claims[&settings.groups_claim];
     let groups = groups.as_array().map_or(std::slice::from_ref(groups), Vec::as_slice);
     let mut groups: Vec<String> = groups.iter().flat_map(Value::as_str).map(Into::into).collect();
@@ -229,6 +254,7 @@ fn identify(settings: &SignOnSettings, claims: &Value) -> Result<Identity, ApiEr
     groups.truncate(GROUPS_MAX);
     Ok(Identity {
         user: user.into(),
+        subject: Subject { issuer: settings.issuer.clone(), sub: sub.into() },
         groups,
         administrator,
         session_seconds: settings.session_seconds,
@@ -277,14 +303,35 @@ mod tests {
 
     #[test]
     fn groups_decide_who_gets_in_and_who_administers() {
-        let identify = |claims| identify(&settings(), &claims).map(|it| it.administrator).ok();
-        assert_eq!(identify(json!({"email": "a@b", "groups": ["staff", "sre"]})), Some(true));
-        assert_eq!(identify(json!({"email": "a@b", "groups": "staff"})), Some(false));
-        assert_eq!(identify(json!({"email": "a@b", "groups": ["sre"]})), None);
-        assert_eq!(
-            identify(json!({"email": "a@b", "groups": "staff", "email_verified": false})),
-            None
-        );
+        let identify = |groups: Value| {
+            let claims =
+                json!({"sub": "1", "email": "a@b", "email_verified": true, "groups": groups});
+            identify(&settings(), &claims).map(|it| it.administrator).ok()
+        };
+        assert_eq!(identify(json!(["staff", "sre"])), Some(true));
+        assert_eq!(identify(json!("staff")), Some(false));
+        assert_eq!(identify(json!(["sre"])), None);
         assert!(add_user_info(&mut json!({"sub": "1"}), Default::default()).is_err());
+    }
+
+    #[test]
+    fn an_address_counts_only_if_the_provider_says_that_it_is_verified() {
+        let gets_in = |settings: &SignOnSettings, verified: Value, info: Value| {
+            let mut claims =
+                json!({"sub": "1", "email": "a@b", "email_verified": verified, "groups": "staff"});
+            add_user_info(&mut claims, serde_json::from_value(info).unwrap()).unwrap();
+            identify(settings, &claims).is_ok()
+        };
+        let (usual, no_more) = (settings(), || json!({"sub": "1"}));
+        assert!(gets_in(&usual, json!(true), no_more()));
+        assert!(!gets_in(&usual, json!(false), no_more()));
+        assert!(!gets_in(&usual, Value::Null, no_more()));
+        let verifying = |email| json!({"sub": "1", "email": email, "email_verified": true});
+        assert!(gets_in(&usual, Value::Null, verifying("a@b")));
+        assert!(!gets_in(&usual, Value::Null, verifying("c@d")));
+
+        let trusting = SignOnSettings { trust_unverified_email: true, ..settings() };
+        assert!(gets_in(&trusting, Value::Null, no_more()));
+        assert!(!gets_in(&trusting, json!(false), no_more()));
     }
 }

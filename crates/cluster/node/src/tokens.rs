@@ -17,10 +17,12 @@ use contrail_settings::Secret;
 use serde::{Deserialize, Serialize};
 
 use crate::queries::unix_milliseconds;
-use crate::sign_on::Identity;
+use crate::sign_on::{Identity, Subject};
 use crate::stored::{decode, encode, unavailable};
 
 const PREFIX: &str = "/contrail/tokens/";
+/// `USER`: the [`Subject`] who first signed on under that name.
+const SUBJECTS_PREFIX: &str = "/contrail/subjects/";
 const VERSION_KEY: &str = "/contrail/tokens-version";
 /// A token is named by this many hex digits of its hash.
 const ID_LENGTH: usize = 16;
@@ -31,6 +33,7 @@ const FIRST_ADMINISTRATOR: &str = "administrator";
 const DEFAULT_VALID_SECONDS: u32 = 90 * 86_400;
 /// Signing on once more ends a user's oldest session, which bounds the table.
 const SESSIONS_PER_USER_MAX: usize = 16;
+const BINDING_ATTEMPTS_MAX: usize = 4;
 
 pub(crate) struct Tokens {
     etcd: Etcd,
@@ -100,13 +103,15 @@ impl Tokens {
     }
 
     pub(crate) async fn begin_session(&self, identity: Identity) -> Result<IssuedToken, ApiError> {
-        let Identity { user, groups, administrator, session_seconds } = identity;
+        let Identity { user, subject, groups, administrator, session_seconds } = identity;
         if user == FIRST_ADMINISTRATOR {
             return Err(ApiError::new(
                 ErrorCode::Forbidden,
                 format!("the name {user} is reserved"),
             ));
         }
+        check_name(&user)?;
+        self.bind(&user, &subject).await?;
         let mut sessions = self.list().await?;
         sessions.retain(|token| token.signed_on && token.user == user);
         sessions.sort_by_key(|token| token.expires_unix_seconds);
@@ -118,19 +123,34 @@ impl Tokens {
         self.create(token, session_seconds, ends).await
     }
 
+    /// A name stays with one person, though the provider may give the address to another. Only a
+    /// change of provider, which is the operator's, binds names anew.
+    async fn bind(&self, user: &str, subject: &Subject) -> Result<(), ApiError> {
+        let key = format!("{SUBJECTS_PREFIX}{user}");
+        for _ in 0..BINDING_ATTEMPTS_MAX {
+            let found = self.etcd.get(&key).await.map_err(unavailable)?;
+            let bound: Option<Subject> = found.as_ref().map(decode).transpose()?;
+            if let Some(bound) = bound.filter(|bound| bound.issuer == subject.issuer) {
+                let reason = format!("cannot sign on: another account has signed on as {user}");
+                let refusal = ApiError::new(ErrorCode::Forbidden, reason);
+                return if bound == *subject { Ok(()) } else { Err(refusal) };
+            }
+            let revision = found.map_or(0, |found| found.mod_revision());
+            let write = Txn::new()
+                .when([Compare::mod_revision(&*key, CompareOp::Equal, revision)])
+                .and_then([TxnOp::put(&*key, encode(subject), None)]);
+            self.etcd.txn(write).await.map_err(unavailable)?;
+        }
+        Err(unavailable("the nodes disagree on the sign-on provider"))
+    }
+
     async fn create(
         &self,
         mut token: Token,
         valid_seconds: u64,
         other_changes: Vec<TxnOp>,
     ) -> Result<IssuedToken, ApiError> {
-        let allowed = |letter: char| letter.is_ascii_alphanumeric() || "._-+@".contains(letter);
-        if !(1..=USER_LENGTH_MAX).contains(&token.user.len()) || !token.user.chars().all(allowed) {
-            let rule = format!(
-                "a user's name is 1 to {USER_LENGTH_MAX} letters, digits, or any of . _ - + @"
-            );
-            return Err(ApiError::new(ErrorCode::MalformedRequest, rule));
-        }
+        check_name(&token.user)?;
         let secret = Secret::generate();
         token.expires_unix_seconds =
             Some((unix_milliseconds() / 1000).saturating_add(valid_seconds));
@@ -222,6 +242,46 @@ impl Entry {
     }
 }
 
+fn check_name(user: &str) -> Result<(), ApiError> {
+    let allowed = |letter: char| letter.is_ascii_alphanumeric() || "._-+@".contains(letter);
+    if !(1..=USER_LENGTH_MAX).contains(&user.len()) || !user.chars().all(allowed) {
+        let rule =
+            format!("a user's name is 1 to {USER_LENGTH_MAX} letters, digits, or any of . _ - + @");
+        return Err(ApiError::new(ErrorCode::MalformedRequest, rule));
+    }
+    Ok(())
+}
+
 fn key(id: &str) -> String {
     format!("{PREFIX}{id}")
+}
+
+#[cfg(test)]
+mod tests {
+    use contrail_launcher::testing::TestCluster;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_name_stays_with_the_account_that_first_signed_on_under_it() {
+        let cluster = tokio::task::block_in_place(|| TestCluster::etcd(1)).unwrap();
+        let settings = cluster.node_settings(0).unwrap();
+        let credentials = crate::tls::read(settings.etcd_tls()).unwrap();
+        let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap();
+        let tokens = Tokens::new(etcd, &settings.administrator_token_hash);
+        let sign_on = async |issuer: &str, sub: &str| {
+            let identity = Identity {
+                user: "ann@example.com".into(),
+                subject: Subject { issuer: issuer.into(), sub: sub.into() },
+                groups: Vec::new(),
+                administrator: false,
+                session_seconds: 60,
+            };
+            tokens.begin_session(identity).await.err().map(|error| error.code)
+        };
+        assert_eq!(sign_on("old", "1").await, None);
+        assert_eq!(sign_on("old", "2").await, Some(ErrorCode::Forbidden));
+        assert_eq!(sign_on("old", "1").await, None);
+        assert_eq!(sign_on("new", "2").await, None);
+    }
 }

@@ -24,6 +24,9 @@ pub struct SignOnSettings {
     pub scope: String,
     #[serde(default = "default_user_claim")]
     pub user_claim: String,
+    /// For a provider that never sends `email_verified`, and lets nobody choose their own address.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_unverified_email: bool,
     #[serde(default = "default_groups_claim")]
     pub groups_claim: String,
     /// Only its members may sign on.

@@ -30,7 +30,7 @@ pub const GATEWAYS_PER_NODE: usize = 4;
 pub struct NodeSettings {
     /// Unique in the cluster, and the same from one start to the next.
     pub name: String,
-    /// Holds caches only: the node may find it old or empty.
+    /// Holds caches, and audit entries that wait for the store. The node may find it old or empty.
     pub data: PathBuf,
     pub cores: u32,
     #[serde(serialize_with = "exact_size")]

@@ -1,7 +1,11 @@
 //! `contrail audit`
 
-use contrail_api::{AuditEntry, AuditFilter};
+use std::collections::BTreeSet;
+
+use contrail_api::{AuditEntry, AuditFilter, ErrorCode};
+use contrail_client::Client;
 use contrail_machine::Time;
+use contrail_recording::RecordingId;
 
 use crate::{cluster, cluster::Cluster, output, values, words};
 
@@ -14,7 +18,8 @@ pub(crate) struct Arguments {
     since: Option<Time>,
     #[arg(long)]
     user: Option<String>,
-    /// Its ID, or unless it has been deleted the start of that, or its name
+    /// Its ID, or unless it has been deleted the start of that, or its name. All lengths of a run
+    /// count as one recording
     #[arg(long)]
     recording: Option<String>,
     /// Print one JSON object for each entry
@@ -27,18 +32,45 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { since, user, mut recording, json, cluster } = arguments;
     let client = cluster.client()?;
-    if let Some(name) = &mut recording
-        && name.parse::<contrail_recording::RecordingId>().is_err()
-    {
-        *name = cluster::find_recording(&client, name).await?.to_string();
+    let mut claims = None;
+    if let Some(name) = &mut recording {
+        match name.parse() {
+            Ok(id) => claims = former_claims(&client, id).await?,
+            Err(_) => *name = cluster::find_recording(&client, name).await?.to_string(),
+        }
     }
     let since_unix_milliseconds = since.map(|time| (time.0 / NANOSECONDS_PER_MILLISECOND).into());
-    let mut filter = AuditFilter { since_unix_milliseconds, user, recording, after: None };
+    let filter = AuditFilter { since_unix_milliseconds, user, recording, claims, after: None };
+    for_each_entry(&client, filter, |entry| {
+        output::line(if json { serde_json::to_string(&entry)? } else { describe(&entry) })
+    })
+    .await
+}
+
+/// The claims that held a recording which has been deleted. Only the log itself still knows them.
+async fn former_claims(client: &Client, id: RecordingId) -> anyhow::Result<Option<String>> {
+    match client.recording(id).await {
+        Err(error) if error.code() == Some(ErrorCode::UnknownRecording) => {}
+        _ => return Ok(None),
+    }
+    let filter = AuditFilter { recording: Some(id.to_string()), ..AuditFilter::default() };
+    let mut claims = BTreeSet::new();
+    for_each_entry(client, filter, |entry| {
+        claims.extend(entry.action.claims);
+        Ok(())
+    })
+    .await?;
+    Ok(Some(Vec::from_iter(claims).join(",")))
+}
+
+async fn for_each_entry(
+    client: &Client,
+    mut filter: AuditFilter,
+    mut take: impl FnMut(AuditEntry) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     loop {
         let page = client.audit(&filter).await?;
-        for entry in &page.entries {
-            output::line(if json { serde_json::to_string(entry)? } else { describe(entry) })?;
-        }
+        page.entries.into_iter().try_for_each(&mut take)?;
         match page.next {
             Some(next) => filter.after = Some(next),
             None => return Ok(()),

@@ -221,3 +221,29 @@ async fn a_recorder_takes_up_a_new_token_and_a_new_authority() {
     recorder.talk(1).await;
     recorder.is_saved(&site, "day").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_and_queries_of_a_run_are_still_found_once_it_has_grown() {
+    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    let mut recorder = Recorder::start(&site, folder.path(), "--upload routing").await;
+    recorder.talk(1).await;
+    recorder.is_saved(&site, "routing").await;
+    let first = info(&site, "routing").await["id"].as_str().unwrap().to_owned();
+    site.ok("recordings share routing user:bob", "").await;
+    let bob = site.through_as(0, &site.token_for("bob").await.secret);
+    let query = site.client.submit(&first, &echo(1).0).await.unwrap().id;
+    assert_answer(&bob, &query, &echo(1).1).await;
+    recorder.talk(1).await;
+    recorder.is_saved(&site, "routing").await;
+    recorder.kill().await;
+    let last = info(&site, "routing").await["id"].as_str().unwrap().to_owned();
+
+    assert_eq!(bob.queries(&Default::default()).await.unwrap().queries.len(), 1);
+    let shows_read = async |recording: &str| {
+        let log = site.ok(&format!("audit --user bob --recording {recording}"), "").await;
+        log.contains(&format!("{query}/results"))
+    };
+    assert!(shows_read("routing").await);
+    site.ok("recordings delete routing", "").await;
+    assert!(shows_read(&last).await);
+}

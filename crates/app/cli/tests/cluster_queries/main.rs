@@ -7,6 +7,7 @@ mod aftermath;
 mod always_on;
 mod api;
 mod attacks;
+mod audit;
 mod commands;
 mod exactness;
 mod explanations;

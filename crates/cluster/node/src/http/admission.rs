@@ -95,6 +95,7 @@ pub(super) async fn admit(
     request.extensions_mut().insert(entry.note.clone());
 
     let handle = async {
+        entry.check_budget()?;
         if let Some(subject) = subject {
             entry.name(&*service, subject).await?;
         }
@@ -111,7 +112,7 @@ pub(super) async fn admit(
         refusal = &mut withdrawn => refusal.into_response(),
         () = sleep(HANDLER_TIMEOUT) => unavailable("the request took too long").into_response(),
     };
-    entry.note.amend(|action| action.status = response.status().as_u16());
+    entry.finish(response.status()).await;
     let (client_timeout, is_success) = (allowance.client_timeout, response.status().is_success());
     let (response, delivery) = delivery::hold_until_sent(response, (slot, allowance));
     // Nothing else can end a response that its client does not read.
@@ -138,7 +139,7 @@ fn subject_of(request: &Request) -> Result<Option<Subject>, ApiError> {
     })
 }
 
-fn pattern_of(request: &Request) -> &str {
+pub(super) fn pattern_of(request: &Request) -> &str {
     request.extensions().get::<MatchedPath>().expect("the layer is on routes").as_str()
 }
 

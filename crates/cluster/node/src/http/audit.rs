@@ -4,10 +4,13 @@ use std::sync::{Arc, Mutex};
 
 use axum::Json;
 use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode};
 use contrail_api::{ApiError, AuditFilter, AuditPage, AuditedAction, Token};
+use contrail_recording::RecordingId;
 use utoipa_axum::routes;
 
 use super::Routes;
+use super::admission::pattern_of;
 use super::extract::{Administrator, Parameters};
 use crate::Node;
 use crate::access::Subject;
@@ -17,6 +20,8 @@ use crate::service::Service;
 
 /// They show nothing of any recording, and are asked every few seconds.
 const UNAUDITED_PATHS: [&str; 3] = ["/metrics", "/v1/cluster", "/v1/cluster/load"];
+const USUAL_METHODS: [Method; 5] =
+    [Method::GET, Method::POST, Method::PUT, Method::PATCH, Method::DELETE];
 /// Stands where the client went away before its response, as in the logs of nginx.
 const CLIENT_LEFT: u16 = 499;
 
@@ -29,11 +34,31 @@ pub(super) struct PendingEntry<'a> {
     pub(super) note: AuditNote,
     log: Option<&'a AuditLog>,
     memory: Option<Permit>,
+    excess: Option<Excess>,
+}
+
+/// A request of a user whose entries have passed their part of the store. Its entry has no text that
+/// the user chose, so that a flood of them makes only a few entries, with counts.
+struct Excess {
+    /// The method and the route's pattern.
+    route: String,
+    refusal: Option<ApiError>,
 }
 
 impl AuditNote {
     pub(super) fn amend(&self, change: impl FnOnce(&mut AuditedAction)) {
         change(&mut self.0.lock().unwrap());
+    }
+
+    pub(super) async fn name_recording(
+        &self,
+        service: &dyn Service,
+        id: RecordingId,
+    ) -> Result<(), ApiError> {
+        self.amend(|action| action.recording = Some(id.to_string()));
+        let claims = service.claims_holding(id).await?;
+        self.amend(|action| action.claims = claims);
+        Ok(())
     }
 }
 
@@ -57,7 +82,23 @@ impl<'a> PendingEntry<'a> {
             status: CLIENT_LEFT,
             ..AuditedAction::default()
         };
-        Ok(PendingEntry { note: AuditNote(Arc::new(action.into())), log, memory })
+        let budget = log.filter(|_| !token.administrator).map(|log| log.check_budget(&token.user));
+        let excess = budget.and_then(Result::err).map(|refusal| Excess::of(request, refusal));
+        Ok(PendingEntry { note: AuditNote(Arc::new(action.into())), log, memory, excess })
+    }
+
+    pub(super) fn check_budget(&self) -> Result<(), ApiError> {
+        self.excess.as_ref().and_then(|excess| excess.refusal.clone()).map_or(Ok(()), Err)
+    }
+
+    /// Call this before the response leaves.
+    pub(super) async fn finish(self, status: StatusCode) {
+        self.note.amend(|action| action.status = status.as_u16());
+        let log = self.log;
+        drop(self);
+        if let Some(log) = log {
+            log.confirm().await;
+        }
     }
 
     pub(super) async fn name(
@@ -68,17 +109,42 @@ impl<'a> PendingEntry<'a> {
         if let Subject::Query(id) = subject {
             self.note.amend(|action| action.query = Some(id.to_string()));
         }
-        let recording = service.recording_of(subject).await?;
-        self.note.amend(|action| action.recording = Some(recording.to_string()));
-        Ok(())
+        self.note.name_recording(service, service.recording_of(subject).await?).await
     }
 }
 
 impl Drop for PendingEntry<'_> {
     fn drop(&mut self) {
-        if let Some(log) = self.log {
-            self.note.amend(|action| log.record(std::mem::take(action), self.memory.take()));
+        let Some(log) = self.log else { return };
+        let mut action = std::mem::take(&mut *self.note.0.lock().unwrap());
+        if let Some(excess) = self.excess.take() {
+            action = excess.abridge(action);
         }
+        log.record(action, self.memory.take());
+    }
+}
+
+impl Excess {
+    /// The user can still save recordings and make room, neither of which reads a recording.
+    fn of(request: &Request, refusal: ApiError) -> Excess {
+        let (method, pattern) = (request.method(), pattern_of(request));
+        let is_served = match pattern {
+            "/v1/recordings" | "/v1/recordings/{id}" | "/v1/recordings/{id}/claim" => {
+                matches!(*method, Method::GET | Method::DELETE)
+            }
+            _ => pattern.starts_with("/v1/uploads"),
+        };
+        // A client can make up methods too.
+        let method = if USUAL_METHODS.contains(method) { method.as_str() } else { "OTHER" };
+        Excess { route: format!("{method} {pattern}"), refusal: (!is_served).then_some(refusal) }
+    }
+
+    fn abridge(self, action: AuditedAction) -> AuditedAction {
+        if self.route.starts_with("DELETE") && action.status == StatusCode::NO_CONTENT {
+            return AuditedAction { request: self.route, ..action };
+        }
+        let AuditedAction { user, token, status, .. } = action;
+        AuditedAction { user, token, status, request: self.route, ..AuditedAction::default() }
     }
 }
 
@@ -92,11 +158,15 @@ pub(super) fn routes() -> Routes {
 async fn read_audit_log(
     State(node): State<Arc<Node>>,
     _: Administrator,
-    Parameters(filter): Parameters<AuditFilter>,
+    Parameters(mut filter): Parameters<AuditFilter>,
 ) -> Result<Json<AuditPage>, ApiError> {
     // Not for later pages, or each would find the entry of the one before.
     if filter.after.is_none() {
         _ = node.audit.store_waiting().await;
+    }
+    if let Some(id) = filter.recording.as_ref().and_then(|id| id.parse().ok()) {
+        let claims = node.claims_holding(id).await?.into_iter().chain(filter.claims.take());
+        filter.claims = Some(Vec::from_iter(claims).join(","));
     }
     Ok(Json(node.audit.page(&filter).await?))
 }

@@ -90,9 +90,8 @@ async fn submit_query(
     let recording: RecordingId = super::recordings::parse("recording ID", &request.recording)?;
     let query = (request.query.parse())
         .map_err(|error| ApiError::new(ErrorCode::InvalidQuery, format!("the query: {error}")))?;
-    audit.amend(|action| {
-        (action.recording, action.detail) = (Some(recording.to_string()), Some(query.to_json()));
-    });
+    audit.amend(|action| action.detail = Some(query.to_json()));
+    audit.name_recording(&*service, recording).await?;
     let status = service.submit(&token, key, recording, query, request.cold).await?;
     audit.amend(|action| action.query = Some(status.id.clone()));
     Ok(Json(status))

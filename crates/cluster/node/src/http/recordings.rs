@@ -109,7 +109,10 @@ async fn put_manifest(
     let entry = node.storage.catalog.finish(upload, &user, manifest).await.map_err(refusal)?;
     tracing::info!(recording = %entry.length.id, %upload, user = user.name, "saved a recording");
     tokio::spawn(crate::graphs::link_uploaded(node.clone(), token, entry.length.id));
-    audit.amend(|action| action.recording = Some(entry.length.id.to_string()));
+    audit.amend(|action| {
+        action.recording = Some(entry.length.id.to_string());
+        action.claims = vec![entry.folder.to_string()];
+    });
     Ok(Json(node.access.show(entry)))
 }
 

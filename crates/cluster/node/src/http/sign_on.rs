@@ -60,6 +60,7 @@ async fn sign_on(
     };
     node.audit
         .record(action, node.quotas.audit_entries.try_take(&token.user, ENTRY_BYTES_MAX).ok());
+    node.audit.confirm().await;
     Ok(Json(SignOnOutcome::Issued(issued)))
 }
 

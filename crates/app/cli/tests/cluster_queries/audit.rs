@@ -1,0 +1,75 @@
+//! The audit log loses no request, and cannot be made to fill the store.
+
+use contrail_api::{AuditEntry, ErrorCode};
+use contrail_client::Client;
+use contrail_launcher::testing::TestCluster;
+use contrail_settings::{SPACE_REPORTS_PREFIX, SpaceReport};
+use futures::{StreamExt, stream};
+use object_store::memory::InMemory;
+use tokio::task::block_in_place;
+
+use crate::api::{code, get};
+use crate::harness::{GATEWAYS, PROGRAM, Site, eventually};
+
+async fn entries(site: &Site, filter: &str) -> Vec<AuditEntry> {
+    let log = site.ok(&format!("audit --json {filter}"), "").await;
+    log.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_killed_stores_its_entries_when_it_is_back() {
+    let site = Site::start(1).await;
+    let ann = site.through_as(0, &site.token_for("ann").await.secret);
+    site.on(GATEWAYS, TestCluster::kill);
+    for path in ["/v1/session?once", "/v1/session?twice", "/v1/session?twice"] {
+        get(&ann, path).await.unwrap();
+    }
+    site.on(&["node-0"], TestCluster::kill);
+    site.on(GATEWAYS, TestCluster::start);
+    site.on(&["node-0"], TestCluster::start);
+
+    let counted = async |request: &str| -> u32 {
+        let entries = entries(&site, "--user ann").await;
+        entries.iter().filter(|it| it.action.request == request).map(|it| it.count).sum()
+    };
+    assert_eq!(counted("GET /v1/session?once").await, 1);
+    assert_eq!(counted("GET /v1/session?twice").await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
+    let cluster = || TestCluster::whole_with_storage_size(PROGRAM.as_ref(), 2, "1GiB");
+    let site = Site::around(block_in_place(cluster).unwrap(), 2).await;
+    // A user then has a hundredth of the store, which is 3,000 of these requests.
+    let report = SpaceReport { size_bytes: 100, used_bytes: 72, copies: 1 };
+    let (key, report) = (format!("{SPACE_REPORTS_PREFIX}test"), serde_json::json!(report));
+    block_in_place(|| site.cluster.etcd_put(&key, &report.to_string())).unwrap();
+    let secret = site.token_for("mallory").await.secret;
+    let (mallory, elsewhere) = (site.through_as(0, &secret), site.through_as(1, &secret));
+    let ann = site.through_as(0, &site.token_for("ann").await.secret);
+    let (recording, copy) = (site.record_echo(1).await.parse().unwrap(), InMemory::new());
+    site.client.download(recording, &copy, &|_, _| ()).await.unwrap();
+
+    let is_refused = async |client: &Client, number: u32| {
+        let reply = get(client, &format!("/v1/tokens?{number}{}", "\\".repeat(2040))).await;
+        code(reply) == ErrorCode::StoreFull
+    };
+    let flood = stream::iter(0..40_000).map(|number| is_refused(&mallory, number));
+    assert!(flood.buffered(16).any(async |is_refused| is_refused).await, "all were taken");
+    eventually("the other node knows", async || get(&elsewhere, "/v1/session").await.is_err())
+        .await;
+
+    get(&ann, "/v1/session").await.unwrap();
+    for (client, name) in [(&ann, "anns"), (&mallory, "mallorys")] {
+        client.upload(&copy, name, &|_, _| ()).await.unwrap();
+        client.delete_recording(recording).await.unwrap();
+    }
+    assert!(is_refused(&mallory, 0).await);
+    // A node stores its own entries before it reads the log.
+    site.through(0).audit(&Default::default()).await.unwrap();
+    let logged = entries(&site, "--user mallory").await;
+    let refusals = logged.iter().filter(|entry| entry.action.status == 507);
+    assert!(refusals.clone().any(|entry| entry.action.request == "GET /v1/tokens"));
+    assert!(refusals.map(|entry| entry.action.request.len()).all(|length| length < 100));
+    assert!(logged.iter().any(|entry| entry.action.request.starts_with("DELETE /v1/recordings")));
+}
