@@ -6,6 +6,6 @@
 
 **Fix.** `Manifest::time_span` defines the span once, for the catalog, the timeline and `info`. The page chooses the day on which the run has that time, and asks for the day if there are several. The events' own times are unchanged.
 
-**Test.** `a_run_is_dated_from_its_first_message`, and `web/tests/times.spec.ts`.
+**Test.** `a_run_is_dated_from_its_first_message`, `the_catalog_dates_a_run_from_its_first_message` and `web/tests/times.spec.ts`.
 
-**Cost.** One block of the index is read for a run that begins at 0. The timeline leaves out the events before the first message.
+**Cost.** One block of the index is read for a run that begins at 0. The timeline leaves out the events before the first message. A claim that `0bf8981` saved keeps the span that it was listed with.

@@ -1,16 +1,17 @@
 //! What `why` and `sinks --compared` share: a query about branches, told by source line.
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use contrail_api::{DecisionLine, Decisions, Suspect};
 use contrail_machine::InstructionCount;
 use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector};
 use contrail_recording::Recording;
-use contrail_views::{DecisionReader, Locator, Request};
+use contrail_views::{DecisionReader, Request};
 
 use crate::{
     exit::bad_input,
     listing::{Entry, Style},
-    local::Local,
+    local::{self, Local},
+    sandbox::Sandbox,
     story,
     target::Target,
     words::counted,
@@ -36,15 +37,20 @@ impl Question<'_> {
         let query = Query { sources, observed, policy, grain: Grain::Event, ..Query::default() };
         let mut reader = DecisionReader::new(recording, span, style.limit())?;
         reader.consider(request);
+        let mut sites = Sandbox { recording, resources: &local.resources }.decisions(span).await?;
         let allowance = local.resources.set_aside();
-        let mut locator = Locator::new(recording);
         let mut add = |rows: &[Row]| {
             for row in rows {
-                reader.add(row, locator.pc_at(InstructionCount(row.sink))?);
+                let moment = InstructionCount(row.sink);
+                let site = sites.find(|site| !site.as_ref().is_ok_and(|&(at, _)| at < moment));
+                let site = site.transpose()?.filter(|&(at, _)| at == moment);
+                let missing = || format!("the replay makes no decision at instruction {moment}");
+                reader.add(row, site.with_context(missing)?.1);
             }
-            allowance.check(reader.memory_bytes())
+            local::check_memory(reader.memory_bytes(), allowance.beside_the_engine)
         };
         target.answer(&query, &local, &mut add).await?;
+        local::check_memory(reader.memory_bytes() + reader.listing_bytes(), allowance.afterwards)?;
         Ok(reader.finish(false)?)
     }
 }

@@ -13,7 +13,9 @@ pub(crate) fn serve_if_asked() -> bool {
     if is_asked {
         let is_same = arguments.next().is_some_and(|edition| edition == EDITION);
         assert!(is_same, "the program has been replaced by another edition, so restart the node");
-        let inspectors = [contrail_explain::INSPECTORS, contrail_node::INSPECTORS].concat();
+        let inspectors =
+            [contrail_explain::INSPECTORS, contrail_node::INSPECTORS, crate::sandbox::INSPECTORS]
+                .concat();
         contrail_engine::serve_with(contrail_executor::enter(), &inspectors);
     }
     is_asked

@@ -12,8 +12,9 @@ use crate::{
     exit::bad_input,
     found::{self, Found, tell_with_request},
     listing::{Entry, Filter, Style, noun},
-    local::Local,
+    local::{self, Local},
     output,
+    spool::Spool,
     target::Target,
     values,
     words::counted,
@@ -166,6 +167,31 @@ impl Options {
         Ok((Selector { terms }, first_selected(recording, side, first)?))
     }
 
+    /// Runs that outgrow their allowance wait on the disk until the engine has ended.
+    async fn gather(&mut self, target: &Target, query: &Query) -> anyhow::Result<Ends> {
+        let allowance = self.local.resources.set_aside();
+        let (mut ends, mut spools) = (Ends::default(), [Spool::default(), Spool::default()]);
+        let mut take = |rows: &[Row]| {
+            rows.iter().for_each(|row| ends.add(row));
+            if ends.memory_bytes() > allowance.beside_the_engine {
+                let (sources, sinks) = std::mem::take(&mut ends).into_runs();
+                for (spool, runs) in spools.iter_mut().zip([sources, sinks]) {
+                    runs.iter().try_for_each(|run| spool.push([run.first, run.last]))?;
+                }
+            }
+            Ok(())
+        };
+        target.answer(query, &self.local, &mut take).await?;
+        for (side, spool) in [Side::Inputs, Side::Outputs].into_iter().zip(spools) {
+            for run in spool.read()? {
+                let [first, last] = run?;
+                ends.add_run(side, Range { first, last });
+                local::check_memory(ends.memory_bytes(), allowance.afterwards)?;
+            }
+        }
+        Ok(ends)
+    }
+
     /// The inputs and the outputs. Only the side that was not `asked` about is sifted.
     async fn answer(
         &mut self,
@@ -174,13 +200,7 @@ impl Options {
         query: &Query,
         asked: Side,
     ) -> anyhow::Result<[Found; 2]> {
-        let (mut ends, allowance) = (Ends::default(), self.local.resources.set_aside());
-        let mut gather = |rows: &[Row]| {
-            rows.iter().for_each(|row| ends.add(row));
-            allowance.check(ends.memory_bytes())
-        };
-        target.answer(query, &self.local, &mut gather).await?;
-
+        let ends = self.gather(target, query).await?;
         let plain = Sifting { limit: self.style.limit(), ..Sifting::default() };
         let sifted = Sifting {
             contains: self.contains.clone().unwrap_or_default().into(),

@@ -24,7 +24,7 @@ const PROGRAM_BYTES: u64 = 32 << 20;
 /// `--jobs` may pass the machine's cores up to this. Many more would only make work of scheduling.
 const JOBS_ALWAYS_ALLOWED: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
-/// An [`Allowance`] is this part of `--memory`.
+/// This part of `--memory` is for summing an answer up while the engine runs.
 const ALLOWANCE_DIVISOR: u64 = 8;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,9 +32,12 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Where a recording's linked graphs are kept, if anywhere.
 pub(crate) type GraphStore = Option<Arc<dyn ObjectStore>>;
 
-/// The memory in which a command sums an answer up, while the engine is still at work on it.
+/// The bytes in which a command may sum an answer up.
 #[derive(Clone, Copy)]
-pub(crate) struct Allowance(u64);
+pub(crate) struct Allowance {
+    pub(crate) beside_the_engine: u64,
+    pub(crate) afterwards: u64,
+}
 
 /// A query for the engine on this machine.
 #[derive(Clone, Copy)]
@@ -59,7 +62,7 @@ pub(crate) struct Local {
     pub(crate) resources: Resources,
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub(crate) struct Resources {
     #[command(flatten)]
     jobs: Jobs,
@@ -81,7 +84,7 @@ pub(crate) struct Resources {
     epoch_instructions: Option<u64>,
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub(crate) struct Jobs {
     /// How many cores to use [default: all]
     #[arg(long, value_name = "N")]
@@ -94,21 +97,20 @@ impl Local {
     }
 }
 
-impl Allowance {
-    pub(crate) fn check(self, bytes: u64) -> anyhow::Result<()> {
-        match bytes <= self.0 {
-            true => Ok(()),
-            false => Err(over_budget("the answer is too large to sum up in this much memory")),
-        }
-    }
-}
-
 impl Resources {
+    pub(crate) fn with_jobs(jobs: Jobs) -> Resources {
+        Resources { jobs, ..Resources::default() }
+    }
+
+    pub(crate) fn cores(&self) -> NonZeroUsize {
+        self.jobs.count()
+    }
+
     /// Takes a part of the memory away from the engine.
     pub(crate) fn set_aside(&mut self) -> Allowance {
         let all = self.memory_bytes();
         self.memory = Some(ByteSize(all - all / ALLOWANCE_DIVISOR));
-        Allowance(all / ALLOWANCE_DIVISOR)
+        Allowance { beside_the_engine: all / ALLOWANCE_DIVISOR, afterwards: all / 2 }
     }
 
     pub(crate) async fn run_sequential(
@@ -231,6 +233,13 @@ pub(crate) fn explain(failure: Failure) -> anyhow::Error {
         Failure::Recording(_) => bad_input(failure),
         Failure::OverBudget(_) => over_budget(failure),
         _ => failure.into(),
+    }
+}
+
+pub(crate) fn check_memory(bytes: u64, allowed: u64) -> anyhow::Result<()> {
+    match bytes <= allowed {
+        true => Ok(()),
+        false => Err(over_budget("the answer is too large to sum up in this much memory")),
     }
 }
 

@@ -22,6 +22,8 @@ mod printer;
 mod progress;
 mod recording_folder;
 mod remote;
+mod sandbox;
+mod spool;
 mod story;
 mod table;
 mod target;

@@ -148,12 +148,19 @@ impl DecisionReader {
         }
     }
 
-    /// About the most memory that finishing now would take.
+    /// About what it holds.
     pub fn memory_bytes(&self) -> u64 {
-        let suspects: usize = self.sites.values().map(|site| site.suspects.len()).sum();
-        let listed = suspects.min(self.limit);
-        (self.inputs.runs_held() * RUN_BYTES + suspects * SUSPECT_BYTES + listed * LISTED_BYTES)
-            as u64
+        (self.inputs.runs_held() * RUN_BYTES + self.suspects_held() * SUSPECT_BYTES) as u64
+    }
+
+    /// About the most that [`DecisionReader::finish`] adds to that.
+    pub fn listing_bytes(&self) -> u64 {
+        let inputs = self.sites.values().flat_map(|site| site.suspects.keys());
+        (inputs.collect::<HashSet<_>>().len().min(self.limit) * LISTED_BYTES) as u64
+    }
+
+    fn suspects_held(&self) -> usize {
+        self.sites.values().map(|site| site.suspects.len()).sum()
     }
 
     /// Takes a row as text, and says whether it wants another.

@@ -113,12 +113,20 @@ impl Ends {
         self.sinks.add(&[Range::only(row.sink)]);
     }
 
+    /// Takes back a run that [`Ends::into_runs`] gave for `side`.
+    pub fn add_run(&mut self, side: Side, run: Range) {
+        match side {
+            Side::Inputs => self.sources.add(&[run]),
+            Side::Outputs => self.sinks.add(&[run]),
+        }
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         ((self.sources.runs_held() + self.sinks.runs_held()) * RUN_BYTES) as u64
     }
 
     /// The sources and the sinks, as maximal runs.
-    pub(crate) fn into_runs(self) -> (Vec<Range>, Vec<Range>) {
+    pub fn into_runs(self) -> (Vec<Range>, Vec<Range>) {
         (self.sources.into_runs(), self.sinks.into_runs())
     }
 

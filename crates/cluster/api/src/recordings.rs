@@ -28,7 +28,8 @@ pub struct SavedRecording {
     /// The size of one copy.
     pub stored_bytes: Big,
     pub facts: RunFacts,
-    /// Of the first event, in nanoseconds since 1970 by the run's own clock. Absent with no events.
+    /// In nanoseconds since 1970 by the run's own clock, which stands at 0 until the first message.
+    /// Events of that time do not count. Absent with no events.
     #[serde(default)]
     pub first_time: Option<Big>,
     /// Of the last event.

@@ -47,7 +47,7 @@ impl Catalog {
         if own.value.stage.is_open() {
             self.store.put(&upload.label(), encode(&own.value.label).into()).await?;
         }
-        let length = contents.length();
+        let length = self.dated_length(upload, &own.value, contents).await?;
         let manifest = upload.growing_manifest(&length);
         self.store.put(&upload.length(length.id), encode(&length).into()).await?;
         self.store.put(&manifest, contents.bytes.clone().into()).await?;

@@ -25,18 +25,18 @@ pub const INSPECTORS: &[Inspector] = &[
     Inspector::of::<ListDecisions>(),
 ];
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct FindCrash;
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindCrash;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadVariable {
-    pub(crate) name: String,
-    pub(crate) time: Option<Time>,
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadVariable {
+    pub name: String,
+    pub time: Option<Time>,
 }
 
 /// Finds when and where each decision of a span was made, in batches.
-#[derive(Serialize, Deserialize)]
-struct ListDecisions(Span);
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListDecisions(pub Span);
 
 /// The front's end of [`ListDecisions`].
 pub(crate) struct DecisionSites {
@@ -93,6 +93,14 @@ impl Inspection for ListDecisions {
             log.decisions.clear();
         }
         Ok(())
+    }
+}
+
+impl ListDecisions {
+    /// How many findings it has.
+    pub fn batches(&self, recording: &Recording) -> u64 {
+        let end = self.0.end.min(recording.facts().instructions);
+        end.0.saturating_sub(self.0.start.0).div_ceil(INSTRUCTIONS_PER_BATCH)
     }
 }
 

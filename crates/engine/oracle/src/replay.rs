@@ -69,7 +69,11 @@ impl<'a> Plan<'a> {
             RefCell::new(Batch { rows: Vec::new(), runs: 0, done: 0, is_closed: false, report });
         let mut add = |row| batch.borrow_mut().add(row);
         let mut pass = Pass::new(self.query, budget_bytes, &mut add);
-        let mut replay = self.recording.replay_from(start, Memory::new()?)?;
+        // This runs in no sandbox, so even the way to the start is interpreted, and not native code.
+        let checkpoint = self.recording.checkpoints().into_iter().rfind(|&at| at <= start);
+        let mut replay =
+            self.recording.replay_from(checkpoint.unwrap_or_default(), Memory::new()?)?;
+        replay.run(start, &mut ())?;
         let mut now = start;
         while now < end {
             replay.run(end.min(InstructionCount(now.0 + SLICE_INSTRUCTIONS)), &mut pass)?;

@@ -51,4 +51,5 @@ pub use replay::Replay;
 pub use search::Search;
 pub use storage::{InBulk, create_folder, existing_folder};
 pub use traffic::{Message, Messages, Traffic, TrafficError, TrafficReader, TrafficWriter};
+pub use verify::Check;
 pub use whole::WholeObjects;

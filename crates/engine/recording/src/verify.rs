@@ -9,6 +9,7 @@ use std::{
 };
 
 use contrail_machine::{Address, Event, InstructionCount, Machine, Memory, Observer, Span};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
@@ -24,13 +25,17 @@ const STRETCHES_PER_THREAD: u64 = 2;
 
 /// Together, the tasks read every stored byte. Each state hash is checked twice, against the
 /// replay that reaches it and against its stored checkpoint, so the two are known to be equal.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Task {
     HashOutputs,
     Replay(Span),
     /// Of the chain that ends with the last of this many checkpoints.
     Restore(usize),
 }
+
+/// One part of [`Recording::verify`], for a caller that runs the parts in other processes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Check(Task);
 
 struct Verification<'a> {
     recording: &'a Recording,
@@ -54,7 +59,24 @@ impl Recording {
         jobs: NonZeroUsize,
         progress: &(dyn Fn(InstructionCount) + Sync),
     ) -> Result<(), Error> {
-        let tasks = tasks(self, jobs);
+        self.run_tasks(tasks(self, jobs), jobs, progress)
+    }
+
+    /// The recording is sound if each of these passes. They keep `jobs` cores busy.
+    pub fn checks(&self, jobs: NonZeroUsize) -> Vec<Check> {
+        tasks(self, jobs).into_iter().map(Check).collect()
+    }
+
+    pub fn run_check(&self, check: Check) -> Result<(), Error> {
+        self.run_tasks(vec![check.0], NonZeroUsize::MIN, &|_| {})
+    }
+
+    fn run_tasks(
+        &self,
+        tasks: Vec<Task>,
+        jobs: NonZeroUsize,
+        progress: &(dyn Fn(InstructionCount) + Sync),
+    ) -> Result<(), Error> {
         let jobs = jobs.get().min(tasks.len());
         let verification = Verification {
             recording: self,
@@ -65,13 +87,24 @@ impl Recording {
             progress,
         };
         std::thread::scope(|scope| {
-            for _ in 0..jobs {
+            for _ in 1..jobs {
                 let work = || verification.note(verification.work());
                 let started = std::thread::Builder::new().spawn_scoped(scope, work);
                 verification.note(started.map(drop).map_err(Error::host));
             }
+            verification.note(verification.work());
         });
         verification.check()
+    }
+}
+
+impl Check {
+    /// How many it replays.
+    pub fn instructions(self) -> u64 {
+        match self.0 {
+            Task::Replay(span) => span.len(),
+            Task::HashOutputs | Task::Restore(_) => 0,
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use indicatif::HumanCount;
 use serde::Serialize;
 
 use super::link;
-use crate::{crash, output, target::Target, words};
+use crate::{crash, local::Resources, output, sandbox::Sandbox, target::Target, words};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -46,7 +46,8 @@ struct WithGraphs<'a> {
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let recording = arguments.target.open().await?;
     // The facts are worth having even if the last epoch cannot be replayed.
-    let crash = contrail_views::crash(&recording).unwrap_or_else(|error| {
+    let sandbox = Sandbox { recording: &recording, resources: &Resources::default() };
+    let crash = sandbox.crash().await.unwrap_or_else(|error| {
         eprintln!("warning: cannot replay the run up to its fault: {error}");
         None
     });

@@ -2,7 +2,13 @@
 
 use std::time::Instant;
 
-use crate::{local::Jobs, output, progress, target::Target, words};
+use crate::{
+    local::{Jobs, Resources},
+    output, progress,
+    sandbox::Sandbox,
+    target::Target,
+    words,
+};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Arguments {
@@ -19,7 +25,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let recording = arguments.target.open().await?;
     let (instructions, started) = (recording.facts().instructions.0, Instant::now());
     let bar = progress::bar("replaying", Some(instructions));
-    recording.verify(arguments.jobs.count(), &|done| bar.set_position(done.0))?;
+    let resources = &Resources::with_jobs(arguments.jobs);
+    Sandbox { recording: &recording, resources }.verify(|more| bar.inc(more)).await?;
     drop(bar);
     let seconds = started.elapsed().as_secs_f64();
     if arguments.json {

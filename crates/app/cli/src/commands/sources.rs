@@ -1,17 +1,17 @@
 //! `contrail sources`
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use contrail_api::{BitField, Variable};
 use contrail_machine::{InstructionCount, Time};
 use contrail_query::{Observed, Range};
-use contrail_recording::{Recording, Side};
-use contrail_views::VariableError;
+use contrail_recording::Side;
 use indicatif::HumanCount;
 
 use crate::{
     crash,
     exit::bad_input,
     influence::{self, State, expect_a_fault},
+    sandbox::Sandbox,
     target::Target,
     values,
     words::counted,
@@ -44,20 +44,21 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { target, output, variable, at, options, .. } = arguments;
     let recording = target.open().await?;
+    let sandbox = Sandbox { recording: &recording, resources: &options.local.resources };
     let state = match (output, variable) {
         (Some(numbers), _) => {
             return influence::of_events(&target, &recording, Side::Outputs, numbers, options)
                 .await;
         }
-        (None, Some(name)) => of_variable(&recording, &name, at)?,
-        (None, None) => at_the_fault(&target, &recording)?,
+        (None, Some(name)) => of_variable(sandbox, &name, at).await?,
+        (None, None) => at_the_fault(&target, sandbox).await?,
     };
     influence::of_state(&target, &recording, state, options).await
 }
 
-fn at_the_fault(target: &Target, recording: &Recording) -> anyhow::Result<State> {
-    expect_a_fault(recording)?;
-    let crash = contrail_views::crash(recording)?.expect("it ended in a fault");
+async fn at_the_fault(target: &Target, sandbox: Sandbox<'_>) -> anyhow::Result<State> {
+    expect_a_fault(sandbox.recording)?;
+    let crash = sandbox.crash().await?.context("the replay did not end in the fault")?;
     let registers: Vec<Range> =
         crash.operands.iter().map(|one| Range::only(one.number.into())).collect();
     let next =
@@ -76,12 +77,12 @@ fn at_the_fault(target: &Target, recording: &Recording) -> anyhow::Result<State>
     })
 }
 
-fn of_variable(recording: &Recording, name: &str, time: Option<Time>) -> anyhow::Result<State> {
-    let variable =
-        contrail_views::variable(recording, name, time).map_err(|error| match error {
-            VariableError::Name(error) => bad_input(error),
-            VariableError::Recording(error) => error.into(),
-        })?;
+async fn of_variable(
+    sandbox: Sandbox<'_>,
+    name: &str,
+    time: Option<Time>,
+) -> anyhow::Result<State> {
+    let variable = sandbox.variable(name, time).await?;
     let Variable { address, size, instruction, .. } = variable;
     let memory = Range { first: address.into(), last: u64::from(address) + u64::from(size) - 1 };
     let heading = format!(

@@ -112,3 +112,14 @@ async fn shards_of_an_answer_agree_or_are_refused() {
     assert_eq!(expand(format!("{id} --shard 2/2")).await, Some(0));
     assert!(parts(folder.path()) == expected);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_catalog_dates_a_run_from_its_first_message() {
+    let site = Site::start(1).await;
+    let case = contrail_testkit::conformance::cases().into_iter().find(|case| case.name == "calls");
+    let alice = User::new(&site, "alice").await;
+    let id = alice.publish(&case.unwrap().guest.elf, MORNING, "early").await;
+    let claim = site.client.recording(id.parse().unwrap()).await.unwrap();
+    assert_eq!(claim.first_time, Some(MORNING.into()));
+    assert!(alice.id_of("early@09:00").await.unwrap_err().contains("no recording"));
+}

@@ -257,3 +257,21 @@ fn a_bad_buffer_is_blamed_only_on_the_registers_that_its_call_reads() {
         assert_eq!(marked(&folder, "--fault"), [blamed]);
     }
 }
+
+/// A bundle's start script is what launches an executor. With `--sequential` the query needs none.
+#[test]
+fn the_replays_of_commands_run_in_executors() {
+    let folder = shop(&DAY, "true");
+    folder.write("launcher", "#!/bin/sh\ntouch \"$0.ran\"\nexec \"$0.real\" \"$@\"\n");
+    folder.ok("install -D launcher bin/contrail && ln -s \"$PROGRAM\" bin/contrail.real");
+    for command in [
+        "info rec",
+        "replay rec",
+        "sources rec --fault --sequential",
+        "sources rec --variable shop --sequential",
+        "why rec --output 1 --sequential",
+        "sinks rec --input 4 --compared --sequential",
+    ] {
+        folder.ok(&format!("CONTRAIL_BUNDLE=$PWD contrail {command} && rm bin/contrail.ran"));
+    }
+}

@@ -1,0 +1,115 @@
+//! The replays that commands need besides their queries.
+//!
+//! A recording may be a stranger's, and this process can read the user's token. So these run in
+//! executors, as a node's do.
+
+use contrail_api::{Crash, Variable};
+use contrail_engine::{Admission, Config, Engine, Inspection, InspectionError, Inspector, Site};
+use contrail_machine::{Address, InstructionCount, Span, Time};
+use contrail_node::{FindCrash, ListDecisions, ReadVariable};
+use contrail_query::Policy;
+use contrail_recording::{Check, Recording};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    exit::bad_input,
+    local::{self, Resources},
+    spool::Spool,
+};
+
+pub(crate) const INSPECTORS: &[Inspector] = &[Inspector::of::<Verify>()];
+
+#[derive(Clone, Copy)]
+pub(crate) struct Sandbox<'a> {
+    pub(crate) recording: &'a Recording,
+    pub(crate) resources: &'a Resources,
+}
+
+/// Its one finding says that the check has passed, and how many instructions it replayed.
+#[derive(Serialize, Deserialize)]
+struct Verify(Check);
+
+impl Inspection for Verify {
+    const NAME: &str = "verify a recording";
+    type Finding = u64;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        site.recording.run_check(self.0)?;
+        site.report(&self.0.instructions())
+    }
+}
+
+impl Sandbox<'_> {
+    /// `None` unless the run ended in a fault.
+    pub(crate) async fn crash(self) -> anyhow::Result<Option<Crash>> {
+        match contrail_views::fault_of(self.recording) {
+            Some(_) => Ok(self.inspect_once(FindCrash).await?.0),
+            None => Ok(None),
+        }
+    }
+
+    pub(crate) async fn variable(self, name: &str, time: Option<Time>) -> anyhow::Result<Variable> {
+        let found = self.inspect_once(ReadVariable { name: name.into(), time }).await?.0;
+        found.map_err(|problem| bad_input(anyhow::Error::msg(problem)))
+    }
+
+    /// When and where each decision of `span` was made, in order.
+    pub(crate) async fn decisions(
+        self,
+        span: Span,
+    ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<(InstructionCount, Address)>> + use<>>
+    {
+        let (inspection, mut spool) = (ListDecisions(span), Spool::default());
+        let batches = inspection.batches(self.recording);
+        self.inspect(&[inspection], batches, |batch| {
+            batch.iter().try_for_each(|(moment, pc)| spool.push([moment.0, pc.0.into()]))
+        })
+        .await?;
+        let decision = |[moment, pc]: [u64; 2]| (InstructionCount(moment), Address(pc as u32));
+        Ok(spool.read()?.map(move |pair| pair.map(decision)))
+    }
+
+    /// Proves the whole recording sound. `progress` is told of each further count of instructions.
+    pub(crate) async fn verify(self, progress: impl Fn(u64)) -> anyhow::Result<()> {
+        let checks = self.recording.checks(self.resources.cores());
+        let checks: Vec<_> = checks.into_iter().map(Verify).collect();
+        self.inspect(&checks, checks.len() as u64, |instructions| {
+            progress(instructions);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn inspect_once<I: Inspection>(self, inspection: I) -> anyhow::Result<I::Finding> {
+        let mut only = None;
+        self.inspect(&[inspection], 1, |finding| {
+            only = Some(finding);
+            Ok(())
+        })
+        .await?;
+        Ok(only.expect("one finding was taken"))
+    }
+
+    /// The engine has ended when this returns, so that a query can have its memory.
+    async fn inspect<I: Inspection>(
+        self,
+        inspections: &[I],
+        findings: u64,
+        mut take: impl FnMut(I::Finding) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let config = Config { cache: None, ..self.resources.config() };
+        let engine = Engine::local(config, self.recording.clone(), None)?;
+        let work = async {
+            // None of these follows taint, so any policy serves.
+            let run = engine.inspect(self.recording, Policy::Table, inspections, Admission::Ask);
+            let mut run = run.await.map_err(local::explain)?;
+            for _ in 0..findings {
+                take(run.expect_next().await.map_err(local::explain)?)?;
+            }
+            Ok(())
+        };
+        let outcome = work.await;
+        engine.shut_down().await;
+        outcome
+    }
+}
