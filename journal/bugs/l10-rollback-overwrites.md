@@ -12,7 +12,10 @@ A deletion that names a claim which etcd has lost enters it first, since 404 wou
 
 A final manifest never replaces another that is sound, whatever etcd expects.
 
-**Tests.** `rollback.rs` `a_hold_that_only_the_store_knows_is_neither_overwritten_nor_overlooked`, `a_run_cannot_be_forked_from_before_its_lost_lengths` and
+A reader who had been removed was let in again too. So a node reconciles a claim before it lets in anybody but its owner or an administrator, at most once in five
+seconds. It waits half a second for the store, and then goes by etcd, so that an outage of the store stops no query. Lists show etcd's state until then.
+
+**Tests.** `access.rs` `a_removed_reader_stays_out_when_etcd_is_rolled_back`; `rollback.rs` `a_hold_that_only_the_store_knows_is_neither_overwritten_nor_overlooked`, `a_run_cannot_be_forked_from_before_its_lost_lengths` and
 `a_claim_that_etcd_has_lost_is_still_deleted_for_good`.
 
 **Cost.** About eight more small requests to the store for each change and each length.

@@ -75,6 +75,7 @@ pub use crate::labels::LabelChange;
 pub use crate::quota::Quota;
 use crate::reading::ChunkNames;
 pub use crate::reading::Shelf;
+use crate::reconciling::Confirmed;
 pub use crate::retention::heartbeat_period;
 use crate::space::SpaceTracker;
 pub use crate::state::{Entry, Label, Length, UploadId};
@@ -94,6 +95,7 @@ pub struct Catalog {
     space: Arc<SpaceTracker>,
     chunk_names: ChunkNames,
     check_step: Duration,
+    confirmed: Confirmed,
 }
 
 /// For the transaction that saves a query: holds while the recording is in the catalog.
@@ -115,7 +117,16 @@ impl Catalog {
     pub fn new(etcd: Etcd, store: Arc<dyn ObjectStore>, durability: Durability) -> Catalog {
         let (quota, space) = (Quota::of(&Limits::default()), Arc::new(SpaceTracker::new()));
         let (chunk_names, check_step) = (ChunkNames::new(), checking::CHECK_STEP);
-        Catalog { etcd, store, durability, quota, space, chunk_names, check_step }
+        Catalog {
+            etcd,
+            store,
+            durability,
+            quota,
+            space,
+            chunk_names,
+            check_step,
+            confirmed: Confirmed::new(),
+        }
     }
 
     pub fn with_quota(self, quota: Quota) -> Catalog {

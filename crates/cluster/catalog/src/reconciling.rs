@@ -4,12 +4,51 @@
 //! everything that was acknowledged, so every change of a folder begins here. Nothing in this module
 //! removes anything that has no tombstone.
 
+use std::time::Duration;
+
+use moka::future::Cache;
+use tokio::time::timeout;
+
 use crate::growing::new_chunks;
 use crate::state::{Folder, Seen, Stage};
 use crate::uploading::Contents;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
 
+/// How long a node goes by one look at the store.
+const CONFIRMED_FOR: Duration = Duration::from_secs(5);
+/// A store that is away must not keep readers from their queries.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+const CONFIRMED_MAX: u64 = 16_384;
+
+/// The version that each claim had when this node last reconciled it for a reader, unless it was gone.
+#[derive(Clone, Debug)]
+pub(crate) struct Confirmed(Cache<UploadId, Option<u64>>);
+
+impl Confirmed {
+    pub(crate) fn new() -> Confirmed {
+        Confirmed(Cache::builder().max_capacity(CONFIRMED_MAX).time_to_live(CONFIRMED_FOR).build())
+    }
+}
+
 impl Catalog {
+    /// Whether the store has shown that a claim was changed or deleted since `entry`. Then etcd knows
+    /// that too by now. If the store is slow this is false, and etcd learns it a little later.
+    pub async fn is_outdated(&self, entry: &Entry) -> bool {
+        let (catalog, name) = (self.clone(), entry.folder);
+        let confirm = async {
+            let reconciling = tokio::spawn(async move { catalog.reconcile(name).await });
+            match timeout(CONFIRMATION_TIMEOUT, reconciling).await {
+                Ok(Ok(Ok(folder))) => folder.map(|folder| folder.value.label.version),
+                _ => Some(entry.label.version),
+            }
+        };
+        self.confirmed
+            .0
+            .get_with(name, confirm)
+            .await
+            .is_none_or(|newest| newest > entry.label.version)
+    }
+
     /// The folder once etcd has its tombstone and its newest label. `None` if it is doomed or unknown.
     pub(crate) async fn reconcile(&self, name: UploadId) -> Result<Option<Seen<Folder>>, Error> {
         for _ in 0..ATTEMPTS_MAX {

@@ -22,6 +22,8 @@ const READER_BYTES_MAX: usize = 200;
 /// How long a node trusts that a token may read a recording, and so how long a change can take.
 const TRUST_FOR: Duration = Duration::from_secs(2);
 const REMEMBERED_MAX: u64 = 16_384;
+/// The claims are read again whenever one turns out to be outdated.
+const CLAIM_READS_MAX: usize = 4;
 
 /// What a request is about.
 #[derive(Clone, Copy, Debug)]
@@ -115,12 +117,24 @@ impl Node {
         token: &Token,
         id: RecordingId,
     ) -> Result<SavedRecording, ApiError> {
-        let claims = self.storage.catalog.claims_on(id).await.map_err(refusal)?;
-        let mut claims = claims.into_iter().map(|entry| self.access.show(entry));
-        claims.find(|claim| may_read(token, claim)).ok_or_else(|| {
+        let catalog = &self.storage.catalog;
+        'reading: for _ in 0..CLAIM_READS_MAX {
+            for entry in catalog.claims_on(id).await.map_err(refusal)? {
+                let claim = self.access.show(entry.clone());
+                if !may_read(token, &claim) {
+                    continue;
+                }
+                // An etcd that was rolled back may name a reader who has been removed.
+                let is_mere_reader = !token.administrator && claim.owner != token.user;
+                if is_mere_reader && catalog.is_outdated(&entry).await {
+                    continue 'reading;
+                }
+                return Ok(claim);
+            }
             let reason = format!("{} is not among the readers of the recording {id}", token.user);
-            ApiError::new(ErrorCode::Forbidden, reason)
-        })
+            return Err(ApiError::new(ErrorCode::Forbidden, reason));
+        }
+        Err(refusal(contrail_catalog::Error::Contended))
     }
 
     pub(crate) async fn claims_for(&self, token: &Token) -> Result<Vec<SavedRecording>, ApiError> {

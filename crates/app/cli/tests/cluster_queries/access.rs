@@ -2,6 +2,7 @@
 
 use contrail_api::{AuditEntry, ClaimChoice, ErrorCode, NewToken};
 use contrail_client::{Client, Method};
+use contrail_etcd::{Credentials, Etcd, Txn, TxnOp};
 use contrail_recording::RecordingId;
 use object_store::memory::InMemory;
 use reqwest::StatusCode;
@@ -47,6 +48,35 @@ async fn only_its_readers_reach_a_recording() {
     a_token_expires(&scene).await;
     only_its_user_reads_a_query_of_a_deleted_recording(&scene).await;
     the_audit_log_says_who_read_and_asked_what(&scene).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_reader_stays_out_when_etcd_is_rolled_back() {
+    let scene = Scene::start().await;
+    let etcd = connect_to_etcd(&scene.site).await;
+    let write = async |key: &[u8], value: &[u8]| {
+        etcd.txn(Txn::new().and_then([TxnOp::put(key, value, None)])).await.unwrap();
+    };
+    // No node gets a turn at rebuilding the catalog.
+    write(b"/contrail/catalog/cleaner", b"").await;
+    scene.share(&["user:bob"]).await;
+    let claim = scene.ann.recording(scene.recording).await.unwrap().claim;
+    let shared = etcd.get(&format!("/contrail/catalog/uploads/{claim}")).await.unwrap().unwrap();
+    scene.share(&[]).await;
+    write(shared.key(), shared.value()).await;
+
+    let bob = scene.user("bob", &[]).await;
+    eventually("he is refused", async || bob.recording(scene.recording).await.is_err()).await;
+    assert_eq!(code(bob.recording(scene.recording).await), ErrorCode::Forbidden);
+}
+
+async fn connect_to_etcd(site: &Site) -> Etcd {
+    let settings = site.cluster.node_settings(0).unwrap();
+    let files = settings.etcd_tls();
+    let [authority, certificate, key] =
+        [&files.ca, &files.certificate, &files.key].map(|file| std::fs::read(file).unwrap());
+    let credentials = Credentials { authority, certificate, key };
+    Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap()
 }
 
 /// The routes come from the OpenAPI document, so a new one fails here until it is guarded or listed.
