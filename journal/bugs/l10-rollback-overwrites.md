@@ -20,5 +20,8 @@ seconds. It waits half a second for the store, and then goes by etcd, so that an
 
 **Cost.** About eight more small requests to the store for each change and each length.
 
-**Other ways.** Create-only labels are not possible: the gateways' failover may repeat a write, and so refuses conditional ones. Instead a version is at least
+**Other ways.** At first every change entered the store's longest manifest too. Then a rename could lengthen a killed run by a manifest that was never
+acknowledged, which failed a test of `always_on.rs` now and then.
+
+Create-only labels are not possible: the gateways' failover may repeat a write, and so refuses conditional ones. Instead a version is at least
 the time in milliseconds, so one whose write is still on its way is not given out again. Order never rests on that clock.

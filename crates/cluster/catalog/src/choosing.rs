@@ -32,8 +32,11 @@ impl Catalog {
             if !user.may_change(&chosen.label) {
                 return Err(Error::NotOwner(chosen.label.owner.clone()));
             }
-            // A run that cannot be restored whole may still be changed, or deleted.
-            if let Err(error) = self.restore(chosen.folder).await {
+            // Only here does it matter where the run ends. One that cannot be restored whole may
+            // still be changed, or deleted.
+            if choice.is_by_id_alone()
+                && let Err(error) = self.restore(chosen.folder).await
+            {
                 tracing::debug!(%error, upload = %chosen.folder, "cannot restore a chosen claim");
             }
             let folder = self.reconcile(chosen.folder).await?;

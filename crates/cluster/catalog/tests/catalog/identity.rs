@@ -79,6 +79,20 @@ async fn a_late_request_reaches_no_newer_claim_and_undoes_no_later_change() {
     assert_eq!(catalog.list().await.unwrap(), [held_again]);
 }
 
+/// A recorder that is killed may leave a manifest in the store that etcd never got.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rename_leaves_a_run_at_its_length() {
+    let fixture = Fixture::start().await;
+    let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 2));
+    let first = run(catalog, "killed", &lengths[..1]).await;
+    let backup = fixture.back_up().await;
+    lengths[1].send(catalog, first.folder).await.unwrap();
+    fixture.restore(backup).await;
+    let (id, change) = (first.length.id, named("incident"));
+    let renamed = catalog.change_label(id, Some("killed"), &user("ada"), &change).await.unwrap();
+    assert_eq!(renamed.length, first.length);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_rename_changes_no_other_claim() {
     let Fixture { catalog, .. } = &Fixture::start().await;
