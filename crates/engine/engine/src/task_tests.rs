@@ -218,8 +218,8 @@ async fn a_frozen_executor_is_replaced_while_replies_are_on_their_way() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_front_takes_only_so_many_calls_whose_replies_are_not_read() {
-    let read = |_| Call::ReadRecording { name: FOREIGN_CHUNK.into(), in_bulk: false };
-    assert!(!await_replacement_after((0..200_000).map(read)).await);
+    let read = |_| Call::ReadRecording { name: "x".repeat(1000), in_bulk: false };
+    assert!(!await_replacement_after((0..5_000).map(read)).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -540,50 +540,41 @@ fn linking_ends_though_one_node_loses_the_store_at_any_moment() {
     });
 }
 
+fn begin_link(seed: u64) -> (Cluster, Vec<NodeId>, Question) {
+    let (mut cluster, nodes) = cluster(seed, 4, 2);
+    cluster.pace.step = Duration::from_millis(100);
+    cluster.pace.replay = Duration::from_secs(4);
+    let subject = Subject::with_checkpoints(&mut cluster.random, 2000, 40);
+    let question = question(&subject, seed);
+    cluster.link(nodes[0], &question, u64::MAX);
+    (cluster, nodes, question)
+}
+
+fn link_and_lose_a_worker(seed: u64, after: Duration) -> Tally {
+    let (mut cluster, nodes, question) = begin_link(seed);
+    cluster.run_for(after);
+    cluster.strike(Fault::Crash(nodes[1 + seed as usize % 3]));
+    assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+    let query = admit(&mut cluster, nodes[0], &question);
+    let tally = finish_with_answers(cluster, &[query]);
+    assert_eq!(tally.count("queries that read a graph"), 1, "failure: there is no graph");
+    tally
+}
+
 /// The lost epochs are cut anew among the idle cores, so nothing that was built on them may be kept.
 #[test]
 fn a_link_that_loses_a_worker_at_any_moment_makes_an_exact_graph() {
-    check(240, |seed| {
-        let (mut cluster, nodes) = cluster(seed, 4, 2);
-        cluster.pace.step = Duration::from_millis(100);
-        cluster.pace.replay = Duration::from_secs(4);
-        let subject = Subject::with_checkpoints(&mut cluster.random, 2000, 40);
-        let question = question(&subject, seed);
-        cluster.link(nodes[0], &question, u64::MAX);
-        cluster.run_for(Duration::from_millis(600 + 15 * seed));
-        cluster.strike(Fault::Crash(nodes[1 + seed as usize % 3]));
-        assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
-        let query = admit(&mut cluster, nodes[0], &question);
-        let tally = finish_with_answers(cluster, &[query]);
-        assert_eq!(tally.count("queries that read a graph"), 1, "failure: there is no graph");
-        tally
-    });
+    check(240, |seed| link_and_lose_a_worker(seed, Duration::from_millis(600 + 15 * seed)));
 }
 
 /// By then other epochs have been named, and some of their segments written, from the lost cuts.
 #[test]
 fn a_link_that_loses_a_worker_while_it_names_its_epochs_makes_an_exact_graph() {
     check(240, |seed| {
-        let begin = || {
-            let (mut cluster, nodes) = cluster(seed, 4, 2);
-            cluster.pace.step = Duration::from_millis(100);
-            cluster.pace.replay = Duration::from_secs(4);
-            let subject = Subject::with_checkpoints(&mut cluster.random, 2000, 40);
-            let question = question(&subject, seed);
-            cluster.link(nodes[0], &question, u64::MAX);
-            (cluster, nodes, question)
-        };
-        let (mut undisturbed, ..) = begin();
+        let (mut undisturbed, ..) = begin_link(seed);
         let began_at = undisturbed.now();
         assert!(undisturbed.run_until(DEADLINE, |cluster| !cluster.is_linking()));
-        let (mut cluster, nodes, question) = begin();
-        cluster.run_for((undisturbed.now() - began_at) * (240 + seed as u32) / 480);
-        cluster.strike(Fault::Crash(nodes[1 + seed as usize % 3]));
-        assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
-        let query = admit(&mut cluster, nodes[0], &question);
-        let tally = finish_with_answers(cluster, &[query]);
-        assert_eq!(tally.count("queries that read a graph"), 1, "failure: there is no graph");
-        tally
+        link_and_lose_a_worker(seed, (undisturbed.now() - began_at) * (240 + seed as u32) / 480)
     });
 }
 
