@@ -23,6 +23,7 @@ const ENTRY_BYTES_MIN: u32 = 16;
 const KEYS_END: u64 = (TIERS as u64) << TIER_SHIFT;
 /// Above any cell of the index, which are the highest heads.
 const HEADS_END: u64 = 1 << 60;
+pub(crate) const ANY_HEAD: Run = Run { start: 0, end: HEADS_END };
 
 pub(crate) fn manifest(manifest: &Manifest) -> Result<(), Error> {
     let Manifest { segments, buckets } = manifest;
@@ -43,8 +44,15 @@ pub(crate) fn manifest(manifest: &Manifest) -> Result<(), Error> {
     ensure(manifest.folders().all(|it| it.bytes <= FOLDER_BYTES_MAX), "a folder is too large")
 }
 
-pub(crate) fn record_table(stream: &Stream, blocks: &[RecordBlock]) -> Result<(), Error> {
-    let is_block = |block: &RecordBlock| !block.heads.is_empty() && is_stored(&block.stored);
+/// All heads must lie within `heads`.
+pub(crate) fn record_table(
+    stream: &Stream,
+    heads: Run,
+    blocks: &[RecordBlock],
+) -> Result<(), Error> {
+    let is_block = |block: &RecordBlock| {
+        !block.heads.is_empty() && heads.includes(block.heads) && is_stored(&block.stored)
+    };
     let is_sound = blocks.len() == stream.blocks as usize
         && blocks.iter().all(is_block)
         && blocks.is_sorted_by(|left, right| left.heads.end <= right.heads.start);
@@ -76,13 +84,23 @@ pub(crate) fn records(records: &Records) -> Result<(), Error> {
     ensure(is_sound, "a block of records is malformed")
 }
 
+/// The heads that the segment's records of one kind may have.
+pub(crate) fn heads_of(segment: &Segment, kind: Kind) -> Run {
+    let nodes = |tier: u64| Run::at(tier + segment.nodes.start, segment.nodes.len());
+    match kind {
+        Kind::Lists => nodes(LISTS),
+        Kind::Lasting => nodes(LASTING),
+        Kind::Transient => nodes(TRANSIENT),
+        Kind::Rows => segment.positions(OUTPUTS),
+    }
+}
+
 /// A block of the segment's nodes or rows. A skeleton's are of lasting unions.
 pub(crate) fn block_of(segment: &Segment, kind: Kind, block: &Records) -> Result<(), Error> {
     records(block)?;
-    let Run { start, end } = segment.nodes;
-    let inputs = Run { start: 0, end: segment.positions(INPUTS).end };
-    let own = [LISTS, LASTING, TRANSIENT].map(|tier| Run { start: tier + start, end: tier + end });
-    let known = [inputs, Run::at(LISTS, end), Run::at(LASTING, end), own[2]];
+    let (inputs, nodes) = (segment.positions(INPUTS).end, segment.nodes.end);
+    let transient = heads_of(segment, Kind::Transient);
+    let known = [Run::at(0, inputs), Run::at(LISTS, nodes), Run::at(LASTING, nodes), transient];
     let is_known = |run: Run| known[(run.start >> TIER_SHIFT) as usize % TIERS].includes(run);
     let is_row = |(head, runs): (Head, &[Run])| {
         !head.steps || runs[0].len() == 1 && is_known(Run::at(runs[0].start, head.len.into()))
@@ -94,12 +112,8 @@ pub(crate) fn block_of(segment: &Segment, kind: Kind, block: &Records) -> Result
             && runs[runs.len() - 1].end <= below
     };
     let is_sound = block.runs.iter().all(|&run| is_known(run))
-        && match kind {
-            Kind::Rows => {
-                segment.positions(OUTPUTS).includes(block.hull()) && block.iter().all(is_row)
-            }
-            _ => own[kind as usize].includes(block.hull()) && block.iter().all(is_node),
-        };
+        && heads_of(segment, kind).includes(block.hull())
+        && if kind == Kind::Rows { block.iter().all(is_row) } else { block.iter().all(is_node) };
     ensure(is_sound, "a record refers to what cannot exist")
 }
 

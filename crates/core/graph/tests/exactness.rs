@@ -363,7 +363,8 @@ fn damage_is_reported_and_never_gives_a_wrong_row() {
 #[test]
 fn no_graph_crashes_its_reader_though_its_hashes_are_good() {
     let (mut refused, mut answered) = (0, 0);
-    for seed in 0..60 {
+    // The last two have a table that lists far more nodes than its segment has.
+    for seed in (0..60).chain([189, 210]) {
         let mut case = match seed % 3 {
             0 => Case::of(tally(150, 3, 10, &mut StdRng::seed_from_u64(seed)), seed, 4),
             _ => Case::new(seed, 1500, 3),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use contrail_query::Policy;
 use contrail_scheduler::{Failure, Limits, NodeId, QueryId, TICK};
-use contrail_simulation::{Cluster, Cut, Ending, Fault, Strategy, Subject, Tally};
+use contrail_simulation::{Cluster, Cut, Ending, Fault, Question, Strategy, Subject, Tally};
 
 use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
 

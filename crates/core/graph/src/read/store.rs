@@ -230,7 +230,13 @@ impl<'a> Store<'a> {
     pub(super) fn record_table(&mut self, table: Table) -> Result<Rc<[RecordBlock]>, Error> {
         if let Some(place) = self.unparsed(table) {
             let blocks: Rc<[RecordBlock]> = deserialize(&self.first_of(&[place])?)?;
-            checks::record_table(stream(self.manifest, table).1, &blocks)?;
+            let heads = match table {
+                Table::Records { kind, segment } => {
+                    checks::heads_of(&self.manifest.segments[segment], kind)
+                }
+                _ => checks::ANY_HEAD,
+            };
+            checks::record_table(stream(self.manifest, table).1, heads, &blocks)?;
             self.record_tables.insert(table, blocks);
         }
         Ok(self.record_tables.get(&table).cloned().unwrap_or_default())
