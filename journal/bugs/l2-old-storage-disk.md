@@ -12,7 +12,7 @@ monitors' old maps, back to an epoch at which every group was seen active. Only 
 announce themselves among the monitors' keys, and the pools are paused until all are up. A daemon whose fellows die before the groups are active is ended and waits again.
 
 **Tests.** `two_old_disks_cannot_undo_the_writes_of_a_sound_one_that_is_late`, `after_a_blackout_a_healthy_store_goes_on_without_one_host`,
-`an_operator_can_give_up_a_storage_host_that_the_others_wait_for`, and the rule's own.
+`a_daemon_whose_fellow_witnesses_die_while_it_starts_goes_back_to_waiting`, `an_operator_can_give_up_a_storage_host_that_the_others_wait_for`, and the rule's own.
 
 **Cost.** After three or more hosts were down at once, the store waits for all but one of them, or for all if it was not healthy before. Hosts are counted, and
 not groups, so a large store may wait where it need not. Every start after a full stop pauses the pools, which takes a few seconds. There is a new, empty root `nowhere`.

@@ -109,9 +109,7 @@ impl Supervisor {
     }
 
     pub(crate) fn note(&self, message: &str) {
-        let line = format!("{} supervisor: {message}\n", time::UtcDateTime::now());
-        // A full disk must not end the supervisor.
-        let _ = (&self.log).write_all(line.as_bytes());
+        write_note(&self.log, message);
     }
 
     fn update(&self, change: impl FnOnce(&mut Progress)) -> bool {
@@ -274,6 +272,12 @@ impl Drop for Helper {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+pub(crate) fn write_note(mut log: &File, message: &str) {
+    let line = format!("{} supervisor: {message}\n", time::UtcDateTime::now());
+    // A full disk must not end the supervisor.
+    let _ = log.write_all(line.as_bytes());
 }
 
 /// What supervising a process returns: nothing but the reason why it ended.

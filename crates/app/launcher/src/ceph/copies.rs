@@ -2,7 +2,8 @@
 //!
 //! Every monitor's supervisor answers, so the loss of one delays nothing.
 
-use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError};
+use std::fs::File;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 
 use anyhow::Result;
 use contrail_settings::{COPIES_ASKED_KEY, COPIES_CONFIRMED_KEY, COPIES_MIN};
@@ -11,7 +12,7 @@ use serde::Deserialize;
 use super::map::Map;
 use super::{ADMINISTRATOR, Session, Setup, groups};
 use crate::etcd;
-use crate::supervisor::{POLL, Supervisor};
+use crate::supervisor::{POLL, write_note};
 
 #[derive(Default)]
 struct Confirmer {
@@ -26,8 +27,15 @@ struct MapSummary {
     epoch: u64,
 }
 
-/// Runs until the other end of `ended` is dropped.
-pub(super) fn confirm(supervisor: &Supervisor, setup: &Setup, ended: &Receiver<()>) {
+/// Answers until the result is dropped. Nobody waits for the thread, which may be in a watch.
+pub(super) fn begin_confirming(setup: &Setup) -> Result<Sender<()>> {
+    let (setup, log, (running, ended)) =
+        (setup.clone(), setup.process.open_log()?, mpsc::channel());
+    std::thread::spawn(move || confirm(&setup, &log, &ended));
+    Ok(running)
+}
+
+fn confirm(setup: &Setup, log: &File, ended: &Receiver<()>) {
     let mut last_problem = String::new();
     while ended.recv_timeout(POLL * 3) == Err(RecvTimeoutError::Timeout) {
         let problem = match Confirmer::default().answer(setup, ended) {
@@ -35,7 +43,7 @@ pub(super) fn confirm(supervisor: &Supervisor, setup: &Setup, ended: &Receiver<(
             Err(error) => format!("uploads must wait: {error:#}"),
         };
         if problem != last_problem {
-            supervisor.note(&problem);
+            write_note(log, &problem);
             last_problem = problem;
         }
     }

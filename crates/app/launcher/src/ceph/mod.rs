@@ -51,7 +51,7 @@ const DAEMON_SOCKET: &str = "daemon.socket";
 const DAEMON_ANSWER_LIMIT: Duration = Duration::from_secs(2);
 
 /// The configuration and keys with which one process's programs reach the cluster.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Setup {
     process: Process,
     file: PathBuf,

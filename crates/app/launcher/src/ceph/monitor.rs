@@ -28,11 +28,10 @@ struct Monitor<'a> {
 pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
     let setup =
         &supervisor.wait_for("the monitors' addresses", || Setup::write(&supervisor.process))?;
+    let _confirming = copies::begin_confirming(setup)?;
     std::thread::scope(|scope| {
         let (_running, ended) = mpsc::channel();
         scope.spawn(move || pools::tend(supervisor, setup, &ended));
-        let (_confirming, ended) = mpsc::channel();
-        scope.spawn(move || copies::confirm(supervisor, setup, &ended));
         guard::supervise(supervisor, &Monitor { supervisor, setup }, guarding)
     })
 }

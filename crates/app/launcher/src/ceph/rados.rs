@@ -32,9 +32,9 @@ type Handle = *mut c_void;
 type Text = *const c_char;
 type Out = *mut *mut c_char;
 type Size = *mut usize;
-type CommandTo<Addressee> = unsafe extern "C" fn(
+type DaemonCommand = unsafe extern "C" fn(
     Handle,
-    Addressee,
+    c_int,
     *const Text,
     usize,
     Text,
@@ -64,8 +64,7 @@ struct Calls {
         Out,
         Size,
     ) -> c_int,
-    group_command: CommandTo<Text>,
-    daemon_command: CommandTo<c_int>,
+    daemon_command: DaemonCommand,
     _library: Library,
 }
 
@@ -82,7 +81,6 @@ static CALLS: LazyLock<Result<Calls, libloading::Error>> = LazyLock::new(|| {
             shutdown: *library.get(b"rados_shutdown")?,
             free: *library.get(b"rados_buffer_free")?,
             monitor_command: *library.get(b"rados_mon_command")?,
-            group_command: *library.get(b"rados_pg_command")?,
             daemon_command: *library.get(b"rados_osd_command")?,
             _library: library,
         })
@@ -91,9 +89,13 @@ static CALLS: LazyLock<Result<Calls, libloading::Error>> = LazyLock::new(|| {
 
 enum Addressee {
     Monitors,
-    /// The daemon that leads this placement group.
-    Group(CString),
     Daemon(c_int),
+}
+
+/// The daemons that serve a placement group, its leader first.
+#[derive(serde::Deserialize)]
+struct Place {
+    acting: Vec<i32>,
 }
 
 /// A connection to the cluster, on which no call takes longer than [`CALL_LIMIT`].
@@ -112,9 +114,15 @@ impl Session {
     }
 
     /// Asks the daemon that leads a placement group about it.
+    ///
+    /// The library could find that daemon itself, but crashes if the group loses its last daemon
+    /// while the question is open.
     pub(super) fn query_group<T: DeserializeOwned>(&self, group: &str) -> Result<T> {
+        let place: Place = self.query_with(json!({ "prefix": "pg map", "pgid": group }))?;
+        let leader = place.acting.first();
+        let leader = *leader.with_context(|| format!("placement group {group} has no daemon"))?;
         let request = json!({ "prefix": "query", "pgid": group, "format": "json" });
-        let answer = self.send(Addressee::Group(CString::new(group)?), &request, "", CALL_LIMIT);
+        let answer = self.send(Addressee::Daemon(leader), &request, "", CALL_LIMIT);
         let answer = answer.with_context(|| format!("placement group {group} does not answer"))?;
         serde_json::from_str(&answer).with_context(|| format!("cannot read the group {group}"))
     }
@@ -210,22 +218,13 @@ impl Connection {
             (self.handle, &text.as_ptr(), input.as_ptr().cast(), input.len());
         let (mut output, mut remark) = ((null_mut(), 0), (null_mut(), 0));
         let ((out, out_size), (note, note_size)) = (&mut output, &mut remark);
-        let Calls {
-            monitor_command: to_monitors,
-            group_command: to_group,
-            daemon_command: to_daemon,
-            ..
-        } = self.calls;
+        let Calls { monitor_command: to_monitors, daemon_command: to_daemon, .. } = self.calls;
         // SAFETY: the handle is connected, and the inputs outlive the call. The library leaves in
         // each output either null or a buffer of the stated length, which is ours to free.
         let (code, [output, remark]) = unsafe {
             let code = match to {
                 Addressee::Monitors => {
                     to_monitors(handle, words, 1, input, size, out, out_size, note, note_size)
-                }
-                Addressee::Group(group) => {
-                    let group = group.as_ptr();
-                    to_group(handle, group, words, 1, input, size, out, out_size, note, note_size)
                 }
                 &Addressee::Daemon(id) => {
                     to_daemon(handle, id, words, 1, input, size, out, out_size, note, note_size)
@@ -257,4 +256,28 @@ impl Drop for Connection {
 fn check(code: c_int) -> Result<()> {
     ensure!(code >= 0, std::io::Error::from_raw_os_error(-code));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::site::Site;
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn a_question_fails_cleanly_if_its_group_loses_its_last_daemon() {
+        let cluster = TestCluster::etcd_and_store(1).unwrap();
+        let site = Site::open(cluster.client_file().parent().unwrap()).unwrap();
+        let session = super::super::connect_as_operator(&site).unwrap();
+        (0..5).for_each(|number| cluster.pause(&format!("storage-{number}")).unwrap());
+        std::thread::scope(|scope| {
+            let question = scope.spawn(|| session.query_group::<Value>("1.0"));
+            // This gives the question time to leave.
+            assert!(!session.is_answered_by(0));
+            let _ = cluster.ceph("osd down", &["ids=0,1,2,3,4".into()]);
+            // A question to an unknown daemon makes the library fetch the new map.
+            assert!(!session.is_answered_by(99));
+            assert!(question.join().unwrap().is_err());
+        });
+    }
 }

@@ -201,7 +201,10 @@ impl Storage<'_> {
                 return Ok(false);
             }
             if unfilled.has_lasted(true) && set_aside.is_none() {
-                set_aside = Some(stores::offer_those_set_aside(self.supervisor, self.setup)?);
+                let offered = stores::offer_those_set_aside(self.supervisor, self.setup);
+                let note =
+                    |error: &_| self.supervisor.note(&format!("cannot offer a store: {error:#}"));
+                set_aside = offered.inspect_err(note).ok();
             }
         }
     }

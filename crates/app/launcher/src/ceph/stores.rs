@@ -1,5 +1,6 @@
 //! The stores in a storage host's data folder: the one in use, and those that were set aside.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -83,10 +84,15 @@ pub(super) fn await_joining(setup: &Setup, daemon: &mut Daemon<'_>) -> Result<()
 /// One that is truly damaged ends at once.
 pub(super) fn offer_those_set_aside(supervisor: &Supervisor, setup: &Setup) -> Result<Vec<Helper>> {
     let mut helpers = Vec::new();
+    // Somebody may have copied a store back, and no daemon may run twice.
+    let mut ids = HashSet::<i32>::from_iter(Store::open(&folder(setup)).map(|own| own.identity.id));
     for entry in fs::read_dir(setup.process.data())? {
         let entry = entry?;
         let is_aside = entry.file_name().to_string_lossy().starts_with(ASIDE_PREFIX);
-        if is_aside && let Some(store) = Store::open(&entry.path()) {
+        if is_aside
+            && let Some(store) = Store::open(&entry.path())
+            && ids.insert(store.identity.id)
+        {
             supervisor.note(&format!("offering Ceph what is in {}", store.folder.display()));
             let mut command = store.command(setup, setup.program("ceph-osd"))?;
             command.arg("--foreground").args(UNPLACED);

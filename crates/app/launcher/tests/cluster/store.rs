@@ -165,6 +165,27 @@ fn two_old_disks_cannot_undo_the_writes_of_a_sound_one_that_is_late() {
 }
 
 #[test]
+fn a_daemon_whose_fellow_witnesses_die_while_it_starts_goes_back_to_waiting() {
+    let store = Store::start();
+    let old = Snapshot::take(&store.cluster, "storage-0");
+    store.start_and_fill(&DISKS);
+    store.ceph("osd set", "key=noout");
+    store.kill(&["storage-3"]);
+    store.write(0..OBJECTS);
+    store.kill(&["storage-0"]);
+    old.restore(&store.cluster, "storage-0");
+    store.ceph("osd set", "key=noup");
+    store.begin_start(&["storage-0"]);
+    eventually("its admission", || store.cluster.status("storage-0").unwrap().pid.ok_or(()));
+    store.kill(&["storage-1", "storage-2"]);
+    store.ceph("osd unset", "key=noup");
+    store.begin_start(&["storage-3"]);
+    await_detail(&store.cluster, "storage-0", "storage-1, storage-2 may hold writes");
+    store.start_and_fill(&DISKS);
+    store.check(0..OBJECTS);
+}
+
+#[test]
 fn an_operator_can_give_up_a_storage_host_that_the_others_wait_for() {
     let store = Store::start();
     store.write_without_storage_3_and_stop();

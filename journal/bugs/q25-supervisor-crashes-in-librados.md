@@ -1,0 +1,12 @@
+# Q25. A supervisor could crash inside librados
+
+**Seen.** Tests that stop every storage daemon ended with SIGSEGV in the thread `ceph_timer`, once supervisors asked placement groups more often.
+
+**Cause.** A bug of librados 16.2. If a group loses its last daemon while a `rados_pg_command` to it is open, the command is left without a session, and its timeout follows
+that null pointer. A few calls of the library alone show it, and show that `rados_osd_command` fails cleanly in the same place.
+
+**Fix.** The supervisor asks the monitors who leads the group, and sends the question to that daemon.
+
+**Test.** `a_question_fails_cleanly_if_its_group_loses_its_last_daemon`.
+
+**Cost.** One more request to the monitors for each group that is asked.
