@@ -4,7 +4,7 @@
 
 **Fix.** etcd has the compressed size of every answer that has parts, saved in steps while it grows (`queries/answer_room.rs`). Once a user's total reaches
 `answer_room_per_user`, or a tenth of the store, further answers are on demand. So nobody is refused an answer, and the store keeps its room.
-The total can pass the share by what the user's running queries have in memory. Traces are not counted.
+The total can pass the share by what the user's running queries have in memory. A trace of over 32 KiB counts too, and past the share is not stored.
 
 **Test.** `stored_answers.rs` `past_a_users_room_in_the_store_answers_are_computed_on_demand`.
 

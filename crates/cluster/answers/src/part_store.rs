@@ -63,10 +63,17 @@ impl PartStore {
         deleted.await.map_err(|error| Error::Store(error.to_string()))
     }
 
-    /// Keeps a trace of the query beside its answer.
-    pub async fn write_trace(&self, trace: Vec<u8>) -> Result<(), Error> {
+    /// Keeps a trace of the query beside its answer, if `has_room` agrees to its size in the store.
+    pub async fn write_trace<F: Future<Output = bool>>(
+        &self,
+        trace: Vec<u8>,
+        has_room: impl FnOnce(u64) -> F,
+    ) -> Result<(), Error> {
         let packed = spawn_blocking(move || compress(&trace).expect("writing to memory")).await;
         let packed = packed.map_err(|error| Error::Store(error.to_string()))?;
+        if !has_room(packed.len() as u64).await {
+            return Err(Error::StoreFull);
+        }
         let outcome = self.store.put(&self.trace_name(), packed.into()).await;
         outcome.map(drop).map_err(|error| Error::Store(error.to_string()))
     }

@@ -215,4 +215,11 @@ async fn past_a_users_room_in_the_store_answers_are_computed_on_demand() {
     assert!(ask("ann", ECHOES).await);
     assert!(!ask("ann", 1).await, "an answer that lies in etcd needs no room");
     assert!(!ask("bob", 10).await);
+
+    let client = site.through_as(0, &site.token_for("cy").await.secret);
+    let id = client.submit(&recording, &echo(1).0).await.unwrap().id;
+    let get = || site.cluster.etcd_get(&format!("/contrail/answer-sizes/cy/{id}-trace")).unwrap();
+    let is_charged =
+        async || std::thread::scope(|scope| scope.spawn(get).join().unwrap().is_some());
+    eventually("a trace counts too", is_charged).await;
 }

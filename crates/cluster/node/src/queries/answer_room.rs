@@ -1,6 +1,6 @@
 //! Each user's share of the store's room for answers.
 //!
-//! etcd has the size of each answer that has parts. A coordinator saves it in steps while the answer
+//! etcd has the size of each answer that has parts, and of each large trace. A coordinator saves it in steps while the answer
 //! grows, and compares the user's total with the share. So a total can pass the share by a step and
 //! the parts in memory for each running query, and by what ends within [`TOTAL_LIFETIME`].
 
@@ -14,17 +14,20 @@ use contrail_engine::QueryId;
 use moka::future::Cache;
 
 use super::Queries;
-use super::query_store::Claim;
+use super::query_store::{Claim, trace_name};
+use super::record::Record;
 
 /// No user's answers take more than one part in this many of the store.
 const STORE_DIVISOR: u64 = 10;
+/// A smaller trace is not worth a write to etcd, and `queries_kept` bounds their number.
+const FREE_TRACE_BYTES_MAX: u64 = 32 << 10;
 const STEPS_PER_SHARE: u64 = 256;
 /// All of a user's queries on one node share one read of etcd for this long.
 const TOTAL_LIFETIME: Duration = Duration::from_secs(1);
 const USERS_CACHED_MAX: u64 = 256;
 
-/// The sizes of each user's answers, as last read.
-pub(super) struct AnswerSizes(Cache<String, Arc<HashMap<QueryId, u64>>>);
+/// The sizes of each user's answers and traces, as last read.
+pub(super) struct AnswerSizes(Cache<String, Arc<HashMap<String, u64>>>);
 
 /// One attempt's account.
 pub(super) struct AnswerRoom<'a> {
@@ -57,9 +60,7 @@ impl<'a> AnswerRoom<'a> {
         if self.claim.record.by_administrator || bytes < self.due_at_bytes {
             return true;
         }
-        let parts = &self.queries.parts;
-        let capacity = parts.catalog.space().await.map_or(u64::MAX, |space| space.capacity_bytes);
-        let share = parts.limits.answer_room_per_user.as_u64().min(capacity / STORE_DIVISOR);
+        let share = self.queries.room_per_user().await;
         self.due_at_bytes = bytes + share / STEPS_PER_SHARE + 1;
         let total = self.settle(bytes).await.unwrap_or(bytes);
         if total >= share {
@@ -70,15 +71,37 @@ impl<'a> AnswerRoom<'a> {
 
     /// Saves this answer's size, and returns the user's total.
     async fn settle(&self, bytes: u64) -> Result<u64, ApiError> {
-        let Queries { query_store, answer_sizes, .. } = self.queries;
+        let Claim { id, record, .. } = self.claim;
         if bytes > 0 {
-            query_store.save_answer_size(self.claim, bytes).await?;
+            self.queries.query_store.save_answer_size(self.claim, bytes).await?;
         }
-        let user = &self.claim.record.user;
-        let read = async { query_store.answer_sizes(user).await.map(Arc::new) };
-        let sizes = answer_sizes.0.try_get_with_by_ref(user, read).await;
+        Ok(bytes + self.queries.bytes_besides(&record.user, &id.to_string()).await?)
+    }
+}
+
+impl Queries {
+    /// False if the user has no room for this trace, which is then not stored.
+    pub(super) async fn charge_trace(&self, id: QueryId, record: &Record, bytes: u64) -> bool {
+        let share = self.room_per_user().await;
+        if record.by_administrator || bytes <= FREE_TRACE_BYTES_MAX.min(share / STEPS_PER_SHARE) {
+            return true;
+        }
+        let others = self.bytes_besides(&record.user, &trace_name(id)).await;
+        others.is_ok_and(|others| others < share)
+            && self.query_store.save_trace_size(id, &record.user, bytes).await == Ok(true)
+    }
+
+    async fn room_per_user(&self) -> u64 {
+        let space = self.parts.catalog.space().await;
+        let capacity = space.map_or(u64::MAX, |space| space.capacity_bytes);
+        self.parts.limits.answer_room_per_user.as_u64().min(capacity / STORE_DIVISOR)
+    }
+
+    /// What the user has in the store, apart from the answer or trace of this name.
+    async fn bytes_besides(&self, user: &str, name: &str) -> Result<u64, ApiError> {
+        let read = async { self.query_store.answer_sizes(user).await.map(Arc::new) };
+        let sizes = self.answer_sizes.0.try_get_with_by_ref(user, read).await;
         let sizes = sizes.map_err(Arc::unwrap_or_clone)?;
-        let others = sizes.iter().filter(|(id, _)| **id != self.claim.id);
-        Ok(bytes + others.map(|(_, bytes)| bytes).sum::<u64>())
+        Ok(sizes.iter().filter(|(other, _)| *other != name).map(|(_, bytes)| bytes).sum())
     }
 }

@@ -167,7 +167,7 @@ impl Coordinator {
                 Err(_) => Stop::Failed(ApiError::new(ErrorCode::Crashed, "its coordinator panicked")),
             },
             () = self.watch_claim() => Stop::LetGo,
-            () = self.queries.keep_saving_trace(self.claim.id, &self.attempt) => Stop::LetGo,
+            () = self.queries.keep_saving_trace(self.claim.id, &self.claim.record, &self.attempt) => Stop::LetGo,
             error = self.queries.deletion_under(&self.claim.record) => Stop::Failed(error),
             error = self.revocation() => Stop::Failed(error),
             () = self.is_cut_off() => Stop::LetGo,
@@ -201,22 +201,23 @@ impl Coordinator {
             Stop::LetGo => self.let_go().await,
         }
         let Coordinator { queries, attempt, claim, suspect_slot, .. } = self;
-        drop((claim.lease, suspect_slot));
+        let Claim { id, record, lease, .. } = claim;
+        drop((lease, suspect_slot));
         let leave = &queries.parts.leave;
         let linger = async {
-            leave.run_until_cancelled(queries.discard_if_unwanted(claim.id, &mut writer)).await;
+            leave.run_until_cancelled(queries.discard_if_unwanted(id, &mut writer)).await;
             let bytes = attempt.bytes_in_memory() as u32;
             if let Ok(_room) = queries.lingering_room.try_acquire_many(bytes) {
                 leave.run_until_cancelled(timeout(LINGER_FOR, attempt.abandoned())).await;
             }
             let mut attempts = queries.attempts.lock().unwrap();
-            if attempts.get(&claim.id).is_some_and(|listed| Arc::ptr_eq(listed, &attempt)) {
-                attempts.remove(&claim.id);
+            if attempts.get(&id).is_some_and(|listed| Arc::ptr_eq(listed, &attempt)) {
+                attempts.remove(&id);
             }
             drop(writer);
         };
         // Side by side, so that a slow store neither loses the trace nor keeps the answer in memory.
-        tokio::join!(linger, leave.run_until_cancelled(queries.save_trace(claim.id, &attempt)));
+        tokio::join!(linger, leave.run_until_cancelled(queries.save_trace(id, &record, &attempt)));
     }
 
     async fn produce(&self, run: Option<Run>, writer: &mut Writer) -> Result<Stop, Stop> {

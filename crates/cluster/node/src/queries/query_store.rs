@@ -13,6 +13,7 @@
 //! | `large/USER/ID` | until a large query expires | nothing; they are counted |
 //! | `answers/ID` | once it is done | the answer's index, or a small answer itself |
 //! | `answer-sizes/USER/ID` | while its answer has parts that are wanted | their bytes in the store |
+//! | `answer-sizes/USER/ID-trace` | until a query with a large trace expires | likewise |
 //! | `marks/ID` | while it needs a coordinator, once it has run for a while | its furthest [`Advance`] |
 //! | `leftovers/ID` | from an end with no stored answer until its parts are deleted | nothing |
 //! | `divisions/ID` | from when its ranges are first asked for, until it expires | its [`Division`] |
@@ -336,9 +337,24 @@ impl QueryStore {
         self.fenced(claim, vec![put_answer_size(claim, bytes)]).await.map(drop)
     }
 
-    pub(super) async fn answer_sizes(&self, user: &str) -> Result<HashMap<QueryId, u64>, ApiError> {
-        let entries = self.etcd.list(&answer_sizes_prefix(user)).await.map_err(unavailable)?;
-        entries.iter().map(|entry| Ok((id_in(entry)?, decode(entry)?))).collect()
+    /// False if the query has expired.
+    pub(super) async fn save_trace_size(
+        &self,
+        id: QueryId,
+        user: &str,
+        bytes: u64,
+    ) -> Result<bool, ApiError> {
+        let exists = Compare::create_revision(key(QUERIES, id), CompareOp::Greater, 0);
+        let put = TxnOp::put(key(&answer_sizes_prefix(user), trace_name(id)), encode(&bytes), None);
+        Ok(self.txn(Txn::new().when([exists]).and_then([put])).await?.succeeded())
+    }
+
+    /// By a query's ID, or its [`trace_name`].
+    pub(super) async fn answer_sizes(&self, user: &str) -> Result<HashMap<String, u64>, ApiError> {
+        let prefix = answer_sizes_prefix(user);
+        let name = |entry: &KeyValue| String::from_utf8_lossy(&entry.key()[prefix.len()..]).into();
+        let entries = self.etcd.list(&prefix).await.map_err(unavailable)?;
+        entries.iter().map(|entry| Ok((name(entry), decode(entry)?))).collect()
     }
 
     /// Changes nothing else in the record, so a late copy cannot undo a committed digest.
@@ -515,6 +531,7 @@ impl QueryStore {
         ]
         .map(|prefix| key(prefix, snapshot.id));
         let mut deletes = Vec::from(keys.map(|key| TxnOp::delete(key, None)));
+        deletes.push(TxnOp::delete(key(&sizes, trace_name(snapshot.id)), None));
         deletes.push(free_key(snapshot.id, &snapshot.record));
         self.txn(Txn::new().when(snapshot.unchanged()).and_then(deletes)).await.map(drop)
     }
@@ -538,6 +555,10 @@ impl QuerySnapshot {
 /// The key under which a user's idempotency key is kept.
 pub(super) fn idempotency_key(user: &str, key: &[u8]) -> String {
     format!("/contrail/keys/{}", blake3::hash(&[user.as_bytes(), b"/", key].concat()))
+}
+
+pub(super) fn trace_name(id: QueryId) -> String {
+    format!("{id}-trace")
 }
 
 pub(super) fn link_key(recording: RecordingId, policy: Policy) -> String {

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use super::Queries;
 use super::attempt::Attempt;
+use super::record::Record;
 use crate::stored::unavailable;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -32,18 +33,19 @@ impl Queries {
     }
 
     /// Never returns.
-    pub(super) async fn keep_saving_trace(&self, id: QueryId, attempt: &Attempt) {
+    pub(super) async fn keep_saving_trace(&self, id: QueryId, record: &Record, attempt: &Attempt) {
         loop {
             sleep(SAVE_INTERVAL).await;
-            self.save_trace(id, attempt).await;
+            self.save_trace(id, record, attempt).await;
         }
     }
 
-    pub(super) async fn save_trace(&self, id: QueryId, attempt: &Attempt) {
+    pub(super) async fn save_trace(&self, id: QueryId, record: &Record, attempt: &Attempt) {
         let Some(monitor) = attempt.monitor().cloned() else { return };
         let names = self.node_names();
         if let Ok(trace) = tokio::task::spawn_blocking(move || monitor.trace(&names)).await {
-            _ = self.part_store(id).write_trace(trace).await;
+            let has_room = |bytes| self.charge_trace(id, record, bytes);
+            _ = self.part_store(id).write_trace(trace, has_room).await;
         }
     }
 }
