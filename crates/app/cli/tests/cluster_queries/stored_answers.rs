@@ -44,7 +44,8 @@ impl Bench {
 
     /// Adds the report of one more storage daemon. Nodes go by the fullest.
     fn report_space(&self, used_ratio: f64) {
-        let size = 1_u64 << 36;
+        // So small that the other daemons could take its copies.
+        let size = 1_u64 << 26;
         let used = (size as f64 * used_ratio) as u64;
         let report = json!({"size_bytes": size, "used_bytes": used, "copies": 3}).to_string();
         let put = || self.site.cluster.etcd_put(&format!("{SPACE_REPORTS_PREFIX}another"), &report);
