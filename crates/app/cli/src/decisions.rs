@@ -51,7 +51,9 @@ impl Question<'_> {
         };
         target.answer(&query, &local, &mut add).await?;
         local::check_memory(reader.memory_bytes() + reader.listing_bytes(), allowance.afterwards)?;
-        Ok(reader.finish(false)?)
+        let sandbox = Sandbox { recording, resources: &local.resources };
+        let codes = sandbox.codes(reader.places()).await?;
+        Ok(reader.finish(codes, false)?)
     }
 }
 

@@ -3,10 +3,10 @@
 //! A recording may be a stranger's, and this process can read the user's token. So these run in
 //! executors, as a node's do.
 
-use contrail_api::{Crash, Variable};
+use contrail_api::{Code, Crash, Variable};
 use contrail_engine::{Admission, Config, Engine, Inspection, InspectionError, Inspector, Site};
 use contrail_machine::{Address, InstructionCount, Span, Time};
-use contrail_node::{FindCrash, ListDecisions, ReadVariable};
+use contrail_node::{FindCrash, ListDecisions, LookUpCode, ReadVariable};
 use contrail_query::Policy;
 use contrail_recording::{Check, Recording};
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,11 @@ impl Sandbox<'_> {
         .await?;
         let decision = |[moment, pc]: [u64; 2]| (InstructionCount(moment), Address(pc as u32));
         Ok(spool.read()?.map(move |pair| pair.map(decision)))
+    }
+
+    /// What the guest's debug information says of each place.
+    pub(crate) async fn codes(self, places: Vec<Address>) -> anyhow::Result<Vec<(Address, Code)>> {
+        Ok(self.inspect_once(LookUpCode(places)).await?.0)
     }
 
     /// Proves the whole recording sound. `progress` is told of each further count of instructions.

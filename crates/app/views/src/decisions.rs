@@ -177,13 +177,24 @@ impl DecisionReader {
         Ok(self.inputs.runs_held() < RUNS_MAX && self.text.parser.bytes < TEXT_BYTES_MAX)
     }
 
-    pub fn finish(mut self, cut_short: bool) -> Result<Decisions, Error> {
-        let symbols = Symbols::read_lines(self.recording.elf(), self.sites.keys().copied());
+    /// Where the decisions so far were made.
+    pub fn places(&self) -> Vec<Address> {
+        self.sites.keys().copied().collect()
+    }
+
+    /// `codes` is what [`look_up_code`] gives for [`DecisionReader::places`].
+    pub fn finish(
+        mut self,
+        codes: Vec<(Address, Code)>,
+        cut_short: bool,
+    ) -> Result<Decisions, Error> {
+        let codes: HashMap<Address, Code> = codes.into_iter().collect();
+        let code_at = |pc| codes.get(&pc).cloned().unwrap_or_default();
         let mut sites: Vec<(&Address, &Site)> = self.sites.iter().collect();
         sites.sort_by_key(|(_, site)| site.first);
         let mut lines: BTreeMap<LineKey, DecisionLine> = BTreeMap::new();
         for &(&pc, &Site { first, decisions, .. }) in &sites {
-            let code = symbols.code(pc);
+            let code = code_at(pc);
             let line = lines.entry(LineKey::of(pc, &code)).or_insert(DecisionLine {
                 code,
                 pc: pc.0,
@@ -194,7 +205,7 @@ impl DecisionReader {
             line.decisions.0 += decisions;
         }
         for (suspect, pc) in self.read_suspects()? {
-            let line = lines.get_mut(&LineKey::of(pc, &symbols.code(pc)));
+            let line = lines.get_mut(&LineKey::of(pc, &code_at(pc)));
             line.expect("each piece of evidence is from a decision").suspects.push(suspect);
         }
 
@@ -315,6 +326,12 @@ impl LineKey {
             _ => LineKey::Instruction(pc),
         }
     }
+}
+
+/// It reads the guest's debug information, so call it in an executor.
+pub fn look_up_code(recording: &Recording, places: &[Address]) -> Vec<(Address, Code)> {
+    let symbols = Symbols::read_lines(recording.elf(), places.iter().copied());
+    places.iter().map(|&pc| (pc, symbols.code(pc))).collect()
 }
 
 fn holds(set: &[Range], member: Option<u64>) -> bool {

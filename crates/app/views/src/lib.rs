@@ -18,7 +18,7 @@ mod state;
 mod testing;
 mod timeline;
 
-pub use decisions::{DecisionReader, Locator};
+pub use decisions::{DecisionReader, Locator, look_up_code};
 pub use excerpt::event;
 pub use involved::{Ends, Involved, Marked, Sifting, is_backward};
 pub use page::PageReader;

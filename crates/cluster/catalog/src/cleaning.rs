@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use crate::state::{CLEANER_KEY, Folder, Seen, Stage};
+use crate::state::{CLEANER_KEY, Folder, ListedFolder, Seen, Stage};
 use crate::{Catalog, Entry, Error, UploadId, layout};
 
 /// A round lists the store, which is too dear to do much more often.
@@ -110,7 +110,7 @@ impl Catalog {
         }
         let mut folders = self.folders().await?;
         folders.retain(|(_, folder)| folder.value.stage != Stage::Doomed);
-        let rebuild = |(name, folder): (UploadId, Seen<Folder>)| async move {
+        let rebuild = |(name, folder): ListedFolder| async move {
             (name, self.rebuild_folder(name, &folder.value).await)
         };
         let mut outcomes = stream::iter(folders).map(rebuild).buffered(FOLDERS_AT_ONCE);

@@ -104,8 +104,9 @@ impl Catalog {
         user: &User,
     ) -> Result<bool, Error> {
         let mut has_found = false;
-        for (name, Seen { value: folder, .. }) in self.folders().await? {
-            if folder.stage == Stage::Doomed && user.may_change(&folder.label) {
+        for (name, folder) in self.folders().await? {
+            if folder.value.stage == Stage::Doomed && user.may_change(&folder.value.label) {
+                let folder = folder.value.clone();
                 let Some(length) = folder.newest else { continue };
                 let is_of_it = length.id == id || choice.claim == Some(name);
                 // The earlier lengths of a run are no longer known once it is doomed.

@@ -54,6 +54,7 @@ mod quota;
 mod reading;
 mod reconciling;
 mod retention;
+mod shared_read;
 mod space;
 mod state;
 mod uploading;
@@ -77,9 +78,10 @@ use crate::reading::ChunkNames;
 pub use crate::reading::Shelf;
 use crate::reconciling::Confirmed;
 pub use crate::retention::heartbeat_period;
+use crate::shared_read::SharedRead;
 use crate::space::SpaceTracker;
+use crate::state::{AllFolders, lengths_key, pins_key};
 pub use crate::state::{Entry, Label, Length, UploadId};
-use crate::state::{lengths_key, pins_key};
 pub use crate::uploading::User;
 
 /// How often a change is tried when others keep changing the same keys.
@@ -93,6 +95,7 @@ pub struct Catalog {
     durability: Durability,
     quota: Quota,
     space: Arc<SpaceTracker>,
+    all_folders: Arc<SharedRead<AllFolders>>,
     chunk_names: ChunkNames,
     check_step: Duration,
     confirmed: Confirmed,
@@ -123,6 +126,7 @@ impl Catalog {
             durability,
             quota,
             space,
+            all_folders: Arc::new(SharedRead::new()),
             chunk_names,
             check_step,
             confirmed: Confirmed::new(),

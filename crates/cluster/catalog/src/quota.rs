@@ -5,7 +5,7 @@
 
 use contrail_settings::Limits;
 
-use crate::state::{Folder, Seen, Stage, encode};
+use crate::state::{Folder, ListedFolder, Stage, encode};
 use crate::uploading::Contents;
 use crate::{Catalog, Error, Label, UploadId, User};
 
@@ -73,13 +73,10 @@ impl Catalog {
     }
 
     /// Those that are not doomed.
-    pub(crate) async fn folders_of_user(
-        &self,
-        user: &User,
-    ) -> Result<Vec<(UploadId, Seen<Folder>)>, Error> {
+    pub(crate) async fn folders_of_user(&self, user: &User) -> Result<Vec<ListedFolder>, Error> {
         let mut own = self.folders().await?;
-        own.retain(|(_, Seen { value: folder, .. })| {
-            folder.stage != Stage::Doomed && folder.label.owner == user.name
+        own.retain(|(_, folder)| {
+            folder.value.stage != Stage::Doomed && folder.value.label.owner == user.name
         });
         Ok(own)
     }
@@ -110,7 +107,7 @@ impl Catalog {
     pub(crate) fn check_weight(
         &self,
         user: &User,
-        own: &[(UploadId, Seen<Folder>)],
+        own: &[ListedFolder],
         added: u64,
     ) -> Result<(), Error> {
         let held: u64 = own.iter().map(|(_, folder)| weight(&folder.value.label)).sum();

@@ -36,6 +36,9 @@ const CHUNK_NAMES_BYTES_MAX: u64 = 32 << 20;
 /// What an entry weighs beside its names.
 const CHUNK_NAMES_ENTRY_BYTES: usize = 1 << 10;
 const CHUNK_NAMES_LOADS_MAX: usize = 2;
+/// So many recordings are loaded at once, each within this part of the memory for open ones. A heavier
+/// one is then loaded again, one at a time.
+const LIGHT_LOADS: u64 = 8;
 
 /// The chunks of the recordings that clients have lately read, in ascending order.
 #[derive(Clone, Debug)]
@@ -53,6 +56,8 @@ pub struct Shelf {
     open: moka::future::Cache<RecordingId, Recording>,
     lineages: moka::future::Cache<RecordingId, Option<Lineage>>,
     heaviest_bytes: u64,
+    light_loads: Arc<Semaphore>,
+    heavy_loads: Arc<Semaphore>,
 }
 
 /// Fetches wait here in two lines, so that the one chunk which a running replay or a warm query
@@ -94,7 +99,7 @@ impl Catalog {
         self.read_checked(id, hash).await
     }
 
-    async fn chunks_of(&self, id: RecordingId) -> Result<Arc<[ChunkHash]>, Error> {
+    pub(crate) async fn chunks_of(&self, id: RecordingId) -> Result<Arc<[ChunkHash]>, Error> {
         let ChunkNames { by_recording, loads } = &self.chunk_names;
         let load = || async {
             let _permit = loads.acquire().await.expect("it is never closed");
@@ -193,7 +198,10 @@ impl Shelf {
             .build();
         let lineages = moka::future::Cache::builder().max_capacity(LINEAGES_MAX);
         let lineages = lineages.time_to_idle(LINEAGE_KEPT_FOR).build();
-        Shelf { catalog, chunks, turns: turns.into(), open, lineages, heaviest_bytes: memory_bytes }
+        let [light_loads, heavy_loads] =
+            [LIGHT_LOADS as usize, 1].map(Semaphore::new).map(Arc::new);
+        let (turns, heaviest_bytes) = (turns.into(), memory_bytes);
+        Shelf { catalog, chunks, turns, open, lineages, heaviest_bytes, light_loads, heavy_loads }
     }
 
     /// See [`Catalog::lineage`]. One that is out of date, or missing because etcd is, costs only time.
@@ -208,9 +216,13 @@ impl Shelf {
             return Ok(recording);
         }
         let load = async {
-            let Shelf { catalog, chunks, turns, heaviest_bytes, .. } = self.clone();
-            let objects = Cached { id, catalog, chunks, turns, folder: Mutex::new(None) };
-            let recording = Recording::open_within(objects.into_store(), heaviest_bytes).await?;
+            let light = self.load_within(id, &self.light_loads, self.heaviest_bytes / LIGHT_LOADS);
+            let recording = match light.await {
+                Err(contrail_recording::Error::TooLarge { .. }) => {
+                    self.load_within(id, &self.heavy_loads, self.heaviest_bytes).await?
+                }
+                light => light?,
+            };
             if recording.id() != id {
                 let (place, problem) =
                     ("the manifest".into(), "is that of another recording".into());
@@ -222,6 +234,18 @@ impl Shelf {
         // The cache would otherwise evict only at some later call.
         self.open.run_pending_tasks().await;
         outcome
+    }
+
+    async fn load_within(
+        &self,
+        id: RecordingId,
+        loads: &Arc<Semaphore>,
+        limit_bytes: u64,
+    ) -> Result<Recording, contrail_recording::Error> {
+        let turn = loads.clone().acquire_owned().await.expect("it is never closed");
+        let Shelf { catalog, chunks, turns, .. } = self.clone();
+        let objects = Cached { id, catalog, chunks, turns, folder: Mutex::new(None) };
+        Recording::open_holding(objects.into_store(), limit_bytes, turn).await
     }
 
     /// Closes recordings soon after their deletion. Never returns.

@@ -191,7 +191,7 @@ impl Catalog {
         }
         let mut bytes = 0;
         for (name, folder) in self.folders().await? {
-            let folder = folder.value;
+            let folder = &folder.value;
             if folder.label.owner != owner || folder.stage == Stage::Doomed {
                 continue;
             }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use contrail_etcd::{Compare, CompareOp, GetOptions, KeyValue, PutOptions, Txn, TxnOp};
@@ -120,6 +121,11 @@ pub(crate) struct Seen<T> {
     pub(crate) value: T,
 }
 
+pub(crate) type ListedFolder = (UploadId, Arc<Seen<Folder>>);
+/// A folder that cannot be decoded stays as it came, since that error cannot be shared.
+pub(crate) type AllFolders =
+    Result<Arc<[(UploadId, Result<Arc<Seen<Folder>>, KeyValue>)]>, contrail_etcd::Error>;
+
 impl Catalog {
     /// The folders from which a recording can be read, the first to be saved first.
     pub(crate) async fn folders_of(
@@ -196,13 +202,22 @@ impl Catalog {
         self.etcd.get(&folder_key(name)).await?.as_ref().map(Seen::decode).transpose()
     }
 
-    pub(crate) async fn folders(&self) -> Result<Vec<(UploadId, Seen<Folder>)>, Error> {
-        let named = |found: &KeyValue| {
-            let name = found.key_str().ok()?.strip_prefix(FOLDERS)?.parse().ok()?;
-            Some(Seen::decode(found).map(|folder| (name, folder)))
+    /// The whole catalog, which may have many megabytes. So a node's callers share their reads.
+    pub(crate) async fn folders(&self) -> Result<Vec<ListedFolder>, Error> {
+        let etcd = self.etcd.clone();
+        let read = async move {
+            let named = |found: KeyValue| {
+                let name = found.key_str().ok()?.strip_prefix(FOLDERS)?.parse().ok()?;
+                Some((name, Seen::decode(&found).map(Arc::new).map_err(|_| found)))
+            };
+            let found = etcd.list_in_pages(FOLDERS, FOLDERS_PER_PAGE).await?;
+            Ok(found.into_iter().filter_map(named).collect())
         };
-        let found = self.etcd.list_in_pages(FOLDERS, FOLDERS_PER_PAGE).await?;
-        found.iter().filter_map(named).collect()
+        let decoded = |(name, folder): &(UploadId, Result<_, KeyValue>)| match folder {
+            Ok(folder) => Ok((*name, Arc::clone(folder))),
+            Err(unreadable) => Ok((*name, Arc::new(Seen::decode(unreadable)?))),
+        };
+        self.all_folders.get(read).await?.iter().map(decoded).collect()
     }
 
     /// Does nothing if the folder is known already.

@@ -115,14 +115,15 @@ impl Catalog {
             return Err(Error::WrongHash { claimed, actual });
         }
         // If the store has lost or damaged the manifest too, `finish` removes any chunk that does not belong.
-        if folder.stage == Stage::Saved
-            && !folder.can_grow()
-            && let Some(manifest) = self.read(&upload.manifest()).await?
-            && folder.recording == Some(RecordingId::of(&manifest))
-        {
-            let named = Contents::parse(manifest).await?.chunks;
-            if !named.iter().any(|named| named.hash == actual) {
-                return Err(Error::ForeignChunk { upload, chunk: actual });
+        if let Some(id) = folder.recording.filter(|_| folder.stage == Stage::Saved) {
+            match self.chunks_of(id).await {
+                Ok(named) if named.binary_search(&actual).is_err() => {
+                    return Err(Error::ForeignChunk { upload, chunk: actual });
+                }
+                Ok(_) | Err(Error::UnknownChunk { .. } | Error::Damaged { .. }) => {}
+                // The folder's last manifest is announced, and not entered yet.
+                Err(Error::UnknownRecording(_)) => {}
+                Err(error) => return Err(error),
             }
         }
         self.admit_write(&Purpose::Upload { owner: folder.label.owner }, chunk.len() as u64)

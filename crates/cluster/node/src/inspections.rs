@@ -1,9 +1,9 @@
-//! The parts of views that run a guest, and therefore run in executors.
+//! The parts of views that run a guest or read its debug information, and therefore run in executors.
 
 use std::iter::Peekable;
 use std::sync::Arc;
 
-use contrail_api::{ApiError, Crash, ErrorCode, Variable};
+use contrail_api::{ApiError, Code, Crash, ErrorCode, Variable};
 use contrail_engine::{
     Admission, AsJson, Failure, Findings, Inspection, InspectionError, Inspector, Site,
 };
@@ -23,6 +23,7 @@ pub const INSPECTORS: &[Inspector] = &[
     Inspector::of::<FindCrash>(),
     Inspector::of::<ReadVariable>(),
     Inspector::of::<ListDecisions>(),
+    Inspector::of::<LookUpCode>(),
 ];
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,6 +38,10 @@ pub struct ReadVariable {
 /// Finds when and where each decision of a span was made, in batches.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListDecisions(pub Span);
+
+/// Finds the function, the line and its text for each of some instructions.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LookUpCode(pub Vec<Address>);
 
 /// The front's end of [`ListDecisions`].
 pub(crate) struct DecisionSites {
@@ -74,6 +79,15 @@ impl Inspection for ReadVariable {
             Err(VariableError::Recording(error)) => Err(error.into()),
             found => site.report(&AsJson(found.map_err(|error| error.to_string()))),
         }
+    }
+}
+
+impl Inspection for LookUpCode {
+    const NAME: &str = "look up code";
+    type Finding = AsJson<Vec<(Address, Code)>>;
+
+    fn run(self, site: &mut Site<'_, Self>) -> Result<(), InspectionError> {
+        site.report(&AsJson(contrail_views::look_up_code(site.recording, &self.0)))
     }
 }
 

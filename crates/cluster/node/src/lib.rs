@@ -40,7 +40,7 @@ use crate::audit::AuditLog;
 pub use crate::graphs::describe_graph;
 use crate::health::Health;
 pub use crate::http::openapi;
-pub use crate::inspections::{FindCrash, INSPECTORS, ListDecisions, ReadVariable};
+pub use crate::inspections::{FindCrash, INSPECTORS, ListDecisions, LookUpCode, ReadVariable};
 pub use crate::local_server::{LocalServer, Machine};
 use crate::memory::MemoryPlan;
 use crate::queries::{Dependencies, Queries};

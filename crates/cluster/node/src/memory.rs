@@ -36,7 +36,7 @@ impl MemoryPlan {
     pub(crate) fn of(memory: u64) -> MemoryPlan {
         let part = |divisor: u64, least_mib: u64| (memory / divisor).max(least_mib * MIB);
         MemoryPlan {
-            chunks: part(32, 0),
+            chunks: part(40, 0),
             open_recordings: part(64, 128),
             answer_writers: part(64, 120),
             lingering_answers: part(256, 16),
@@ -79,8 +79,9 @@ impl MemoryPlan {
             long_rows,
             memory: _,
         } = *self;
-        let fixed =
-            VIEWS * contrail_views::VIEW_BYTES_MAX + contrail_peers::QUEUED_BYTES_MAX as u64;
+        let fixed = contrail_recording::PLANNING_BYTES_MAX
+            + VIEWS * contrail_views::VIEW_BYTES_MAX
+            + contrail_peers::QUEUED_BYTES_MAX as u64;
         let server = requests + bodies + audit_entries + streams + read_parts + long_rows;
         let beginnings = (COORDINATED_MAX * contrail_answers::UNCHARGED_BYTES_MAX) as u64;
         let answers = beginnings + answer_writers + written_parts + lingering_answers;

@@ -21,6 +21,8 @@ const MIB: u64 = 1 << 20;
 const CONNECTIONS: u64 = 2048;
 /// An explanation is not a saved query, and so counts in no share of a user's but this.
 const EXPLANATIONS: u64 = 4;
+/// Each list copies all the claims that its user may read.
+const LISTS: u64 = 4;
 /// What a request is reckoned to need while it is handled, which is the size of a large query.
 const REQUEST_BYTES: u64 = MIB / 2;
 /// A piece of text, its conversion, and the connection's send buffer.
@@ -43,6 +45,8 @@ pub(crate) struct Quotas {
     pub(crate) requests: FairPool,
     pub(crate) views: FairPool,
     pub(crate) explanations: FairPool,
+    /// Of recordings.
+    pub(crate) lists: FairPool,
     /// The bytes of large requests and responses.
     pub(crate) bodies: FairPool,
     /// The bytes of entries that are not in the store yet.
@@ -102,6 +106,7 @@ impl Quotas {
             requests: FairPool::new("requests", memory.requests / REQUEST_BYTES),
             views: FairPool::new("views", VIEWS),
             explanations: FairPool::new("explanations", EXPLANATIONS),
+            lists: FairPool::new("lists", LISTS),
             bodies: FairPool::new("transfers", memory.bodies),
             audit_entries: FairPool::new("requests that await the audit log", memory.audit_entries),
             streams: FairPool::new("streams", memory.streams),

@@ -1,49 +1,59 @@
 //! Where in a run a selector's bytes lie, and about how many they are.
 
 use contrail_machine::{Event, InstructionCount, Span};
-use contrail_query::{Observed, Selector};
+use contrail_query::{Observed, Range, Selector, Term};
+use tokio::sync::Semaphore;
 
 use crate::{
     Error, Recording, Side,
     index::{Block, BlockDecoder, Summary},
+    terms::{Sweep, within_budget},
 };
 
 /// At most this many blocks of the index are read, all at once. Planning waits for them.
 const MAX_BLOCKS_READ: usize = 12;
 /// Of those, this many are at each end, where they narrow the span. The rest are a sample.
 const BLOCKS_AT_EACH_END: usize = 4;
+/// What the large blocks that one process reads for planning may take at once, packed and unpacked.
+pub const PLANNING_BYTES_MAX: u64 = 32 << 20;
+/// A smaller block waits for no other.
+const LARGE_BLOCK_BYTES: u64 = 256 << 10;
+
+static PLANNING_BYTES: Semaphore = Semaphore::const_new(PLANNING_BYTES_MAX as usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     /// Covers the call of every selected event, and is exact at both ends where that is cheap.
     pub span: Span,
-    /// Exact if few blocks of the index are partly selected, and otherwise an estimate.
+    /// Exact if few blocks of the index are partly selected, and few terms can fit any one event.
+    /// Otherwise it is an estimate.
     pub events: u64,
     /// The same holds as for `events`.
     pub bytes: u64,
 }
 
+/// What the summaries of the blocks say of a selector.
+struct Survey {
+    /// Of the blocks that it selects entirely.
+    whole: Option<Extent>,
+    /// A sample of the blocks that it may select parts of,
+    read: Vec<Block>,
+    /// and all events of the others.
+    unread: Option<Extent>,
+}
+
 impl Recording {
     /// `None` if the selector surely selects nothing.
     pub async fn extent(&self, side: Side, selector: &Selector) -> Result<Option<Extent>, Error> {
-        let mut parts = Vec::new();
-        let mut doubtful = Vec::new();
-        for block in self.contents().log(side).index.iter() {
-            if selector.terms.iter().any(|term| block.summary.wholly_fits(term)) {
-                parts.push(Extent::whole(&block.summary));
-            } else if selector.terms.iter().any(|term| block.summary.may_fit(term)) {
-                doubtful.push(*block);
-            }
-        }
-
-        let read = take_sample(&mut doubtful);
+        let (index, terms) = (self.contents().log(side).index.clone(), selector.terms.clone());
+        let survey = self.storage().compute(move || Ok(Survey::of(&index, terms)));
+        let Survey { whole, read, unread } = survey.join().await?;
+        let mut parts = Vec::from_iter(whole);
         let found =
             futures::future::try_join_all(read.iter().map(|&block| self.measure(block, selector)))
                 .await?;
         let selected = found.iter().flatten().copied().reduce(Extent::join);
         let examined = read.iter().map(|block| Extent::whole(&block.summary)).reduce(Extent::join);
-        let unread =
-            doubtful.iter().map(|block| Extent::whole(&block.summary)).reduce(Extent::join);
         if let (Some(unread), Some(examined)) = (unread, examined) {
             let (events, bytes) = selected.map_or((1, 1), |found| (found.events, found.bytes));
             parts.push(Extent {
@@ -106,8 +116,15 @@ impl Recording {
         mut folded: T,
         mut add: impl FnMut(T, Event) -> T + Send + 'static,
     ) -> Result<T, Error> {
+        let bytes = (block.piece.chunk.size + u64::from(block.piece.len)).min(PLANNING_BYTES_MAX);
+        let memory = match bytes > LARGE_BLOCK_BYTES {
+            true => PLANNING_BYTES.acquire_many(bytes as u32).await.ok(),
+            false => None,
+        };
         let stored = self.storage().fetch(block.piece.chunk).join().await?;
         let work = move || {
+            // The thread goes on if the caller has gone.
+            let _memory = memory;
             let mut content = Vec::new();
             block.piece.chunk.unpack(&stored, block.piece.len, &mut content)?;
             let mut decoder = BlockDecoder::new(block, content);
@@ -121,9 +138,13 @@ impl Recording {
 
     async fn measure(&self, block: Block, selector: &Selector) -> Result<Option<Extent>, Error> {
         let terms = selector.terms.iter().copied().filter(|term| block.summary.may_fit(term));
-        let (selector, mut offsets) = (Selector { terms: terms.collect() }, Vec::new());
+        let numbers = block.summary.numbers;
+        let events_in =
+            |range: Range| range.last.min(numbers.last) - range.first.max(numbers.first) + 1;
+        let terms = within_budget(terms.collect(), block.summary.events(), events_in);
+        let (mut sweep, mut offsets) = (Sweep::new(terms), Vec::new());
         let add = move |extent: Option<Extent>, event: Event| {
-            selector.select(&event, &mut offsets);
+            sweep.move_to(Range::only(event.number.0)).select(&event, &mut offsets);
             if offsets.is_empty() {
                 return extent;
             }
@@ -133,6 +154,30 @@ impl Recording {
             Some(extent.map_or(part, |before| part.join(before)))
         };
         self.fold_block(block, None, add).await
+    }
+}
+
+impl Survey {
+    fn of(index: &[Block], terms: Vec<Term>) -> Survey {
+        let blocks_in = |events: Range| {
+            let end = index.partition_point(|block| block.summary.numbers.first <= events.last);
+            let start = index.partition_point(|block| block.summary.numbers.last < events.first);
+            end.saturating_sub(start) as u64
+        };
+        let mut sweep = Sweep::new(within_budget(terms, index.len() as u64, blocks_in));
+        let (mut whole, mut doubtful) = (None::<Extent>, Vec::new());
+        for block @ Block { summary, .. } in index {
+            let terms = &sweep.move_to(summary.numbers).terms;
+            if terms.iter().any(|term| summary.wholly_fits(term)) {
+                whole = whole.into_iter().chain([Extent::whole(summary)]).reduce(Extent::join);
+            } else if terms.iter().any(|term| summary.may_fit(term)) {
+                doubtful.push(block);
+            }
+        }
+        let read = take_sample(&mut doubtful).into_iter().copied().collect();
+        let unread =
+            doubtful.iter().map(|block| Extent::whole(&block.summary)).reduce(Extent::join);
+        Survey { whole, read, unread }
     }
 }
 
@@ -154,7 +199,7 @@ impl Extent {
 }
 
 /// Removes the blocks that are worth reading.
-fn take_sample(blocks: &mut Vec<Block>) -> Vec<Block> {
+fn take_sample<'a>(blocks: &mut Vec<&'a Block>) -> Vec<&'a Block> {
     if blocks.len() <= MAX_BLOCKS_READ {
         return std::mem::take(blocks);
     }

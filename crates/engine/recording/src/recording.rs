@@ -44,7 +44,17 @@ impl Recording {
     /// Like [`open`](Self::open), but a recording whose [`memory_bytes`](Self::memory_bytes) would
     /// pass `limit` is refused, before its program takes that much.
     pub async fn open_within(store: Arc<dyn ObjectStore>, limit: u64) -> Result<Recording, Error> {
-        Recording::open_in(Storage::new(store), limit).await
+        Recording::open_holding(store, limit, ()).await
+    }
+
+    /// Like [`open_within`](Self::open_within), and drops `permit` once the loading has ended. That
+    /// may be after the caller has gone, since a thread cannot be stopped.
+    pub async fn open_holding(
+        store: Arc<dyn ObjectStore>,
+        limit: u64,
+        permit: impl Send + 'static,
+    ) -> Result<Recording, Error> {
+        Recording::open_in(Storage::new(store), limit, permit).await
     }
 
     /// For a process that reaches the recording through another one's [`store`](Self::store), and is
@@ -55,7 +65,7 @@ impl Recording {
     ) -> Result<Recording, Error> {
         let mut storage = Storage::new(store);
         storage.requests_at_once = requests_at_once.max(1);
-        block_on(Recording::open_in(storage, u64::MAX))
+        block_on(Recording::open_in(storage, u64::MAX, ()))
     }
 
     /// Its objects, unchecked.
@@ -69,17 +79,26 @@ impl Recording {
     }
 
     pub fn open_folder(path: &Path) -> Result<Recording, Error> {
-        block_on(Recording::open_in(Storage::folder(path)?, u64::MAX))
+        block_on(Recording::open_in(Storage::folder(path)?, u64::MAX, ()))
     }
 
-    async fn open_in(storage: Storage, limit: u64) -> Result<Recording, Error> {
+    async fn open_in(
+        storage: Storage,
+        limit: u64,
+        permit: impl Send + 'static,
+    ) -> Result<Recording, Error> {
         let stored = storage.fetch_manifest().join().await?.ok_or(Error::Missing)?;
         let reader = storage.clone();
-        storage.compute(move || Recording::load(reader, &stored, limit)).join().await
+        let load = move || (Recording::load(reader, &stored, limit), drop(permit)).0;
+        storage.compute(load).join().await
     }
 
     fn load(storage: Storage, stored_manifest: &[u8], limit: u64) -> Result<Recording, Error> {
         let too_large = || Error::TooLarge { what: "recording's program, in memory,", limit };
+        // Parsing only makes it larger.
+        if stored_manifest.len() as u64 > limit {
+            return Err(too_large());
+        }
         let manifest = Manifest::parse(stored_manifest)?;
         let left = limit.checked_sub(manifest.memory_bytes()).ok_or_else(too_large)?;
 

@@ -14,7 +14,7 @@ use contrail_recording::{
     TrafficReader, record_continuously,
 };
 use contrail_settings::Durability;
-use contrail_testkit::{Guest, echo_elf};
+use contrail_testkit::{Guest, echo_elf, padded_echo_elf};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -124,6 +124,15 @@ impl Sample {
         let traffic = &mut TrafficReader::new(&guest.traffic[..]).unwrap();
         let go_on = &mut |_| ControlFlow::Continue(());
         contrail_recording::record(store.clone(), &guest.elf, traffic, options, go_on).unwrap();
+        Sample::of(&store)
+    }
+
+    /// A run whose program takes at least this much memory.
+    pub(crate) fn with_program_of(bytes: usize, filler: u8) -> Sample {
+        let (elf, store) = (padded_echo_elf(8, bytes, filler), Arc::new(InMemory::new()));
+        let (traffic, go_on) = (&mut Messages::new([]), &mut |_| ControlFlow::Continue(()));
+        contrail_recording::record(store.clone(), &elf, traffic, &Options::default(), go_on)
+            .unwrap();
         Sample::of(&store)
     }
 

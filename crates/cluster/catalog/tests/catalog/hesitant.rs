@@ -27,6 +27,7 @@ pub(crate) struct Hesitant {
     /// Reads wait while this is locked for writing.
     pub(crate) barrier: RwLock<()>,
     pub(crate) reads_begun: AtomicUsize,
+    pub(crate) paths_read: Mutex<Vec<Path>>,
     /// Writes fail if their paths begin with this.
     pub(crate) unwritable: Mutex<Option<&'static str>>,
 }
@@ -61,6 +62,7 @@ impl ObjectStore for Hesitant {
 
     async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
         self.reads_begun.fetch_add(1, Ordering::Relaxed);
+        self.paths_read.lock().unwrap().push(path.clone());
         drop(self.barrier.read().await);
         hesitate(self.objects.get_opts(path, how)).await
     }

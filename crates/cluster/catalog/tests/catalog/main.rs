@@ -6,6 +6,7 @@ mod fixture;
 mod growing;
 mod hesitant;
 mod identity;
+mod memory;
 mod mending;
 mod quota;
 mod races;

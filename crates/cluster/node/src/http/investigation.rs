@@ -12,13 +12,14 @@ use contrail_machine::{EventNumber, Time};
 use contrail_query::{Grain, Observed};
 use contrail_recording::Side;
 use contrail_views::{DecisionReader, Ends, Reach, Sifting, Stop};
+use tokio::runtime::Handle;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path, malformed};
 use super::recordings::parse;
 use super::views::{Reading, Turn, searched_text, side_of};
 use super::{Shared, SharedRoutes};
-use crate::inspections::{DecisionSites, FindCrash, ReadVariable, inspect_once};
+use crate::inspections::{DecisionSites, FindCrash, LookUpCode, ReadVariable, inspect_once};
 use crate::service::unreadable;
 
 /// For events, groups, suspects and lines.
@@ -135,6 +136,7 @@ async fn answer_decisions(
         return Err(malformed("this query is not about `branches` at the grain of events"));
     };
     let mut sites = DecisionSites::find(&*service, &reading.recording, span).await?;
+    let inspector = service.clone();
     turn.make(&*service, reading.recording.id(), move || {
         let mut reader =
             DecisionReader::new(&reading.recording, span, LISTED_MAX).map_err(unreadable)?;
@@ -148,7 +150,11 @@ async fn answer_decisions(
             wants_more == Ok(true)
         })?;
         wants_more?;
-        reader.finish(stop != Stop::End).map_err(unreadable)
+        // Its executor is given back before the next is asked for.
+        drop(sites);
+        let codes = inspect_once(&*inspector, &reading.recording, LookUpCode(reader.places()));
+        let codes = Handle::current().block_on(codes)?.0;
+        reader.finish(codes, stop != Stop::End).map_err(unreadable)
     })
     .await
 }

@@ -4,9 +4,10 @@ use std::fmt::Display;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use axum::body::Bytes;
+use axum::body::{Bytes, HttpBody};
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use contrail_api::{
     ApiError, Big, ClaimChange, ClaimChoice, ErrorCode, Heartbeat, NewUpload, QueryState, Readers,
@@ -122,11 +123,17 @@ async fn put_manifest(
 async fn list_recordings(
     State(service): Shared,
     Caller(token): Caller,
+    allowance: Allowance,
     Parameters(filter): Parameters<RecordingFilter>,
-) -> Result<Json<RecordingList>, ApiError> {
+) -> Result<Response, ApiError> {
+    // The turn covers the list until its response has room among the bodies.
+    let turn = service.quotas().lists.empty_permit(&token.user);
+    turn.resize(1).await?;
     let mut recordings = service.recordings(&token).await?;
     recordings.retain(|claim| filter.fits(claim));
-    Ok(Json(RecordingList { recordings }))
+    let response = Json(RecordingList { recordings }).into_response();
+    allowance.reserve(response.body().size_hint().lower()).await?;
+    Ok(response)
 }
 
 /// Finds the one claim that a change or a deletion would reach. Send its `claim` and `version` with

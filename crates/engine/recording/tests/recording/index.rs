@@ -134,3 +134,25 @@ fn an_extent_covers_events_in_blocks_that_it_did_not_read() {
         );
     }
 }
+
+/// Testing each term against each event would take these 14,000 terms many minutes. So they are merged,
+/// which shows as an estimate that is too high, and never as a span that is too short.
+#[test]
+fn many_terms_that_fit_everywhere_are_merged_and_those_that_name_events_stay_exact() {
+    let first_block = range(0, (1 << 18) - 1);
+    let at_time = |number: u64| Term {
+        events: first_block,
+        time: Range::only(10 * (100 + 2 * number)),
+        ..Term::EVERYTHING
+    };
+    let extent = long_extent(&Vec::from_iter((0..14_000).map(at_time))).unwrap();
+    assert_eq!(extent.span, long_span(100, 28_098));
+    assert!((14_001..28_000).contains(&extent.events), "{extent:?}");
+
+    let named = |number: u64| Term { events: Range::only(100 + 2 * number), ..Term::EVERYTHING };
+    let extent = long_extent(&Vec::from_iter((0..14_000).map(named)));
+    assert_eq!(
+        extent,
+        Some(Extent { span: long_span(100, 28_098), events: 14_000, bytes: 28_000 })
+    );
+}

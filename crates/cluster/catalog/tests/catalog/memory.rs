@@ -1,0 +1,83 @@
+//! What requests about recordings can make a node hold.
+
+use contrail_catalog::{Catalog, Error, Shelf};
+use contrail_recording::{ChunkHash, MANIFEST_NAME};
+use contrail_store::ChunkCache;
+use contrail_testkit::open_bug;
+use futures::future::join_all;
+use object_store::path::Path;
+use tempfile::TempDir;
+
+use crate::fixture::{Fixture, Sample, user};
+
+fn shelf(catalog: &Catalog, memory_bytes: u64) -> (Shelf, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let chunks = ChunkCache::open(folder.path().into(), 0, 0);
+    (Shelf::new(catalog.clone(), chunks, 64, memory_bytes), folder)
+}
+
+async fn upload_programs(catalog: &Catalog, count: u8, bytes: usize) -> Vec<Sample> {
+    let samples = Vec::from_iter((1..=count).map(|filler| Sample::with_program_of(bytes, filler)));
+    for sample in &samples {
+        sample.upload(catalog).await.unwrap();
+    }
+    samples
+}
+
+fn is_manifest(path: &Path) -> bool {
+    path.filename() == Some(MANIFEST_NAME)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stray_chunks_for_a_saved_recording_share_one_reading_of_its_manifest() {
+    let Fixture { catalog, store, .. } = &Fixture::start().await;
+    let folder = Sample::new(1).upload(catalog).await.unwrap().folder;
+    store.paths_read.lock().unwrap().clear();
+    let ada = user("ada");
+    let put = |_| catalog.put_chunk(folder, &ada, ChunkHash::of(b"x"), "x".into());
+    for outcome in join_all((0..20).map(put)).await {
+        assert!(matches!(outcome, Err(Error::ForeignChunk { .. })), "{outcome:?}");
+    }
+    assert_eq!(store.paths_read.lock().unwrap().iter().filter(|it| is_manifest(it)).count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_few_recordings_are_loaded_at_once_and_heavy_ones_still_open() {
+    let Fixture { catalog, store, .. } = &Fixture::start().await;
+    let samples = upload_programs(catalog, 24, 1 << 20).await;
+    let (shelf, _folder) = shelf(catalog, 16 << 20);
+    store.paths_read.lock().unwrap().clear();
+    let open = |id| {
+        let shelf = &shelf;
+        async move { shelf.open(id).await.map(drop) }
+    };
+    let barrier = store.barrier.write().await;
+    let release = async {
+        // Loads that have not begun by then can only make the count smaller.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let begun = store.paths_read.lock().unwrap().len();
+        drop(barrier);
+        begun
+    };
+    let (opened, begun) = tokio::join!(join_all(samples.iter().map(|it| open(it.id))), release);
+    opened.into_iter().for_each(Result::unwrap);
+    assert!(begun <= 8, "{begun} were being loaded at once");
+}
+
+#[test]
+fn recordings_that_are_in_use_stay_within_the_memory_for_open_ones() {
+    const MEMORY_BYTES: u64 = 16 << 20;
+    let test = async {
+        let Fixture { catalog, .. } = &Fixture::start().await;
+        let (shelf, _folder) = shelf(catalog, MEMORY_BYTES);
+        let mut in_use = Vec::new();
+        for sample in upload_programs(catalog, 16, 1 << 20).await {
+            in_use.extend(shelf.open(sample.id).await);
+        }
+        let bytes: u64 = in_use.iter().map(|recording| recording.memory_bytes()).sum();
+        assert!(bytes <= MEMORY_BYTES, "recordings in use take {bytes} bytes");
+    };
+    open_bug("S7", "recordings in use take", || {
+        tokio::runtime::Runtime::new().unwrap().block_on(test)
+    });
+}
