@@ -2,6 +2,8 @@
 
 use contrail_catalog::{Catalog, Choice, Entry, Error, LabelChange, pin};
 use contrail_etcd::Txn;
+use contrail_testkit::open_bug;
+use tokio::runtime::Runtime;
 
 use crate::fixture::{Fixture, Sample, hold, named, user};
 
@@ -132,4 +134,23 @@ async fn relabelling_one_claim_does_not_keep_another_from_being_deleted() {
         }
         catalog.change_label(sample.id, None, &user("eve"), &hold(turn % 2 == 0)).await.unwrap();
     }
+}
+
+#[test]
+fn a_late_beginning_of_an_upload_undoes_no_later_label() {
+    let labelled = |value: &str| LabelChange {
+        tags: [("case".into(), Some(value.into()))].into(),
+        ..named("run")
+    };
+    let test = async {
+        let Fixture { catalog, .. } = &Fixture::start().await;
+        let (sample, ada, first) = (Sample::new(1), user("ada"), labelled("17"));
+        let upload = catalog.begin(&ada, &first, Some(sample.id)).await.unwrap();
+        sample.send(catalog, upload).await.unwrap();
+        catalog.change_label(sample.id, None, &ada, &labelled("18")).await.unwrap();
+        catalog.begin(&ada, &first, Some(sample.id)).await.unwrap();
+        let label = catalog.describe(sample.id).await.unwrap().label;
+        assert_eq!(label.tags["case"], "18", "the old label is back");
+    };
+    open_bug("W15", "the old label is back", || Runtime::new().unwrap().block_on(test));
 }
