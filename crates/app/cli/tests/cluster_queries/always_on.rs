@@ -172,14 +172,18 @@ async fn is_found_by_label_and_time(site: &Site, last: &Value) {
         listed.contains("incident  service=routing  (held)  (growing or cut short)"),
         "{listed}"
     );
+    // A change first enters any length that the killed recorder stored but never saw acknowledged.
+    let newest =
+        info(site, "incident").await["last_time"].as_str().unwrap().parse::<i128>().unwrap();
+    assert!(newest >= time);
     let fitting = async |labels: &str, from: i128| {
         let (labels, from) = (Some(labels.into()), Some((from as u64).into()));
         let filter = contrail_api::RecordingFilter { labels, from, ..Default::default() };
         site.client.recordings_that_fit(&filter).await.unwrap().len()
     };
-    assert_eq!(fitting("service=routing", time).await, 1);
+    assert_eq!(fitting("service=routing", newest).await, 1);
     assert_eq!(
-        fitting("service=routing", time + 1).await + fitting("host=routing-7", time).await,
+        fitting("service=routing", newest + 1).await + fitting("host=routing-7", time).await,
         0
     );
     assert!(!site.run("recordings delete incident", "").await.status.success());
