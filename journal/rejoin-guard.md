@@ -14,7 +14,7 @@ A marker on the disk is rolled back with it, so every start has to be treated as
 
 This half is plain. If the others can commit without a member, they hold everything, and it starts empty.
 
-- An etcd member is removed, added as a learner, and promoted once it answers. Its client address never changes. Its peer port
+- An etcd member is added as a learner, has its old vote removed ([L26](bugs/l26-five-members-three-votes.md)), and is promoted once it answers. Its client address never changes. Its peer port
   takes turns among four, since this version accepts messages meant for an earlier incarnation.
 - A monitor needs no change of membership: on an empty store it copies a peer's before it calls an election. The proof of a quorum is a
   write, since a monitor that was frozen may report one that is gone.
@@ -71,4 +71,4 @@ two or all members, spoils one disk (recent copy, oldest copy, empty, damaged), 
 After the fixes above, seeds 1 to 3 ran 36 rounds each on both programs: 216 rounds, 7,298 writes acknowledged by etcd and 1,706 by the
 monitors, none lost, and no round needed an operator. The faults of a seed repeat, but their timing does not.
 
-Killing a process loses no unsynced write, so these runs say nothing about `fsync`. Five members are covered only by the table test of the rules.
+Killing a process loses no unsynced write, so these runs say nothing about `fsync`. Five members of etcd have two tests of their own, in `five_members.rs`.

@@ -7,6 +7,10 @@ such as an operator's backup. A new cluster on the hosts of an old one took the 
 
 **The fix.** Only names of the guard's own pattern count. Each store's note names its cluster, and a guard that finds another cluster's note waits, and says so.
 
-**The test.** `a_member_deletes_only_the_stores_that_it_made` (`rejoin.rs`, for both programs).
+A store of 0.1.0 is known by what it holds: etcd's own ID of the cluster in its log, or the ID in a monitor's first map.
 
-**The cost.** One more field in the note, which 0.1.0 ignores. A store of 0.1.0 does not name its cluster until this version has run on it, and is taken for ours.
+**What went wrong.** At first a store of 0.1.0 was taken for ours, and a guard that had found another's store tried again without a pause, deaf to `down`.
+
+**The tests.** `a_member_deletes_only_the_stores_that_it_made` and `a_store_of_version_0_1_0_is_known_by_what_it_holds` (`rejoin.rs`, for both programs).
+
+**The cost.** One more field in the note, which 0.1.0 ignores.

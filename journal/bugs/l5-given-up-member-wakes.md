@@ -27,11 +27,13 @@ Three holes beside it were closed too:
 
 **The tests.** `a_member_that_was_given_up_is_shut_out_until_it_has_caught_up` (`rejoin.rs`, for both programs) starts the old daemon with no guard at all.
 `a_frozen_monitor_that_was_given_up_wakes_and_rejoins_by_itself` (`operating.rs`) freezes and wakes real processes.
+`a_loss_is_accepted_despite_a_kill_at_any_moment` (`rejoin.rs`) interrupts the recovery. By hand, with network namespaces, etcd went through two losses in a row while the nodes
+ran on and could still reach the member that was cut off. It answered no read and took no write, and rejoined once the cut was mended.
 
 **The cost.**
 
 - `accept-loss` is refused unless a majority is present. Before, it succeeded and did not help.
 - It needs all members that are present to run this version, and they cannot go back to 0.1.0 afterwards. Clusters that accepted a loss under 0.1.0 keep their credentials.
 - Afterwards, etcd's peer ports trust an authority that comes from the store's key, and `rotate-certificates` does not replace it.
-- If a clock is set back by more than the time between two accepted losses, and nobody present remembers the first, the two are ranked wrongly. They are still fenced.
+- Two accepted losses could be ranked wrongly by their clocks: see [L27](l27-second-loss-ranks-below-first.md).
 - A serving guard asks the others for their phase every 20 s.

@@ -53,7 +53,8 @@ fn variables_in(folder: &Path, found: &mut Vec<String>) {
             for way in ["env = ", "env::var(", "env::var_os(", "option_env!("] {
                 let names = source.split(way).skip(1).filter_map(|rest| rest.strip_prefix('"'));
                 let names = names.filter_map(|rest| rest.split('"').next());
-                let ours = names.filter(|name| name.starts_with("CONTRAIL_"));
+                let ours =
+                    names.filter(|name| name.starts_with("CONTRAIL_") || name.starts_with("XDG_"));
                 found.extend(ours.map(|name| format!("environment {name}")));
             }
         }

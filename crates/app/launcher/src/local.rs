@@ -15,6 +15,7 @@ use crate::cluster_file::{
     ClusterFile, DEFAULT_FIRST_PORT, FILE_NAME, Host, PORTS_PER_HOST, Resources, Role,
 };
 use crate::node::{machine_cores, machine_memory};
+use crate::site::Site;
 use crate::{cluster_folder, host_config};
 
 /// A block has 254 addresses; the bridge and the other roles take 14.
@@ -77,9 +78,17 @@ pub(crate) struct BlockClaim {
 /// Writes the cluster file, secrets and host configs of a new local cluster. Keep the claim at least
 /// until the cluster runs.
 pub(crate) fn create(folder: &Path, shape: &Shape) -> Result<BlockClaim> {
+    create_with_hosts(folder, shape, host_names(shape.nodes.into()))
+}
+
+pub(crate) fn create_with_hosts(
+    folder: &Path,
+    shape: &Shape,
+    names: impl Iterator<Item = (Role, String)>,
+) -> Result<BlockClaim> {
     let (block, first_port, claim) = free_block(shape)?;
     // The first address of the block is the bridge's.
-    let hosts = host_names(shape.nodes.into()).zip(2..=u8::MAX).map(|((role, name), last)| Host {
+    let hosts = names.zip(2..=u8::MAX).map(|((role, name), last)| Host {
         address: Some(Ipv4Addr::new(block[0], block[1], block[2], last).to_string()),
         roles: [role].into(),
         pool: None,
@@ -149,9 +158,14 @@ fn claim_on_loopback(block: [u8; 3], first_port: u16) -> Option<BlockClaim> {
 pub(crate) fn create_network(folder: &Path) -> Result<()> {
     for (namespace, address) in namespaces(folder)? {
         let [first, second, third, last] = address.octets();
-        let bridge = bridge_name([first, second, third]);
+        let (bridge, cluster_id) = (bridge_name([first, second, third]), cluster_id(folder)?);
+        ensure!(
+            owner_of(&bridge).is_none_or(|owner| owner == cluster_id),
+            "another cluster on this machine has the addresses of {bridge}: take that one down first"
+        );
         if !link_exists(&bridge) {
             ip(&format!("link add {bridge} up type bridge"))?;
+            ip(&format!("link set {bridge} alias {cluster_id}"))?;
             ip(&format!("address add {first}.{second}.{third}.1/24 dev {bridge}"))?;
         }
         let link = format!("{bridge}-{last}");
@@ -167,24 +181,59 @@ pub(crate) fn create_network(folder: &Path) -> Result<()> {
     Ok(())
 }
 
+/// For a cluster that is stopped. Another may have drawn its block since, and keeps its network.
 pub(crate) fn remove_network(folder: &Path) -> Result<()> {
-    let mut bridge = None;
-    for (namespace, address) in namespaces(folder)? {
-        let [first, second, third, last] = address.octets();
-        let link = format!("{}-{last}", bridge.insert(bridge_name([first, second, third])));
+    let namespaces = namespaces(folder)?;
+    let Some((_, address)) = namespaces.first() else { return Ok(()) };
+    let [first, second, third, _] = address.octets();
+    let bridge = bridge_name([first, second, third]);
+    let is_in_use = |(namespace, _): &(String, _)| {
+        ip(&format!("netns pids {namespace}")).is_ok_and(|pids| !pids.is_empty())
+    };
+    let is_ours = match owner_of(&bridge) {
+        Some(owner) => owner == cluster_id(folder)?,
+        None => !namespaces.iter().any(is_in_use),
+    };
+    if !is_ours {
+        return Ok(());
+    }
+    for (namespace, address) in namespaces {
+        let link = format!("{bridge}-{}", address.octets()[3]);
         if link_exists(&link) {
             ip(&format!("link delete {link}"))?;
             ip(&format!("netns delete {namespace}"))?;
         }
     }
-    match bridge {
-        Some(bridge) if link_exists(&bridge) => ip(&format!("link delete {bridge}")),
-        _ => Ok(()),
+    if link_exists(&bridge) {
+        ip(&format!("link delete {bridge}"))?;
     }
+    Ok(())
+}
+
+fn cluster_id(folder: &Path) -> Result<String> {
+    let site = Site::open(folder)?;
+    Ok(site
+        .processes
+        .first()
+        .context("the cluster has no hosts")?
+        .config
+        .identity
+        .cluster_id
+        .clone())
+}
+
+/// The cluster that made a bridge. Version 0.1.0 did not say.
+fn owner_of(bridge: &str) -> Option<String> {
+    let shown = ip(&format!("link show dev {bridge}")).ok()?;
+    shown.lines().find_map(|line| line.trim().strip_prefix("alias ")).map(str::to_owned)
 }
 
 /// The namespaces that [`create`] planned. Any that the user named are the user's to manage.
 fn namespaces(folder: &Path) -> Result<Vec<(String, Ipv4Addr)>> {
+    // The network is the whole cluster's, and no single host's.
+    if folder.join(host_config::IDENTITY_FILE).exists() {
+        return Ok(Vec::new());
+    }
     let ours = |host: Host| {
         let address: Ipv4Addr = host.address().parse().ok()?;
         let [first, second, third, _] = address.octets();
@@ -202,17 +251,61 @@ fn link_exists(name: &str) -> bool {
     ip(&format!("link show dev {name}")).is_ok()
 }
 
-fn ip(arguments: &str) -> Result<()> {
+fn ip(arguments: &str) -> Result<String> {
     let output = Command::new("ip").args(arguments.split(' ')).output();
     let output = output.context("cannot run `ip`, from the package iproute2")?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "`ip {arguments}` failed: {}", complaint.trim());
-    Ok(())
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Runs itself again as the root of a network of its own.
+    #[test]
+    fn a_cluster_neither_uses_nor_removes_the_network_of_another_that_drew_its_block() {
+        const MARK: &str = "CONTRAIL_TEST_HAS_OWN_NETWORK";
+        if std::env::var_os(MARK).is_none() {
+            let unshare = || {
+                let mut command = Command::new("unshare");
+                command.args(["-rnm", "sh", "-c", "mount -t tmpfs none /run && exec \"$@\"", "-"]);
+                command
+            };
+            let probe = unshare().args(["ip", "link", "add", "probe", "type", "bridge"]).status();
+            if !probe.is_ok_and(|status| status.success()) {
+                return eprintln!("skipped: this machine allows no network namespaces");
+            }
+            let name = std::thread::current().name().unwrap().to_owned();
+            let mut again = unshare();
+            again.arg(std::env::current_exe().unwrap()).args(["--exact", &name]).env(MARK, "");
+            let output = again.output().unwrap();
+            let report = String::from_utf8_lossy(&output.stdout);
+            return assert!(report.contains("1 passed"), "{report}");
+        }
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [running, stopped] = folders.each_ref().map(|folder| folder.path());
+        let command = <Shape as clap::Args>::augment_args(clap::Command::new("up"));
+        let matches = command.get_matches_from(["up", "--namespaces", "--nodes=1"]);
+        create(running, &clap::FromArgMatches::from_arg_matches(&matches).unwrap()).unwrap();
+        let cluster = ClusterFile::load(&running.join(FILE_NAME)).unwrap();
+        cluster_folder::generate(&cluster, stopped).unwrap();
+        let links = || Command::new("ip").args(["-brief", "link"]).output().unwrap().stdout;
+        let count = || links().iter().filter(|&&byte| byte == b'\n').count();
+        let without = count();
+
+        create_network(running).unwrap();
+        let with = count();
+        remove_network(stopped).unwrap();
+        assert_eq!(count(), with);
+        remove_network(&running.join("hosts/node-0")).unwrap();
+        assert_eq!(count(), with);
+        assert!(create_network(stopped).is_err());
+        create_network(running).unwrap();
+        remove_network(running).unwrap();
+        assert_eq!(count(), without);
+    }
 
     #[test]
     fn a_block_is_taken_from_the_moment_that_it_is_drawn() {

@@ -36,8 +36,11 @@ pub fn node_settings(
     name: Option<&str>,
     address: Option<Ipv4Addr>,
 ) -> Result<NodeSettings> {
-    let settings = NodeSettings::load(file)?;
     let misuse = |problem: &str| Misuse(problem.to_owned());
+    // The name is that of the node's data folder, in which it replaces and deletes files.
+    let is_plain = |name: &str| Path::new(name).file_name().is_some_and(|last| last == name);
+    ensure!(name.is_none_or(is_plain), misuse("--name must not be a path"));
+    let settings = NodeSettings::load(file)?;
     ensure!(
         settings.are_for_pool() == name.is_some(),
         misuse("a pool's settings need --name, and no others take it")
@@ -77,4 +80,17 @@ fn take_address(settings: &mut NodeSettings, config: &HostConfig, address: Ipv4A
     write_private(&files.key, key.reveal().as_bytes())?;
     (settings.tls.certificate, settings.tls.key) = (files.certificate, files.key);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_cannot_move_a_nodes_data_folder() {
+        for name in ["..", ".", "", "../other", "/etc"] {
+            let error = node_settings(Path::new("node.toml"), Some(name), None).unwrap_err();
+            assert!(error.to_string().contains("must not be a path"), "{name}");
+        }
+    }
 }

@@ -84,17 +84,28 @@ impl TestCluster {
     /// `size` is that of each storage daemon, such as `"1GiB"`.
     pub fn whole_with_storage_size(contrail: &Path, nodes: u8, size: &str) -> Result<TestCluster> {
         let roles = [Role::Etcd, Role::Monitor, Role::Storage, Role::Gateway];
-        let mut cluster = TestCluster::create(nodes, &roles, size)?;
+        let mut cluster = TestCluster::create(nodes, &roles, size, &[])?;
         cluster.contrail = contrail.canonicalize()?;
         cluster.start_roles(&[Role::Node])?;
         Ok(cluster)
     }
 
     pub fn with_roles(nodes: u8, roles: &[Role]) -> Result<TestCluster> {
-        TestCluster::create(nodes, roles, local::DEFAULT_STORAGE_SIZE)
+        TestCluster::create(nodes, roles, local::DEFAULT_STORAGE_SIZE, &[])
     }
 
-    fn create(nodes: u8, roles: &[Role], storage_size: &str) -> Result<TestCluster> {
+    /// Starts five members of etcd, or five monitors, and nothing else.
+    pub fn five(role: Role) -> Result<TestCluster> {
+        let more = [3, 4].map(|index| (role, format!("{role}-{index}")));
+        TestCluster::create(0, &[role], local::DEFAULT_STORAGE_SIZE, &more)
+    }
+
+    fn create(
+        nodes: u8,
+        roles: &[Role],
+        storage_size: &str,
+        more_hosts: &[(Role, String)],
+    ) -> Result<TestCluster> {
         let folder = tempfile::Builder::new().prefix("contrail-cluster-").tempdir()?;
         let shape = Shape {
             nodes,
@@ -105,7 +116,8 @@ impl TestCluster {
             default_readers: vec!["everyone".into()],
             link_on_upload: Vec::new(),
         };
-        let _claim = local::create(folder.path(), &shape)?;
+        let hosts = local::host_names(nodes.into()).chain(more_hosts.iter().cloned());
+        let _claim = local::create_with_hosts(folder.path(), &shape, hosts)?;
         let site = Site::open(folder.path())?;
         let mut cluster = TestCluster {
             site,
@@ -149,6 +161,11 @@ impl TestCluster {
     pub fn etcd_metrics_urls(&self) -> Vec<String> {
         let members = self.site.processes.iter().filter(|process| process.role == Role::Etcd);
         members.map(|process| process.host().url(Port::EtcdMetrics)).collect()
+    }
+
+    /// Where a member of etcd listens for its clients.
+    pub fn etcd_address(&self, name: &str) -> Result<std::net::SocketAddr> {
+        Ok(self.site.find(name)?.host().listen(Port::EtcdClient))
     }
 
     pub fn status(&self, name: &str) -> Result<Status> {
@@ -216,6 +233,11 @@ impl TestCluster {
 
     pub fn etcd_get(&self, key: &str) -> Result<Option<String>> {
         self.etcd_client()?.on_any(|member| member.get(key))
+    }
+
+    /// Takes a stopped member of etcd out, as its guard does before it asks to be added again.
+    pub fn etcd_remove(&self, name: &str) -> Result<()> {
+        etcd::remove_member(self.site.find(name)?)
     }
 
     pub(crate) fn etcd_client(&self) -> Result<&etcd::Client> {

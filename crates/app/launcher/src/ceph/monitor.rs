@@ -14,11 +14,13 @@ use serde_json::json;
 
 use super::{ADMINISTRATOR, Setup, copies, encode_key, keyring, needed, pools};
 use crate::cluster_file::{Port, Role};
-use crate::guard::{self, Position, Reports, Store, Voter, generation};
+use crate::guard::{self, Gather, Position, Reports, Store, Voter, generation};
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
 
 /// The monitor's own data, inside a store.
 const DATA_FOLDER: &str = "monitor";
+/// The map of the monitors with which a store was made.
+const FIRST_MAP_FILE: &str = "first-map";
 
 struct Monitor<'a> {
     supervisor: &'a Supervisor,
@@ -45,7 +47,7 @@ impl Monitor<'_> {
 
     fn start_empty(&self, store: &Store) -> Result<Command> {
         let config = &self.supervisor.process.config;
-        let (map, keys) = (store.folder.join("first-map"), store.folder.join("first-keys"));
+        let (map, keys) = (store.folder.join(FIRST_MAP_FILE), store.folder.join("first-keys"));
         let mut write_map = supervisor::program("monmaptool");
         write_map.args(["--create", "--fsid", &config.identity.cluster_id]).arg(&map);
         for host in config.cluster.hosts_with(Role::Monitor) {
@@ -126,6 +128,14 @@ impl Voter for Monitor<'_> {
         Ok((committed > 0).then_some(Position(committed, accepted)))
     }
 
+    fn is_foreign(&self, store: &Path) -> bool {
+        let mut print = supervisor::program("monmaptool");
+        print.arg("--print").arg(store.join(FIRST_MAP_FILE));
+        let map = self.supervisor.run_tool(print).unwrap_or_default();
+        let owner = map.lines().find_map(|line| line.strip_prefix("fsid "));
+        owner.is_some_and(|owner| owner != self.supervisor.process.config.identity.cluster_id)
+    }
+
     fn others_have_quorum(&self, _: &Reports) -> bool {
         self.commit_something()
     }
@@ -143,7 +153,7 @@ impl Voter for Monitor<'_> {
         self.start_empty(store)
     }
 
-    fn rejoin(&self, store: &Store, _: &Reports) -> Result<Command> {
+    fn rejoin(&self, store: &Store, _: &Reports, _: Gather<'_>) -> Result<Command> {
         self.start_empty(store)
     }
 

@@ -26,8 +26,11 @@ const NOT_KEPT: [&str; 5] = [
 ];
 /// These belong to running queries.
 const KEPT_ALL_THE_SAME: &str = "/contrail/catalog/pins/";
-/// To overwrite one of these could bring back a revoked token, or undo a query's end.
-const NEVER_OVERWRITTEN: [&str; 2] = ["/contrail/tokens/", "/contrail/queries/"];
+/// If etcd still has one of these keys of the backup, it has not lost its data. To add the others
+/// could then bring back an ended session, or half of an expired query.
+const MUST_BE_GONE: [&str; 2] = ["/contrail/tokens/", "/contrail/queries/"];
+/// Nodes read the tokens again when this is written, so it is the one key that is overwritten.
+const TOKENS_VERSION: &str = "/contrail/tokens-version";
 /// Below etcd's limits on one transaction, which are 128 operations and 1.5 MiB.
 const BATCH_KEYS_MAX: usize = 100;
 const BATCH_BYTES_MAX: usize = 1 << 20;
@@ -80,14 +83,15 @@ pub(crate) fn restore(client: &Client, input: impl Read) -> Result<usize> {
         }
         let next = (done + batch.len()).to_string();
         client.on_any(|member| {
-            member.put_all_if(&progress_key, progress.as_deref(), &next, &batch.concat())
+            let pairs = batch.concat();
+            member.add_all_if(&progress_key, progress.as_deref(), &next, &pairs, TOKENS_VERSION)
         })?;
     }
 }
 
 fn check_none_is_present(client: &Client, writes: &[Vec<Pair>]) -> Result<()> {
     let keys = BTreeSet::from_iter(writes.iter().flatten().map(|pair| &pair.key));
-    for prefix in NEVER_OVERWRITTEN {
+    for prefix in MUST_BE_GONE {
         let present = client.on_any(|member| member.list(prefix))?;
         ensure!(
             present.iter().all(|pair| !keys.contains(&pair.key)),
@@ -121,6 +125,18 @@ mod tests {
 
     use super::*;
     use crate::testing::TestCluster;
+
+    #[test]
+    fn a_restoration_keeps_what_was_written_since_the_loss() {
+        let [old, new] = [(); 2].map(|()| TestCluster::etcd(0).unwrap());
+        let keys = ["/contrail/keys/repeated", "/contrail/links/run/data", TOKENS_VERSION];
+        keys.iter().for_each(|key| old.etcd_put(key, "old").unwrap());
+        keys.iter().for_each(|key| new.etcd_put(key, "new").unwrap());
+        let mut file = Vec::new();
+        back_up(old.etcd_client().unwrap(), &mut file).unwrap();
+        restore(new.etcd_client().unwrap(), &file[..]).unwrap();
+        assert_eq!(keys.map(|key| new.etcd_get(key).unwrap().unwrap()), ["new", "new", "old"]);
+    }
 
     #[test]
     fn a_backup_of_many_pages_is_restored_in_order_without_leases_or_the_catalog() {

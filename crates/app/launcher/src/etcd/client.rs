@@ -177,22 +177,33 @@ impl Connection<'_> {
         }
     }
 
-    /// Writes `pairs` and changes `key` from `old` to `new`, or does nothing if it is not `old`.
-    pub(super) fn put_all_if(
+    /// Writes `pairs` and changes `key` from `old` to `new`, or does nothing if it is not `old`. A
+    /// pair whose key is there already is left out, unless that key is `overwritten`.
+    pub(super) fn add_all_if(
         &self,
         key: &str,
         old: Option<&str>,
         new: &str,
         pairs: &[Pair],
+        overwritten: &str,
     ) -> Result<()> {
-        let [key, new] = [key, new].map(|text| BASE64_STANDARD.encode(text));
+        let [key, new, overwritten] =
+            [key, new, overwritten].map(|text| BASE64_STANDARD.encode(text));
         let condition = match old {
             Some(old) => {
                 json!({ "key": key, "target": "VALUE", "value": BASE64_STANDARD.encode(old) })
             }
             None => json!({ "key": key, "target": "VERSION", "version": 0 }),
         };
-        let mut puts = Vec::from_iter(pairs.iter().map(|pair| json!({ "request_put": pair })));
+        let add = |pair: &Pair| {
+            let put = json!({ "request_put": pair });
+            if pair.key == overwritten {
+                return put;
+            }
+            let is_absent = json!({ "key": pair.key, "target": "VERSION", "version": 0 });
+            json!({ "request_txn": { "compare": [is_absent], "success": [put] } })
+        };
+        let mut puts = Vec::from_iter(pairs.iter().map(add));
         puts.push(json!({ "request_put": { "key": key, "value": new } }));
         self.call("kv/txn", json!({ "compare": [condition], "success": puts })).map(drop)
     }
@@ -219,12 +230,17 @@ impl Connection<'_> {
         self.member_call("add", json!({ "peerURLs": [url], "isLearner": true }))
     }
 
+    pub(super) fn add_voter(&self, url: &str) -> Result<Vec<Listed>> {
+        self.member_call("add", json!({ "peerURLs": [url] }))
+    }
+
     pub(super) fn promote(&self, id: &str) -> Result<()> {
         self.member_call("promote", json!({ "ID": id })).map(drop)
     }
 
-    pub(super) fn remove(&self, member: &Listed) -> Result<()> {
-        self.member_call("remove", json!({ "ID": member.id })).map(drop)
+    /// Returns the members that are left.
+    pub(super) fn remove(&self, member: &Listed) -> Result<Vec<Listed>> {
+        self.member_call("remove", json!({ "ID": member.id }))
     }
 
     fn member_call(&self, verb: &str, request: Value) -> Result<Vec<Listed>> {

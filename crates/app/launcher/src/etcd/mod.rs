@@ -4,18 +4,20 @@ pub(crate) mod backup;
 mod client;
 mod log;
 pub(crate) mod metrics;
+mod rejoining;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use contrail_settings::{TlsFiles, write_private};
 
 pub(crate) use self::client::Client;
 use self::client::{Connection, Listed};
 use self::log::Log;
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
-use crate::guard::{self, Phase, Position, Reports, Store, Voter, generation};
+use crate::guard::{self, Gather, Phase, Position, Reports, Store, Voter, generation};
 use crate::process::Process;
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
 use crate::{host_config, tls};
@@ -59,6 +61,15 @@ pub(crate) fn supervise(supervisor: &Supervisor, guarding: Guarding) -> Ended {
     guard::supervise(supervisor, &Member::new(supervisor)?, guarding)
 }
 
+/// For tests of a rejoin that was cut short.
+pub(crate) fn remove_member(process: &Process) -> Result<()> {
+    let urls = Vec::from_iter(peer_ports(process.host()).map(|it| peer_url(process.host(), it)));
+    let is_own = |member: &&Listed| member.urls.iter().any(|url| urls.contains(url));
+    Client::for_cluster(&process.config)?.on_any(|other| {
+        other.members()?.iter().filter(is_own).try_for_each(|member| other.remove(member).map(drop))
+    })
+}
+
 impl Member<'_> {
     fn new(supervisor: &Supervisor) -> Result<Member<'_>> {
         let process = &supervisor.process;
@@ -96,10 +107,33 @@ impl Member<'_> {
         Ok((host.process_name(Role::Etcd), port))
     }
 
+    fn voter_named<'m>(&self, name: &str, members: &'m [Listed]) -> Option<&'m Listed> {
+        let has_name = |member: &&Listed| self.identify(member).is_ok_and(|(it, _)| it == name);
+        members.iter().filter(|member| !member.is_learner).find(has_name)
+    }
+
+    /// The ID that etcd gives this cluster: a hash of its founders' IDs, each of which is a hash of
+    /// the founder's address and the cluster's token.
+    fn etcd_cluster_id(&self) -> u64 {
+        let hash = |bytes: &[u8]| {
+            let digest = digest(&SHA1_FOR_LEGACY_USE_ONLY, bytes);
+            u64::from_be_bytes(std::array::from_fn(|index| digest.as_ref()[index]))
+        };
+        let token = &self.process.config.identity.cluster_id;
+        let founder = |host| hash((founder_url(host) + token).as_bytes()).to_be_bytes();
+        let mut founders = Vec::from_iter(self.hosts().map(founder));
+        founders.sort_unstable();
+        hash(founders.as_flattened())
+    }
+
     fn start_empty(&self, store: &Store, members: &[Listed], state: &str) -> Result<Command> {
         let mut cluster = Vec::new();
         for member in members {
-            let (name, port) = self.identify(member)?;
+            let (mut name, port) = self.identify(member)?;
+            // A rejoin that was cut short may have left a learner beside the voter.
+            if member.is_learner && self.voter_named(&name, members).is_some() {
+                name += ".learner";
+            }
             if name == self.process.name {
                 let text = port.to_string();
                 write_private(&store.folder.join(PEER_PORT_FILE), text.as_bytes())?;
@@ -166,15 +200,17 @@ impl Voter for Member<'_> {
         Ok(Log::read(&store.join(DATA_FOLDER))?.position())
     }
 
+    fn is_foreign(&self, store: &Path) -> bool {
+        let owner = Log::read(&store.join(DATA_FOLDER)).ok().and_then(|log| log.cluster);
+        owner.is_some_and(|owner| owner != self.etcd_cluster_id())
+    }
+
     fn others_have_quorum(&self, reports: &Reports) -> bool {
         self.sponsor(reports).is_some()
     }
 
     fn found(&self, store: &Store) -> Result<Command> {
-        let founder = |host| Listed {
-            urls: vec![peer_url(host, host.port(Port::EtcdPeer))],
-            ..Listed::default()
-        };
+        let founder = |host| Listed { urls: vec![founder_url(host)], ..Listed::default() };
         self.start_empty(store, &self.hosts().map(founder).collect::<Vec<_>>(), "new")
     }
 
@@ -209,24 +245,9 @@ impl Voter for Member<'_> {
         self.resume(store)
     }
 
-    fn rejoin(&self, store: &Store, reports: &Reports) -> Result<Command> {
+    fn rejoin(&self, store: &Store, reports: &Reports, gather: Gather<'_>) -> Result<Command> {
         let sponsor = self.sponsor(reports).context("the others have lost their quorum")?;
-        let ports = peer_ports(self.process.host());
-        let mut port = rand::random_range(ports.clone());
-        for member in sponsor.members()? {
-            let (name, old_port) = self.identify(&member)?;
-            if name == self.process.name {
-                // Etcd 3.4.23 accepts messages that were meant for an earlier incarnation.
-                port = ports.start + (old_port - ports.start + 1) % ETCD_PEER_PORTS;
-                sponsor.remove(&member)?;
-            } else if member.is_learner {
-                // There is room for one learner only, and an abandoned one must not keep it.
-                let is_busy = matches!(reports[&name], Some(Phase::Joining));
-                ensure!(!is_busy, "{name} is catching up first");
-                sponsor.remove(&member)?;
-            }
-        }
-        let members = sponsor.add_learner(&peer_url(self.process.host(), port))?;
+        let members = self.become_learner(&sponsor, gather)?;
         self.start_empty(store, &members, "existing")
     }
 
@@ -271,6 +292,10 @@ fn write_foreign_authority(store: &Path) -> Result<PathBuf> {
 
 fn peer_ports(host: &Host) -> std::ops::Range<u16> {
     host.port(Port::EtcdPeer)..host.port(Port::EtcdPeer) + ETCD_PEER_PORTS
+}
+
+fn founder_url(host: &Host) -> String {
+    peer_url(host, host.port(Port::EtcdPeer))
 }
 
 fn peer_url(host: &Host, port: u16) -> String {

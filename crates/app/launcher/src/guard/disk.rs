@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::generation::Generation;
 use super::report::{Holding, Log, Position};
+use super::stamp::Stamp;
 use crate::host_config::create_private_folder;
 use crate::process::Process;
 
@@ -20,12 +21,18 @@ const ESTABLISHED_FILE: &str = "current.toml";
 /// Inside each store on which a daemon may have run.
 const STARTED_FILE: &str = "started.toml";
 const STORE_PREFIX: &str = "store-";
+/// How far below the data folder the notes lie. Reading a log changes nothing down to there.
+const NOTES_DEPTH: usize = 2;
+/// Further than any file of a daemon's lies.
+const FILES_DEPTH: usize = 6;
 
 #[derive(Debug)]
 pub(super) struct Disk {
     folder: PathBuf,
     /// Lies outside the data folder, and so tells a lost disk from a new member.
     served_mark: PathBuf,
+    /// Likewise outside, so that the member knows its latest generation after losing its disk.
+    generation_file: PathBuf,
     cluster_id: String,
 }
 
@@ -60,22 +67,40 @@ impl Disk {
         Disk {
             folder: process.data(),
             served_mark: process.run_folder().join("has-served"),
+            generation_file: process.run_folder().join("generation"),
             cluster_id: process.config.identity.cluster_id.clone(),
         }
     }
 
-    /// Another cluster's store must neither lead nor be deleted.
-    pub(super) fn check_is_ours(&self) -> Result<()> {
+    /// Another cluster's store must neither lead nor be deleted. `is_foreign` is asked about a store
+    /// whose note names no cluster.
+    pub(super) fn check_is_ours(&self, is_foreign: impl Fn(&Path) -> bool) -> Result<()> {
         let started = self.folders().map(|store| store.join(STARTED_FILE));
         let paths = started.chain([self.folder.join(ESTABLISHED_FILE)]);
-        let mut owners =
-            paths.filter_map(|path| contrail_settings::read::<Note>(&path).ok()?.cluster_id);
+        let mut notes = paths.filter_map(|path| contrail_settings::read::<Note>(&path).ok());
+        let is_ours = |note: Note| match note.cluster_id {
+            Some(owner) => owner == self.cluster_id,
+            None => !is_foreign(&self.folder.join(note.store.folder)),
+        };
         ensure!(
-            owners.all(|owner| owner == self.cluster_id),
+            notes.all(is_ours),
             "{} holds the data of another cluster: move it away, or choose another folder",
             self.folder.display()
         );
         Ok(())
+    }
+
+    pub(super) fn stamp_notes(&self) -> Stamp {
+        Stamp::take(&self.folder, NOTES_DEPTH)
+    }
+
+    pub(super) fn stamp_files(&self) -> Stamp {
+        Stamp::take(&self.folder, FILES_DEPTH)
+    }
+
+    pub(super) fn remembered_generation(&self) -> Generation {
+        let text = fs::read_to_string(&self.generation_file).unwrap_or_default();
+        text.parse().unwrap_or(0)
     }
 
     pub(super) fn established(&self) -> Option<Store> {
@@ -129,6 +154,10 @@ impl Disk {
 
     /// Must return before a daemon runs on `store`.
     pub(super) fn mark_started(&self, store: &Store) -> Result<()> {
+        if store.generation > self.remembered_generation() {
+            let text = store.generation.to_string();
+            contrail_settings::write_private(&self.generation_file, text.as_bytes())?;
+        }
         self.write_note(&store.folder.join(STARTED_FILE), store)
     }
 
@@ -156,7 +185,7 @@ impl Disk {
     }
 
     fn remove_all_but(&self, kept: &[Store]) -> Result<()> {
-        self.check_is_ours()?;
+        self.check_is_ours(|_| false)?;
         for folder in self.folders().filter(|folder| kept.iter().all(|it| it.folder != *folder)) {
             // A store that is half deleted must not count. Some stores were never started.
             let _ = fs::remove_file(folder.join(STARTED_FILE));
@@ -178,7 +207,8 @@ mod tests {
 
     fn disk(folder: &Path) -> Disk {
         let (served_mark, cluster_id) = (folder.join("has-served"), "ours".to_owned());
-        Disk { folder: folder.join("data"), served_mark, cluster_id }
+        let generation_file = folder.join("generation");
+        Disk { folder: folder.join("data"), served_mark, generation_file, cluster_id }
     }
 
     fn establish_first_store(disk: &Disk) -> Store {
@@ -195,7 +225,7 @@ mod tests {
         fs::create_dir(&disk.folder).unwrap();
         let note = "folder = 'store-0123abcd'\ngeneration = 1\n";
         fs::write(disk.folder.join(ESTABLISHED_FILE), note).unwrap();
-        disk.check_is_ours().unwrap();
+        disk.check_is_ours(|_| false).unwrap();
         assert_eq!(disk.read(|_| Ok(Some(Position(1, 1)))).furthest.unwrap().generation, 1);
     }
 

@@ -18,8 +18,9 @@ const FIRST_WITH_KEY: Generation = 1_000_000_000;
 
 /// The generation for a loss that is accepted at `now`.
 ///
-/// The members that are present may all have lost or missed the latest generation, so counting
-/// alone could give its number, and its key, to a second one. The time in seconds keeps them apart.
+/// Some member that is present took part in the latest generation, and remembers it even without its
+/// data. But its whole machine may have been replaced, and counting alone would then give the same
+/// number and key out again. The time in seconds keeps them apart.
 pub(super) fn after(latest: Generation, now: SystemTime) -> Generation {
     let seconds = now.duration_since(UNIX_EPOCH).map_or(0, |time| time.as_secs());
     (latest + 1).max(FIRST_WITH_KEY).max(seconds.try_into().unwrap_or(0))

@@ -26,10 +26,12 @@ mod disk;
 pub(crate) mod generation;
 mod report;
 mod rules;
+mod stamp;
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -42,6 +44,7 @@ use self::generation::Generation;
 use self::report::{Exchange, Holding, Seconds, Ticket};
 pub(crate) use self::report::{Phase, Position, Reports};
 use self::rules::Step;
+use self::stamp::Stamp;
 use crate::process::State;
 use crate::supervisor::{Crashed, Daemon, Ended, Guarding, POLL, Stopped, Supervisor};
 
@@ -54,6 +57,9 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(4);
 /// A store on which the daemon crashes this often counts as damaged.
 const CRASHES_MAX: u32 = 2;
 const LOST_REREAD_PERIOD: Duration = Duration::from_secs(5);
+/// A disk that has changed under a waiting guard is read once it has stood still for this long.
+/// Reading a monitor's store writes to it, which could spoil a copy that is still being made.
+const DISK_SETTLING: Duration = Duration::from_secs(2);
 /// A resumed daemon must name the same voters for this part of the patience: at first 0.5 s.
 const ELECTORATE_SETTLING_DIVISOR: u32 = 240;
 /// How often a serving member looks whether it still has a quorum.
@@ -67,6 +73,8 @@ const GENERATION_CHECK_PERIOD: Duration = Duration::from_secs(20);
 pub(crate) trait Voter {
     /// How far the log of a stopped member goes. It is None if the store can have acknowledged nothing.
     fn position(&self, store: &Path) -> Result<Option<Position>>;
+    /// Whether the daemon's own files show that the store is another cluster's.
+    fn is_foreign(&self, store: &Path) -> bool;
     /// Whether the other members can commit without this one.
     fn others_have_quorum(&self, reports: &Reports) -> bool;
     /// Prepares an empty store as the first of a new cluster.
@@ -74,8 +82,9 @@ pub(crate) trait Voter {
     fn resume(&self, store: &Store) -> Result<Command>;
     /// Prepares an empty store that takes this member's vote in the configuration of `leader`.
     fn second(&self, store: &Store, leader: &str) -> Result<Command>;
-    /// Prepares an empty store that will vote only when it has caught up.
-    fn rejoin(&self, store: &Store, reports: &Reports) -> Result<Command>;
+    /// Prepares an empty store that will vote only when it has caught up. `gather` asks for
+    /// newer reports.
+    fn rejoin(&self, store: &Store, reports: &Reports, gather: Gather<'_>) -> Result<Command>;
     /// The members with a vote, as the daemon that runs on `store` sees it.
     fn electorate(&self, store: &Store) -> Result<Vec<String>>;
     /// Whether the daemon that was just started has caught up and votes. If it needs help to get
@@ -84,6 +93,8 @@ pub(crate) trait Voter {
     /// Whether the running daemon votes in a quorum. Fails if it does not answer.
     fn has_quorum(&self) -> Result<bool>;
 }
+
+pub(crate) type Gather<'a> = &'a dyn Fn() -> Reports;
 
 struct Guard<'a, V> {
     supervisor: &'a Supervisor,
@@ -130,31 +141,40 @@ type Started<'a> = (Daemon<'a>, Generation);
 impl<'a, V: Voter> Guard<'a, V> {
     fn wait_and_start(&mut self, pause: Duration) -> Result<Started<'a>> {
         let (process, voter) = (&self.supervisor.process, self.voter);
-        let (mut contents, mut read) = (self.read_disk()?, Instant::now());
+        let ((mut contents, mut stamp), mut read) = (self.read_and_stamp_disk()?, Instant::now());
         self.supervisor.note(&format!("the disk holds: {:?}", contents.holding));
         let not_before = Instant::now() + pause;
         loop {
-            self.exchange.publish(Phase::Waiting {
+            let waiting = Phase::Waiting {
                 holding: contents.holding.clone(),
                 accepts_loss: self.given_up.is_some(),
                 given_up: self.given_up.clone().unwrap_or_default(),
                 ticket: self.ticket,
-            });
+                remembered: self.disk.remembered_generation(),
+            };
+            self.exchange.publish_about(waiting.clone(), &stamp);
             if Instant::now() < not_before {
                 self.supervisor.pause()?;
                 continue;
             }
             let reports = self.exchange.gather();
+            if reports[&process.name].is_none() {
+                // A leader that chose its seconds by the old disk must choose again.
+                (self.ticket, self.crashes) = (rand::random(), 0);
+                self.await_still_disk()?;
+                bail!("the disk has changed");
+            }
             let step = rules::next_step(&process.name, self.ticket, &reports);
             match &step {
                 Step::Rejoin { generation } if voter.others_have_quorum(&reports) => {
                     self.given_up = None;
-                    let prepare = |store: &Store| voter.rejoin(store, &reports);
+                    let prepare =
+                        |store: &Store, gather: Gather<'_>| voter.rejoin(store, &reports, gather);
                     return self.join(&step, *generation, Position::default(), &contents, prepare);
                 }
                 Step::Rejoin { .. } => self.explain(&rules::obstacle(&reports)),
                 Step::Second { leader, generation, start } => {
-                    let prepare = |store: &Store| voter.second(store, leader);
+                    let prepare = |store: &Store, _: Gather<'_>| voter.second(store, leader);
                     return self.join(&step, *generation, *start, &contents, prepare);
                 }
                 Step::Lead { generation, accepts_loss: false } => {
@@ -173,14 +193,45 @@ impl<'a, V: Voter> Guard<'a, V> {
                 if matches!(rules::obstacle(&reports), rules::Obstacle::Lost(_)) {
                     self.crashes = 0;
                 }
-                (contents, read) = (self.read_disk()?, Instant::now());
+                if stamp.is_current() {
+                    // Its own reading is no reason to fall silent.
+                    self.exchange.publish(waiting);
+                    ((contents, stamp), read) = (self.read_and_stamp_disk()?, Instant::now());
+                }
             }
             self.supervisor.pause()?;
         }
     }
 
+    fn await_still_disk(&self) -> Result<()> {
+        self.supervisor.report(State::Waiting, "for its disk, which has changed, to stand still");
+        let (mut stamp, mut since) = (self.disk.stamp_files(), Instant::now());
+        while since.elapsed() < DISK_SETTLING {
+            self.supervisor.pause()?;
+            if !stamp.is_current() {
+                (stamp, since) = (self.disk.stamp_files(), Instant::now());
+            }
+        }
+        Ok(())
+    }
+
+    fn read_and_stamp_disk(&self) -> Result<(Contents, Arc<Stamp>)> {
+        loop {
+            let notes = self.disk.stamp_notes();
+            let (contents, files) = (self.read_disk()?, self.disk.stamp_files());
+            if notes.is_current() {
+                return Ok((contents, files.into()));
+            }
+            self.exchange.withdraw();
+            self.await_still_disk()?;
+        }
+    }
+
     fn read_disk(&self) -> Result<Contents> {
-        self.disk.check_is_ours()?;
+        self.supervisor.wait_for("a disk of its own", || {
+            let checked = self.disk.check_is_ours(|store| self.voter.is_foreign(store));
+            checked.inspect_err(|_| self.exchange.withdraw())
+        })?;
         let contents = self.disk.read(|store| {
             ensure!(self.crashes < CRASHES_MAX, "the daemon keeps crashing on it");
             self.voter.position(store)
@@ -221,7 +272,7 @@ impl<'a, V: Voter> Guard<'a, V> {
         generation: Generation,
         counts_from: Position,
         contents: &Contents,
-        prepare: impl FnOnce(&Store) -> Result<Command>,
+        prepare: impl FnOnce(&Store, Gather<'_>) -> Result<Command>,
     ) -> Result<Started<'a>> {
         // The reports that led here may be old. No new leader can arise once this is published.
         self.exchange.publish(Phase::Joining);
@@ -230,7 +281,8 @@ impl<'a, V: Voter> Guard<'a, V> {
         ensure!(still == *step, "another member has moved");
 
         let store = Store { counts_from, ..self.disk.create_empty(generation, contents)? };
-        let mut daemon = self.start(&store, prepare(&store)?)?;
+        let command = prepare(&store, &|| self.exchange.gather())?;
+        let mut daemon = self.start(&store, command)?;
         self.await_quorum(&mut daemon, "catching up with the others", |reports| {
             rules::all_stopped(reports) || rules::is_superseded(generation, reports)
         })?;

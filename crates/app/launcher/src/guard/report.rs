@@ -12,6 +12,7 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 
 use super::generation::Generation;
+use super::stamp::Stamp;
 use crate::cluster_file::{Host, Port, Role};
 use crate::listener::{Listener, SILENCE_LIMIT, impatient};
 use crate::process::Process;
@@ -32,6 +33,9 @@ pub(crate) enum Phase {
         #[serde(default)]
         given_up: BTreeSet<String>,
         ticket: Ticket,
+        /// The latest generation in which this member has started a daemon, on whatever disk.
+        #[serde(default)]
+        remembered: Generation,
     },
     Leading {
         seconds: Seconds,
@@ -82,12 +86,15 @@ pub(crate) struct Seconds {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Position(pub u64, pub u64);
 
+/// A phase, and the state of the disk that it describes, if it describes one.
+type Published = Mutex<Option<(Phase, Option<Arc<Stamp>>)>>;
+
 #[derive(Debug)]
 pub(super) struct Exchange {
     process: Process,
     port: Port,
     client: Arc<ClientConfig>,
-    phase: Arc<Mutex<Option<Phase>>>,
+    phase: Arc<Published>,
     _listener: Listener,
 }
 
@@ -98,13 +105,22 @@ impl Exchange {
         let phase = Arc::<Mutex<_>>::default();
         let published = phase.clone();
         let _listener = Listener::open(process.host().listen(port), server, move |_| {
-            Ok(serde_json::to_vec(&*lock(&published))?)
+            Ok(serde_json::to_vec(&current(&published))?)
         })?;
         Ok(Exchange { process: process.clone(), port, client, phase, _listener })
     }
 
     pub(super) fn publish(&self, phase: Phase) {
-        *lock(&self.phase) = Some(phase);
+        *lock(&self.phase) = Some((phase, None));
+    }
+
+    /// From the moment at which the disk changes, this member is silent.
+    pub(super) fn publish_about(&self, phase: Phase, disk: &Arc<Stamp>) {
+        *lock(&self.phase) = Some((phase, Some(disk.clone())));
+    }
+
+    pub(super) fn withdraw(&self) {
+        *lock(&self.phase) = None;
     }
 
     pub(super) fn gather(&self) -> Reports {
@@ -121,7 +137,7 @@ impl Exchange {
 
     fn ask(&self, host: &Host) -> Result<Option<Phase>> {
         if host.name == self.process.host().name {
-            return Ok(lock(&self.phase).clone());
+            return Ok(current(&self.phase));
         }
         let socket = TcpStream::connect_timeout(&host.resolve(self.port)?, SILENCE_LIMIT)?;
         let name = host.address().to_owned().try_into()?;
@@ -131,6 +147,11 @@ impl Exchange {
     }
 }
 
-fn lock(phase: &Mutex<Option<Phase>>) -> MutexGuard<'_, Option<Phase>> {
+fn current(published: &Published) -> Option<Phase> {
+    let (phase, disk) = lock(published).clone()?;
+    disk.is_none_or(|disk| disk.is_current()).then_some(phase)
+}
+
+fn lock<T>(phase: &Mutex<T>) -> MutexGuard<'_, T> {
     phase.lock().expect("nothing panics while it holds the phase")
 }

@@ -23,7 +23,7 @@ pub(super) enum Step {
         start: Position,
     },
     Lead {
-        /// That of the furthest log.
+        /// That of the furthest log. With a loss, the latest that any member knows of.
         generation: Generation,
         /// If so, a new generation begins.
         accepts_loss: bool,
@@ -76,7 +76,8 @@ pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
     };
     match holdings.into_iter().max_by_key(|&(member, holding)| (log(holding), Reverse(member))) {
         Some((furthest, holding)) if furthest == name => {
-            let generation = log(holding).map_or(0, |log| log.generation);
+            let own = log(holding).map_or(0, |log| log.generation);
+            let generation = if is_overruled { own.max(remembered(reports)) } else { own };
             Step::Lead { generation, accepts_loss: is_overruled }
         }
         _ => Step::Wait(Obstacle::Others),
@@ -163,6 +164,14 @@ fn loss_is_accepted(reports: &Reports) -> bool {
 /// Without one, the silent members may be serving on the other side of a partition.
 fn has_majority(reports: &Reports) -> bool {
     count(reports, |_| true) * 2 > reports.len()
+}
+
+fn remembered(reports: &Reports) -> Generation {
+    let generations = reports.values().flatten().map(|phase| match phase {
+        Phase::Waiting { remembered, .. } => *remembered,
+        _ => 0,
+    });
+    generations.max().unwrap_or(0)
 }
 
 fn without_log(reports: &Reports) -> BTreeSet<String> {
@@ -252,7 +261,7 @@ mod tests {
             };
             let (accepts_loss, given_up) =
                 (word.ends_with('!'), ["a", "b"].map(String::from).into());
-            Some(Phase::Waiting { holding, accepts_loss, given_up, ticket: TICKET })
+            Some(Phase::Waiting { holding, accepts_loss, given_up, ticket: TICKET, remembered: 0 })
         };
         ('a'..).map(String::from).zip(words.split(' ').map(phase)).collect()
     }

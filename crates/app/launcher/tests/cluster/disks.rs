@@ -33,6 +33,17 @@ pub(crate) fn wipe(cluster: &TestCluster, name: &str) {
     fs::remove_dir_all(cluster.status(name).unwrap().data).unwrap();
 }
 
+/// Replaces text in what a stopped guard has written down about its stores.
+pub(crate) fn edit_notes(cluster: &TestCluster, name: &str, old: &str, new: &str) {
+    let data = cluster.status(name).unwrap().data;
+    let started = fs::read_dir(&data).unwrap().map(|it| it.unwrap().path().join("started.toml"));
+    for note in started.chain([data.join("current.toml")]).filter(|note| note.exists()) {
+        let text = fs::read_to_string(&note).unwrap();
+        assert!(text.contains(old), "{text}");
+        fs::write(note, text.replace(old, new)).unwrap();
+    }
+}
+
 /// Overwrites the start of every file but the launcher's own notes, which is the harder case: the
 /// disk still looks as if it held a store.
 pub(crate) fn damage(cluster: &TestCluster, name: &str) {

@@ -1,6 +1,7 @@
 //! Real etcd and Ceph under faults.
 
 mod disks;
+mod five_members;
 mod rejoin;
 mod store;
 

@@ -11,7 +11,7 @@ use contrail_launcher::testing::TestCluster;
 use contrail_launcher::{Role, State};
 use rand::prelude::*;
 
-use crate::disks::{Snapshot, damage, wipe};
+use crate::disks::{Snapshot, damage, edit_notes, wipe};
 use crate::{PATIENCE, await_detail, eventually};
 
 const WRITES: usize = 100;
@@ -35,12 +35,16 @@ for_both!(
     an_empty_disk_waits_for_the_member_that_has_the_writes,
     a_member_that_never_stopped_gives_way_to_a_later_log,
     a_disk_that_is_swapped_during_the_wait_does_not_lead,
+    a_good_disk_that_is_put_back_during_the_wait_counts,
     only_an_operator_gives_up_a_member,
     a_member_that_was_given_up_is_shut_out_until_it_has_caught_up,
     a_member_that_never_stopped_can_accept_a_loss,
+    a_second_loss_outranks_the_first_whatever_the_clocks_say,
+    a_loss_is_accepted_despite_a_kill_at_any_moment,
     only_an_operator_goes_on_after_most_disks_are_lost,
     disks_that_turn_up_again_need_no_decision,
     a_member_deletes_only_the_stores_that_it_made,
+    a_store_of_version_0_1_0_is_known_by_what_it_holds,
     a_rejoiner_keeps_what_it_acknowledged_before_its_guard_noticed,
     a_second_keeps_what_it_acknowledged_before_its_guard_noticed,
     nothing_acknowledged_is_lost_under_load_and_random_faults;
@@ -202,6 +206,27 @@ fn a_disk_that_is_swapped_during_the_wait_does_not_lead(trio: &Trio) {
     assert_eq!(trio.count(0..WRITES), WRITES);
 }
 
+fn a_good_disk_that_is_put_back_during_the_wait_counts(trio: &Trio) {
+    let [first, second, third] = &trio.names;
+    let old = Snapshot::take(&trio.cluster, first);
+    // This takes the third's log beyond the old disk's, so that the first is not asked to lead.
+    trio.cluster.kill(third).unwrap();
+    trio.cluster.start(third).unwrap();
+    trio.write_on_two_and_kill_them();
+    let data = trio.cluster.status(first).unwrap().data;
+    let good = data.with_extension("unmounted");
+    fs::rename(&data, &good).unwrap();
+    fs::create_dir(&data).unwrap();
+    old.restore(&trio.cluster, first);
+    wipe(&trio.cluster, second);
+    trio.cluster.begin_start(first).unwrap();
+    await_detail(&trio.cluster, first, &format!("for {second} and {third}"));
+    fs::rename(&data, data.with_extension("old")).unwrap();
+    fs::rename(&good, &data).unwrap();
+    trio.start_all();
+    assert_eq!(trio.count(0..WRITES), WRITES);
+}
+
 fn only_an_operator_gives_up_a_member(trio: &Trio) {
     let [_, second, third] = &trio.names;
     trio.write_on_two_and_kill_them().restore(&trio.cluster, second);
@@ -261,6 +286,71 @@ fn a_member_that_never_stopped_can_accept_a_loss(trio: &Trio) {
     assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
 }
 
+fn a_second_loss_outranks_the_first_whatever_the_clocks_say(trio: &Trio) {
+    assert_eq!(writes_kept_after_two_losses(trio, || {}), FEW_WRITES);
+}
+
+#[test]
+fn a_second_loss_outranks_a_first_that_no_machine_remembers() {
+    let trio = Trio::start(Role::Etcd);
+    let memory = trio.cluster.client_file().with_file_name("hosts/etcd-1/run/etcd-1/generation");
+    let kept = writes_kept_after_two_losses(&trio, || fs::remove_file(memory).unwrap());
+    contrail_testkit::open_bug("L27", "the later writes are lost", || {
+        assert_eq!(kept, FEW_WRITES, "the later writes are lost");
+    });
+}
+
+/// Only the second member is present at both losses, each time on an empty disk.
+fn writes_kept_after_two_losses(trio: &Trio, between: impl FnOnce()) -> usize {
+    let [first, second, third] = &trio.names;
+    let go_on_without = |survivor: &String, silent: &String| {
+        wipe(&trio.cluster, second);
+        [survivor, second].iter().for_each(|name| trio.cluster.begin_start(name).unwrap());
+        await_detail(&trio.cluster, survivor, &format!("for {silent}: without a quorum"));
+        trio.cluster.accept_loss(survivor).unwrap();
+        [survivor, second].iter().for_each(|name| trio.cluster.wait_until_ready(name).unwrap());
+    };
+    trio.cluster.kill_all().unwrap();
+    // The first loss then gets the number that a clock in the year 2096 would give it.
+    edit_notes(&trio.cluster, third, "generation = 0", "generation = 4000000000");
+    go_on_without(third, first);
+    trio.cluster.kill_all().unwrap();
+    between();
+    go_on_without(first, third);
+    trio.write(0..FEW_WRITES);
+    trio.cluster.kill_all().unwrap();
+    trio.start_all();
+    trio.count(0..FEW_WRITES)
+}
+
+/// Each attempt lasts longer than the one before, until a write is acknowledged.
+fn a_loss_is_accepted_despite_a_kill_at_any_moment(trio: &Trio) {
+    let [given_up, second, third] = &trio.names;
+    let (kept, longer_log) = (1_000_000..1_000_000 + FEW_WRITES, 2_000_000..2_000_000 + WRITES);
+    trio.write(kept.clone());
+    // A member that has just rejoined is sure to have the writes.
+    trio.cluster.kill(third).unwrap();
+    trio.cluster.start(third).unwrap();
+    trio.cluster.kill(third).unwrap();
+    trio.write(longer_log);
+    trio.cluster.kill_all().unwrap();
+    wipe(&trio.cluster, second);
+    trio.check_writes_during(|acknowledged| {
+        let mut lifetime = Duration::from_millis(200);
+        while acknowledged.load(Ordering::SeqCst) == 0 {
+            assert!(lifetime < PATIENCE, "the rest did not go on");
+            [second, third].iter().for_each(|name| trio.cluster.begin_start(name).unwrap());
+            await_detail(&trio.cluster, third, &format!("for {given_up}: without a quorum"));
+            trio.cluster.accept_loss(third).unwrap();
+            sleep(lifetime);
+            trio.cluster.kill_all().unwrap();
+            lifetime = lifetime.mul_f64(1.6);
+        }
+        trio.start_all();
+    });
+    assert_eq!(trio.count(kept), FEW_WRITES);
+}
+
 fn only_an_operator_goes_on_after_most_disks_are_lost(trio: &Trio) {
     let [first, second, third] = &trio.names;
     trio.write(0..1);
@@ -293,7 +383,6 @@ fn disks_that_turn_up_again_need_no_decision(trio: &Trio) {
 fn a_member_deletes_only_the_stores_that_it_made(trio: &Trio) {
     let name = &trio.names[0];
     let data = trio.cluster.status(name).unwrap().data;
-    let listing = || BTreeSet::from_iter(fs::read_dir(&data).unwrap().map(|it| it.unwrap().path()));
     trio.cluster.kill(name).unwrap();
     fs::create_dir(data.join("store-backup")).unwrap();
     trio.cluster.start(name).unwrap();
@@ -302,6 +391,28 @@ fn a_member_deletes_only_the_stores_that_it_made(trio: &Trio) {
     let foreign = Snapshot::take(&Trio::start(trio.role).cluster, name);
     trio.cluster.kill(name).unwrap();
     foreign.restore(&trio.cluster, name);
+    check_store_is_refused(trio, name);
+}
+
+fn a_store_of_version_0_1_0_is_known_by_what_it_holds(trio: &Trio) {
+    let name = &trio.names[0];
+    let forget_cluster = || edit_notes(&trio.cluster, name, "cluster_id =", "# cluster_id =");
+    // First a founder's store, and then a rejoiner's.
+    for _ in 0..2 {
+        trio.cluster.kill(name).unwrap();
+        forget_cluster();
+        trio.cluster.start(name).unwrap();
+    }
+    let foreign = Snapshot::take(&Trio::start(trio.role).cluster, name);
+    trio.cluster.kill(name).unwrap();
+    foreign.restore(&trio.cluster, name);
+    forget_cluster();
+    check_store_is_refused(trio, name);
+}
+
+fn check_store_is_refused(trio: &Trio, name: &str) {
+    let data = trio.cluster.status(name).unwrap().data;
+    let listing = || BTreeSet::from_iter(fs::read_dir(&data).unwrap().map(|it| it.unwrap().path()));
     let before = listing();
     trio.cluster.begin_start(name).unwrap();
     eventually("the refusal", || {
@@ -309,6 +420,8 @@ fn a_member_deletes_only_the_stores_that_it_made(trio: &Trio) {
         let detail = trio.cluster.status(name).unwrap().detail;
         detail.contains("another cluster").then_some(()).ok_or(detail)
     });
+    // It must still heed an order to stop.
+    trio.cluster.kill(name).unwrap();
 }
 
 fn a_founder_keeps_what_it_acknowledged_before_its_guard_noticed(trio: &Trio) {

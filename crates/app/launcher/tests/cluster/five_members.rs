@@ -1,0 +1,65 @@
+//! Five members of etcd, where two can be away or rejoining at once.
+
+use std::net::TcpListener;
+
+use contrail_launcher::Role;
+use contrail_launcher::testing::TestCluster;
+
+use crate::disks::wipe;
+use crate::{await_detail, eventually};
+
+fn for_each(members: &[u8], action: impl Fn(&str) -> anyhow::Result<()>) {
+    members.iter().for_each(|index| action(&format!("etcd-{index}")).unwrap());
+}
+
+fn write(cluster: &TestCluster, key: &str) {
+    eventually("writing", || cluster.etcd_put(key, "saved"));
+}
+
+fn has(cluster: &TestCluster, key: &str) -> bool {
+    eventually("reading", || cluster.etcd_get(key)).is_some()
+}
+
+#[test]
+fn two_members_acknowledge_nothing_after_two_rejoins_were_cut_short() {
+    let cluster = TestCluster::five(Role::Etcd).unwrap();
+    for_each(&[3, 4], |name| cluster.kill(name));
+    eventually("removing", || cluster.etcd_remove("etcd-3"));
+    // With its port taken, this member's daemon ends before it has its vote again.
+    let taken = eventually("the port", || {
+        TcpListener::bind(cluster.etcd_address("etcd-4")?).map_err(anyhow::Error::from)
+    });
+    cluster.begin_start("etcd-4").unwrap();
+    await_detail(&cluster, "etcd-4", "ended by itself");
+    for_each(&[4], |name| cluster.kill(name));
+    drop(taken);
+    write(&cluster, "by three");
+
+    for_each(&[2], |name| cluster.kill(name));
+    eventually("the end of the quorum", || {
+        assert!(cluster.etcd_put("by two", "saved").is_err(), "two of five took a write");
+        let detail = cluster.status("etcd-0").unwrap().detail;
+        detail.contains("for a quorum").then_some(()).ok_or(detail)
+    });
+    cluster.kill_all().unwrap();
+    ["etcd-0", "etcd-1"].iter().for_each(|name| wipe(&cluster, name));
+    cluster.start_roles(&[Role::Etcd]).unwrap();
+    assert!(has(&cluster, "by three"));
+}
+
+#[test]
+fn two_that_were_given_up_undo_nothing_and_rejoin_together() {
+    let cluster = TestCluster::five(Role::Etcd).unwrap();
+    for_each(&[3, 4], |name| cluster.kill(name));
+    write(&cluster, "given up");
+    cluster.kill_all().unwrap();
+    wipe(&cluster, "etcd-2");
+    for_each(&[2, 3, 4], |name| cluster.begin_start(name));
+    await_detail(&cluster, "etcd-3", "for etcd-0 and etcd-1: without a quorum");
+    eventually("accepting the loss", || cluster.accept_loss("etcd-3"));
+    write(&cluster, "later");
+
+    cluster.start_roles(&[Role::Etcd]).unwrap();
+    for_each(&[3, 4], |name| cluster.kill(name));
+    assert_eq!((has(&cluster, "given up"), has(&cluster, "later")), (false, true));
+}
