@@ -184,7 +184,7 @@ impl Peer {
                 }
             }
             Body::Orders(orders) => self.worker.receive(from, sequence, orders, context),
-            Body::Close(scope) => self.worker.close(from, sequence, scope, context.now),
+            Body::Close(scope) => self.worker.close(from, sequence, scope, context),
             Body::Report(report) => {
                 if let Some(planner) = self.planners.get_mut(&report.scope) {
                     planner.receive(from, sequence, report, context);

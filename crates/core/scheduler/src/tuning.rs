@@ -46,7 +46,7 @@ pub(crate) const LOOKUP_COST_MAX: Duration = Duration::from_secs(1);
 pub(crate) const BULK_COST_FACTOR: f64 = 4.0;
 /// No job is [`Class::Bulk`] until it has used, or is expected to use, all its cores for this long.
 pub(crate) const BULK_LASTS_MIN: Duration = Duration::from_millis(500);
-/// A job of `Batch` or a later class sinks a level once it has used, or is expected to use, all its cores for this long, and again each
+/// A job other than a lookup sinks a level once it has used, or is expected to use, all its cores for this long, and again each
 /// time that grows by the factor. Their costs differ a thousandfold, so the first must not hold up all.
 pub(crate) const FIRST_LEVEL_LASTS: Duration = Duration::from_secs(2);
 pub(crate) const LEVEL_FACTOR: u64 = 4;
@@ -64,7 +64,28 @@ pub(crate) const INTERACTIVE_EVENTS_MAX: u64 = 16;
 
 // Cores and memory.
 
-/// In each cycle of this many ticks, `Batch` and `Bulk` go first for two ticks each, and `Background` for one.
+/// The part of the time for which the jobs that are passed over go first, all together.
+pub(crate) const FLOOR_PART: f64 = 0.07;
+/// The part of the cores that they have while one of them is a query that later ones keep overtaking.
+pub(crate) const OVERTAKEN_FLOOR_PART: f64 = 0.55;
+/// A lease on the floor takes new tasks until it has run for this long.
+pub(crate) const LEASE_LASTS: u64 = 20;
+/// A job that has been passed over for this long may have any memory for its lease, even all of the pool.
+pub(crate) const STARVED_AFTER: u64 = 100;
+/// A query that has had its way for this long gives way to a later one again.
+pub(crate) const OVERTAKING_REMEMBERED: u64 = 50;
+
+/// How often a job has the lease, compared with others.
+pub(crate) const fn floor_weight(class: Class, is_overtaken: bool) -> f64 {
+    match class {
+        _ if is_overtaken => 8.0,
+        Class::Background => 1.0,
+        _ => 2.0,
+    }
+}
+
+/// In each cycle of this many ticks, the passes of `Batch` and `Bulk` go first for two ticks each, and those of
+/// `Background` for one.
 pub(crate) const SLICE_CYCLE: u64 = 40;
 /// One part in this many of the pool is for lookups alone.
 pub(crate) const LOOKUP_POOL_DIVISOR: u64 = 8;
@@ -95,6 +116,13 @@ pub(crate) const RECORDINGS_WINDOW: WindowSize = [2, 3, 6];
 /// jobs are refused as end, which is overload and not bad luck.
 pub(crate) const REFUSALS_DECAY: f64 = 0.7;
 pub(crate) const REFUSALS_IN_OVERLOAD: f64 = 2.0;
+/// A user is greedier than another who asks this many times less often. Each tick weighs this much less than the next.
+pub(crate) const GREED_FACTOR: f64 = 4.0;
+pub(crate) const ASKS_DECAY: f64 = 0.98;
+/// Users who come in beside greedier ones fill a window to no more than this many times its greatest size.
+pub(crate) const OVERBOOKING_FACTOR: usize = 2;
+/// The weight of the latest read, in the part of all reads that is taken to be expensive.
+pub(crate) const READ_COST_WEIGHT: f64 = 0.2;
 /// An unused window returns to its first size after this long.
 pub(crate) const WINDOW_RESETS_AFTER: u64 = 50;
 

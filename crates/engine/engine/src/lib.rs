@@ -43,7 +43,7 @@ pub use contrail_scheduler::{
     Admission, BlobId, Class, EpochView, Failure, Leg, Load, Member, NodeId, Preference, Progress,
     QueryId,
 };
-use contrail_scheduler::{Message, Method};
+use contrail_scheduler::{Message, Method, UserId};
 use object_store::ObjectStore;
 
 pub use crate::{
@@ -60,7 +60,7 @@ use crate::{driver::Driver, jobs::Prepared};
 
 /// Cheap to clone. It stops when the last clone and the last [`Run`] are dropped.
 #[derive(Clone, Debug)]
-pub struct Engine(Arc<Driver>);
+pub struct Engine(Arc<Driver>, UserId);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -134,7 +134,8 @@ impl Engine {
         library: Arc<dyn Library>,
         transport: Arc<dyn Transport>,
     ) -> io::Result<Engine> {
-        Driver::start(id, config, library, transport).map(Engine)
+        Driver::start(id, config, library, transport)
+            .map(|driver| Engine(driver, UserId::default()))
     }
 
     /// An engine with no peers, for one recording.
@@ -147,6 +148,11 @@ impl Engine {
         Engine::start(NodeId(0), config, local.clone(), local)
     }
 
+    /// The same engine, with its jobs on this user's account. Users share the cores and the places for jobs.
+    pub fn for_user(&self, name: &str) -> Engine {
+        Engine(self.0.clone(), UserId(protocol::hash(name.as_bytes()) as u64))
+    }
+
     /// Starts a new query. Returns once it has been admitted.
     pub async fn admit(
         &self,
@@ -156,7 +162,7 @@ impl Engine {
         source: Source,
     ) -> Result<Run, Failure> {
         let prepared = Prepared::query(&self.0, recording, query, source).await?;
-        Run::start(self.0.clone(), (id, 0), prepared, Admission::Ask).admitted().await
+        Run::start(self, (id, 0), prepared, Admission::Ask).admitted().await
     }
 
     /// Like [`Engine::admit`] for a query that selects a `fraction` of a larger one's sinks. Each part
@@ -173,7 +179,7 @@ impl Engine {
         let all = self.0.cores_for_query();
         let cores = (f64::from(all) * fraction * RANGE_CORES_FACTOR).ceil() as u32;
         let prepared = Prepared::for_cores(&self.0, recording, query, source, cores.min(all));
-        Run::start(self.0.clone(), (id, 0), prepared.await?, admission).admitted().await
+        Run::start(self, (id, 0), prepared.await?, admission).admitted().await
     }
 
     /// Like [`Engine::admit`] for a query of one source and one sink, but each row is a [`Leg`].
@@ -185,7 +191,7 @@ impl Engine {
     ) -> Result<Run, Failure> {
         let mut prepared = Prepared::query(&self.0, recording, query, Source::Replay).await?;
         prepared.iter_mut().for_each(|prepared| prepared.own_passes.method = Method::Trail);
-        Run::start(self.0.clone(), (id, 0), prepared, Admission::Ask).admitted().await
+        Run::start(self, (id, 0), prepared, Admission::Ask).admitted().await
     }
 
     /// Takes over an acknowledged query, and gives its answer from the start. It is never refused,
@@ -199,7 +205,7 @@ impl Engine {
         source: Source,
     ) -> Result<Run, Failure> {
         let prepared = Prepared::query(&self.0, recording, query, source).await?;
-        Ok(Run::start(self.0.clone(), (id, attempt), prepared, Admission::Granted))
+        Ok(Run::start(self, (id, attempt), prepared, Admission::Granted))
     }
 
     /// Runs each inspection as a task of its own. Returns once they have been admitted together.
@@ -213,7 +219,7 @@ impl Engine {
     ) -> Result<Findings<I>, Failure> {
         let requests = inspections.iter().map(inspection::encode).collect();
         let job = jobs::inspect(&self.0, recording, policy, requests).await;
-        let run = Run::of_job(self.0.clone(), QueryId(rand::random()), job, admission);
+        let run = Run::of_job(self, QueryId(rand::random()), job, admission);
         Ok(Findings::new(run.admitted().await?))
     }
 
@@ -254,7 +260,7 @@ impl Engine {
     /// It may be refused as busy.
     pub async fn follow(&self, id: RecordingId, policy: Policy) -> Result<(), Failure> {
         let Some(job) = jobs::follow(&self.0, id, policy).await? else { return Ok(()) };
-        let run = Run::of_job(self.0.clone(), QueryId(rand::random()), job, Admission::Ask);
+        let run = Run::of_job(self, QueryId(rand::random()), job, Admission::Ask);
         run.admitted().await?.next().await.map(drop)
     }
 
@@ -278,9 +284,9 @@ impl Engine {
     ) -> Result<Run, Failure> {
         let job = jobs::link(&self.0, recording, policy).await?;
         if !self.needs_link(recording, policy).await? {
-            return Ok(Run::idle(self.0.clone(), id));
+            return Ok(Run::idle(self, id));
         }
-        Run::of_link(self.0.clone(), id, job, admission)
+        Run::of_link(self, id, job, admission)
     }
 
     /// Deletes a graph, or the verdict that it is too large.

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use contrail_recording::RecordingId;
 use contrail_scheduler::{
     Admission, Answer, Blob, Class, EpochView, Failure, Job, JobId, Method, Part, Progress,
-    QueryId, Stored, TICK, TaskError, TraceEntry,
+    QueryId, Stored, TICK, TaskError, TraceEntry, UserId,
 };
 use futures::TryStreamExt;
 use tokio::{sync::Notify, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Source, driver::Driver, jobs::Prepared, lock, protocol::hash, trace};
+use crate::{Engine, Source, driver::Driver, jobs::Prepared, lock, protocol::hash, trace};
 
 /// Dropping it cancels the work and releases the workers.
 #[derive(Debug)]
@@ -23,6 +23,7 @@ pub struct Run {
     driver: Arc<Driver>,
     query: QueryId,
     attempt: u32,
+    user: UserId,
     /// `None` once it is released, or if the answer was known to be empty without any work.
     job: Option<JobId>,
     is_complete: bool,
@@ -97,12 +98,12 @@ impl Run {
     }
 
     pub(crate) fn start(
-        driver: Arc<Driver>,
+        engine: &Engine,
         (query, attempt): (QueryId, u32),
         prepared: Option<Prepared>,
         admission: Admission,
     ) -> Run {
-        let mut run = Run::idle(driver, query);
+        let mut run = Run::idle(engine, query);
         run.attempt = attempt;
         if let Some(prepared) = prepared {
             run.submit(prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone(), admission);
@@ -111,25 +112,21 @@ impl Run {
         run
     }
 
-    pub(crate) fn of_job(
-        driver: Arc<Driver>,
-        query: QueryId,
-        job: Job,
-        admission: Admission,
-    ) -> Run {
-        let mut run = Run::idle(driver, query);
+    pub(crate) fn of_job(engine: &Engine, query: QueryId, job: Job, admission: Admission) -> Run {
+        let mut run = Run::idle(engine, query);
         run.submit(job, admission);
         run
     }
 
     /// All attempts at a link are one job, and a node can be only one client of that.
     pub(crate) fn of_link(
-        driver: Arc<Driver>,
+        engine: &Engine,
         link: QueryId,
-        job: Job,
+        mut job: Job,
         admission: Admission,
     ) -> Result<Run, Failure> {
-        let mut run = Run::idle(driver.clone(), link);
+        let (driver, mut run) = (&engine.0, Run::idle(engine, link));
+        job.user = run.user;
         run.job = Some(driver.with_peer(|peer| {
             let mut wakers = lock(&driver.wakers);
             if wakers.keys().any(|job| job.query == link) {
@@ -154,13 +151,15 @@ impl Run {
         Ok(self)
     }
 
-    pub(crate) fn idle(driver: Arc<Driver>, query: QueryId) -> Run {
+    pub(crate) fn idle(engine: &Engine, query: QueryId) -> Run {
+        let Engine(driver, user) = engine.clone();
         let monitor = Monitor { driver: Arc::downgrade(&driver), watched: Arc::default() };
         let (job, is_complete, prepared, wake, bytes_taken, fetches) = Default::default();
         Run {
             driver,
             query,
             attempt: 0,
+            user,
             job,
             is_complete,
             prepared,
@@ -173,7 +172,7 @@ impl Run {
 
     fn submit(&mut self, mut job: Job, admission: Admission) {
         self.release();
-        job.attempt = self.attempt;
+        (job.attempt, job.user) = (self.attempt, self.user);
         let reads_graph = matches!(job.method, Method::Read { .. });
         self.job = Some(self.driver.with_peer(|peer| {
             let id = peer.submit(self.query, Arc::new(job), admission, self.bytes_taken);

@@ -329,7 +329,8 @@ async fn an_item_is_read_whole_however_many_pieces_it_takes() {
     let mut offsets = vec![6 * size_of::<u64>() as u64];
     lengths.iter().chain([&9]).for_each(|len| offsets.push(offsets[offsets.len() - 1] + len));
     let table = Vec::from_iter(offsets.iter().flat_map(|offset| offset.to_le_bytes()));
-    let (bundle, Engine(driver)) = ([table, items.concat()].concat(), &engine_with(drop).await.1);
+    let (bundle, Engine(driver, _)) =
+        ([table, items.concat()].concat(), &engine_with(drop).await.1);
     let mut file = driver.files.create().unwrap();
     file.write_all(&bundle).unwrap();
     let file = driver.files.keep(file, bundle.len() as u64, 0, None);

@@ -2,13 +2,17 @@
 
 mod common;
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use contrail_query::Policy;
 use contrail_scheduler::{Event, Limits, LinkOutcome, NodeId, TICK};
 use contrail_simulation::{
     Cluster, Cut, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm, run_seeds, storm,
 };
+use contrail_testkit::open_bug;
 
 use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
 
@@ -200,8 +204,50 @@ fn a_node_that_can_exchange_no_file_is_the_one_that_is_left_out_even_if_it_plans
             Event::WorkerLost { worker, .. } => Some(*worker),
             _ => None,
         });
-        let lost = std::collections::BTreeSet::from_iter(lost);
+        let lost = BTreeSet::from_iter(lost);
         assert!(lost.len() <= 2, "{} workers were given up", lost.len());
         cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn a_link_ends_though_one_worker_after_another_is_lost() {
+    let start = || {
+        let (mut cluster, nodes) = cluster(0, 5, 1);
+        (cluster.pace.step, cluster.pace.lease) = (Duration::from_millis(300), Duration::ZERO);
+        (cluster.pace.downtime, cluster.sizes) = (Duration::ZERO, SMALL_FILES);
+        let question = question(&Subject::with_checkpoints(&mut cluster.random, 2000, 40), 0);
+        let link = cluster.link(nodes[0], &question, u64::MAX);
+        let spared = [nodes[0], cluster.planner(link).unwrap()];
+        (cluster, spared)
+    };
+    let (mut calm, _) = start();
+    assert!(calm.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+    open_bug("Q9", "the link has not ended", || {
+        let (mut cluster, spared) = start();
+        let mut victims = VecDeque::new();
+        while !cluster.run_until(calm.now() / 4, |cluster| !cluster.is_linking()) {
+            assert!(cluster.now() < 8 * calm.now(), "the link has not ended");
+            let is_new = |node: &NodeId| !spared.contains(node) && !victims.contains(node);
+            victims.extend(Vec::from_iter(cluster.living().into_iter().filter(is_new)));
+            cluster.strike(Fault::Crash(victims.pop_front().unwrap()));
+        }
+    });
+}
+
+#[test]
+fn a_later_query_does_not_try_a_machine_whose_executors_keep_crashing() {
+    let (mut cluster, nodes) = cluster(0, 4, 1);
+    cluster.sicken(nodes[3]);
+    let mut failures_of_a_query = || {
+        let question = question(&subject(&mut cluster, 8), 0);
+        let query = admit(&mut cluster, nodes[0], &question);
+        cluster.await_endings(DEADLINE);
+        let own = cluster.decisions.iter().filter(|(_, id, _)| *id == query);
+        own.filter(|(.., event)| matches!(event, Event::Ended { problem: Some(_), .. })).count()
+    };
+    assert!(failures_of_a_query() > 0);
+    open_bug("Q20", "it was tried again", || {
+        assert_eq!(failures_of_a_query(), 0, "it was tried again")
     });
 }

@@ -30,7 +30,7 @@ async fn explain(
         .map_err(|refusal| ApiError::busy(refusal, 1))?;
     let recording = service.open(parse("recording ID", &id)?).await?;
     service.find_workers(recording.id(), request.policy).await?;
-    let explainer = Explainer::new(service.engine().clone());
+    let explainer = Explainer::new(service.engine().for_user(&token.user));
     let outcome = explainer.explain(&recording, request, &|_| ()).await.map_err(ApiError::from);
     unless_deleted(&*service, recording.id(), outcome).await.map(Json)
 }

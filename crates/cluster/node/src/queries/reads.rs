@@ -28,7 +28,8 @@ impl Queries {
         range: (Cursor, Option<Big>),
     ) -> OnDemand {
         let (queries, recording, policy) = (self.clone(), record.recording, record.query.policy);
-        OnDemand::start(self.parts.engine.clone(), record, range, async move |computation| {
+        let engine = self.parts.engine.for_user(&reader.user);
+        OnDemand::start(engine, record, range, async move |computation| {
             let check_recording =
                 async || match queries.query_store.recording_exists(recording).await? {
                     true => Ok(()),

@@ -108,6 +108,7 @@ impl Record {
 
     pub(super) async fn admit(&self, engine: &Engine, id: QueryId) -> Result<Run, Failure> {
         let (recording, query) = (self.recording, self.query.clone());
+        let engine = engine.for_user(&self.user);
         match self.kind {
             JobKind::Query => engine.admit(id, recording, query, self.source()).await,
             JobKind::Link => engine.admit_link(id, recording, query.policy).await,
@@ -116,6 +117,7 @@ impl Record {
 
     pub(super) async fn resume(&self, engine: &Engine, id: QueryId) -> Result<Run, Failure> {
         let (recording, query) = (self.recording, self.query.clone());
+        let engine = engine.for_user(&self.user);
         match self.kind {
             JobKind::Query => {
                 engine.resume(id, self.attempts, recording, query, self.source()).await

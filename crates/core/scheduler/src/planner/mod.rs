@@ -418,9 +418,11 @@ impl Planner {
             job.phase == JobPhase::Running && job.job.method == Method::PruneThenForward
         };
         let own = &self.jobs[&id];
-        let is_ahead = |job: &&JobEntry| {
-            takes_turns(job) && (job.has_begun || (job.class, job.ticket) < (own.class, own.ticket))
-        };
+        // The oldest is first whatever its class, or a stream of better ones would keep it from ever beginning.
+        let oldest = self.jobs.values().filter(|job| takes_turns(job)).map(|job| job.ticket).min();
+        let place = |job: &JobEntry| (Some(job.ticket) != oldest, job.class, job.ticket);
+        let is_ahead =
+            |job: &&JobEntry| takes_turns(job) && (job.has_begun || place(job) < place(own));
         own.has_begun
             || !takes_turns(own)
             || self.jobs.values().filter(is_ahead).count() < WIDE_PASSES_AT_ONCE
@@ -484,8 +486,9 @@ impl Planner {
         let is_small =
             expected + passes + job.replay_cpu.as_secs_f64() < LOOKUP_COST_MAX.as_secs_f64();
         // With what is expected counted in, a later job of the same size starts at the same level, and so behind.
-        let size = passes + job.shared_cpu.as_secs_f64() + expected;
-        let size = size / self.workers.cores(context) as f64;
+        let (spent, cores) =
+            (passes + job.shared_cpu.as_secs_f64(), self.workers.cores(context) as f64);
+        let size = (spent + expected) / cores;
         let worst = if size < BULK_LASTS_MIN.as_secs_f64() { Class::Batch } else { Class::Bulk };
         let is_index = self.series.policy == Policy::Index;
         let class_if = |is_expensive: bool| match job.job.best_class {
@@ -503,10 +506,14 @@ impl Planner {
         if class != job.class && job.phase == JobPhase::Running {
             self.workers.events.push((id, Event::Reclassified { class }));
         }
-        let turns = (size / FIRST_LEVEL_LASTS.as_secs_f64()) as u64;
         let level = match class {
-            Class::Lookup | Class::Interactive => 0,
-            _ => turns.checked_ilog(LEVEL_FACTOR).map_or(0, |log| log + 1),
+            Class::Lookup => 0,
+            // Its size is what is usual for its work, so that jobs alike stay in the order of their arrival.
+            Class::Interactive => {
+                let usual = seconds_for(unsealed).max(spent / BULK_COST_FACTOR);
+                level_of(usual / cores)
+            }
+            _ => level_of(size),
         };
         let now = (class, level.max(job.level), unsealed > 0);
         if now != (job.class, job.level, job.is_cold) {
@@ -657,6 +664,12 @@ impl Planner {
             context.log(id, event);
         }
     }
+}
+
+/// For a job that takes all its cores for so many seconds.
+fn level_of(seconds: f64) -> u32 {
+    let turns = (seconds / FIRST_LEVEL_LASTS.as_secs_f64()) as u64;
+    turns.checked_ilog(LEVEL_FACTOR).map_or(0, |log| log + 1)
 }
 
 impl JobEntry {

@@ -56,7 +56,7 @@ impl Planner {
         let (mut planned, ranks) = self.rank_wants(&jobs);
         for worker in self.workers.live().map(|(id, _)| id).collect::<Vec<_>>() {
             self.make_room(worker, 0, usize::MAX - 1, &ranks);
-            self.yield_room(worker, &ranks);
+            self.yield_room(worker, &ranks, context);
         }
         while let Some(tier) = planned.front().map(|want| want.tier) {
             let count = planned.iter().take_while(|want| want.tier == tier).count();
@@ -249,10 +249,8 @@ impl Planner {
         self.join_head(queue, share, context);
         let Some(want) = queue.front_mut() else { return false };
         let pieces = self.expected_bytes(want.span, share).div_ceil(share);
-        // An epoch must be worth the plain replay that leads up to it.
-        let shortest = Cutter::new(want.span, &self.layout).shortest() as f64
-            / self.cost_factor(context).max(1.0);
-        let len = want.span.len().div_ceil(pieces.max(1)).max(shortest as u64).min(want.span.len());
+        let shortest = self.shortest_epoch(want.span, context);
+        let len = want.span.len().div_ceil(pieces.max(1)).max(shortest).min(want.span.len());
         let Span { start, end } = want.span;
         let (span, rest) = match want.direction {
             Direction::Forward => {
@@ -279,6 +277,12 @@ impl Planner {
         (want.span, want.is_blocking) = (rest, false);
         queue.pop_front_if(|want| want.span.is_empty());
         true
+    }
+
+    /// An epoch must be worth the plain replay that leads up to it.
+    fn shortest_epoch(&self, span: Span, context: &Context) -> u64 {
+        let shortest = Cutter::new(span, &self.layout).shortest() as f64;
+        (shortest / self.cost_factor(context).max(1.0)) as u64
     }
 
     /// Summaries are evicted one by one, and leave short neighbouring epochs that would each cost a
@@ -355,17 +359,21 @@ impl Planner {
 
     /// A worker offers less room when a planner with a better claim needs it. The summaries that are
     /// needed last then go, wanted or not. A replay may pass its share a little, which is let be.
-    fn yield_room(&mut self, worker: NodeId, ranks: &Ranks) {
+    fn yield_room(&mut self, worker: NodeId, ranks: &Ranks, context: &Context) {
         let view = &self.workers.views[&worker];
-        let room = view.capacity.summary_bytes.saturating_add(self.disk_share(worker) / 2);
+        let room = view.capacity.summary_bytes.saturating_add(self.disk_share(worker) / 4);
         let mut held =
             view.inventory.values().map(|(_, file)| file.bytes).fold(0, u64::saturating_add);
         if held <= room {
             return;
         }
         let place = |span: Span| ranks.get(&span.start).map_or(usize::MAX, |rank| rank.place);
-        let mut victims: Vec<_> =
-            view.inventory.values().copied().filter(|one| place(one.0) > 0).collect();
+        // One that is needed next stays, unless it alone passes the room and could be made again in parts.
+        let may_go = |&(span, file): &(Span, Stored)| {
+            place(span) > 0
+                || (file.bytes > room && span.len() > 2 * self.shortest_epoch(span, context))
+        };
+        let mut victims: Vec<_> = view.inventory.values().copied().filter(may_go).collect();
         victims.sort_by_key(|victim| place(victim.0));
         while let Some((span, file)) = victims.pop().filter(|_| held > room) {
             held = held.saturating_sub(file.bytes);

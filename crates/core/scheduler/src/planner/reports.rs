@@ -226,7 +226,16 @@ impl Planner {
         } else {
             let job = self.jobs.get_mut(&job_id).expect("its job exists");
             job.must_plan = true;
+            let is_kept = |file: Stored| {
+                self.tiling.tiles().any(|tile| tile.summary() == Some(file))
+                    || job.dataflow.files().any(|other| other == file)
+            };
             let verdict = match &outcome {
+                // The planner itself has given the file up while the task waited, so no disk is to blame.
+                Err(TaskError::Missing(file)) if !is_kept(*file) => {
+                    job.dataflow.forget_task(id, &mut self.workers);
+                    Ok(())
+                }
                 Ok(()) => job.dataflow.finish((id, cpu), results, &mut self.workers),
                 Err(error) => job.dataflow.fail((id, worker), error, memory, &mut self.workers),
             };

@@ -128,8 +128,9 @@ impl Planner {
             tasks: reservations.clone().count() as u64,
             memory_bytes: reservations.fold(0, u64::saturating_add),
             disk_bytes: summaries
+                .chain(job.dataflow.files())
                 .map(|file| file.bytes)
-                .fold(job.dataflow.file_bytes(), u64::saturating_add),
+                .fold(0, u64::saturating_add),
         }
     }
 }

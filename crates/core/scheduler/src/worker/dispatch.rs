@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use super::{Worker, entry::State};
 use crate::{
-    Class, Effect, Event, Grant, JobId, Output, Phase, Stage, Task, TaskId, Work,
+    Class, Effect, Event, Grant, JobId, Output, Phase, Stage, Task, TaskId, UserId, Work,
     peer::Context,
     tuning::{LOOKUPS_PER_CORE, SLICE_CYCLE},
     units::Tick,
@@ -18,18 +18,48 @@ pub(super) struct Priority {
     /// Passes go before replays, since they are short and free the summaries that they cross. But the rows of a
     /// job that waits for a replay stand among the replays: they may wait for their reader, and it for that replay.
     is_among_replays: bool,
+    /// Its job's ticket, or a later one if its user has had a turn since.
+    turn: u64,
     pub(super) arrival: Arrival,
     /// When the job will want the result.
-    pub(super) rank: u64,
+    rank: u64,
     pub(super) is_replay: bool,
+    pub(super) user: UserId,
 }
 
 /// A job's ticket, and its ID to order those that came at the same moment.
 pub(super) type Arrival = (u64, JobId);
 
+/// What a search for a task's memory has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Memory {
+    Free,
+    /// It is free once some tasks have died.
+    Coming,
+    Lacking,
+}
+
 impl Priority {
-    fn tier(self) -> (Class, u32) {
+    pub(super) fn tier(self) -> (Class, u32) {
         (self.class, self.level)
+    }
+
+    /// Its job's place within the tier.
+    pub(super) fn place(self) -> (u64, Arrival) {
+        (self.turn, self.arrival)
+    }
+
+    pub(super) fn job(self) -> JobId {
+        self.arrival.1
+    }
+
+    /// Such a task has a place beside the cores.
+    pub(super) fn is_lookup(self) -> bool {
+        self.class == Class::Lookup && !self.is_replay
+    }
+
+    fn is_queued_behind(self, other: Priority) -> bool {
+        self.tier() == other.tier() && self.place() > other.place()
     }
 }
 
@@ -45,10 +75,16 @@ impl Worker {
                 };
                 let ((class, level), is_replay) = (job.tier, entry.replay.is_some());
                 let is_rows = matches!(entry.task.work, Work::Epochs { stage: Stage::Rows, .. });
-                let is_among_replays = is_replay || (is_rows && job.is_cold);
-                let (arrival, rank) = (job.arrival, order.rank);
-                let priority =
-                    Priority { class, level, is_among_replays, arrival, rank, is_replay };
+                let priority = Priority {
+                    class,
+                    level,
+                    is_among_replays: is_replay || (is_rows && job.is_cold),
+                    turn: job.turn,
+                    arrival: job.arrival,
+                    rank: order.rank,
+                    is_replay,
+                    user: job.job.user,
+                };
                 let best = priorities.entry(*id).or_insert(priority);
                 *best = priority.min(*best);
             }
@@ -62,29 +98,18 @@ impl Worker {
         priorities: &BTreeMap<TaskId, Priority>,
         context: &mut Context,
     ) {
-        let mut queue: Vec<(Priority, TaskId)> =
-            priorities.iter().map(|(&id, &priority)| (priority, id)).collect();
-        queue.retain(|(_, id)| !self.tasks[id].has_ended());
-        let favoured = favoured_class(context.now);
-        queue.sort_by_key(|&(priority, id)| {
-            (priority.class != Class::Lookup && Some(priority.class) != favoured, priority, id)
-        });
-
+        let queue = self.queue_for_now(priorities, context.now);
         let cores = context.limits.cores as usize;
         let (mut free_cores, mut free_lookups) = (cores, cores * LOOKUPS_PER_CORE);
-        // Once a task waits for memory, none behind it may take any.
-        let mut memory_goes_before = None::<Priority>;
-        let mut tiers = queue
-            .iter()
-            .filter(|one| one.0.class != Class::Lookup || one.0.is_replay)
-            .map(|one| one.0.tier());
-        let is_contested = tiers.next().is_some_and(|first| tiers.any(|tier| tier != first));
+        // Once a task waits for memory, none behind it may take any. What is freed for the lease is its own.
+        let (mut memory_goes_before, mut is_freed_for_lease) = (None::<Priority>, false);
+        let mut tiers = queue.iter().filter(|one| !one.0.is_lookup()).map(|one| one.0.tier());
+        let is_contested = self.floor.is_leased()
+            || tiers.next().is_some_and(|first| tiers.any(|tier| tier != first));
         for &(priority, id) in &queue {
-            let is_lookup = priority.class == Class::Lookup && !priority.is_replay;
-            let places = if is_lookup { &mut free_lookups } else { &mut free_cores };
-            let mut may_run = *places > 0 && !self.is_held_back(id);
+            let places = if priority.is_lookup() { &mut free_lookups } else { &mut free_cores };
+            let has_place = *places > 0 && !self.is_held_back(id);
             let entry = &self.tasks[&id];
-            let is_waiting = entry.state == State::Waiting;
             let wanted = match entry.state {
                 State::Waiting => {
                     Some(self.pool.size_for(&entry.task, priority.class, is_contested))
@@ -92,26 +117,24 @@ impl Worker {
                 State::Dying => None,
                 _ => entry.wanted_bytes,
             };
-            if let Some(bytes) = wanted.filter(|_| may_run) {
-                // All later stages wait for a serial one, so it may crowd the tasks beside it.
-                let is_serial =
-                    matches!(entry.task.work, Work::Epochs { stage, .. } if stage.is_serial());
-                let threads = if is_serial { cores } else { 1 + cores.saturating_sub(queue.len()) };
-                may_run = memory_goes_before.is_none_or(|first| priority < first)
-                    && self.find_memory((id, bytes), priority, &queue, context);
-                match (may_run, is_waiting) {
-                    (true, true) => {
-                        self.start(id, priority.class, (bytes, threads as u32), context)
-                    }
-                    (true, false) => self.grow(id, (priority.class, bytes), context),
-                    (false, _) => {
-                        memory_goes_before =
-                            Some(memory_goes_before.unwrap_or(priority).min(priority));
-                    }
+            let mut memory = Memory::Free;
+            if let Some(bytes) = wanted.filter(|_| has_place) {
+                let may_take = memory_goes_before.is_none_or(|first| priority < first)
+                    && (!is_freed_for_lease || priority.is_lookup());
+                memory = match may_take {
+                    true => self.find_memory((id, bytes), priority, &queue, context),
+                    false => Memory::Lacking,
+                };
+                if memory == Memory::Free {
+                    self.give_memory((id, bytes), priority.class, queue.len(), context);
+                } else {
+                    memory_goes_before = Some(memory_goes_before.unwrap_or(priority).min(priority));
+                    is_freed_for_lease |= memory == Memory::Coming && self.floor.goes_first(id);
                 }
             }
             let entry = self.tasks.get_mut(&id).expect("it is queued");
-            match (&entry.state, may_run) {
+            entry.lacks_memory = memory == Memory::Lacking;
+            match (&entry.state, has_place && memory == Memory::Free) {
                 (State::Running, false) => {
                     entry.state = State::Suspended;
                     context.effects.push(Effect::Suspend(id));
@@ -127,12 +150,29 @@ impl Worker {
         self.queue = queue;
     }
 
+    /// The unfinished tasks in the one order, but for those whose turn it is to go ahead.
+    fn queue_for_now(
+        &mut self,
+        priorities: &BTreeMap<TaskId, Priority>,
+        now: Tick,
+    ) -> Vec<(Priority, TaskId)> {
+        let mut queue = Vec::from_iter(priorities.iter().map(|(&id, &priority)| (priority, id)));
+        queue.retain(|(_, id)| !self.tasks[id].has_ended());
+        queue.sort();
+        self.fill_lease(&queue, now);
+        let favoured = favoured_class(now);
+        queue.sort_by_key(|&(priority, id)| {
+            let is_favoured = Some(priority.class) == favoured && !priority.is_replay;
+            (!self.floor.goes_first(id), priority.class != Class::Lookup && !is_favoured)
+        });
+        queue
+    }
+
     /// How many cores no task of `class`, or of a better one, wants.
     pub(super) fn idle_cores(&self, class: Class, cores: u32) -> u32 {
         let mut idle = cores;
         for (priority, id) in &self.queue {
-            let is_lookup = priority.class == Class::Lookup && !priority.is_replay;
-            if priority.class > class || is_lookup {
+            if priority.class > class || priority.is_lookup() {
                 continue;
             }
             match self.tasks.get(id).map(|entry| &entry.state) {
@@ -145,7 +185,7 @@ impl Worker {
     }
 
     /// Whether the task has written more text than its client has been able to take.
-    fn is_held_back(&self, id: TaskId) -> bool {
+    pub(super) fn is_held_back(&self, id: TaskId) -> bool {
         let unread = self.tasks[&id].outputs.iter().rev().map_while(|output| match output {
             Output::Text(text) => text.stored().filter(|file| self.scratch.contains_key(&file.id)),
             _ => None,
@@ -153,42 +193,28 @@ impl Worker {
         unread.map(|file| file.bytes).sum::<u64>() > self.limits.unread_text_bytes
     }
 
-    /// Whether the task's memory is there now. If not, takes it from tasks that come later in the
-    /// order, provided that they belong to a later job or are not running, and that they have enough.
+    /// If the task's memory is not there now, takes it from others, provided that they have enough.
     fn find_memory(
         &mut self,
         (own, bytes): (TaskId, u64),
         priority: Priority,
         queue: &[(Priority, TaskId)],
         context: &mut Context,
-    ) -> bool {
+    ) -> Memory {
         let fits = |leaving: &[TaskId]| {
             self.pool.fits(bytes, priority.class, leaving)
                 && (!priority.is_replay || self.pool.spares_passes(bytes, leaving))
         };
         if fits(&[own]) {
-            return true;
+            return Memory::Free;
         }
         let is_dying = |id: &TaskId| self.tasks[id].state == State::Dying;
         let mut leaving: Vec<TaskId> =
             self.tasks.keys().copied().filter(is_dying).chain([own]).collect();
         let already_leaving = leaving.len();
-        let is_queued_behind =
-            |other: &Priority| other.tier() == priority.tier() && other.arrival > priority.arrival;
-        let mut victims: Vec<_> = (queue.iter().copied())
-            .filter(|(other, id)| match self.tasks[id].state {
-                State::Running => {
-                    other.tier() > priority.tier() || (*other > priority && is_queued_behind(other))
-                }
-                State::Suspended => *other > priority,
-                _ => false,
-            })
-            .collect();
-        // Later jobs of the same class go first, or a queue of them would keep a worse class from ever
-        // finishing a task.
-        victims.sort_by_key(|&(other, id)| (is_queued_behind(&other), other, id));
+        let mut victims = self.victims_of((priority, own), queue);
         while !fits(&leaving) {
-            let Some((_, victim)) = victims.pop() else { return false };
+            let Some((_, victim)) = victims.pop() else { return Memory::Lacking };
             leaving.push(victim);
         }
         for &victim in &leaving[already_leaving..] {
@@ -197,7 +223,53 @@ impl Worker {
             context.log(entry.job_id, event);
             self.kill(victim, context);
         }
-        false
+        Memory::Coming
+    }
+
+    /// The tasks that must give their memory to this one, the first to go last. They are later in the order, and
+    /// belong to a later job or are not running. A task of the lease also takes what the best job does not need.
+    fn victims_of(
+        &self,
+        (priority, own): (Priority, TaskId),
+        queue: &[(Priority, TaskId)],
+    ) -> Vec<(Priority, TaskId)> {
+        let has_turn = self.floor.goes_first(own);
+        let best = queue.iter().map(|one| one.0).filter(|one| !one.is_lookup()).min();
+        let is_victim = |&(other, id): &(Priority, TaskId)| match self.tasks[&id].state {
+            _ if id == own || self.floor.protects(id) => false,
+            State::Running | State::Suspended if has_turn && self.floor.is_starved() => true,
+            State::Running => {
+                other.tier() > priority.tier()
+                    || (other > priority && other.is_queued_behind(priority))
+            }
+            State::Suspended => {
+                let is_spare = best.map(Priority::job) != Some(other.job()) && !other.is_lookup();
+                other > priority || (has_turn && is_spare && !self.is_held_back(id))
+            }
+            _ => false,
+        };
+        let mut victims = Vec::from_iter(queue.iter().copied().filter(is_victim));
+        // Later jobs of the same tier go first, or a queue of them would keep a worse one from ever
+        // finishing a task.
+        victims.sort_by_key(|&(other, id)| (other.is_queued_behind(priority), other, id));
+        victims
+    }
+
+    fn give_memory(
+        &mut self,
+        (id, bytes): (TaskId, u64),
+        class: Class,
+        tasks_queued: usize,
+        context: &mut Context,
+    ) {
+        let (entry, cores) = (&self.tasks[&id], context.limits.cores as usize);
+        if entry.state != State::Waiting {
+            return self.grow(id, (class, bytes), context);
+        }
+        // All later stages wait for a serial one, so it may crowd the tasks beside it.
+        let is_serial = matches!(entry.task.work, Work::Epochs { stage, .. } if stage.is_serial());
+        let threads = if is_serial { cores } else { 1 + cores.saturating_sub(tasks_queued) };
+        self.start(id, class, (bytes, threads as u32), context);
     }
 
     fn grow(&mut self, id: TaskId, (class, bytes): (Class, u64), context: &mut Context) {
@@ -235,7 +307,8 @@ impl Worker {
     }
 }
 
-/// The class that goes ahead of `Interactive` during this tick, so that no class starves.
+/// The class whose passes go ahead of `Interactive` during this tick. A pass is a chain of short tasks, each of
+/// which would otherwise wait for a lease.
 fn favoured_class(now: Tick) -> Option<Class> {
     match (now.0 % (SLICE_CYCLE / 2), now.0 % SLICE_CYCLE) {
         (0, _) => Some(Class::Batch),

@@ -21,6 +21,10 @@ pub(super) struct Entry {
     pub(super) memory_bytes: u64,
     /// It has filled its reservation, and waits for one of this size.
     pub(super) wanted_bytes: Option<u64>,
+    /// There was a core for it, but not the memory.
+    pub(super) lacks_memory: bool,
+    /// For how long it has waited for its reader, since it last wrote.
+    pub(super) ticks_held_back: u64,
     pub(super) started_at: Duration,
     pub(super) ran: Duration,
     pub(super) cpu: Duration,
@@ -44,6 +48,8 @@ pub(super) struct ReplayMeter {
     start: InstructionCount,
     /// The cut that the executor has been asked to stop at.
     pub(super) stop_at: InstructionCount,
+    /// What it has cost to reach its span.
+    lead_in: Duration,
     /// Where it was at the last tick, unless it was still restoring.
     last_at: Option<InstructionCount>,
     /// Decaying sums of ticks and of instructions.
@@ -68,6 +74,8 @@ impl Entry {
             outputs,
             memory_bytes,
             wanted_bytes,
+            lacks_memory: false,
+            ticks_held_back: 0,
             started_at,
             ran,
             cpu,
@@ -81,6 +89,23 @@ impl Entry {
 
     pub(super) fn has_ended(&self) -> bool {
         matches!(self.state, State::Ended(_))
+    }
+
+    /// Where a replay could stop and seal now, if it has logged for as long as it took to get to its span.
+    pub(super) fn worthwhile_cut(&self) -> Option<InstructionCount> {
+        let meter = self.replay.as_ref()?;
+        let is_worthwhile = meter.report.logged() > 0 && self.cpu >= 2 * meter.lead_in;
+        is_worthwhile.then_some(meter.report.position.at)
+    }
+
+    /// Returns whether a replay has changed its end.
+    pub(super) fn advance(&mut self, cpu: Duration, position: Option<Position>) -> bool {
+        self.cpu = cpu;
+        let (Some(meter), Some(position)) = (&mut self.replay, position) else { return false };
+        if position.at <= meter.start {
+            meter.lead_in = cpu;
+        }
+        std::mem::replace(&mut meter.report.position, position).end != position.end
     }
 
     /// Makes a task that was preempted ready to start again. A replay keeps what it has sealed.
@@ -98,7 +123,10 @@ impl Entry {
                 return;
             }
         }
-        (self.state, self.memory_bytes, self.wanted_bytes) = (State::Waiting, 0, None);
+        if let Some(memory_bytes_min) = self.wanted_bytes.take() {
+            self.task = Arc::new(Task { memory_bytes_min, work: self.task.work.clone() });
+        }
+        (self.state, self.memory_bytes) = (State::Waiting, 0);
     }
 
     pub(super) fn report(&self, id: TaskId, outputs_seen: usize) -> TaskReport {
@@ -134,6 +162,7 @@ impl ReplayMeter {
             report,
             start: span.start,
             stop_at: span.end,
+            lead_in: Duration::ZERO,
             last_at: None,
             recent: [0.0; 2],
             sealing: None,

@@ -3,6 +3,7 @@
 mod admission;
 mod dispatch;
 mod entry;
+mod floor;
 mod pool;
 mod summaries;
 
@@ -16,9 +17,10 @@ use contrail_machine::InstructionCount;
 use contrail_query::Policy;
 
 use self::{
-    admission::{Gate, Queue},
+    admission::{Gate, Read},
     dispatch::{Arrival, Priority},
     entry::{Entry, State},
+    floor::Floor,
     pool::Pool,
     summaries::Summaries,
 };
@@ -48,6 +50,7 @@ pub(crate) struct Worker {
     /// The files that tasks have made for their jobs, with their sizes.
     scratch: BTreeMap<BlobId, (Owner, u64)>,
     pool: Pool,
+    floor: Floor,
     gates: [Gate; Class::ALL.len()],
     has_changed: bool,
 }
@@ -93,6 +96,8 @@ struct Claim {
     is_cold: bool,
     is_admitted: bool,
     arrival: Arrival,
+    /// Its ticket, or a later one if its user has had a turn since.
+    turn: u64,
 }
 
 impl Worker {
@@ -108,7 +113,8 @@ impl Worker {
             queue: Vec::new(),
             scratch: BTreeMap::new(),
             pool: Pool::new(limits),
-            gates: Class::ALL.map(Gate::new),
+            floor: Floor::default(),
+            gates: Class::ALL.map(|class| Gate::new(class, limits.cores)),
             has_changed: false,
         }
     }
@@ -122,10 +128,8 @@ impl Worker {
                 meter.tick(entry.state == State::Running);
             }
         }
-        for class in Class::ALL {
-            let queue = self.queue_of(class);
-            self.gates[class as usize].observe(&queue, now);
-        }
+        self.tick_floor(context);
+        self.tick_gates(context);
         self.pool.retire_unused(context);
         self.has_changed = true;
     }
@@ -147,7 +151,10 @@ impl Worker {
         }
         (session.heard_at, session.last_orders) = (context.now, sequence);
         (session.inventory_seen, session.must_report) = (orders.inventory_seen, true);
-        session.jobs.retain(|id, _| orders.jobs.iter().any(|order| order.id == *id));
+        let is_over = |id: &JobId, _: &mut Claim| orders.jobs.iter().all(|order| order.id != *id);
+        for (job, claim) in Vec::from_iter(session.jobs.extract_if(.., is_over)) {
+            self.end_job(job, &claim, context);
+        }
         for order in orders.jobs {
             self.take_job(id, order, context);
         }
@@ -165,11 +172,12 @@ impl Worker {
         self.has_changed = true;
     }
 
-    pub(crate) fn close(&mut self, from: NodeId, sequence: u64, scope: Scope, now: Tick) {
+    pub(crate) fn close(&mut self, from: NodeId, sequence: u64, scope: Scope, context: &Context) {
         let closed = self.closed.entry((from, scope)).or_default();
-        *closed = (sequence.max(closed.0), now);
+        *closed = (sequence.max(closed.0), context.now);
         if self.sessions.get(&(from, scope)).is_some_and(|session| session.last_orders < sequence) {
-            self.sessions.remove(&(from, scope));
+            let session = self.sessions.remove(&(from, scope)).expect("it is there");
+            session.jobs.iter().for_each(|(&job, claim)| self.end_job(job, claim, context));
             self.has_changed = true;
         }
     }
@@ -189,6 +197,7 @@ impl Worker {
             self.scratch.extend(output.stored().map(|file| (file.id, (owner, file.bytes))));
             let is_text = matches!(output, Output::Text(_));
             entry.outputs.push(output);
+            entry.ticks_held_back = 0;
             if !is_text {
                 // The planner has no use for it until the task has ended.
                 return;
@@ -199,10 +208,7 @@ impl Worker {
 
     pub(crate) fn task_advanced(&mut self, id: TaskId, cpu: Duration, position: Option<Position>) {
         let entry = self.tasks.get_mut(&id).expect("only a running task advances");
-        entry.cpu = cpu;
-        if let (Some(meter), Some(position)) = (&mut entry.replay, position)
-            && std::mem::replace(&mut meter.report.position, position).end != position.end
-        {
+        if entry.advance(cpu, position) {
             self.report_task(id);
         }
     }
@@ -308,8 +314,7 @@ impl Worker {
         let (mut on_cores, mut lookups) = (0, 0);
         for (priority, id) in &self.queue {
             if self.tasks.get(id).is_some_and(|entry| entry.state == State::Running) {
-                let is_lookup = priority.class == Class::Lookup && !priority.is_replay;
-                *(if is_lookup { &mut lookups } else { &mut on_cores }) += 1;
+                *(if priority.is_lookup() { &mut lookups } else { &mut on_cores }) += 1;
             }
         }
         let cores = self.limits.cores as usize;
@@ -322,19 +327,39 @@ impl Worker {
         let JobOrder { id, job, class, tier, ticket, is_cold, admission } = order;
         self.last_ticket = self.last_ticket.max(ticket);
         if let Some(claim) = self.session(session).jobs.get_mut(&id) {
+            let has_sunk = claim.class == Class::Lookup && class != Class::Lookup;
             (claim.class, claim.tier, claim.is_cold) = (class, tier, is_cold);
             claim.is_admitted |= admission == Admission::Granted;
+            if let Some(read) = Read::of(id, &claim.job, context).filter(|_| has_sunk) {
+                self.gates[Class::Lookup as usize].note_cost(read, true);
+            }
         } else if let Some(job) = job {
-            let is_admitted = admission == Admission::Granted || {
-                let (queue, recording) = (self.queue_of(class), job.series.run);
-                self.gates[class as usize].observe(&queue, context.now);
-                self.gates[class as usize].admits(&queue, is_cold.then_some(recording), context.now)
-            };
             // A job that has changed planner keeps its place.
             let earlier = self.sessions.values().find_map(|other| other.jobs.get(&id));
-            let arrival = earlier.map_or((ticket, id), |claim| claim.arrival);
-            let claim = Claim { job, class, tier, is_cold, is_admitted, arrival };
+            let (arrival, turn) =
+                earlier.map_or(((ticket, id), ticket), |one| (one.arrival, one.turn));
+            let mut claim = Claim { job, class, tier, is_cold, is_admitted: true, arrival, turn };
+            claim.is_admitted = admission == Admission::Granted || self.admits(id, &claim, context);
             self.session(session).jobs.insert(id, claim);
+        }
+    }
+
+    /// Its user has had a turn, and so that user's other jobs of the tier go behind those of other users.
+    fn end_job(&mut self, id: JobId, ended: &Claim, context: &Context) {
+        if !ended.is_admitted {
+            return;
+        }
+        if let Some(read) =
+            Read::of(id, &ended.job, context).filter(|_| ended.class == Class::Lookup)
+        {
+            self.gates[Class::Lookup as usize].note_cost(read, false);
+        }
+        let claims = self.sessions.values_mut().flat_map(|session| session.jobs.values_mut());
+        let (own, others): (Vec<_>, Vec<_>) = claims
+            .filter(|claim| claim.is_admitted && claim.tier == ended.tier)
+            .partition(|claim| claim.job.user == ended.job.user);
+        if !others.is_empty() {
+            own.into_iter().for_each(|claim| claim.turn = self.last_ticket.saturating_add(1));
         }
     }
 
@@ -525,17 +550,6 @@ impl Worker {
             Scope::Job(_) => None,
         };
         self.sessions.keys().filter_map(series_of).collect()
-    }
-
-    fn queue_of(&self, class: Class) -> Queue {
-        let mut queue = Queue::default();
-        for claim in self.sessions.values().flat_map(|session| session.jobs.values()) {
-            if claim.is_admitted && claim.class == class {
-                queue.jobs += 1;
-                queue.cold_recordings.extend(claim.is_cold.then_some(claim.job.series.run));
-            }
-        }
-        queue
     }
 
     fn session(&mut self, id: SessionId) -> &mut Session {

@@ -45,6 +45,11 @@ impl Pool {
         self.limits.task_memory_bytes()
     }
 
+    /// For the tasks of the floor's lease: a replay for each core, if they must take turns with others.
+    pub(super) fn floor_bytes(&self) -> u64 {
+        self.task_bytes_max() / SHARES_PER_CORE * (SHARES_PER_CORE - 1) / 2
+    }
+
     /// What a task is given.
     pub(super) fn size_for(&self, task: &Task, class: Class, is_contested: bool) -> u64 {
         let cores = u64::from(self.limits.cores);

@@ -120,6 +120,8 @@ pub struct Pace {
     /// summaries are as much larger.
     pub index_factor: u32,
     pub step: Duration,
+    /// For a task to write one part of an answer. This one is exact.
+    pub write: Duration,
     /// For a client to come back for more rows.
     pub read: Duration,
     /// For a change of members to reach a node.
@@ -186,6 +188,7 @@ impl Default for Pace {
             plain_speedup: 2.5,
             index_factor: 1,
             step: millis(5),
+            write: Duration::ZERO,
             read: millis(1),
             news: millis(50),
             lease: millis(2000),

@@ -191,6 +191,9 @@ impl Cluster {
             State::Computing(copies) => self.compute(id, &grant, &copies),
             State::Emitting(mut rest) => match rest.pop_front() {
                 Some((kind, bytes)) => {
+                    if matches!(kind, OutputKind::Text) {
+                        next = self.pace.write;
+                    }
                     outputs.push(self.node(id).disk.write(kind, bytes));
                     State::Emitting(rest)
                 }

@@ -136,10 +136,10 @@ impl Dataflow {
         }))
     }
 
-    pub(super) fn file_bytes(&self) -> u64 {
+    pub(super) fn files(&self) -> impl Iterator<Item = Stored> {
         let carried = self.carried.iter().flat_map(BTreeMap::values);
         let blobs = self.slots().flat_map(|slot| &slot.blobs).chain(carried);
-        blobs.filter_map(Blob::stored).map(|file| file.bytes).sum()
+        blobs.filter_map(Blob::stored)
     }
 
     pub(super) fn has_outgrown_memory(&self) -> bool {

@@ -1,0 +1,301 @@
+//! What a job is sure of, however many better ones come: cores and memory together.
+//!
+//! Turns on a core are of no use to a task that is killed for its memory before it ends. So the jobs that
+//! the order passes over take a *lease* on a part of the pool, one at a time. Nothing preempts the tasks of
+//! the lease, and they go first for a part of the time. When another job is due, the lease takes no new task
+//! and its replays seal what they have. So every lease leaves work that is kept.
+//!
+//! Only the first job of a class and level can have the lease. Those behind it wait for it to end, as it will.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    Worker,
+    dispatch::Priority,
+    entry::{Entry, State},
+};
+use crate::{
+    Class, JobId, TaskId, UserId,
+    peer::Context,
+    tuning::{
+        FLOOR_PART, LEASE_LASTS, OVERTAKEN_FLOOR_PART, OVERTAKING_REMEMBERED, STARVED_AFTER,
+        floor_weight,
+    },
+    units::Tick,
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Floor {
+    lease: Option<Lease>,
+    /// The ticks of one core for which the lease's tasks may still go first.
+    credit: f64,
+    waits: BTreeMap<JobId, Wait>,
+    /// A large lease holds up better jobs, so the next one waits for as long as the last one took.
+    next_large_at: Tick,
+}
+
+#[derive(Debug)]
+struct Lease {
+    job: JobId,
+    tasks: BTreeSet<TaskId>,
+    began_at: Tick,
+    ticks_run: u64,
+    /// For how long some of its tasks have lacked memory.
+    ticks_lacking: u64,
+    /// It is for one task that needs more than the floor's part of the pool, and which always goes first.
+    is_large: bool,
+}
+
+/// How one job has fared here.
+#[derive(Debug, Default)]
+struct Wait {
+    /// Grows while it is passed over. The greatest claim gets the next lease.
+    claim: f64,
+    /// For how long it has been passed over since its last lease. A short lease makes up for only a part.
+    ticks: u64,
+    /// Grows while it is passed over, and shrinks while it is not.
+    debt: u64,
+    /// The first later job that has overtaken it since it had no debt. That one may take all its cores.
+    let_by: Option<JobId>,
+    /// Another has done so too.
+    is_overtaken: bool,
+}
+
+/// A job that is passed over, with the first of its tasks that does not run.
+#[derive(Clone, Copy, Debug)]
+struct Candidate {
+    priority: Priority,
+    task: TaskId,
+}
+
+impl Floor {
+    pub(super) fn protects(&self, task: TaskId) -> bool {
+        self.lease.as_ref().is_some_and(|lease| lease.tasks.contains(&task))
+    }
+
+    pub(super) fn goes_first(&self, task: TaskId) -> bool {
+        self.protects(task) && self.has_turn()
+    }
+
+    pub(super) fn is_leased(&self) -> bool {
+        self.lease.is_some()
+    }
+
+    /// Whether the lease's job has waited so long that it may take the memory of any task.
+    pub(super) fn is_starved(&self) -> bool {
+        self.lease.as_ref().is_some_and(|lease| {
+            let waited = self.waits.get(&lease.job).map_or(0, |wait| wait.ticks);
+            waited.max(lease.ticks_lacking) >= STARVED_AFTER
+        })
+    }
+
+    fn has_turn(&self) -> bool {
+        self.lease.as_ref().is_some_and(|lease| lease.is_large || self.credit > 0.0)
+    }
+
+    fn end_lease(&mut self, now: Tick) {
+        let lease = self.lease.take().expect("there is a lease");
+        if lease.is_large {
+            self.next_large_at = now.after(now.since(lease.began_at));
+        }
+        if let Some(wait) = self.waits.get_mut(&lease.job) {
+            wait.ticks = wait
+                .ticks
+                .min(STARVED_AFTER)
+                .saturating_sub(lease.ticks_run * STARVED_AFTER / LEASE_LASTS);
+        }
+    }
+
+    /// Users have equal claims, however many jobs each has.
+    fn add_claims(&mut self, candidates: &[Candidate]) {
+        let mut jobs_of = BTreeMap::<UserId, f64>::new();
+        candidates.iter().for_each(|one| *jobs_of.entry(one.priority.user).or_default() += 1.0);
+        for Candidate { priority, .. } in candidates {
+            let wait = self.waits.entry(priority.job()).or_default();
+            wait.claim += floor_weight(priority.class, wait.is_overtaken) / jobs_of[&priority.user];
+            wait.ticks += 1;
+            wait.debt = OVERTAKING_REMEMBERED.min(wait.debt + 1);
+        }
+        for (job, wait) in &mut self.waits {
+            if candidates.iter().all(|one| one.priority.job() != *job) {
+                wait.debt = wait.debt.saturating_sub(1);
+            }
+            if wait.debt == 0 {
+                (wait.let_by, wait.is_overtaken) = (None, false);
+            }
+        }
+    }
+
+    fn claim_of(&self, job: JobId) -> f64 {
+        self.waits.get(&job).map_or(0.0, |wait| wait.claim)
+    }
+}
+
+impl Worker {
+    /// Accounts for the tick that has passed, and decides who has the lease in the next.
+    pub(super) fn tick_floor(&mut self, context: &mut Context) {
+        let sessions = &self.sessions;
+        self.floor.waits.retain(|job, _| sessions.values().any(|one| one.jobs.contains_key(job)));
+        for id in Vec::from_iter(self.tasks.keys().copied()) {
+            let ticks = if self.is_held_back(id) { self.tasks[&id].ticks_held_back + 1 } else { 0 };
+            self.tasks.get_mut(&id).expect("it is listed").ticks_held_back = ticks;
+        }
+        let candidates = self.passed_over();
+        candidates.iter().for_each(|one| self.note_overtaking(one.priority));
+        self.floor.add_claims(&candidates);
+        self.charge_lease(&candidates);
+        let eligible = candidates.iter().filter(|one| self.is_eligible(one, context.now));
+        let claim = |one: &&Candidate| self.floor.claim_of(one.priority.job());
+        let next = eligible.max_by(|one, other| claim(one).total_cmp(&claim(other))).copied();
+        match &self.floor.lease {
+            None => next.into_iter().for_each(|next| self.grant_lease(next, context.now)),
+            Some(lease) if lease.ticks_run >= LEASE_LASTS => {
+                // The best job is passed over only if it lacks memory, and then the lease may be in its way.
+                let is_in_the_way = candidates.iter().any(|one| {
+                    one.priority.job() != lease.job && self.tasks[&one.task].lacks_memory
+                });
+                let is_due = next.map(|next| next.priority.job() == lease.job);
+                if lease.is_large || is_in_the_way || is_due == Some(false) {
+                    self.seal_leased_replays(context);
+                } else if is_due == Some(true) {
+                    self.renew_lease();
+                }
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Brings the lease's tasks up to date with the queue, which is in the plain order.
+    pub(super) fn fill_lease(&mut self, queue: &[(Priority, TaskId)], now: Tick) {
+        let Some(lease) = &self.floor.lease else { return };
+        let is_open = lease.ticks_run < LEASE_LASTS;
+        let is_member = |&(priority, id): &(Priority, TaskId)| {
+            let entry = &self.tasks[&id];
+            match (lease.tasks.contains(&id), &entry.state) {
+                (_, State::Dying) => false,
+                (true, State::Waiting) => is_open,
+                // One that waits for its reader stays for as long as that reads.
+                (true, _) => entry.ticks_held_back < LEASE_LASTS,
+                (false, _) => {
+                    is_open && !lease.is_large && priority.job() == lease.job && self.wants_core(id)
+                }
+            }
+        };
+        let mut members = Vec::from_iter(queue.iter().copied().filter(is_member));
+        members.sort_by_key(|(_, id)| (!lease.tasks.contains(id), !self.tasks[id].has_memory()));
+        let (mut tasks, mut room) = (BTreeSet::new(), self.pool.floor_bytes());
+        for (priority, id) in members {
+            let bytes = if lease.is_large { 0 } else { self.bytes_on_floor(priority, id) };
+            if bytes <= room && tasks.len() < self.limits.cores as usize {
+                room -= bytes;
+                tasks.insert(id);
+            }
+        }
+        match self.floor.lease.as_mut().filter(|_| !tasks.is_empty()) {
+            Some(lease) => lease.tasks = tasks,
+            None => self.floor.end_lease(now),
+        }
+    }
+
+    pub(super) fn wants_core(&self, id: TaskId) -> bool {
+        let is_live = |entry: &Entry| !entry.has_ended() && entry.state != State::Dying;
+        self.tasks.get(&id).is_some_and(is_live) && !self.is_held_back(id)
+    }
+
+    fn passed_over(&self) -> Vec<Candidate> {
+        let competes = |&(priority, id): &(Priority, TaskId)| {
+            self.wants_core(id) && (!priority.is_lookup() || self.tasks[&id].lacks_memory)
+        };
+        let mut queue = Vec::from_iter(self.queue.iter().copied().filter(competes));
+        queue.sort_by_key(|&(priority, id)| (priority.tier(), priority.place(), priority, id));
+        let mut candidates = Vec::new();
+        for (index, tier) in queue.chunk_by(|one, next| one.0.tier() == next.0.tier()).enumerate() {
+            let job = tier[0].0.job();
+            let is_others = |(priority, id): &(Priority, TaskId)| {
+                priority.job() != job && self.tasks.get(id).is_some_and(Entry::has_memory)
+            };
+            let is_passed_over = |(_, id): &&(Priority, TaskId)| match index {
+                0 => self.tasks[id].lacks_memory && self.queue.iter().any(is_others),
+                _ => self.tasks[id].state != State::Running || self.floor.goes_first(*id),
+            };
+            let mut own = tier.iter().take_while(|(priority, _)| priority.job() == job);
+            candidates.extend(
+                own.find(is_passed_over).map(|&(priority, task)| Candidate { priority, task }),
+            );
+        }
+        candidates
+    }
+
+    /// A query gives way to one later query, but does not lose its share to a stream of them.
+    fn note_overtaking(&mut self, own: Priority) {
+        let overtakes = |(other, id): &&(Priority, TaskId)| {
+            let is_running = self.tasks.get(id).is_some_and(|entry| entry.state == State::Running);
+            is_running
+                && !other.is_lookup()
+                && other.tier() < own.tier()
+                && other.arrival > own.arrival
+        };
+        let Some((other, _)) = self.queue.iter().find(overtakes) else { return };
+        let wait = self.floor.waits.entry(own.job()).or_default();
+        let is_another = *wait.let_by.get_or_insert(other.job()) != other.job();
+        wait.is_overtaken |= is_another && own.class <= Class::Batch;
+    }
+
+    fn charge_lease(&mut self, candidates: &[Candidate]) {
+        let has_turn = self.floor.has_turn();
+        let Floor { lease: Some(lease), credit, waits, .. } = &mut self.floor else { return };
+        let is_running =
+            |id: &&TaskId| self.tasks.get(id).is_some_and(|one| one.state == State::Running);
+        let running = lease.tasks.iter().filter(is_running).count();
+        let is_held_back = |id| self.tasks.get(id).is_some_and(|entry| entry.ticks_held_back > 0);
+        lease.ticks_run += u64::from(running > 0 || lease.tasks.iter().any(is_held_back));
+        let is_lacking = |id| self.tasks.get(id).is_some_and(|entry| entry.lacks_memory);
+        lease.ticks_lacking += u64::from(lease.tasks.iter().any(is_lacking));
+        let is_overtaken = candidates.iter().any(|one| waits[&one.priority.job()].is_overtaken);
+        let cores = f64::from(self.limits.cores);
+        // A job ends with its last task, so a turn on any core may delay it as much as a turn on all.
+        let (part, turn) =
+            if is_overtaken { (OVERTAKEN_FLOOR_PART, running as f64) } else { (FLOOR_PART, cores) };
+        let spent = if has_turn && running > 0 && !lease.is_large { turn } else { 0.0 };
+        *credit = cores.min(*credit + part * cores - spent);
+    }
+
+    fn is_eligible(&self, candidate: &Candidate, now: Tick) -> bool {
+        let is_starved = self.floor.waits[&candidate.priority.job()].ticks >= STARVED_AFTER;
+        !self.is_large(candidate) || (is_starved && now >= self.floor.next_large_at)
+    }
+
+    fn is_large(&self, candidate: &Candidate) -> bool {
+        self.bytes_on_floor(candidate.priority, candidate.task) > self.pool.floor_bytes()
+    }
+
+    fn bytes_on_floor(&self, priority: Priority, id: TaskId) -> u64 {
+        let entry = &self.tasks[&id];
+        match entry.has_memory() {
+            true => entry.wanted_bytes.unwrap_or(entry.memory_bytes),
+            false => self.pool.size_for(&entry.task, priority.class, true),
+        }
+    }
+
+    fn grant_lease(&mut self, candidate: Candidate, began_at: Tick) {
+        let (job, is_large) = (candidate.priority.job(), self.is_large(&candidate));
+        let tasks = BTreeSet::from_iter(is_large.then_some(candidate.task));
+        self.floor.lease =
+            Some(Lease { job, tasks, began_at, ticks_run: 0, ticks_lacking: 0, is_large });
+        self.renew_lease();
+    }
+
+    fn renew_lease(&mut self) {
+        let lease = self.floor.lease.as_mut().expect("there is a lease");
+        lease.ticks_run = 0;
+        self.floor.waits.entry(lease.job).or_default().claim = 0.0;
+    }
+
+    fn seal_leased_replays(&mut self, context: &mut Context) {
+        let tasks = self.floor.lease.iter().flat_map(|lease| &lease.tasks);
+        let cuts = tasks.filter_map(|id| Some((*id, self.tasks.get(id)?.worthwhile_cut()?)));
+        for (id, cut) in Vec::from_iter(cuts) {
+            self.stop_at(id, cut, context);
+        }
+    }
+}

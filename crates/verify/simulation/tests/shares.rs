@@ -1,0 +1,265 @@
+//! Every job that has been accepted gets on, whatever comes later, and users share the cluster.
+
+mod common;
+
+use std::time::Duration;
+
+use contrail_query::Policy;
+use contrail_scheduler::{Limits, NodeId, QueryId, TICK, UserId};
+use contrail_simulation::{Cluster, Ending, Question, Sizes, Strategy, Subject, Tally};
+use contrail_testkit::open_bug;
+
+use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// A client that asks a cold query as soon as its last has ended, each about a recording of its own.
+struct Asker {
+    like: Question,
+    replay: Duration,
+    query: Option<QueryId>,
+}
+
+impl Asker {
+    fn new(cluster: &mut Cluster, user: u64, strategy: Strategy, replay: Duration) -> Asker {
+        let mut like = spanning(cluster).whole_question(Policy::Data, strategy);
+        like.job.user = UserId(user);
+        Asker { like, replay, query: None }
+    }
+
+    fn ask(&mut self, cluster: &mut Cluster, node: NodeId) -> QueryId {
+        cluster.pace.replay = self.replay;
+        if self.query.is_none_or(|last| cluster.wait(last).is_some()) {
+            self.like = self.like.about_twin(&mut cluster.random);
+        }
+        *self.query.insert(cluster.submit(node, &self.like))
+    }
+}
+
+fn spanning(cluster: &mut Cluster) -> std::rc::Rc<Subject> {
+    Subject::with_checkpoints(&mut cluster.random, 1000, 50)
+}
+
+fn askers(cluster: &mut Cluster, count: usize, user: u64, replay: Duration) -> Vec<Asker> {
+    (0..count).map(|_| Asker::new(cluster, user, Strategy::Backward, replay)).collect()
+}
+
+/// Returns whether the condition came to hold within `limit`.
+fn keep_asking(
+    cluster: &mut Cluster,
+    askers: &mut [Asker],
+    limit: Duration,
+    condition: impl Fn(&Cluster) -> bool,
+) -> bool {
+    let (end, node) = (cluster.now() + limit, cluster.living()[0]);
+    while cluster.now() < end {
+        for asker in askers.iter_mut() {
+            if asker.query.is_none_or(|query| cluster.ending(query).is_some()) {
+                asker.ask(cluster, node);
+            }
+        }
+        if cluster.run_until(TICK, &condition) {
+            return true;
+        }
+    }
+    false
+}
+
+fn is_answered(query: QueryId) -> impl Fn(&Cluster) -> bool {
+    move |cluster| cluster.ending(query) == Some(Ending::Answered)
+}
+
+#[test]
+fn an_index_query_and_a_link_end_beside_steady_narrow_and_wide_queries() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 1 + seed as u32 % 2);
+        cluster.pace.restore = Duration::from_millis(200);
+        let mut others = askers(&mut cluster, 3, 0, seconds(3));
+        for _ in 0..2 {
+            others.push(Asker::new(&mut cluster, 0, Strategy::PruneThenForward, seconds(2)));
+        }
+        keep_asking(&mut cluster, &mut others, seconds(3), |_| false);
+        cluster.pace.replay = seconds(10);
+        let index = spanning(&mut cluster).whole_question(Policy::Index, Strategy::Backward);
+        let linked = question(&spanning(&mut cluster), seed);
+        cluster.link(nodes[0], &linked, u64::MAX);
+        let index = admit(&mut cluster, nodes[0], &index);
+        let have_ended = |cluster: &Cluster| {
+            is_answered(index)(cluster) && cluster.graph(linked.job.series).is_some()
+        };
+        assert!(keep_asking(&mut cluster, &mut others, DEADLINE, have_ended), "they starve");
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn a_task_that_needs_all_the_memory_gets_it_beside_steady_narrow_queries() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1, 2);
+        let mut others = askers(&mut cluster, 3, 0, seconds(3));
+        keep_asking(&mut cluster, &mut others, seconds(3), |_| false);
+        let index = subject(&mut cluster, 2).whole_question(Policy::Index, Strategy::Backward);
+        let all = Limits::new(2, 800, 0).task_memory_bytes();
+        cluster.replay_appetites.insert(index.job.series, all);
+        let index = admit(&mut cluster, nodes[0], &index);
+        assert!(keep_asking(&mut cluster, &mut others, DEADLINE, is_answered(index)), "it starves");
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn a_small_narrow_query_does_not_wait_for_an_endless_one() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 1);
+        let endless = Asker::new(&mut cluster, 1, Strategy::Backward, seconds(100_000))
+            .ask(&mut cluster, nodes[0]);
+        cluster.run_for(seconds(5));
+        let small =
+            Asker::new(&mut cluster, 2, Strategy::Backward, seconds(6)).ask(&mut cluster, nodes[1]);
+        assert!(cluster.run_until(seconds(4), is_answered(small)), "it starves");
+        cluster.cancel(endless);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn later_narrow_queries_leave_an_accepted_query_half_of_the_cores() {
+    check(4, |seed| {
+        let strategy = [Strategy::Backward, Strategy::PruneThenForward][seed as usize % 2];
+        let [alone, beside] = [0, 4].map(|count| {
+            let (mut cluster, nodes) = cluster(seed, 3, 2);
+            cluster.pace.best_luck = 1.0;
+            let subject = spanning(&mut cluster);
+            let question =
+                subject.question_between([[0.0, 0.1], [0.9, 1.0]], Policy::Data, strategy);
+            let mut later = askers(&mut cluster, count, 2, seconds(3));
+            cluster.pace.replay = seconds(60);
+            let query = admit(&mut cluster, nodes[0], &question.unwrap());
+            assert!(
+                keep_asking(&mut cluster, &mut later, DEADLINE, is_answered(query)),
+                "it starves"
+            );
+            assert!(count == 0 || cluster.tally.count("queries answered") > 5, "{}", cluster.tally);
+            cluster.wait(query).unwrap()
+        });
+        assert!(beside <= alone.mul_f64(2.5), "{alone:?} became {beside:?}");
+        Tally::default()
+    });
+}
+
+#[test]
+fn users_whose_queries_are_of_one_size_take_turns() {
+    check(6, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2, 2);
+        cluster.pace.best_luck = 1.0;
+        let mut queries = Vec::new();
+        for user in [1, 1, 2] {
+            let mut asker = Asker::new(&mut cluster, user, Strategy::Backward, seconds(16));
+            queries.push(asker.ask(&mut cluster, nodes[0]));
+            cluster.run_for(TICK);
+        }
+        assert!(cluster.run_until(DEADLINE, is_answered(queries[2])));
+        assert_eq!(cluster.ending(queries[1]), None, "the first user was served twice");
+        finish_with_answers(cluster, &queries)
+    });
+}
+
+#[test]
+fn a_slow_reader_does_not_keep_the_memory_from_a_later_query() {
+    check(6, |seed| {
+        let mut cluster = Cluster::new(seed);
+        cluster.sizes.part_bytes = 8;
+        cluster.sizes.inline_bytes_max = 7;
+        let limits = Limits { unread_text_bytes: 0, ..Limits::new(1, 800, u64::MAX) };
+        let node = cluster.start([limits])[0];
+        let slow = subject(&mut cluster, 1).whole_question(Policy::Data, Strategy::Forward);
+        let slow = cluster.submit(node, &slow);
+        cluster.appetites.insert(slow, limits.task_memory_bytes());
+        cluster.unread.insert(slow);
+        cluster.run_for(seconds(25));
+        assert_eq!(cluster.load(node).reserved_bytes, limits.task_memory_bytes());
+        let later = subject(&mut cluster, 1).whole_question(Policy::Index, Strategy::Backward);
+        let later = cluster.submit(node, &later);
+        assert!(cluster.run_until(DEADLINE, is_answered(later)), "it starves");
+        cluster.cancel(slow);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn greedy_users_do_not_keep_out_one_who_asks_now_and_then() {
+    check(3, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 2, 2);
+        let (mut greedy, (users, each)) = (Vec::new(), [(1, 8), (2, 4), (4, 2)][seed as usize]);
+        for user in 0..users {
+            greedy.extend(askers(&mut cluster, each, 10 + user, seconds(3)));
+        }
+        let mut modest = Asker::new(&mut cluster, 1, Strategy::Backward, seconds(3));
+        keep_asking(&mut cluster, &mut greedy, seconds(5), |_| false);
+        for _ in 0..4 {
+            keep_asking(&mut cluster, &mut greedy, seconds(1), |_| false);
+            let query = modest.ask(&mut cluster, nodes[1]);
+            keep_asking(&mut cluster, &mut greedy, DEADLINE, |one| one.ending(query).is_some());
+            assert_eq!(cluster.ending(query), Some(Ending::Answered));
+        }
+        cluster.finish(DEADLINE)
+    });
+}
+
+/// Three nodes of two cores, and a question that their graph answers.
+fn linked(seed: u64, sizes: Sizes, unread_text_bytes: u64) -> (Cluster, Vec<NodeId>, Question) {
+    let mut cluster = Cluster::new(seed);
+    cluster.sizes = sizes;
+    let nodes = cluster.start([Limits { unread_text_bytes, ..Limits::new(2, 800, u64::MAX) }; 3]);
+    let question = question(&subject(&mut cluster, 4), 0);
+    cluster.link(nodes[0], &question, u64::MAX);
+    assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+    (cluster, nodes, question)
+}
+
+/// Offers so many expensive linked queries, evenly over some time, and returns the median wait. Each has about
+/// three parts of three seconds, so the cluster can take about 40 in a minute.
+fn wait_of_linked_queries(seed: u64, count: u32, within: Duration) -> Duration {
+    let (mut cluster, nodes, question) = linked(seed, Sizes::default(), u64::MAX);
+    cluster.pace.step = seconds(6);
+    for &node in nodes.iter().cycle().take(count as usize) {
+        cluster.submit(node, &question);
+        cluster.run_for(within / count);
+    }
+    cluster.finish(10 * DEADLINE).percentile("from submission to the answer", 50).unwrap()
+}
+
+#[test]
+fn the_wait_of_expensive_linked_queries_does_not_grow_with_the_load() {
+    check(3, |seed| {
+        let [full, triple] =
+            [42, 126].map(|count| wait_of_linked_queries(seed, count, seconds(60)));
+        assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
+        Tally::default()
+    });
+}
+
+#[test]
+fn nor_does_it_in_a_first_burst() {
+    let [full, burst] = [60, 0].map(|within| wait_of_linked_queries(0, 42, seconds(within)));
+    open_bug("O2", "became", || assert!(burst <= full.mul_f64(1.2), "{full:?} became {burst:?}"));
+}
+
+#[test]
+fn the_parts_of_a_large_linked_answer_are_written_side_by_side_though_little_may_wait_unread() {
+    let [freely, held_back] = [u64::MAX, 16].map(|unread_text_bytes| {
+        let sizes = Sizes { part_bytes: 8, inline_bytes_max: 7 };
+        let (mut cluster, nodes, question) = linked(0, sizes, unread_text_bytes);
+        cluster.pace.write = TICK;
+        for _ in 0..10 {
+            cluster.submit(nodes[0], &question);
+            cluster.await_endings(10 * DEADLINE);
+        }
+        cluster.tally.percentile("from submission to the answer", 0).unwrap()
+    });
+    open_bug("Q16", "became", || {
+        assert!(held_back <= freely.mul_f64(1.2), "{freely:?} became {held_back:?}")
+    });
+}
