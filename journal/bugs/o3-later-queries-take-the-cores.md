@@ -1,0 +1,14 @@
+# O3. Later queries took an accepted one's cores
+
+**How it showed.** A wide query of 3 s waited 27 s, until the later narrow ones stopped.
+
+**Cause.** A better class took all cores, whatever had been accepted before it.
+
+**Fix.** An `interactive` or `batch` query gives way wholly to one later query. If more follow before it has made up for that, the floor has 55% of the cores, and that query most leases on it (`Worker::note_overtaking`).
+The later ones then fill their window, and the rest are `busy`.
+
+**Tests.** `shares.rs` `later_narrow_queries_leave_an_accepted_query_half_of_the_cores`.
+
+**Cost.** A stream of narrow queries is up to twice as slow beside a wide one.
+
+**What is left.** A `bulk` query and a link have only the ordinary floor, since such work is promised to give way to narrow queries.
