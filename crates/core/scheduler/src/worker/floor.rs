@@ -32,6 +32,8 @@ pub(super) struct Floor {
     waits: BTreeMap<JobId, Wait>,
     /// A large lease holds up better jobs, so the next one waits for as long as the last one took.
     next_large_at: Tick,
+    /// While some job is overtaken, the others' leases are hurried out of its way. They make up for that by waiting.
+    next_ordinary_at: Tick,
 }
 
 #[derive(Debug)]
@@ -143,8 +145,12 @@ impl Worker {
         let candidates = self.passed_over();
         candidates.iter().for_each(|one| self.note_overtaking(one.priority));
         self.floor.add_claims(&candidates);
-        self.charge_lease(&candidates);
-        let eligible = candidates.iter().filter(|one| self.is_eligible(one, context.now));
+        let is_overtaken = |one: &Candidate| self.floor.waits[&one.priority.job()].is_overtaken;
+        let overtaken = Vec::from_iter(candidates.iter().copied().filter(is_overtaken));
+        self.charge_lease(!overtaken.is_empty(), context.now);
+        let is_reserved = !overtaken.is_empty() && context.now < self.floor.next_ordinary_at;
+        let due = if is_reserved { &overtaken } else { &candidates };
+        let eligible = due.iter().filter(|one| self.is_eligible(one, context.now));
         let claim = |one: &&Candidate| self.floor.claim_of(one.priority.job());
         let next = eligible.max_by(|one, other| claim(one).total_cmp(&claim(other))).copied();
         match &self.floor.lease {
@@ -241,9 +247,12 @@ impl Worker {
         wait.is_overtaken |= is_another && own.class <= Class::Batch;
     }
 
-    fn charge_lease(&mut self, candidates: &[Candidate]) {
+    fn charge_lease(&mut self, is_overtaken: bool, now: Tick) {
         let has_turn = self.floor.has_turn();
-        let Floor { lease: Some(lease), credit, waits, .. } = &mut self.floor else { return };
+        let Floor { lease: Some(lease), credit, waits, next_ordinary_at, .. } = &mut self.floor
+        else {
+            return;
+        };
         let is_running =
             |id: &&TaskId| self.tasks.get(id).is_some_and(|one| one.state == State::Running);
         let running = lease.tasks.iter().filter(is_running).count();
@@ -251,12 +260,18 @@ impl Worker {
         lease.ticks_run += u64::from(running > 0 || lease.tasks.iter().any(is_held_back));
         let is_lacking = |id| self.tasks.get(id).is_some_and(|entry| entry.lacks_memory);
         lease.ticks_lacking += u64::from(lease.tasks.iter().any(is_lacking));
-        let is_overtaken = candidates.iter().any(|one| waits[&one.priority.job()].is_overtaken);
         let cores = f64::from(self.limits.cores);
         // A job ends with its last task, so a turn on any core may delay it as much as a turn on all.
         let (part, turn) =
             if is_overtaken { (OVERTAKEN_FLOOR_PART, running as f64) } else { (FLOOR_PART, cores) };
         let spent = if has_turn && running > 0 && !lease.is_large { turn } else { 0.0 };
+        if is_overtaken
+            && spent > 0.0
+            && !waits.get(&lease.job).is_some_and(|wait| wait.is_overtaken)
+        {
+            *next_ordinary_at =
+                now.max(*next_ordinary_at).after((spent / cores / FLOOR_PART) as u64 + 1);
+        }
         *credit = cores.min(*credit + part * cores - spent);
     }
 
