@@ -9,6 +9,6 @@ The later ones then fill their window, and the rest are `busy`.
 
 **Tests.** `shares.rs` `later_narrow_queries_leave_an_accepted_query_half_of_the_cores`.
 
-**Cost.** A stream of narrow queries is up to twice as slow beside a wide one.
+**Cost.** A stream of narrow queries is up to twice as slow beside a wide one. In the simulated burst of 50 queries, the slowest narrow one of four seeds went from about 32 s to 41 s, where its test allows 42.
 
 **What is left.** A `bulk` query and a link have only the ordinary floor, since such work is promised to give way to narrow queries.

@@ -210,28 +210,41 @@ fn a_node_that_can_exchange_no_file_is_the_one_that_is_left_out_even_if_it_plans
     });
 }
 
-#[test]
-fn a_link_ends_though_one_worker_after_another_is_lost() {
+/// Loses one worker after another, so many in the time that the link takes alone. Its planner is spared.
+fn link_under_steady_losses(seed: u64, losses: u32) -> Tally {
     let start = || {
-        let (mut cluster, nodes) = cluster(0, 5, 1);
+        let (mut cluster, nodes) = cluster(seed, 5, 1);
         (cluster.pace.step, cluster.pace.lease) = (Duration::from_millis(300), Duration::ZERO);
         (cluster.pace.downtime, cluster.sizes) = (Duration::ZERO, SMALL_FILES);
+        cluster.seals_alike = true;
         let question = question(&Subject::with_checkpoints(&mut cluster.random, 2000, 40), 0);
         let link = cluster.link(nodes[0], &question, u64::MAX);
         let spared = [nodes[0], cluster.planner(link).unwrap()];
-        (cluster, spared)
+        (cluster, spared, question)
     };
-    let (mut calm, _) = start();
-    assert!(calm.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+    let (mut calm, _, question) = start();
+    assert_is_linked(&mut calm, &question);
+    let ((mut cluster, spared, _), mut victims) = (start(), VecDeque::new());
+    while !cluster.run_until(calm.now() / losses, |cluster| !cluster.is_linking()) {
+        assert!(cluster.now() < 8 * calm.now(), "the link has not ended");
+        let is_new = |node: &NodeId| !spared.contains(node) && !victims.contains(node);
+        victims.extend(Vec::from_iter(cluster.living().into_iter().filter(is_new)));
+        cluster.strike(Fault::Crash(victims.pop_front().unwrap()));
+    }
+    assert_is_linked(&mut cluster, &question);
+    let query = admit(&mut cluster, spared[0], &question);
+    finish_with_answers(cluster, &[query])
+}
+
+#[test]
+fn a_link_ends_though_one_worker_after_another_is_lost() {
+    check(12, |seed| link_under_steady_losses(seed, 2));
+}
+
+#[test]
+fn it_does_so_even_if_they_are_lost_faster_than_their_work_is_made_again() {
     open_bug("Q9", "the link has not ended", || {
-        let (mut cluster, spared) = start();
-        let mut victims = VecDeque::new();
-        while !cluster.run_until(calm.now() / 4, |cluster| !cluster.is_linking()) {
-            assert!(cluster.now() < 8 * calm.now(), "the link has not ended");
-            let is_new = |node: &NodeId| !spared.contains(node) && !victims.contains(node);
-            victims.extend(Vec::from_iter(cluster.living().into_iter().filter(is_new)));
-            cluster.strike(Fault::Crash(victims.pop_front().unwrap()));
-        }
+        check(12, |seed| link_under_steady_losses(seed, 4));
     });
 }
 

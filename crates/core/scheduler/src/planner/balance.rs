@@ -185,8 +185,11 @@ impl Planner {
         let overhead =
             Overhead { restore: self.restore_ticks(0.5), plain_pace: usual_pace / PLAIN_SPEEDUP };
         let mut runners = self.runners(usual_pace);
-        let job_of = |task| &self.jobs[&self.workers.assignments[&task].job].job;
-        runners.retain(|runner| job_of(runner.task).method != Method::Follow);
+        runners.retain(|runner| {
+            let job = &self.jobs[&self.workers.assignments[&runner.task].job];
+            let is_repeated = job.dataflow.epochs_to_repeat(runner.rest).next().is_some();
+            job.job.method != Method::Follow && (!is_repeated || runner.is_on_slow_worker)
+        });
         let gain_min = SPLIT_GAIN_MIN.max(overhead.restore / 2.0);
         let plan = |deadline| self.share_tails(&runners, idle, [deadline, gain_min], overhead);
         let mut possible = runners.iter().map(Runner::ticks_left).fold(0.0, f64::max);

@@ -73,6 +73,13 @@ impl Planner {
     /// Cuts the parts of the run that the job wants and that have no tile.
     fn plan_gaps(&mut self, id: JobId, context: &Context) {
         let job = &self.jobs[&id];
+        for epoch in
+            job.dataflow.wants.iter().flat_map(|&(span, _)| job.dataflow.epochs_to_repeat(span))
+        {
+            if self.tiling.overlapping(epoch).next().is_none() {
+                self.tiling.insert(epoch, TileState::Planned);
+            }
+        }
         let wanted = job.dataflow.wants.iter().flat_map(|&(span, _)| self.tiling.gaps(span));
         let mut gaps: Vec<Span> = wanted.collect();
         gaps.sort();

@@ -76,6 +76,8 @@ pub struct Cluster {
     poison: Option<([u8; 32], u64)>,
     /// Whether a task whose appetite passes its reservation waits for more. Otherwise it gives up.
     pub tasks_grow: bool,
+    /// Whether a replay seals only at its cuts, so that two attempts at one epoch give the same bytes.
+    pub seals_alike: bool,
     /// Every executor of this node crashes.
     sick: Option<NodeId>,
     /// This node's disk takes no file, though it offers room.
@@ -227,6 +229,7 @@ impl Cluster {
             replays: None,
             poison: None,
             tasks_grow: false,
+            seals_alike: false,
             sick: None,
             full: None,
             storeless: Vec::new(),

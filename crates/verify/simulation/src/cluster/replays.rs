@@ -186,7 +186,11 @@ impl Cluster {
         }
         // Where cuts are prescribed, an earlier replay has made most of those that memory calls for.
         let most = if cuts.is_empty() { SUMMARIES_MAX } else { 2 };
-        let extra = if self.random.random() { 0 } else { self.random.random_range(0..most) };
+        let extra = if self.seals_alike || self.random.random() {
+            0
+        } else {
+            self.random.random_range(0..most)
+        };
         let mut cuts: Vec<_> =
             cuts.iter().copied().filter(|cut| (span.start..span.end).contains(cut)).collect();
         cuts.extend(

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use contrail_machine::Span;
 
-use super::{Dataflow, Slot, Target, planning::Needs};
+use super::{Cell, Dataflow, Slot, Target, planning::Needs};
 use crate::{
     Blob, EpochInput, Stage, Work,
     job::Direction,
@@ -136,6 +136,18 @@ impl Dataflow {
                 .for_each(|(_, blob)| workers.delete(&blob));
         }
         (0..self.finals.len()).for_each(|index| self.erase(Target::Final(index), workers));
+    }
+
+    /// The epochs within `span` whose summaries are lost, though a scan has crossed them. If each is replayed
+    /// whole it is likely to give the same bytes, and then nothing need be erased.
+    pub(in crate::planner) fn epochs_to_repeat(&self, span: Span) -> impl Iterator<Item = Span> {
+        let lost = self.cells[self.cells_in(span)].iter().filter(|cell| cell.summary.is_none());
+        let is_crossed = |cell: &&Cell| {
+            let mut stages = self.stages.iter().zip(&cell.slots);
+            cell.made_from.is_some()
+                && stages.any(|(stage, slot)| stage.is_sharded() && slot.is_done)
+        };
+        lost.filter(is_crossed).map(|cell| cell.span)
     }
 
     fn truncate_batches(&mut self, stage: usize, kept: usize, workers: &mut Workers) {
