@@ -8,6 +8,6 @@
 
 **Tests.** `losses.rs` `transfers_that_fail_once_cost_no_worker` and `a_node_that_can_exchange_no_file_is_the_one_that_is_left_out_even_if_it_plans`. They cut the way to a holder; the simulation does not model a busy one.
 
-**Cost.** A node that is cut off is found out one timeout later, and first left out for 6 s in place of 2.
+**Cost.** A node that is cut off is found out one timeout later, and first left out for 6 s in place of 2. That grows eightfold, up to ten minutes: when it only doubled, each return cost a cramped query too much.
 
 **Other ways.** There is no cap on how many may be out: a cluster that is split in two must be able to lose one side.

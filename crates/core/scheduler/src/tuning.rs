@@ -16,7 +16,7 @@ pub(crate) const SUSPICION_LASTS: u64 = 100;
 pub(crate) const ORPHAN_LASTS: u64 = 80;
 /// A new planner waits this long for every worker to say what it holds.
 pub(crate) const SURVEY_LASTS: u64 = 6;
-/// A worker whose blobs others cannot reach is left out for this long, doubling each time.
+/// A worker that cannot reach the store or other nodes is left out for this long, and longer each time.
 pub(crate) const FIRST_EXCLUSION: u64 = 20;
 pub(crate) const EXCLUSION_MAX: u64 = 6000;
 /// Transfers between two nodes are tried again for this long after the first has failed.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use contrail_query::Policy;
 use contrail_scheduler::{Limits, NodeId, QueryId, TICK, UserId};
-use contrail_simulation::{Cluster, Ending, Question, Sizes, Strategy, Subject, Tally};
+use contrail_simulation::{Cluster, Ending, Question, Sizes, Strategy, Subject, Tally, run_seeds};
 use contrail_testkit::open_bug;
 
 use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
@@ -219,31 +219,33 @@ fn linked(seed: u64, sizes: Sizes, unread_text_bytes: u64) -> (Cluster, Vec<Node
     (cluster, nodes, question)
 }
 
-/// Offers so many expensive linked queries, evenly over some time, and returns the median wait. Each has about
-/// three parts of three seconds, so the cluster can take about 40 in a minute.
-fn wait_of_linked_queries(seed: u64, count: u32, within: Duration) -> Duration {
-    let (mut cluster, nodes, question) = linked(seed, Sizes::default(), u64::MAX);
-    cluster.pace.step = seconds(6);
-    for &node in nodes.iter().cycle().take(count as usize) {
-        cluster.submit(node, &question);
-        cluster.run_for(within / count);
-    }
-    cluster.finish(10 * DEADLINE).percentile("from submission to the answer", 50).unwrap()
+/// Offers so many expensive linked queries at random moments within some time, and returns the median wait. Each has
+/// about three parts of three seconds, so the cluster can take about 40 in a minute.
+fn wait_of_linked_queries(count: usize, within: Duration) -> Duration {
+    let (tally, broken) = run_seeds(0..6, |seed| {
+        let (mut cluster, nodes, question) = linked(seed, Sizes::default(), u64::MAX);
+        cluster.pace.step = seconds(6);
+        let mut moments = Vec::from_iter((0..count).map(|_| cluster.now() + cluster.draw(within)));
+        moments.sort();
+        for (&node, moment) in nodes.iter().cycle().zip(moments) {
+            cluster.run_for(moment - cluster.now());
+            cluster.submit(node, &question);
+        }
+        cluster.finish(10 * DEADLINE)
+    });
+    assert_eq!(broken, []);
+    tally.percentile("from submission to the answer", 50).unwrap()
 }
 
 #[test]
 fn the_wait_of_expensive_linked_queries_does_not_grow_with_the_load() {
-    check(3, |seed| {
-        let [full, triple] =
-            [42, 126].map(|count| wait_of_linked_queries(seed, count, seconds(60)));
-        assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
-        Tally::default()
-    });
+    let [full, triple] = [80, 240].map(|count| wait_of_linked_queries(count, seconds(120)));
+    assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
 }
 
 #[test]
 fn nor_does_it_in_a_first_burst() {
-    let [full, burst] = [60, 0].map(|within| wait_of_linked_queries(0, 42, seconds(within)));
+    let [full, burst] = [120, 0].map(|within| wait_of_linked_queries(80, seconds(within)));
     open_bug("O2", "became", || assert!(burst <= full.mul_f64(1.2), "{full:?} became {burst:?}"));
 }
 

@@ -66,7 +66,7 @@ impl Planner {
         }
     }
 
-    /// Leaves the worker out, for twice as long as the last time if that was lately. If the `other` end had
+    /// Leaves the worker out, for longer than the last time if that was lately. If the `other` end had
     /// to be spared, its record counts too: should it be the one that is cut off, it is soon alone.
     pub(super) fn exclude(&mut self, worker: NodeId, other: Option<NodeId>, context: &Context) {
         let spared = other.filter(|&other| other == context.id && self.transfers.needs_own_worker);
@@ -79,10 +79,13 @@ impl Planner {
             doublings = view.exclusions.clamp(doublings, u32::BITS);
             (view.exclusions, view.blamed_at) = (view.exclusions + 1, context.now);
         }
-        // It takes a retry to find such a worker out, so it must stay away for longer than that.
-        let first = FIRST_EXCLUSION + other.map_or(0, |_| TRANSFER_RETRIED_FOR);
-        let ticks = (first << doublings).min(EXCLUSION_MAX);
-        self.workers.view(worker).excluded_until = context.now.after(ticks);
+        // It takes a retry to find such a worker out, so it must stay away for longer than that. Each return also
+        // costs all that it is given meanwhile, so its time grows eightfold.
+        let ticks = match other {
+            Some(_) => (FIRST_EXCLUSION + TRANSFER_RETRIED_FOR) << (3 * doublings.min(u8::BITS)),
+            None => FIRST_EXCLUSION << doublings,
+        };
+        self.workers.view(worker).excluded_until = context.now.after(ticks.min(EXCLUSION_MAX));
         self.lose_worker(worker, "it cannot reach another node or the store");
     }
 }

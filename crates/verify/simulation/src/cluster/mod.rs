@@ -486,7 +486,7 @@ impl Cluster {
         self.schedule(after, node, event);
     }
 
-    pub(crate) fn draw(&mut self, most: Duration) -> Duration {
+    pub fn draw(&mut self, most: Duration) -> Duration {
         self.random.random_range(Duration::ZERO..=most)
     }
 
