@@ -8,4 +8,4 @@
 
 **Tests.** `losses.rs` `a_node_that_can_exchange_no_file_is_the_one_that_is_left_out_even_if_it_plans` and `storms_that_once_stood_still_end`.
 
-**Cost.** None known. A query whose coordinator can fetch no file still ends on that node alone.
+**Cost.** The seed is still slow: its summaries fit seven nodes badly, and it ends at about 810 s of its 900. A query whose coordinator can fetch no file still ends on that node alone.

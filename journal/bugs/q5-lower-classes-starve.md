@@ -6,7 +6,7 @@
 
 **Fix.** The floor (`worker/floor.rs`, and [the essay](../../docs/internals/architecture.md#the-scheduling-policy)). One job at a time has a lease on two fifths of the memory, which nothing preempts, until its tasks have ended or sealed.
 
-Three faults turned up on the way. A file that its own planner had evicted counted toward "a disk keeps losing files". A planner could pass the room that it was offered by half, or keep
+Three faults turned up on the way. A file that its own planner had evicted counted toward "a disk keeps losing files". A link could pass the room that it was offered by half, or keep
 a next summary that was larger than all of it. And a stream of `batch` queries could keep a wide `bulk` one of their series from ever beginning. All three are mended; the last has no test.
 
 **Tests.** `shares.rs` `an_index_query_and_a_link_end_beside_steady_narrow_and_wide_queries` and `a_task_that_needs_all_the_memory_gets_it_beside_steady_narrow_queries`.

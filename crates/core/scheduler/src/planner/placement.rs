@@ -365,10 +365,12 @@ impl Planner {
     }
 
     /// A worker offers less room when a planner with a better claim needs it. The summaries that are
-    /// needed last then go, wanted or not. A replay may pass its share a little, which is let be.
+    /// needed last then go, wanted or not. A replay may pass its share a little, which is let be; a link's by less.
     fn yield_room(&mut self, worker: NodeId, ranks: &Ranks, context: &Context) {
         let view = &self.workers.views[&worker];
-        let room = view.capacity.summary_bytes.saturating_add(self.disk_share(worker) / 4);
+        let has_query = self.jobs.values().any(|job| job.class != Class::Background);
+        let slack = self.disk_share(worker) / if has_query { 2 } else { 4 };
+        let room = view.capacity.summary_bytes.saturating_add(slack);
         let mut held =
             view.inventory.values().map(|(_, file)| file.bytes).fold(0, u64::saturating_add);
         if held <= room {
