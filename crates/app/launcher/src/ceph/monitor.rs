@@ -149,7 +149,7 @@ impl Voter for Monitor<'_> {
         Ok(self.with_store(self.setup.daemon("ceph-mon"), &store.folder))
     }
 
-    fn second(&self, store: &Store, _: &str) -> Result<Command> {
+    fn second(&self, store: &Store, _: &str, _: Gather<'_>) -> Result<Command> {
         self.start_empty(store)
     }
 

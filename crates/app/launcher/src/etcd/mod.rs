@@ -8,6 +8,7 @@ mod rejoining;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
@@ -26,6 +27,8 @@ use crate::{host_config, tls};
 const PEER_PORT_FILE: &str = "peer-port";
 /// Etcd's own data, inside a store.
 const DATA_FOLDER: &str = "etcd";
+/// After this long a second starts, though those before it do not answer yet.
+const TURN_LIMIT: Duration = Duration::from_secs(60);
 
 const FIXED_FLAGS: &[&str] = &[
     "--logger=zap",
@@ -126,6 +129,36 @@ impl Member<'_> {
         hash(founders.as_flattened())
     }
 
+    /// An empty member opens its peer port, and answers there only once it has asked all others for
+    /// their versions. Two that start together would wait for each other, so they go by name.
+    fn await_earlier_seconds(
+        &self,
+        leader: &str,
+        members: &[Listed],
+        peers: &Client,
+        gather: Gather<'_>,
+    ) -> Result<()> {
+        let answers = |name: &str| {
+            let mut urls = self.voter_named(name, members).into_iter().flat_map(|it| &it.urls);
+            urls.any(|url| peers.members_from_peer(url).is_ok())
+        };
+        let started = Instant::now();
+        while started.elapsed() < TURN_LIMIT {
+            let reports = gather();
+            let Some(Phase::Leading { seconds, .. }) = &reports[leader] else { break };
+            let is_starting = |(name, named): (&String, _)| match &reports[name] {
+                Some(Phase::Waiting { ticket, .. }) => ticket == named,
+                Some(Phase::Joining) => !answers(name),
+                _ => false,
+            };
+            if !seconds.named.range(..self.process.name.clone()).any(is_starting) {
+                break;
+            }
+            self.supervisor.pause()?;
+        }
+        Ok(())
+    }
+
     fn start_empty(&self, store: &Store, members: &[Listed], state: &str) -> Result<Command> {
         let mut cluster = Vec::new();
         for member in members {
@@ -221,7 +254,7 @@ impl Voter for Member<'_> {
         Ok(command)
     }
 
-    fn second(&self, store: &Store, leader: &str) -> Result<Command> {
+    fn second(&self, store: &Store, leader: &str, gather: Gather<'_>) -> Result<Command> {
         let host = self.hosts().find(|host| host.process_name(Role::Etcd) == leader);
         let host = host.context("the leader is not in the cluster file")?;
         let peers = Client::for_peers(&self.write_peer_tls_files(store)?)?;
@@ -230,6 +263,7 @@ impl Voter for Member<'_> {
             .find_map(|url| Some((url.clone(), peers.members_from_peer(&url).ok()?)))
             .with_context(|| format!("{leader} does not list its members"))?;
         if peers.has_had_leader(&url)? {
+            self.await_earlier_seconds(leader, &members, &peers, gather)?;
             return self.start_empty(store, &members, "existing");
         }
         // The leader's log may list this member as started, although no version was ever decided.

@@ -81,7 +81,7 @@ pub(crate) trait Voter {
     fn found(&self, store: &Store) -> Result<Command>;
     fn resume(&self, store: &Store) -> Result<Command>;
     /// Prepares an empty store that takes this member's vote in the configuration of `leader`.
-    fn second(&self, store: &Store, leader: &str) -> Result<Command>;
+    fn second(&self, store: &Store, leader: &str, gather: Gather<'_>) -> Result<Command>;
     /// Prepares an empty store that will vote only when it has caught up. `gather` asks for
     /// newer reports.
     fn rejoin(&self, store: &Store, reports: &Reports, gather: Gather<'_>) -> Result<Command>;
@@ -174,7 +174,8 @@ impl<'a, V: Voter> Guard<'a, V> {
                 }
                 Step::Rejoin { .. } => self.explain(&rules::obstacle(&reports)),
                 Step::Second { leader, generation, start } => {
-                    let prepare = |store: &Store, _: Gather<'_>| voter.second(store, leader);
+                    let prepare =
+                        |store: &Store, gather: Gather<'_>| voter.second(store, leader, gather);
                     return self.join(&step, *generation, *start, &contents, prepare);
                 }
                 Step::Lead { generation, accepts_loss: false } => {

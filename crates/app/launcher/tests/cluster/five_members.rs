@@ -63,3 +63,19 @@ fn two_that_were_given_up_undo_nothing_and_rejoin_together() {
     for_each(&[3, 4], |name| cluster.kill(name));
     assert_eq!((has(&cluster, "given up"), has(&cluster, "later")), (false, true));
 }
+
+/// The two seconds start at the same moment only now and then, so there are several blackouts.
+#[test]
+fn no_attempt_stalls_after_a_blackout() {
+    let cluster = TestCluster::five(Role::Etcd).unwrap();
+    write(&cluster, "before");
+    for _ in 0..8 {
+        cluster.kill_all().unwrap();
+        cluster.start_roles(&[Role::Etcd]).unwrap();
+        for index in 0..5 {
+            let log = cluster.status(&format!("etcd-{index}")).unwrap().log;
+            assert!(!std::fs::read_to_string(log).unwrap().contains("no quorum formed in time"));
+        }
+    }
+    assert!(has(&cluster, "before"));
+}
