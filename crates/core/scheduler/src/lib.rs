@@ -23,6 +23,7 @@ mod event;
 mod execute;
 mod job;
 mod message;
+mod outputs;
 mod peer;
 mod planner;
 mod preference;
@@ -37,6 +38,7 @@ pub use event::{Event, TraceEntry};
 pub use execute::{Host, LinkOutcome, OutputKind, execute, read_manifest};
 pub use job::{Class, Extent, Failure, Job, Layout, Method, Series, Stage};
 pub use message::{EpochView, Message, Progress};
+pub use outputs::DueOutputs;
 pub use peer::{Effect, Limits, Member, Peer};
 pub use preference::Preference;
 pub use task::{

@@ -223,6 +223,11 @@ impl Peer {
         self.worker.summaries.room_bytes = bytes;
     }
 
+    /// [`Limits::scratch_bytes`], as it is now.
+    pub fn scratch_room(&self) -> u64 {
+        self.worker.limits.scratch_bytes
+    }
+
     /// Changes [`Limits::scratch_bytes`].
     pub fn set_scratch_room(&mut self, bytes: u64) {
         self.worker.limits.scratch_bytes = bytes;

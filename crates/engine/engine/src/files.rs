@@ -203,13 +203,12 @@ impl Files {
 
     /// Takes a file that has been written whole, and that only the caller will know of.
     pub(crate) fn hold(&self, file: File) -> Temporary {
-        if Arc::strong_count(&self.open_files) > self.open_files_max {
-            let mut overflow = lock(&self.overflow);
-            *overflow = overflow.take().or_else(|| Overflow::create(self.folder()).ok());
-            let path = overflow.as_mut().map(Overflow::next_path).filter(|path| link(&file, path));
-            if let Some(path) = path.and_then(|path| TempPath::try_from_path(path).ok()) {
-                return Temporary::Named(path);
-            }
+        if Arc::strong_count(&self.open_files) > self.open_files_max
+            && let Some(path) = self.overflow_path()
+            // Where the file system lacks `O_TMPFILE`, a file without a name cannot be given one.
+            && (link(&file, &path) || self.copy(&file, &path).is_ok())
+        {
+            return Temporary::Named(path);
         }
         Temporary::Open { file, _counted: self.open_files.clone() }
     }
@@ -270,6 +269,17 @@ impl Files {
         tokio::task::spawn_blocking(read).await.ok()?
     }
 
+    fn overflow_path(&self) -> Option<TempPath> {
+        let mut overflow = lock(&self.overflow);
+        *overflow = overflow.take().or_else(|| Overflow::create(self.folder()).ok());
+        TempPath::try_from_path(overflow.as_mut()?.next_path()).ok()
+    }
+
+    fn copy(&self, file: &File, path: &Path) -> io::Result<u64> {
+        let copy = || io::copy(&mut reopen(file)?, &mut File::create_new(path)?);
+        self.disk.with_room(file.metadata()?.len(), copy)
+    }
+
     fn insert(&self, entry: Entry, bytes: u64, hash: u128) -> Stored {
         let id = BlobId(self.next_id.fetch_add(1, Relaxed));
         lock(&self.entries).insert(id, entry);
@@ -311,4 +321,24 @@ fn descriptor_path(file: &File) -> String {
 
 fn modified(file: &File) -> Option<SystemTime> {
     file.metadata().ok()?.modified().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    /// So it is with every file where the file system lacks `O_TMPFILE`, as NFS does.
+    #[test]
+    fn a_file_that_cannot_be_given_a_name_needs_no_descriptor_either() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = Files::open(NodeId(0), Some(folder.path()), Trust::AnyWriter).unwrap();
+        let files = Files { open_files_max: 0, ..files };
+        let mut unlinked = tempfile::NamedTempFile::new_in(folder.path()).unwrap().into_file();
+        unlinked.write_all(b"text").unwrap();
+        let held = files.hold(unlinked);
+        assert!(matches!(held, Temporary::Named(_)));
+        assert_eq!(io::read_to_string(held.open().unwrap()).unwrap(), "text");
+    }
 }

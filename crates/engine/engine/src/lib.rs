@@ -5,6 +5,7 @@
 //! the peer ticks and messages, runs its tasks in executor processes, and keeps their files.
 //! All but the module `child` runs in the front process, so the engine runs no guest there.
 
+mod allowance;
 mod calls;
 mod child;
 mod driver;

@@ -6,12 +6,15 @@
 use std::{
     fs::{self, File},
     io::{Read, Write},
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     sync::LazyLock,
 };
 
-use rustix::{fs::OFlags, process::geteuid};
+use rustix::{
+    fs::{Mode, OFlags},
+    process::geteuid,
+};
 
 use crate::temporary_folder;
 
@@ -30,6 +33,8 @@ type Key = [u8; blake3::KEY_LEN];
 const SEAL_DIGITS: usize = 32;
 /// The bits of a mode that give anything to the group or to others.
 const SHARED_MODE: u32 = 0o077;
+/// Those of them that let others write.
+const SHARED_WRITING_MODE: u32 = 0o022;
 
 static USERS_KEY: LazyLock<Key> = LazyLock::new(|| {
     let places = key_places();
@@ -59,25 +64,31 @@ fn key_places() -> Vec<PathBuf> {
     let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
     let usual = std::env::home_dir().map(|home| home.join(".local/state"));
     let own = [state, usual].into_iter().flatten().map(|folder| folder.join("contrail/key"));
-    let temporary = temporary_folder().join(format!("contrail-{}.key", geteuid().as_raw()));
+    let temporary = temporary_folder().join(format!("contrail-key-{}/key", geteuid().as_raw()));
     // A relative path could lead into the very folder that is in doubt.
     own.chain([temporary]).filter(|place| place.is_absolute()).collect()
 }
 
-/// `None` unless nobody else can have chosen or read it.
+/// `None` unless nobody else can have chosen or read it. That the file is the user's is not enough: others
+/// could have moved it here from a folder of theirs. They cannot move a folder that they cannot write to.
 fn read_key(place: &Path) -> Option<Key> {
-    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
-    let mut file = File::options().read(true).custom_flags(flags).open(place).ok()?;
-    let found = file.metadata().ok()?;
-    let is_private = found.uid() == geteuid().as_raw() && found.mode() & SHARED_MODE == 0;
-    let mut key = Key::default();
-    (found.is_file() && is_private && file.read_exact(&mut key).is_ok()).then_some(key)
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let folder = File::from(rustix::fs::open(place.parent()?, flags, Mode::empty()).ok()?);
+    let file = rustix::fs::openat(&folder, place.file_name()?, flags, Mode::empty()).ok()?;
+    let (mut file, mut key) = (File::from(file), Key::default());
+    let is_private = is_own(&folder, SHARED_WRITING_MODE) && is_own(&file, SHARED_MODE);
+    (is_private && file.read_exact(&mut key).is_ok()).then_some(key)
+}
+
+fn is_own(file: &File, forbidden_mode: u32) -> bool {
+    let user = geteuid().as_raw();
+    file.metadata().is_ok_and(|found| found.uid() == user && found.mode() & forbidden_mode == 0)
 }
 
 /// Of several processes that make a key at once, all use the first one's.
 fn create_key(place: &Path) -> Option<Key> {
     let folder = place.parent()?;
-    fs::create_dir_all(folder).ok()?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder).ok()?;
     let mut draft = tempfile::NamedTempFile::new_in(folder).ok()?;
     draft.write_all(&rand::random::<Key>()).ok()?;
     draft.as_file().sync_all().ok()?;
@@ -101,5 +112,17 @@ mod tests {
         assert_eq!(read_key(&link), None);
         fs::set_permissions(&place, fs::Permissions::from_mode(0o644)).unwrap();
         assert_eq!([create_key(&place), read_key(&place)], [None; 2]);
+    }
+
+    /// Another user can move a file of this user's there, whose bytes they may know.
+    #[test]
+    fn a_key_is_not_taken_from_a_folder_that_others_could_have_filled() {
+        let folder = tempfile::tempdir().unwrap();
+        let (own, link) = (folder.path().join("own"), folder.path().join("link"));
+        create_key(&own.join("key")).unwrap();
+        symlink(&own, &link).unwrap();
+        assert_eq!(read_key(&link.join("key")), None);
+        fs::set_permissions(&own, fs::Permissions::from_mode(0o1777)).unwrap();
+        assert_eq!(read_key(&own.join("key")), None);
     }
 }

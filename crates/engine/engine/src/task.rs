@@ -19,14 +19,15 @@ use contrail_executor::{Executor, Exit};
 use contrail_machine::{InstructionCount, Span};
 use contrail_recording::{InBulk, Recording, RecordingId};
 use contrail_scheduler::{
-    Blob, BlobId, Failure, Grant, Output, OutputKind, Phase, Position, Stored, TICK, TaskError,
-    Work,
+    Blob, BlobId, DueOutputs, Failure, Grant, Output, OutputKind, Phase, Position, Stored, TICK,
+    TaskError, Work,
 };
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use object_store::GetOptions;
 use tokio::{sync::mpsc, time::timeout};
 
 use crate::{
+    allowance::Allowance,
     calls::{Calls, Cost},
     driver::Driver,
     failure,
@@ -63,8 +64,8 @@ struct Session {
     recording: Option<Recording>,
     inputs: Inputs,
     created: TaskFiles,
-    /// How many more outputs it may emit, other than text and summaries.
-    results_left: usize,
+    due: DueOutputs,
+    allowance: Allowance,
     /// For a replay, what its summaries take so far.
     sealed_bytes: u64,
     calls: Calls,
@@ -99,8 +100,6 @@ struct Inputs {
 pub(crate) const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// An executor puts any larger output in a file.
 const INLINE_BYTES_MAX: usize = 64 << 10;
-/// No stage makes more outputs for an epoch, nor more beside those.
-const RESULTS_PER_EPOCH: usize = 2;
 const FILES_FETCHED_AT_ONCE: usize = 8;
 /// Most items are small, so their time goes into round trips.
 const ITEMS_FETCHED_AT_ONCE: usize = 16;
@@ -144,10 +143,7 @@ impl Session {
         let calls = Calls::new(executor.clone());
         let (cpu, nonce) = ([executor.usage().cpu; 2], rand::random());
         let unsealed = grant.task.work.span().filter(|_| grant.task.work.is_replay());
-        let epochs = match &grant.task.work {
-            Work::Epochs { epochs, .. } => epochs.len(),
-            _ => 0,
-        };
+        let due = DueOutputs::of(&grant.task.work);
         let ticks_stalled_max = lock(&driver.stalls).limit_ticks(Stall::of(&grant));
         Session {
             driver,
@@ -157,7 +153,8 @@ impl Session {
             recording,
             inputs,
             created,
-            results_left: RESULTS_PER_EPOCH * (epochs + 1),
+            due,
+            allowance: Allowance::default(),
             sealed_bytes: 0,
             calls,
             cpu,
@@ -283,12 +280,17 @@ impl Session {
                 }
                 received = self.executor.receive(), if self.calls.has_room() => {
                     let received = received?.bytes;
-                    match parse(&received) {
-                        Some((FromExecutor::Done(outcome), _)) => done = Some(self.check(outcome)),
-                        Some((message, payload)) if self.is_possible(&message, &payload) => {
-                            self.handle(message, payload, received.len());
-                        }
-                        _ => return self.condemn("its executor broke the protocol"),
+                    let parsed = parse(&received).filter(|(it, rest)| self.is_possible(it, rest));
+                    let Some((message, payload)) = parsed else {
+                        return self.condemn("its executor broke the protocol");
+                    };
+                    if let Err(error) = self.charge(&message, &payload) {
+                        self.verdict = Some(error);
+                        return None;
+                    }
+                    match message {
+                        FromExecutor::Done(outcome) => done = Some(self.check(outcome)),
+                        message => self.handle(message, payload, received.len()),
                     }
                 }
                 Some(()) = self.calls.join_next() => {}
@@ -349,17 +351,15 @@ impl Session {
     }
 
     /// The scheduler relies on these without checking them again.
-    fn is_possible(&self, message: &FromExecutor, payload: &[u8]) -> bool {
+    fn is_possible(&mut self, message: &FromExecutor, payload: &[u8]) -> bool {
         let work = &self.grant.task.work;
-        let may_emit =
-            |kind| !work.is_replay() && (kind == OutputKind::Text || self.results_left > 0);
         let may_seal = matches!(work, Work::Replay { bytes_max, .. } if self.sealed_bytes < (*bytes_max).max(1));
         match *message {
             FromExecutor::Verified(id) => work.files().iter().any(|file| file.id == id),
             FromExecutor::Position(nonce, Position { at, end, .. }) if nonce == self.nonce => {
                 (self.unsealed).is_some_and(|rest| at.max(rest.start) <= end && end <= rest.end)
             }
-            FromExecutor::Inline(kind) => may_emit(kind) && payload.len() <= INLINE_BYTES_MAX,
+            FromExecutor::Inline(kind) => self.due.take(kind) && payload.len() <= INLINE_BYTES_MAX,
             FromExecutor::Written { content, bytes, .. } => {
                 self.created.written_bytes() == Some(bytes)
                     && TaskFiles::may_have(bytes, self.grant.memory_bytes)
@@ -370,11 +370,29 @@ impl Session {
                                 && !span.is_empty()
                                 && rest.includes(span)
                         }),
-                        Content::Other(kind) => may_emit(kind),
+                        Content::Other(kind) => kind != OutputKind::Note && self.due.take(kind),
                     }
             }
             FromExecutor::Call(_, Call::Create) => !self.created.is_writing(),
+            FromExecutor::Done(Ok(())) => self.due.are_all_made(),
             FromExecutor::Call(..) | FromExecutor::Position(..) | FromExecutor::Done(_) => true,
+        }
+    }
+
+    fn charge(&mut self, message: &FromExecutor, payload: &[u8]) -> Result<(), TaskError> {
+        match *message {
+            FromExecutor::Inline(_) => self.allowance.hold(payload.len(), self.grant.memory_bytes),
+            FromExecutor::Written { content, bytes, .. } => {
+                if matches!(content, Content::Other(kind) if kind != OutputKind::Text) {
+                    let room_bytes = self.driver.with_peer(|peer| peer.scratch_room());
+                    self.allowance.keep_result(bytes, room_bytes)?;
+                }
+                self.allowance.hold(0, self.grant.memory_bytes)
+            }
+            FromExecutor::Call(_, Call::WriteGraph { .. }) => {
+                self.allowance.store_object(payload.len(), &self.grant)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -420,7 +438,6 @@ impl Session {
                 }
             }
         };
-        self.results_left -= usize::from(kind != OutputKind::Text);
         self.emit(kind.of(blob));
     }
 

@@ -8,9 +8,12 @@ use contrail_query::{Policy, Query, Range, Selector, Term};
 use contrail_recording::{
     Lineage, Options, Recording, RecordingId, TrafficReader, record_in_memory,
 };
-use contrail_scheduler::{BlobId, Failure, OutputKind, Phase, Position, TICK, TaskError, Work};
+use contrail_scheduler::{
+    BlobId, Failure, Method, OutputKind, Phase, Position, TICK, TaskError, Work,
+};
 use contrail_testkit::Guest;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
+use tokio::sync::Notify;
 
 use crate::{
     Config, Engine, Launcher, Library, Local, NodeId, QueryId, Source, Trust,
@@ -87,6 +90,10 @@ pub(crate) fn config(launcher: Launcher) -> Config {
         epoch_instructions: None,
         launcher,
     }
+}
+
+fn small_config(executor: fn(Channel)) -> Config {
+    Config { memory_bytes: 128 << 20, ..config(Launcher::Thread(executor)) }
 }
 
 async fn failure_under(executor: fn(Channel)) -> Failure {
@@ -222,11 +229,12 @@ async fn the_front_takes_only_so_many_calls_whose_replies_are_not_read() {
     assert!(!await_replacement_after((0..5_000).map(read)).await);
 }
 
+/// An honest executor can begin such a frame before it is stopped, so it is offered more memory.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_frame_that_is_longer_than_its_executors_memory_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let (id, engine) = engine_sending(MEMORY_BYTES.to_ne_bytes().into(), folder.path()).await;
-    assert!(matches!(failure_of(&engine, id).await, Failure::Crashed(_)));
+    assert!(matches!(failure_of(&engine, id).await, Failure::OverBudget(_)));
 }
 
 struct TwoRecordings([Recording; 2]);
@@ -283,8 +291,8 @@ async fn an_executor_that_adds_to_a_file_which_it_has_handed_over_is_ended() {
     assert_eq!(failure_under(executor).await, expected);
 }
 
-/// Passes each task on to a real executor, but dies when it is to read the graph.
-fn crash_on_graphs(front: Channel) {
+/// Passes tasks on to a real executor, and returns the first order that is `is_kept`.
+fn pass_on(front: &Channel, is_kept: impl Fn(&Work) -> bool) -> Option<Order> {
     let (real, runtime) = (Launcher::Thread(crate::serve), tokio::runtime::Runtime::new().unwrap());
     let real = runtime.block_on(async { real.spawn().unwrap() });
     let (sender, receiver) = (front.clone(), real.clone());
@@ -293,14 +301,116 @@ fn crash_on_graphs(front: Channel) {
             _ = tokio::task::block_in_place(|| sender.send(frame));
         }
     });
-    while let Some(frame) = front.receive() {
-        if let Some((ToExecutor::Run(order), _)) = parse(&frame.bytes)
-            && matches!(order.task.work, Work::Read { .. })
-        {
-            return;
+    loop {
+        let frame = front.receive()?;
+        match parse(&frame.bytes) {
+            Some((ToExecutor::Run(order), _)) if is_kept(&order.task.work) => return Some(order),
+            _ => _ = runtime.block_on(real.send(frame)),
         }
-        _ = runtime.block_on(real.send(frame));
     }
+}
+
+fn crash_on_graphs(front: Channel) {
+    pass_on(&front, |work| matches!(work, Work::Read { .. }));
+}
+
+/// Is honest, but for work of these names, which it says has made these outputs.
+fn make_up(front: &Channel, names: &[&str], outputs: impl Iterator<Item = OutputKind> + Clone) {
+    while pass_on(front, |work| names.contains(&work.name())).is_some() {
+        let mut frames =
+            outputs.clone().map(|kind| frame(&FromExecutor::Inline(kind), &[b'\n'; 30_000], None));
+        _ = frames.try_for_each(|frame| front.send(frame));
+        tell(front, &FromExecutor::Done(Ok(())));
+    }
+}
+
+async fn link_failure_under(executor: fn(Channel)) -> Failure {
+    let (recording, store) = (recording(1), Arc::new(InMemory::new()));
+    let (id, config) = (recording.id(), small_config(executor));
+    let engine = Engine::local(config, recording, Some(store)).unwrap();
+    let link = async { engine.admit_link(QueryId(0), id, Policy::Data).await?.next().await };
+    // The limit only turns a hang into a failure.
+    tokio::time::timeout(Duration::from_secs(60), link).await.expect("it ends").unwrap_err()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_makes_other_outputs_than_its_work_calls_for_fails_its_job() {
+    use OutputKind::{Carried, Note, Text};
+    let liars: [fn(Channel); 4] = [
+        |it| make_up(&it, &["mark live"], [Carried { is_empty: false }].into_iter()),
+        |it| make_up(&it, &["extract"], [Text].into_iter()),
+        |it| make_up(&it, &["write bucket"], [].into_iter()),
+        |it| make_up(&it, &["publish"], [Note].into_iter()),
+    ];
+    for (number, liar) in liars.into_iter().enumerate() {
+        let expected = Failure::Crashed("its executor broke the protocol".into());
+        assert_eq!(link_failure_under(liar).await, expected, "liar {number}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_cannot_fill_the_store() {
+    let flood = |front: Channel| {
+        while let Some(order) = pass_on(&front, |work| work.name() == "write bucket") {
+            let Method::Link { bytes_max, .. } = order.job.method else { return };
+            // They all have one name, so that the test takes little memory.
+            let (object, bytes) = (vec![0; 8 << 20], 5 * (bytes_max + order.memory_bytes));
+            let write = FromExecutor::Call(0, Call::WriteGraph { name: "object".into() });
+            let mut objects = (0..bytes).step_by(object.len());
+            objects.all(|_| {
+                front.send(frame(&write, &object, None)).is_ok() && front.receive().is_some()
+            });
+            tell(&front, &FromExecutor::Done(Err(Failure::Recording("it has".into()).into())));
+        }
+    };
+    let failure = link_failure_under(flood).await;
+    assert!(failure.to_string().contains("its graph passes"), "{failure}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_whose_text_is_unread_is_held_back_though_some_parts_are_small() {
+    static HAS_WRITTEN: Notify = Notify::const_new();
+    let write_text = |front: Channel| {
+        pass_on(&front, |work| ["rows", "merge"].contains(&work.name()));
+        // The files are holes, and together twice the most that may be unread.
+        let (content, bytes) = (Content::Other(OutputKind::Text), 32 << 20);
+        for _ in 0..64 {
+            _ = create(&front).map(|file| file.set_len(bytes));
+            tell(&front, &FromExecutor::Written { content, bytes, hash: 0 });
+            _ = front.send(frame(&FromExecutor::Inline(OutputKind::Text), b"\n", None));
+        }
+        // The reply shows that the front has taken them all.
+        create(&front);
+        HAS_WRITTEN.notify_one();
+        while front.receive().is_some() {}
+    };
+    let (id, engine) = engine_with(write_text).await;
+    let _run = engine.admit(QueryId(0), id, Query::default(), Source::Replay).await.unwrap();
+    let is_held_back = async {
+        HAS_WRITTEN.notified().await;
+        while engine.0.statistics().load.tasks_running > 0 {
+            tokio::time::sleep(TICK).await;
+        }
+    };
+    // The limit only turns a hang into a failure.
+    tokio::time::timeout(Duration::from_secs(60), is_held_back).await.expect("it is held back");
+}
+
+/// Small parts of a text stay in the front's memory until their task ends.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_front_holds_no_more_outputs_than_their_task_has_memory() {
+    let flood = |it| make_up(&it, &["rows", "merge"], std::iter::repeat_n(OutputKind::Text, 5_000));
+    let recording = recording(1);
+    let (id, engine) =
+        (recording.id(), Engine::local(small_config(flood), recording, None).unwrap());
+    let mut run = engine.admit(QueryId(0), id, Query::default(), Source::Replay).await.unwrap();
+    let end = loop {
+        match run.next().await {
+            Ok(Some(_)) => {}
+            end => break end,
+        }
+    };
+    assert!(matches!(end, Err(Failure::OverBudget(_))), "{end:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -153,7 +153,8 @@ impl Executor {
         let read = || incoming.read(socket.as_fd(), frame_bytes_max.load(Relaxed));
         let frame = socket.async_io(Interest::READABLE, read).await;
         if frame.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
-            report(exit, Exit::Crashed("it sent a frame that is longer than its memory".into()));
+            // It has passed its limit, and has begun the frame before it could be stopped.
+            report(exit, Exit::OutOfMemory);
         }
         // An executor is of no use once its channel has failed.
         frame.inspect_err(|_| self.kill()).ok()

@@ -186,10 +186,11 @@ impl Worker {
 
     /// Whether the task has written more text than its client has been able to take.
     pub(super) fn is_held_back(&self, id: TaskId) -> bool {
-        let unread = self.tasks[&id].outputs.iter().rev().map_while(|output| match output {
-            Output::Text(text) => text.stored().filter(|file| self.scratch.contains_key(&file.id)),
+        let files = self.tasks[&id].outputs.iter().rev().filter_map(|output| match output {
+            Output::Text(text) => text.stored(),
             _ => None,
         });
+        let unread = files.take_while(|file| self.scratch.contains_key(&file.id));
         unread.map(|file| file.bytes).sum::<u64>() > self.limits.unread_text_bytes
     }
 

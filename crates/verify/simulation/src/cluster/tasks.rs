@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use contrail_machine::InstructionCount;
 use contrail_scheduler::{
-    BlobId, Failure, Grant, NodeId, OutputKind, Position, Stored, TaskError, TaskId,
+    BlobId, DueOutputs, Failure, Grant, NodeId, OutputKind, Position, Stored, TaskError, TaskId,
 };
 use rand::{Rng, seq::IndexedRandom};
 
@@ -309,6 +309,9 @@ impl Cluster {
             |file: Stored| copies.get(&(file.node, file.id)).cloned().or_else(|| disk.read(file));
         match disk.execute(grant, &read, &graph.objects, folder) {
             Ok(products) => {
+                let mut due = DueOutputs::of(&grant.task.work);
+                let are_due = products.outputs.iter().all(|(kind, _)| due.take(*kind));
+                assert!(are_due && due.are_all_made(), "limit: a front would refuse the outputs");
                 self.tally.add("graphs published", usize::from(products.link.is_some()));
                 products.link.into_iter().for_each(|outcome| graph.publish(outcome));
                 State::Emitting(products.outputs.into())

@@ -1,0 +1,56 @@
+//! Which outputs each kind of work makes.
+//!
+//! The planner finds an output by its place among the others, so a task that made any others would
+//! leave its job waiting for ever. An executor is not trusted, and its front holds it to these.
+
+use std::{collections::VecDeque, mem::discriminant};
+
+use crate::{OutputKind, Stage, Work};
+
+/// What a task has yet to emit, apart from summaries.
+#[derive(Debug)]
+pub struct DueOutputs {
+    kinds: VecDeque<OutputKind>,
+    /// Any number of parts.
+    has_text: bool,
+}
+
+impl DueOutputs {
+    pub fn of(work: &Work) -> DueOutputs {
+        let (kinds, has_text) = match work {
+            Work::Epochs { stage, epochs, .. } => {
+                (kinds_of(*stage, epochs.len()), *stage == Stage::Rows)
+            }
+            Work::Merge { .. } | Work::Read { .. } | Work::Inspect { .. } => (Vec::new(), true),
+            Work::WriteBucket { .. } => (vec![OutputKind::Note], false),
+            Work::Replay { .. } | Work::Publish { .. } | Work::GiveUp { .. } => (Vec::new(), false),
+        };
+        DueOutputs { kinds: kinds.into(), has_text }
+    }
+
+    /// Whether an output of this kind may come next.
+    pub fn take(&mut self, kind: OutputKind) -> bool {
+        match kind {
+            OutputKind::Text => self.has_text,
+            _ => {
+                self.kinds.pop_front().is_some_and(|due| discriminant(&due) == discriminant(&kind))
+            }
+        }
+    }
+
+    pub fn are_all_made(&self) -> bool {
+        self.kinds.is_empty()
+    }
+}
+
+fn kinds_of(stage: Stage, epochs: usize) -> Vec<OutputKind> {
+    let mut kinds = match stage {
+        Stage::Rows => Vec::new(),
+        Stage::Speculate(_) => vec![OutputKind::Result; epochs - 1],
+        Stage::WriteSegment => [OutputKind::Note, OutputKind::Result].repeat(epochs),
+        _ if stage.is_sharded() => vec![OutputKind::Result],
+        _ => vec![OutputKind::Result; epochs],
+    };
+    kinds.extend(stage.is_serial().then_some(OutputKind::Carried { is_empty: false }));
+    kinds
+}
