@@ -2,7 +2,7 @@
 
 use anyhow::{Context, anyhow};
 use contrail_api::{DecisionLine, Decisions, Suspect};
-use contrail_machine::InstructionCount;
+use contrail_machine::{InstructionCount, Span};
 use contrail_query::{Grain, Observed, Policy, Query, Range, Row, Selector};
 use contrail_recording::Recording;
 use contrail_views::{DecisionReader, Request};
@@ -10,7 +10,7 @@ use contrail_views::{DecisionReader, Request};
 use crate::{
     exit::bad_input,
     listing::{Entry, Style},
-    local::{self, Local},
+    local::{self, Allowance, Local},
     sandbox::Sandbox,
     story,
     target::Target,
@@ -28,17 +28,35 @@ pub(crate) struct Question<'a> {
 }
 
 impl Question<'_> {
+    /// A range that is too long for one query is asked about in several, one after another.
     pub(crate) async fn ask(self, mut local: Local, style: &Style) -> anyhow::Result<Decisions> {
-        let Question { target, recording, sources, instructions, request, policy } = self;
-        let observed = Observed::branches(instructions);
-        let too_many = |error| bad_input(anyhow!("{error}, with --instructions"));
-        observed.check_size().map_err(too_many)?;
+        let Question { recording, instructions: Range { first, last }, .. } = self;
+        let span = Span::new(first, last.saturating_add(1));
+        let mut reader = DecisionReader::new(recording, span, style.limit())?;
+        reader.consider(self.request);
+        let allowance = local.resources.set_aside();
+        for first in (first..=last).step_by(Observed::BRANCH_INSTRUCTIONS_MAX as usize) {
+            let last = last.min(first.saturating_add(Observed::BRANCH_INSTRUCTIONS_MAX - 1));
+            self.read(Range { first, last }, &local, allowance, &mut reader).await?;
+        }
+        local::check_memory(reader.memory_bytes() + reader.listing_bytes(), allowance.afterwards)?;
+        let sandbox = Sandbox { recording, resources: &local.resources };
+        let codes = sandbox.codes(reader.places()).await?;
+        Ok(reader.finish(codes, false)?)
+    }
+
+    async fn read(
+        &self,
+        instructions: Range,
+        local: &Local,
+        allowance: Allowance,
+        reader: &mut DecisionReader,
+    ) -> anyhow::Result<()> {
+        let Question { target, recording, policy, .. } = *self;
+        let (sources, observed) = (self.sources.clone(), Observed::branches(instructions));
         let span = observed.span().expect("a range is never empty");
         let query = Query { sources, observed, policy, grain: Grain::Event, ..Query::default() };
-        let mut reader = DecisionReader::new(recording, span, style.limit())?;
-        reader.consider(request);
         let mut sites = Sandbox { recording, resources: &local.resources }.decisions(span).await?;
-        let allowance = local.resources.set_aside();
         let mut add = |rows: &[Row]| {
             for row in rows {
                 let moment = InstructionCount(row.sink);
@@ -49,12 +67,14 @@ impl Question<'_> {
             }
             local::check_memory(reader.memory_bytes(), allowance.beside_the_engine)
         };
-        target.answer(&query, &local, &mut add).await?;
-        local::check_memory(reader.memory_bytes() + reader.listing_bytes(), allowance.afterwards)?;
-        let sandbox = Sandbox { recording, resources: &local.resources };
-        let codes = sandbox.codes(reader.places()).await?;
-        Ok(reader.finish(codes, false)?)
+        target.answer(&query, local, &mut add).await
     }
+}
+
+/// A range that the user gives is held to one query.
+pub(crate) fn check_given(instructions: Range) -> anyhow::Result<()> {
+    let too_many = |error| bad_input(anyhow!("{error}, with --instructions"));
+    Observed::branches(instructions).check_size().map_err(too_many)
 }
 
 /// Its place, how often it decided, its text, and its suspects. Each line ends in a newline.

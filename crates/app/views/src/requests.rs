@@ -4,6 +4,9 @@
 //! adds one to what is unanswered, and an output takes one away. A reply's request can be any input
 //! since the count was last zero. That is one input if requests and replies take turns. It is
 //! several if requests are pipelined, are read in pieces or get no reply, which all look alike.
+//!
+//! Where the outputs come to outnumber the inputs, replies are sent in parts. There all the outputs
+//! between two inputs may be one reply, and so take only one away.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
@@ -19,6 +22,8 @@ use crate::excerpt;
 pub(crate) const MESSAGE_CHANNELS: Range = Range { first: 0, last: RANDOM_CHANNEL.0 as u64 - 1 };
 /// Fetching a block costs about as much as decoding this many events.
 const BLOCK_EVENTS_MIN: u64 = 8 << 10;
+/// The sign that replies come in parts counts for so many instructions before it, and all after.
+const LOOK_AHEAD_INSTRUCTIONS: u64 = 1 << 22;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -54,6 +59,16 @@ struct Plan {
     /// The ascending numbers of the inputs and of the outputs to read.
     read: [Vec<Range>; 2],
     skipped: Vec<(Side, Outline)>,
+}
+
+/// One channel, counted in both ways.
+#[derive(Clone, Copy)]
+struct Tallies {
+    if_replies_are_whole: Tally,
+    if_replies_have_parts: Tally,
+    follows_an_input: bool,
+    /// The first output that found all inputs answered.
+    first_surplus: Option<InstructionCount>,
 }
 
 #[derive(Clone, Copy)]
@@ -126,31 +141,48 @@ fn search(
     let plan = Plan::new(recording, replies, scope, reach);
     let [mut inputs, mut outputs] = [(Side::Inputs, &plan.read[0]), (Side::Outputs, &plan.read[1])]
         .map(|(side, numbers)| recording.events_among(side, Grain::Event, numbers).peekable());
-    let is_before = |moment| {
+    let is_before = |moment: u64| {
         move |event: &Result<Event, Error>| {
-            event.as_ref().map_or(true, |event| event.instruction < moment)
+            event.as_ref().map_or(true, |event| event.instruction.0 < moment)
         }
     };
-    let empty = Tally { request: Request::Absent, unanswered: 0 };
-    let mut tallies: HashMap<Channel, Tally> =
-        replies.iter().map(|reply| (scope.key(reply), empty)).collect();
+    let mut count_until = |moment, channels: &mut HashMap<Channel, Tallies>| loop {
+        let input = inputs.next_if(is_before(moment)).transpose()?;
+        let until = input.map_or(moment, |input| input.instruction.0);
+        while let Some(output) = outputs.next_if(is_before(until)).transpose()? {
+            channels.entry(scope.key(&output)).and_modify(|tallies| tallies.add_output(output));
+        }
+        let Some(input) = input else { return Ok::<(), Error>(()) };
+        if input.channel < RANDOM_CHANNEL {
+            channels.entry(scope.key(&input)).and_modify(|tallies| tallies.add_input(input));
+        }
+    };
 
+    let mut channels = replies.iter().map(|reply| (scope.key(reply), Tallies::EMPTY)).collect();
     let mut in_order: Vec<usize> = (0..replies.len()).collect();
     in_order.sort_by_key(|&index| replies[index].instruction);
-    let mut requests = vec![Request::Absent; replies.len()];
-    for index in in_order {
-        let reply = &replies[index];
-        while let Some(input) = inputs.next_if(is_before(reply.instruction)).transpose()? {
-            while let Some(output) = outputs.next_if(is_before(input.instruction)).transpose()? {
-                tallies.entry(scope.key(&output)).and_modify(Tally::add_output);
-            }
-            if input.channel < RANDOM_CHANNEL {
-                tallies.entry(scope.key(&input)).and_modify(|tally| tally.add_input(input));
-            }
-        }
-        requests[index] = plan.vouch_for(tallies[&scope.key(reply)].request, reply, scope);
+    let mut at_replies = vec![Tallies::EMPTY; replies.len()];
+    for &index in &in_order {
+        count_until(replies[index].instruction.0, &mut channels)?;
+        at_replies[index] = channels[&scope.key(&replies[index])];
     }
-    Ok(requests)
+    if let Some(&last) = in_order.last() {
+        count_until(horizon(replies[last].instruction.0), &mut channels)?;
+    }
+
+    let request = |(reply, tallies): (&Event, Tallies)| {
+        let tally = match channels[&scope.key(reply)].first_surplus {
+            Some(sign) if sign.0 < horizon(reply.instruction.0) => tallies.if_replies_have_parts,
+            _ => tallies.if_replies_are_whole,
+        };
+        plan.vouch_for(tally.request, reply, scope)
+    };
+    Ok(replies.iter().zip(at_replies).map(request).collect())
+}
+
+/// The events before this bear on a reply at `moment`.
+fn horizon(moment: u64) -> u64 {
+    moment.saturating_add(LOOK_AHEAD_INSTRUCTIONS)
 }
 
 impl Request {
@@ -198,7 +230,7 @@ impl Plan {
         let moments: BTreeSet<u64> = replies.iter().map(|reply| reply.instruction.0).collect();
         let is_wanted = |block: &Outline| {
             let has_one = |own: &Range| channels.range(own.first..=own.last).next().is_some();
-            moments.last().is_some_and(|&last| block.instructions.first < last)
+            moments.last().is_some_and(|&last| block.instructions.first < horizon(last))
                 && (matches!(scope, Scope::AllChannels)
                     || block.channels.iter().flatten().any(has_one))
         };
@@ -225,13 +257,16 @@ impl Plan {
     /// What is left of a request that was `found` without the skipped blocks.
     fn vouch_for(&self, found: Request, reply: &Event, scope: Scope) -> Request {
         let bears_on_it = |(_, block): &&(Side, Outline)| {
-            block.instructions.first < reply.instruction.0 && block.may_hold(scope.channels(reply))
+            block.instructions.first < horizon(reply.instruction.0)
+                && block.may_hold(scope.channels(reply))
         };
         let missed = || self.skipped.iter().filter(bears_on_it);
         if missed().next().is_none() {
             return found;
         }
-        let latest_missed = missed().find(|(side, _)| *side == Side::Inputs);
+        let latest_missed = missed().find(|(side, block)| {
+            *side == Side::Inputs && block.instructions.first < reply.instruction.0
+        });
         let is_last = |input: &Event| {
             latest_missed.is_none_or(|(_, block)| block.instructions.last < input.instruction.0)
         };
@@ -239,7 +274,35 @@ impl Plan {
     }
 }
 
+impl Tallies {
+    const EMPTY: Tallies = Tallies {
+        if_replies_are_whole: Tally::EMPTY,
+        if_replies_have_parts: Tally::EMPTY,
+        follows_an_input: false,
+        first_surplus: None,
+    };
+
+    fn add_input(&mut self, input: Event) {
+        self.if_replies_are_whole.add_input(input);
+        self.if_replies_have_parts.add_input(input);
+        self.follows_an_input = true;
+    }
+
+    fn add_output(&mut self, output: Event) {
+        let Tally { request, unanswered } = self.if_replies_are_whole;
+        if unanswered == 0 && request != Request::Absent {
+            self.first_surplus.get_or_insert(output.instruction);
+        }
+        self.if_replies_are_whole.add_output();
+        if std::mem::take(&mut self.follows_an_input) {
+            self.if_replies_have_parts.add_output();
+        }
+    }
+}
+
 impl Tally {
+    const EMPTY: Tally = Tally { request: Request::Absent, unanswered: 0 };
+
     fn add_input(&mut self, last: Event) {
         self.request = match self.request {
             Request::One(first) if self.unanswered > 0 => {

@@ -61,6 +61,7 @@ async fn comparisons(
     let last = wanted_end.0.min(first.0.saturating_add(most_instructions - 1));
 
     let (instructions, request) = (Range { first: first.0, last }, Request::Absent);
+    decisions::check_given(instructions)?;
     let question = Question { target, recording, sources, instructions, request, policy };
     let mut decisions = question.ask(local, &style).await?;
     decisions.cut_short |= last < wanted_end.0;

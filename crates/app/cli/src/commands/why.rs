@@ -21,6 +21,9 @@ use crate::{
     words::counted,
 };
 
+/// Each takes seconds, so beyond this many the user is asked to choose.
+const QUERIES_MAX: u64 = 64;
+
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("subject").required(true))]
 #[command(
@@ -67,7 +70,10 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         (None, None, None) => last_message(&recording)?.map_or(Request::Absent, Request::One),
     };
     let first = match instructions {
-        Some(instructions) => last.saturating_sub(instructions),
+        Some(instructions) => {
+            let first = last.saturating_sub(instructions);
+            decisions::check_given(Range { first, last }).map(|()| first)?
+        }
         None => start_of(request, last).map_err(bad_input)?,
     };
     let question = Question {
@@ -90,28 +96,39 @@ fn event(recording: &Recording, side: Side, number: u64) -> anyhow::Result<Event
     Ok(first_selected(recording, side, term)?.event)
 }
 
-/// Where a range that ends at instruction `last` must start, to cover the request.
+/// Where a range that ends at instruction `last` must start, to cover the request. It tells the
+/// user if that will take long.
 fn start_of(request: Request, last: u64) -> anyhow::Result<u64> {
-    match request {
+    let (first, problem, remedy) = match request {
         Request::One(input) if input.instruction.0 > last => {
             bail!("input {} came later, so it cannot be the request", input.number)
         }
-        Request::Several { first, last: latest, count }
-            if last - first.instruction.0 >= Observed::BRANCH_INSTRUCTIONS_MAX =>
-        {
-            bail!(
-                "its request can be any of {count} inputs, from input {} to input {}, and one \
-                 question cannot cover them all; choose one with --request, or a range with \
-                 --instructions",
-                first.number,
-                latest.number
-            )
-        }
-        Request::One(first) | Request::Several { first, .. } => Ok(first.instruction.0),
+        Request::One(input) => (
+            input.instruction.0,
+            format!("its request is input {}", input.number),
+            "--instructions sets a shorter range",
+        ),
+        Request::Several { first, last, count } => (
+            first.instruction.0,
+            format!(
+                "its request can be any of {count} inputs, from input {} to input {}",
+                first.number, last.number
+            ),
+            "--request chooses one",
+        ),
         Request::Absent | Request::CutShort { .. } => {
             bail!("no message came before it; say how far back to look with --instructions")
         }
+    };
+    let (distance, queries) =
+        (HumanCount(last - first), (last - first) / Observed::BRANCH_INSTRUCTIONS_MAX + 1);
+    if queries > QUERIES_MAX {
+        bail!("{problem}, and {distance} instructions are too many to cover; {remedy}");
     }
+    if queries > 1 {
+        eprintln!("This takes {queries} queries, since {problem}; {remedy}.");
+    }
+    Ok(first)
 }
 
 fn tell(decisions: &Decisions, style: &Style) -> String {

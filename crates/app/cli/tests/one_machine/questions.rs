@@ -145,6 +145,8 @@ fn why_finds_the_request_that_voided_a_row_and_those_behind_a_choice() {
     let told = folder.ok("contrail why rec --output 1 --request 6 --limit 1");
     assert!(told.contains("is a guess") && told.contains("... and 1 more"), "{told}");
     // Most of the shop's messages get no reply, so unless one is named, each can be the request.
+    let why = folder.json("contrail why rec --output 0 --json");
+    assert_eq!(each(&why["lines"][0]["suspects"], "/input/number"), ["4"]);
     let why = folder.json("contrail why rec --output 1 --json");
     assert_eq!(each(&why["lines"][0]["suspects"], "/input/number"), ["3", "1"]);
     assert_eq!((&why["request"], &why["candidates"]["count"]), (&Value::Null, &json!("7")));

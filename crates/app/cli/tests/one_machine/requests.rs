@@ -1,5 +1,6 @@
 //! Which request a reply belongs to, when that is far back or cannot be told.
 
+use contrail_query::Observed;
 use serde_json::{Value, json};
 
 use crate::{
@@ -9,6 +10,7 @@ use crate::{
 
 /// `L` sets a limit, `Q` compares a digit with it and queues the verdict, and `W` wastes time.
 /// A `!` then sends the oldest verdict on the channel of its question, and a `>` on channel 2.
+/// A `+` sends a further part of the latest verdict.
 const JUDGE: &str = r#"#include <contrail.h>
 volatile char limit;
 int main(void) {
@@ -24,6 +26,7 @@ int main(void) {
         for (unsigned at = 0; at < got.length; at++) {
             if (in[at] == '!') contrail_send(verdicts[sent], 1, channels[sent]), sent++;
             if (in[at] == '>') contrail_send(verdicts[sent++], 1, 2);
+            if (in[at] == '+') contrail_send("\n", 1, channels[sent - 1]);
         }
     }
 }"#;
@@ -85,7 +88,58 @@ fn a_reply_on_a_channel_with_no_input_says_that_it_took_another() {
 }
 
 #[test]
-fn candidates_that_one_question_cannot_cover_are_listed() {
-    let folder = judge(&[(7, "Q7"), (7, "W"), (7, "!")]);
-    folder.fails("contrail why rec --output 0", 2, &["from input 0 to input 2", "--request"]);
+fn candidates_that_one_query_cannot_cover_are_covered_by_several() {
+    let folder = judge(&[(9, "L5"), (7, "Q7"), (7, "W"), (7, "!")]);
+    let found = why(&folder, "rec --output 0");
+    assert!(blames_the_limit(&found), "{found}");
+    let [first, last] = ["first", "last"].map(|end| count(&found, &format!("{end}_instruction")));
+    assert!(last - first > Observed::BRANCH_INSTRUCTIONS_MAX);
+
+    let rows = |first, last| {
+        let query = json!({"branches": [first, last], "policy": "table", "grain": "event"});
+        folder.write("query", query.to_string());
+        folder.ok("contrail query rec --spec query --format canonical").lines().count() as u64
+    };
+    let middle = first.midpoint(last);
+    assert_eq!(count(&found, "decisions"), rows(first, middle) + rows(middle + 1, last));
+}
+
+fn count(why: &Value, key: &str) -> u64 {
+    why[key].as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn candidates_that_are_too_far_apart_are_listed() {
+    let source = r#"#include <contrail.h>
+        int main(void) {
+            static char in[1];
+            contrail_recv(in, 1);
+            for (unsigned rounds = 150000000; rounds; rounds--) __asm__ volatile(".rept 30; nop; .endr");
+            contrail_recv(in, 1);
+            contrail_send(in, 1, 7);
+        }"#;
+    let folder = built(source, &[(1, 7, "a"), (2, 7, "b")]);
+    folder.ok(&format!("{RECORD} rec"));
+    folder.fails("contrail why rec --output 0", 2, &["from input 0 to input 1", "--request"]);
+}
+
+#[test]
+fn a_reply_in_parts_does_not_answer_the_request_that_waits() {
+    let folder = judge(&[(9, "L5"), (7, "Q7"), (7, "Q7!+"), (7, "!+")]);
+    for output in [2, 3] {
+        let found = why(&folder, &format!("rec --output {output}"));
+        assert!(blames_the_limit(&found), "{found}");
+    }
+    let folder = judge(&[(7, "Q7!+"), (7, "Q7!+")]);
+    assert_eq!(why(&folder, "rec --output 2")["request"]["number"], "1");
+}
+
+/// Its events are those of a server that answers each request at once.
+#[test]
+fn a_reply_whose_parts_take_turns_with_requests_is_traced_to_its_own() {
+    let folder = judge(&[(9, "L5"), (7, "Q7!"), (7, "Q7+"), (7, "!")]);
+    let found = why(&folder, "rec --output 2");
+    contrail_testkit::open_bug("W9", "it starts too late", || {
+        assert!(blames_the_limit(&found), "it starts too late: {found}");
+    });
 }
