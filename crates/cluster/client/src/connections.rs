@@ -5,6 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use contrail_settings::ClientSettings;
+use rand::seq::SliceRandom;
 use reqwest::Certificate;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 
@@ -19,7 +20,7 @@ const BULK_PING_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(crate) struct Connections {
-    /// The `client.toml` from which a new token or authority may come.
+    /// The `client.toml` from which a new token, authority or list of nodes may come.
     file: Option<PathBuf>,
     current: Mutex<Pools>,
 }
@@ -29,6 +30,8 @@ struct Pools {
     settings: ClientSettings,
     /// How often the settings have been replaced.
     generation: u64,
+    /// In a random order, so that clients spread over the nodes. There is at least one.
+    urls: Vec<String>,
     prompt: reqwest::Client,
     bulk: reqwest::Client,
 }
@@ -44,6 +47,16 @@ impl Connections {
 
     pub(crate) fn bulk(&self) -> reqwest::Client {
         self.current().bulk.clone()
+    }
+
+    pub(crate) fn node_count(&self) -> usize {
+        self.current().urls.len()
+    }
+
+    /// Indices wrap around, so one that was chosen from an older list still names a node.
+    pub(crate) fn url(&self, index: usize) -> String {
+        let urls = &self.current().urls;
+        urls[index % urls.len()].clone()
     }
 
     pub(crate) fn generation(&self) -> u64 {
@@ -70,8 +83,14 @@ impl Connections {
 
 impl Pools {
     fn new(settings: ClientSettings, generation: u64) -> Result<Pools, Error> {
+        if settings.nodes.is_empty() {
+            return Err(Error::Settings("no node is listed".into()));
+        }
+        let mut urls: Vec<String> =
+            settings.nodes.iter().map(|url| url.trim_end_matches('/').into()).collect();
+        urls.shuffle(&mut rand::rng());
         let (prompt, bulk) = (pool(&settings, PING_TIMEOUT)?, pool(&settings, BULK_PING_TIMEOUT)?);
-        Ok(Pools { settings, generation, prompt, bulk })
+        Ok(Pools { settings, generation, urls, prompt, bulk })
     }
 }
 

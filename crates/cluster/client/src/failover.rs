@@ -10,7 +10,6 @@ use contrail_api::{ApiError, ErrorCode};
 use contrail_settings::ClientSettings;
 use futures::FutureExt;
 use futures::future::select_ok;
-use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
@@ -42,7 +41,6 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Cheap to clone. Clones share connections and the choice of node.
 #[derive(Clone, Debug)]
 pub struct Client {
-    nodes: Arc<[Node]>,
     connections: Arc<Connections>,
     chosen: Arc<Mutex<Choice>>,
     retry_timeout: Duration,
@@ -65,28 +63,22 @@ enum Choice {
 impl Client {
     /// Connections are made when first used.
     pub fn new(settings: &ClientSettings) -> Result<Client, Error> {
-        Client::over(settings, Connections::new(settings, None)?)
+        Connections::new(settings, None).map(Client::over)
     }
 
     /// Like [`Client::new`], for the `settings` of `file`. Whenever its token is refused or no node
-    /// can be reached, it takes the token and the authority that the file then has.
+    /// can be reached, it takes the token, the authority and the nodes that the file then has.
     pub fn following(file: &Path, settings: &ClientSettings) -> Result<Client, Error> {
-        Client::over(settings, Connections::new(settings, Some(file.into()))?)
+        Connections::new(settings, Some(file.into())).map(Client::over)
     }
 
-    fn over(settings: &ClientSettings, connections: Connections) -> Result<Client, Error> {
-        if settings.nodes.is_empty() {
-            return Err(Error::Settings("no node is listed".into()));
-        }
-        let connections = Arc::new(connections);
-        let node = |url: &String| Node {
-            url: url.trim_end_matches('/').into(),
-            connections: connections.clone(),
-        };
-        let mut nodes: Vec<Node> = settings.nodes.iter().map(node).collect();
-        nodes.shuffle(&mut rand::rng());
-        let chosen = Arc::new(Mutex::new(Choice::Open(0)));
-        Ok(Client { nodes: nodes.into(), connections, chosen, retry_timeout: RETRY_TIMEOUT })
+    fn over(connections: Connections) -> Client {
+        let (connections, chosen) = (Arc::new(connections), Arc::new(Mutex::new(Choice::Open(0))));
+        Client { connections, chosen, retry_timeout: RETRY_TIMEOUT }
+    }
+
+    fn node(&self, index: usize) -> Node {
+        Node { url: self.connections.url(index), connections: self.connections.clone() }
     }
 
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Client {
@@ -95,7 +87,7 @@ impl Client {
 
     /// A client that starts at another node, so that parallel transfers do not all use one.
     pub fn spread(&self, lane: usize) -> Client {
-        let chosen = Arc::new(Mutex::new(Choice::Open(lane % self.nodes.len())));
+        let chosen = Arc::new(Mutex::new(Choice::Open(lane % self.connections.node_count())));
         Client { chosen, ..self.clone() }
     }
 
@@ -135,7 +127,7 @@ impl Client {
             let problem = match chosen {
                 Ok(index) => {
                     let (moves_before, was_answered) = (moves, AtomicBool::new(false));
-                    let attempt = attempt(build(&self.nodes[index]), &read, &was_answered);
+                    let attempt = attempt(build(&self.node(index)), &read, &was_answered);
                     let outcome = self.unless_overtaken(index, &mut moves, attempt).await;
                     silenced.retain(|&node| node != index);
                     silenced.extend((!was_answered.into_inner()).then_some(index));
@@ -159,7 +151,7 @@ impl Client {
                 }
                 Err(problem) => problem,
             };
-            // The nodes may have certificates from an authority that only the file knows yet.
+            // Only the file may know yet of the nodes' new authority, or of their new addresses.
             self.connections.renew(generation);
             if Instant::now() + pause >= deadline {
                 return Err(Error::Unreachable(problem));
@@ -196,7 +188,7 @@ impl Client {
         let winner = tokio::select! {
             biased;
             outcome = call => return outcome,
-            winner = rival, if self.nodes.len() > 1 => winner,
+            winner = rival, if self.connections.node_count() > 1 => winner,
         };
         *moves += 1;
         *self.chosen.lock().await = Choice::Working(winner);
@@ -213,13 +205,13 @@ impl Client {
 
     async fn choose_unless_stopped(&self, silenced: &[usize]) -> Result<usize, String> {
         let check = |&index: &usize| {
-            let request = self.nodes[index].stream("/healthz").timeout(CONNECT_TIMEOUT);
+            let request = self.node(index).stream("/healthz").timeout(CONNECT_TIMEOUT);
             async { request.send().await?.error_for_status() }.boxed()
         };
         if select_ok(silenced.iter().map(check)).await.is_ok() {
             return self.choose().await;
         }
-        let urls: Vec<&str> = silenced.iter().map(|&index| &*self.nodes[index].url).collect();
+        let urls: Vec<String> = silenced.iter().map(|&index| self.node(index).url).collect();
         Err(format!(
             "{} stopped answering while they had this request, so it is sent to no other node",
             urls.join(" and ")
@@ -232,7 +224,7 @@ impl Client {
             Choice::Working(index) => return Ok(index),
             Choice::Open(first) => first,
         };
-        *chosen = Choice::Open(first + self.nodes.len().min(RACE_ENTRANTS_MAX));
+        *chosen = Choice::Open(first + self.connections.node_count().min(RACE_ENTRANTS_MAX));
         let index = self.race(first, RACE_STAGGER).await?;
         *chosen = Choice::Working(index);
         Ok(index)
@@ -241,17 +233,17 @@ impl Client {
     /// Which node is the first to say that it is ready, of those from `first` on.
     async fn race(&self, first: usize, head_start: Duration) -> Result<usize, String> {
         let check = |place: usize| {
-            let index = (first + place) % self.nodes.len();
+            let index = (first + place) % self.connections.node_count();
             async move {
                 if let Some(rivals_before) = place.checked_sub(1) {
                     sleep(head_start + RACE_STAGGER * rivals_before as u32).await;
                 }
-                let request = self.nodes[index].stream("/readyz").timeout(CONNECT_TIMEOUT);
+                let request = self.node(index).stream("/readyz").timeout(CONNECT_TIMEOUT);
                 request.send().await?.error_for_status().map(|_| index)
             }
             .boxed()
         };
-        let entrants = (0..self.nodes.len().min(RACE_ENTRANTS_MAX)).map(check);
+        let entrants = (0..self.connections.node_count().min(RACE_ENTRANTS_MAX)).map(check);
         Ok(select_ok(entrants).await.map_err(describe)?.0)
     }
 }

@@ -172,18 +172,14 @@ async fn is_found_by_label_and_time(site: &Site, last: &Value) {
         listed.contains("incident  service=routing  (held)  (growing or cut short)"),
         "{listed}"
     );
-    // A change first enters any length that the killed recorder stored but never saw acknowledged.
-    let newest =
-        info(site, "incident").await["last_time"].as_str().unwrap().parse::<i128>().unwrap();
-    assert!(newest >= time);
     let fitting = async |labels: &str, from: i128| {
         let (labels, from) = (Some(labels.into()), Some((from as u64).into()));
         let filter = contrail_api::RecordingFilter { labels, from, ..Default::default() };
         site.client.recordings_that_fit(&filter).await.unwrap().len()
     };
-    assert_eq!(fitting("service=routing", newest).await, 1);
+    assert_eq!(fitting("service=routing", time).await, 1);
     assert_eq!(
-        fitting("service=routing", newest + 1).await + fitting("host=routing-7", time).await,
+        fitting("service=routing", time + 1).await + fitting("host=routing-7", time).await,
         0
     );
     assert!(!site.run("recordings delete incident", "").await.status.success());
@@ -250,4 +246,22 @@ async fn reads_and_queries_of_a_run_are_still_found_once_it_has_grown() {
     assert!(shows_read("routing").await);
     site.ok("recordings delete routing", "").await;
     assert!(shows_read(&last).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recorder_takes_up_a_new_list_of_nodes() {
+    let (site, folder) = (Site::start(2).await, tempfile::tempdir().unwrap());
+    let hand_over = |node| {
+        contrail_settings::write(&folder.path().join("own.toml"), &site.settings_for(node)).unwrap()
+    };
+    hand_over(0);
+    let mut recorder =
+        Recorder::start(&site, folder.path(), "--upload day --cluster own.toml").await;
+    recorder.talk(1).await;
+    recorder.is_saved(&site, "day").await;
+
+    site.on(&["node-0"], TestCluster::kill);
+    hand_over(1);
+    recorder.talk(1).await;
+    recorder.is_saved(&site, "day").await;
 }
