@@ -190,6 +190,10 @@ impl Traffic for Bridge {
         Ok(Some(Received { bytes, channel: self.channel, time }))
     }
 
+    fn can_fall_silent(&self) -> bool {
+        true
+    }
+
     fn wait_until(&mut self, deadline: Instant) -> bool {
         self.fill(Some(deadline)) || Instant::now() < deadline
     }

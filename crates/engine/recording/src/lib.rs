@@ -51,6 +51,8 @@ pub use recording::Recording;
 pub use replay::Replay;
 pub use search::Search;
 pub use storage::{InBulk, create_folder, existing_folder};
-pub use traffic::{Message, Messages, Traffic, TrafficError, TrafficReader, TrafficWriter};
+pub use traffic::{
+    Message, Messages, PipedTraffic, Traffic, TrafficError, TrafficReader, TrafficWriter,
+};
 pub use verify::Check;
 pub use whole::WholeObjects;

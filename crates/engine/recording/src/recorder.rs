@@ -71,7 +71,7 @@ struct Recorder<'a> {
     schedule: Schedule,
     output_hasher: mpsc::SyncSender<HashWork>,
     is_continuous: bool,
-    /// Set if the host's clock decides on checkpoints, and not the run's.
+    /// Set if the host's clock decides on checkpoints.
     host_span: Option<Duration>,
 }
 
@@ -101,8 +101,10 @@ pub fn record(
 /// is cut short. So a failure leaves the last of those.
 ///
 /// A store that fails is tried again for twenty minutes, and the guest runs on until 1 GiB waits for
-/// it. If it refuses the token, those minutes begin only once the guest waits. With live traffic, a span of time is measured by the host's clock, so that a guest that has
-/// fallen idle is saved too.
+/// it. If it refuses the token, those minutes begin only once the guest waits.
+///
+/// With live or piped traffic, a span of time is measured by the host's clock, so that a guest that
+/// has fallen idle is saved too.
 pub fn record_continuously(
     store: Arc<dyn ObjectStore>,
     elf: &[u8],
@@ -135,6 +137,10 @@ fn record_with(
             if is_continuous && traffic.real_time().is_some() =>
         {
             (Options::checkpoint_every(max_instructions).cadence, Some(span))
+        }
+        // Its messages carry their own times, which stand still during a silence.
+        Cadence::Time { span, .. } if is_continuous && traffic.can_fall_silent() => {
+            (options.cadence, Some(span))
         }
         cadence => (cadence, None),
     };

@@ -1,11 +1,15 @@
 //! Traffic: the messages that a guest receives, from a file, a generator or live connections.
 
+mod pipe;
+
 use std::{
     fmt,
     io::{self, BufRead, BufReader, BufWriter, Read, Write},
 };
 
 use contrail_machine::{Channel, Cpu, RANDOM_CHANNEL, Received, Time};
+
+pub use pipe::PipedTraffic;
 
 const MAGIC: &[u8; 8] = b"TRAFFIC1";
 const HEADER_SIZE: usize = 16;
@@ -16,6 +20,11 @@ pub trait Traffic {
     /// From 1 to `capacity` bytes of the oldest waiting message, or `None` once none is left.
     /// Times must never decrease, and channels must be below those of the clock and random bytes.
     fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError>;
+
+    /// Whether a `receive` can be kept waiting for long.
+    fn can_fall_silent(&self) -> bool {
+        false
+    }
 
     /// Live traffic may keep a `receive` waiting. This waits in its place, and returns false if it
     /// would still wait at `deadline`.
@@ -190,12 +199,12 @@ impl<R: Read> TrafficReader<R> {
         if self.buffer.is_empty() {
             return Ok(false);
         }
-        let Ok(header) = self.buffer[..].try_into().map(u128::from_le_bytes) else {
+        let Ok((time, channel, len)) = self.buffer[..].try_into().map(parse_header) else {
             self.sequence.step();
             return Err(self.sequence.malformed("is cut short in its header"));
         };
-        (self.channel, self.unread) = (Channel((header >> 64) as u32), (header >> 96) as u32);
-        self.sequence.admit(Time(header as u64), self.channel, self.unread as usize)?;
+        (self.channel, self.unread) = (channel, len);
+        self.sequence.admit(time, channel, len as usize)?;
         Ok(true)
     }
 
@@ -215,6 +224,12 @@ impl<R: Read> TrafficReader<R> {
         }
         Ok(())
     }
+}
+
+/// A message's time, channel and length.
+fn parse_header(bytes: [u8; HEADER_SIZE]) -> (Time, Channel, u32) {
+    let header = u128::from_le_bytes(bytes);
+    (Time(header as u64), Channel((header >> 64) as u32), (header >> 96) as u32)
 }
 
 impl<R: Read> Traffic for TrafficReader<R> {

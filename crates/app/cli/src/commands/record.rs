@@ -14,8 +14,8 @@ use bytesize::ByteSize;
 use contrail_api::NewUpload;
 use contrail_live::{Bridge, Endpoints, FIRST_CHANNEL};
 use contrail_recording::{
-    Cadence, Ending, Error, Listener, Notice, Options, Progress, Traffic, TrafficReader,
-    record_continuously,
+    Cadence, Ending, Error, Listener, Notice, Options, PipedTraffic, Progress, Traffic,
+    TrafficError, TrafficReader, record_continuously,
 };
 use indicatif::{HumanCount, ProgressBar};
 
@@ -93,8 +93,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         None => {
             let (file, size) = open(&path).with_context(|| reading(&path)).map_err(bad_input)?;
             let bar = progress::bar("recording", size);
-            let traffic = TrafficReader::new(bar.wrap_read(file));
-            (Box::new(traffic.with_context(|| reading(&path)).map_err(bad_input)?), bar)
+            let traffic = traffic_of(bar.wrap_read(file), continuous && size.is_none());
+            (traffic.with_context(|| reading(&path)).map_err(bad_input)?, bar)
         }
     };
 
@@ -128,13 +128,23 @@ fn listen(address: &str) -> anyhow::Result<TcpListener> {
 }
 
 /// The traffic, and its size if that is known.
-fn open(path: &Path) -> io::Result<(Box<dyn Read>, Option<u64>)> {
+fn open(path: &Path) -> io::Result<(Box<dyn Read + Send>, Option<u64>)> {
     if path == "-" {
         return Ok((Box::new(io::stdin()), None));
     }
     let file = File::open(path)?;
     let metadata = file.metadata()?;
     Ok((Box::new(file), metadata.is_file().then_some(metadata.len())))
+}
+
+fn traffic_of(
+    file: impl Read + Send + 'static,
+    watches_for_silence: bool,
+) -> Result<Box<dyn Traffic>, TrafficError> {
+    Ok(match watches_for_silence {
+        true => Box::new(PipedTraffic::new(file)?),
+        false => Box::new(TrafficReader::new(file)?),
+    })
 }
 
 impl Destination {

@@ -11,7 +11,10 @@ use std::{
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::Folder;
+use crate::{
+    harness::Folder,
+    questions::{RECORD, built},
+};
 
 /// `contrail record guest.elf --listen`. It is killed if it is dropped before it is stopped.
 pub(crate) struct Recorder {
@@ -150,4 +153,25 @@ fn an_address_that_cannot_be_listened_on_is_bad_input() {
         2,
         &["cannot listen on 7000"],
     );
+}
+
+#[test]
+fn a_piped_run_is_saved_while_its_pipe_is_silent() {
+    /// After the first message, within the second's header, and within its bytes.
+    const CUTS: [usize; 3] = [28, 36, 46];
+    let folder = built("int main(void) {}", &[(1, 7, "ping"), (1, 7, "pong")]);
+    folder.write("shop.elf", contrail_testkit::echo_elf(8));
+    let facts = |rec| folder.json(&format!("contrail info {rec} --json"))["output_sha256"].take();
+    folder.ok(&format!("{RECORD} plain"));
+    for cut in CUTS {
+        folder.ok(&format!(
+            r#"saved() {{ contrail info {cut} --json 2>/dev/null | grep '"outputs": *1,' >/dev/null; }}
+            {{
+                head -c {cut} traffic.bin
+                until saved; do [ $SECONDS -lt 300 ] || exit 9; sleep 0.05; done
+                tail -c +$(({cut} + 1)) traffic.bin
+            }} | contrail record shop.elf --traffic - --continuous --checkpoint-every 50ms --out {cut}"#
+        ));
+        assert_eq!(facts(cut.to_string()), facts("plain".into()));
+    }
 }

@@ -1,0 +1,11 @@
+# L60. A continuous recorder saved nothing while its pipe was silent
+
+**Seen.** With `--traffic - --continuous`, all since the last checkpoint stayed in memory for as long as no further message came, and was lost if the recorder was killed.
+
+**Cause.** Only the messages' own times brought a checkpoint, and the guest's thread waited in a plain read.
+
+**Fix.** `PipedTraffic` reads on a thread, so the recorder can stop waiting when a span has passed on the host's clock, also within a message. It then takes a checkpoint, as it does for live traffic.
+
+**Test.** `a_piped_run_is_saved_while_its_pipe_is_silent`.
+
+**Cost.** The checkpoints of such a run, and so its ID, can depend on timing. Its events do not. Up to 16 MiB of a message is read ahead. A cadence in instructions is still kept exactly.
