@@ -12,6 +12,7 @@ mod executor;
 mod exit;
 mod files;
 mod found;
+mod incident_folder;
 mod influence;
 mod listing;
 mod local;

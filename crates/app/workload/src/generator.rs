@@ -43,6 +43,11 @@ impl<W: Write> Generator<W> {
         self.planter.incidents()
     }
 
+    /// Of all the incidents that the run can come to have.
+    pub fn incident_names(&self) -> impl Iterator<Item = &'static str> + use<W> {
+        self.clients.plots().iter().map(|plot| plot.name)
+    }
+
     /// Puts the next message in the outbox, unless the traffic has ended.
     fn compose(&mut self, cpu: &Cpu) -> Option<(Time, Channel)> {
         // The day starts with the first message, however long the guest took to ask for it.

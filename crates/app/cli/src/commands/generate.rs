@@ -1,23 +1,19 @@
 //! `contrail generate`
 
-use std::{
-    fs::File,
-    path::{Path, PathBuf},
-};
+use std::{fs::File, path::PathBuf};
 
 use anyhow::Context;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use contrail_machine::{Cpu, InstructionCount, Received};
-use contrail_query::canonical_text;
 use contrail_recording::{Cadence, Options, Traffic, TrafficError};
-use contrail_workload::{Generator, Guest, Incident, Workload};
+use contrail_workload::{Generator, Guest, Workload};
 use indicatif::ProgressBar;
 
 use super::record::Destination;
 use crate::{
     exit::bad_input,
-    files::{self, Draft, NewFolders, writing},
-    progress, values,
+    files::{Draft, NewFolders, writing},
+    incident_folder, progress, values,
 };
 
 /// Moving the bar reads the clock, which is too slow to do for every message.
@@ -68,28 +64,19 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     let bar = progress::bar("generating", Some(instructions));
     let mut traffic = Metered { generator: Generator::new(workload, copy)?, bar: &bar, shown: 0 };
+    if let Some(folder) = &incidents {
+        incident_folder::check(folder, traffic.generator.incident_names())?;
+    }
     arguments.destination.record(guest.elf(), &mut traffic, &options, &bar).await?;
     draft.map(Draft::publish).transpose()?;
     made.into_iter().for_each(NewFolders::keep);
-    incidents.map_or(Ok(()), |folder| save(&traffic.generator.incidents(), &folder))
+    incidents
+        .map_or(Ok(()), |folder| incident_folder::save(&folder, &traffic.generator.incidents()))
 }
 
 pub(super) fn guest_parser() -> impl TypedValueParser<Value = Guest> {
     let names = Guest::ALL.map(|guest| PossibleValue::new(guest.name()).help(guest.description()));
     PossibleValuesParser::new(names).try_map(|name| name.parse::<Guest>())
-}
-
-fn save(incidents: &[Incident], folder: &Path) -> anyhow::Result<()> {
-    for Incident { name, story, query, answer } in incidents {
-        for (ending, text) in [
-            ("query.json", query.to_json() + "\n"),
-            ("answer", canonical_text(answer)),
-            ("txt", format!("{story}\n")),
-        ] {
-            files::write(&folder.join(format!("{name}.{ending}")), text.as_bytes())?;
-        }
-    }
-    Ok(())
 }
 
 impl Traffic for Metered<'_> {

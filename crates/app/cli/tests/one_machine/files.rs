@@ -66,3 +66,16 @@ fn a_file_that_is_replaced_keeps_its_links_and_its_permissions() {
     let appended = "echo first >log; contrail guest routing --out /dev/fd/1 >>log; head -n 1 log";
     assert_eq!(folder.ok(appended), "first\n");
 }
+
+#[test]
+fn incidents_replace_only_files_that_are_as_they_were_saved() {
+    let folder = Folder::new();
+    let generate = "contrail generate routing --instructions 1e6 --incidents .";
+    folder.write("leaked-card.txt", "my notes");
+    folder.fails(&format!("{generate} --out a"), BAD_INPUT, &["leaked-card.txt"]);
+    assert_eq!(folder.ok("ls -A; cat *"), "leaked-card.txt\nmy notes");
+
+    folder.ok(&format!("rm * && {generate} --out a && {generate} --seed 8 --out b"));
+    folder.ok("echo >>leaked-card.query.json");
+    folder.fails(&format!("{generate} --out c"), BAD_INPUT, &["leaked-card.query.json"]);
+}
