@@ -4,8 +4,8 @@
 
 **Cause.** Each shard took the number of ranges from its own `--jobs`. With several shards, any folder was accepted.
 
-**Fix.** The number of ranges follows from the number of shards alone. A folder must be empty, or be marked with the same query, format, shards and ranges. The mark is made in one step that fails if there is one.
+**Fix.** Which rows a shard has follows from the number of shards alone; `--ranges` only cuts its share further. A folder must be empty, or be marked with the same query, format, shards and ranges. The mark is made in one step that fails if there is one.
 
 **Test.** `shards_of_an_answer_agree_or_are_refused`.
 
-**Cost.** A shard reads at most 16 ranges at once unless `--ranges` is given. A folder has one hidden file more. Shards that are given different `--ranges` and share no folder cannot be checked; `--json` shows each range.
+**Cost.** A shard has at least 16 ranges, and no more unless `--ranges` is given. A folder has one hidden file more.

@@ -28,7 +28,7 @@ pub use number::Big;
 pub use queries::{
     AnswerSummary, COMPACT_ROWS, EpochList, EpochProgress, Held, IDEMPOTENCY_KEY, JobKind, JsonRow,
     NOTE_MARK, NewQuery, Note, Progress, QueryFilter, QueryPage, QueryState, QueryStatus,
-    RangeList, RangesRequest, ResultsFormat, ResultsRequest, SinkRange, Warmth,
+    RANGES_MAX, RangeList, RangesRequest, ResultsFormat, ResultsRequest, SinkRange, Warmth,
 };
 pub use recordings::{
     ClaimChange, ClaimChoice, Heartbeat, NewUpload, Readers, Rebuild, RecordingFilter,

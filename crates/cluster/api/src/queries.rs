@@ -160,6 +160,9 @@ pub struct AnswerSummary {
     pub on_demand: bool,
 }
 
+/// The most ranges that an answer is divided into.
+pub const RANGES_MAX: u32 = 4096;
+
 /// Some of an answer's rows. An absent end is open.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SinkRange {

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
-use contrail_api::{AnswerSummary, Big, QueryStatus, SinkRange};
+use contrail_api::{AnswerSummary, Big, QueryStatus, RANGES_MAX, SinkRange};
 use contrail_client::{Client, Piece};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -40,10 +40,10 @@ pub(crate) struct Arguments {
     /// How many ranges to read at once; each counts in your share as a query does
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     jobs: u32,
-    /// How many ranges to divide the answer into [default: twice --jobs, or 16 for each shard]
+    /// How many ranges to divide the answer into [default: twice --jobs]. Shards have 16 each, and this only cuts those further
     #[arg(long, value_name = "N")]
     ranges: Option<u32>,
-    /// Read only every Nth range, from the Ith on
+    /// Read only the Ith of N shares of the answer
     #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = shard)]
     shard: (u32, u32),
     /// Write a file for each range into this folder; without it the rows are only counted and hashed
@@ -65,7 +65,17 @@ struct Division<'a> {
     query: &'a str,
     format: &'a str,
     shards: u32,
-    ranges: &'a [SinkRange],
+    parts: &'a [Part],
+}
+
+/// One range of the answer, and whose it is.
+#[derive(Debug, Serialize)]
+struct Part {
+    number: usize,
+    shard: u32,
+    /// Its file's name, without the extension. The names of all parts sort as their ranges do.
+    stem: String,
+    range: SinkRange,
 }
 
 /// All of it is exact, and about canonical text.
@@ -95,28 +105,23 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let summary = await_answer(&client, &query).await?;
     eprintln!("The answer has {}.", remote::describe_answer(&summary));
     let began = Instant::now();
-    let usual = match shards {
-        1 => jobs.saturating_mul(2),
-        _ => shards.saturating_mul(RANGES_PER_SHARD),
-    };
-    let all = client.ranges(&query, ranges.unwrap_or(usual)).await?;
-    let own = all.iter().copied().enumerate().skip(shard as usize - 1).step_by(shards as usize);
-    let own: Vec<_> = own.collect();
+    let mut parts = divide(&client, &query, jobs, ranges, shards).await?;
     if let Some(folder) = &out {
-        Division { query: &query, format: format.extension(), shards, ranges: &all }
+        Division { query: &query, format: format.extension(), shards, parts: &parts }
             .claim(folder)
             .with_context(|| format!("cannot use {}", folder.display()))
             .map_err(bad_input)?;
     }
+    parts.retain(|part| part.shard == shard);
 
-    let bar = progress::bar("expanding", Some(own.len() as u64));
-    let start = |(lane, (number, range)): (usize, (usize, SinkRange))| {
-        let name = format!("part-{number:05}.{}", format.extension());
+    let bar = progress::bar("expanding", Some(parts.len() as u64));
+    let start = |(lane, Part { number, stem, range, .. })| {
+        let name = format!("{stem}.{}", format.extension());
         let form = out.as_ref().map(|folder| Form::of_file(format, folder.join(name)));
         let reading = read_range(client.spread(lane), query.clone(), number, range, form);
         async { AbortOnDropHandle::new(tokio::spawn(reading)).await? }
     };
-    let reads = stream::iter(own).enumerate().map(start).buffer_unordered(jobs as usize);
+    let reads = stream::iter(parts).enumerate().map(start).buffer_unordered(jobs as usize);
     let mut ranges: Vec<RangeReport> = reads.inspect_ok(|_| bar.inc(1)).try_collect().await?;
     drop(bar);
     ranges.sort_by_key(|range| range.number);
@@ -135,6 +140,44 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (rows, size) = (words::counted(rows.0, "row"), ByteSize(bytes.0));
     let ranges = words::counted(ranges.len() as u64, "range");
     output::line(format!("{rows}, {size}, in {ranges} and {seconds:.1} s"))
+}
+
+/// Which rows are a shard's follows from the number of shards alone. `ranges` only cuts them further.
+async fn divide(
+    client: &Client,
+    query: &str,
+    jobs: u32,
+    ranges: Option<u32>,
+    shards: u32,
+) -> anyhow::Result<Vec<Part>> {
+    let (count, further) = match shards {
+        1 => (ranges.unwrap_or(jobs.saturating_mul(2)), None),
+        _ => (shards.saturating_mul(RANGES_PER_SHARD).min(RANGES_MAX), ranges),
+    };
+    let cuts: Vec<Big> = match further {
+        Some(count) => {
+            client.ranges(query, count).await?.iter().filter_map(|range| range.through).collect()
+        }
+        None => Vec::new(),
+    };
+    let mut parts = Vec::new();
+    for (index, share) in (0..).zip(client.ranges(query, count).await?) {
+        let is_inside = |cut: &&Big| {
+            share.after.is_none_or(|after| after.0 < cut.0)
+                && share.through.is_none_or(|through| cut.0 < through.0)
+        };
+        let ends = cuts.iter().filter(is_inside).copied().map(Some).chain([share.through]);
+        let mut after = share.after;
+        for (piece, through) in ends.enumerate() {
+            let stem = match further {
+                Some(_) => format!("part-{index:05}-{piece:05}"),
+                None => format!("part-{index:05}"),
+            };
+            let range = SinkRange { after: std::mem::replace(&mut after, through), through };
+            parts.push(Part { number: parts.len(), shard: index % shards + 1, stem, range });
+        }
+    }
+    Ok(parts)
 }
 
 async fn await_answer(client: &Client, id: &str) -> anyhow::Result<AnswerSummary> {

@@ -111,6 +111,17 @@ async fn shards_of_an_answer_agree_or_are_refused() {
     }
     assert_eq!(expand(format!("{id} --shard 2/2")).await, Some(0));
     assert!(parts(folder.path()) == expected);
+
+    // Shards on machines of their own, whose files are gathered afterwards.
+    let gathered = tempfile::tempdir().unwrap();
+    for options in ["1/3 --ranges 5", "2/3", "3/3 --ranges 70"] {
+        let own = tempfile::tempdir().unwrap();
+        site.ok(&format!("expand {id} --shard {options} --out {}", own.path().display()), "").await;
+        for file in own.path().read_dir().unwrap().map(Result::unwrap) {
+            std::fs::copy(file.path(), gathered.path().join(file.file_name())).unwrap();
+        }
+    }
+    assert!(parts(gathered.path()) == expected, "shards with other --ranges lost or repeated rows");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,8 +11,8 @@ use axum::{Extension, Json};
 use contrail_answers::{Compactor, JsonRows, RowsThrough};
 use contrail_api::{
     ApiError, Big, COMPACT_ROWS, EpochList, ErrorCode, IDEMPOTENCY_KEY, JsonRow, NOTE_MARK,
-    NewQuery, Note, QueryFilter, QueryPage, QueryStatus, RangeList, RangesRequest, ResultsFormat,
-    ResultsRequest, SinkRange,
+    NewQuery, Note, QueryFilter, QueryPage, QueryStatus, RANGES_MAX, RangeList, RangesRequest,
+    ResultsFormat, ResultsRequest, SinkRange,
 };
 use contrail_engine::QueryId;
 use contrail_peers::Piece;
@@ -28,7 +28,6 @@ use crate::queries::{PAGE_MEMORY_BYTES, unknown_query};
 use crate::service::{PieceSource, Pieces, Service};
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
-const RANGES_MAX: u32 = 4096;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(450);
 
 /// One response's body.
