@@ -130,6 +130,9 @@ impl Catalog {
         let has_ended = folder.recording.is_some_and(|id| folder.ends_at(id));
         let restored = if has_ended { Ok(None) } else { self.restore(name).await };
         self.restore_lengths(name).await?;
+        if folder.doubtful_date().is_some() {
+            self.mend_date(name).await?;
+        }
         restored
     }
 

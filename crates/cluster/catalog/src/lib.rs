@@ -44,6 +44,7 @@ mod checking;
 mod choosing;
 mod cleaning;
 mod copies;
+mod dating;
 mod deleting;
 mod derived;
 mod error;

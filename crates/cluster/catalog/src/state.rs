@@ -97,6 +97,9 @@ pub(crate) struct Folder {
     /// Whether the upload was resumed, and so has chunks that may have been damaged meanwhile.
     #[serde(default)]
     pub(crate) has_old_chunks: bool,
+    /// Unset in the folders of version 0.1.0: see [`Catalog::mend_date`].
+    #[serde(default)]
+    pub(crate) is_dated: bool,
     /// The catalog's clock when the cleaner first saw the latest acknowledgement or heartbeat.
     pub(crate) aging_since: Option<u64>,
 }
@@ -290,6 +293,7 @@ impl Folder {
             newest: None,
             has_grown: false,
             has_old_chunks: false,
+            is_dated: true,
             aging_since: None,
         }
     }

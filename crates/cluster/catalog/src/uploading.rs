@@ -1,7 +1,6 @@
 //! From the first chunk to the acknowledgement.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -9,7 +8,6 @@ use contrail_recording::{Chunk, ChunkHash, Manifest, RecordingId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
 use tokio::sync::Semaphore;
 
 use crate::growing::{OtherManifests, new_chunks};
@@ -475,29 +473,6 @@ impl Catalog {
         changes.push(own.replace(&saved));
         let is_saved = self.change(conditions, changes).await?;
         Ok(saved.entry(upload).filter(|_| is_saved))
-    }
-
-    /// The length of `contents` with its true span of time, which may take a chunk of the folder.
-    pub(crate) async fn dated_length(
-        &self,
-        upload: UploadId,
-        folder: &Folder,
-        contents: &Contents,
-    ) -> Result<Length, Error> {
-        let length = contents.length();
-        let Some((0, last)) = length.times else { return Ok(length) };
-        if let Some((first @ 1.., _)) = folder.newest.as_ref().and_then(|newest| newest.times) {
-            return Ok(Length { times: Some((first, last)), ..length });
-        }
-        let store = Arc::new(PrefixStore::new(self.store.clone(), upload.folder()));
-        match contents.manifest.time_span(store).await {
-            Ok(span) => Ok(Length { times: span.map(|(first, last)| (first.0, last.0)), ..length }),
-            Err(error) if error.is_transient() => {
-                Err(object_store::Error::Generic { store: "catalog", source: error.into() }.into())
-            }
-            // A forged index fails the queries that read it, and not its upload.
-            Err(_) => Ok(length),
-        }
     }
 
     /// Checks that the user may add to the folder, and notes that the upload is alive.

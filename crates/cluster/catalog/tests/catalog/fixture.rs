@@ -14,7 +14,7 @@ use contrail_recording::{
     TrafficReader, record_continuously,
 };
 use contrail_settings::Durability;
-use contrail_testkit::{Guest, echo_elf, padded_echo_elf};
+use contrail_testkit::{Guest, conformance, echo_elf, padded_echo_elf};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -124,6 +124,17 @@ impl Sample {
         let traffic = &mut TrafficReader::new(&guest.traffic[..]).unwrap();
         let go_on = &mut |_| ControlFlow::Continue(());
         contrail_recording::record(store.clone(), &guest.elf, traffic, options, go_on).unwrap();
+        Sample::of(&store)
+    }
+
+    /// A run that reads the clock before its one message, which comes at `time`.
+    pub(crate) fn early_riser(time: u64) -> Sample {
+        let case = conformance::cases().into_iter().find(|case| case.name == "calls").unwrap();
+        let message = Message { time: Time(time), channel: Channel(1), bytes: vec![0; 8] };
+        let (traffic, go_on) = (&mut Messages::new([message]), &mut |_| ControlFlow::Continue(()));
+        let (store, options) = (Arc::new(InMemory::new()), Options::default());
+        contrail_recording::record(store.clone(), &case.guest.elf, traffic, &options, go_on)
+            .unwrap();
         Sample::of(&store)
     }
 

@@ -2,6 +2,7 @@
 //! it; the program's own tests use Ceph.
 
 mod claims;
+mod dating;
 mod fixture;
 mod growing;
 mod hesitant;
