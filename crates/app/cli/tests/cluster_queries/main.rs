@@ -19,6 +19,7 @@ mod harness;
 mod links;
 mod on_demand;
 mod rotation;
+mod same_answers;
 mod stalls;
 mod stored_answers;
 mod strangers;
