@@ -8,13 +8,15 @@ use std::{
     collections::HashMap,
     fs::{self, File},
     io,
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::SystemTime,
 };
 
 use bytes::Bytes;
@@ -53,8 +55,15 @@ pub(crate) struct Files {
 #[derive(Clone, Debug)]
 pub(crate) struct Entry {
     place: Place,
-    /// Its time of modification when it was written or last verified.
-    trusted_at: Option<SystemTime>,
+    /// As it was when it was written or last verified.
+    trusted_at: Option<Stamp>,
+}
+
+/// Changes whenever a file is changed or replaced. A time of modification would not do: anybody can set that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Stamp {
+    inode: u64,
+    changed_at: (i64, i64),
 }
 
 #[derive(Clone, Debug)]
@@ -191,10 +200,11 @@ impl Files {
         hash: u128,
         summary: Option<(Series, Span)>,
     ) -> Stored {
-        let trusted_at = modified(&file);
         let name = |(series, span)| summary_names::name(series, span, hash, self.trust);
         let name = summary.filter(|_| self.keeps_summaries).map(name);
-        let place = match name.map(|name| self.folder().join(name)).filter(|it| link(&file, it)) {
+        let cached = name.map(|name| self.folder().join(name)).filter(|it| link(&file, it));
+        let trusted_at = stamp(&file);
+        let place = match cached {
             Some(path) => Place::Cached(path),
             None => Place::Temporary(Arc::new(self.hold(file))),
         };
@@ -221,12 +231,12 @@ impl Files {
             Place::Cached(path) => File::open(path),
         };
         let file = file.ok()?;
-        let is_trusted = trusted_at.is_some() && trusted_at == modified(&file);
+        let is_trusted = trusted_at.is_some() && trusted_at == stamp(&file);
         Some((file, is_trusted))
     }
 
     pub(crate) fn trust(&self, id: BlobId) {
-        let trusted_at = self.get(id).and_then(|(file, _)| modified(&file));
+        let trusted_at = self.get(id).and_then(|(file, _)| stamp(&file));
         lock(&self.entries).entry(id).and_modify(|entry| entry.trusted_at = trusted_at);
     }
 
@@ -319,13 +329,16 @@ fn descriptor_path(file: &File) -> String {
     format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 
-fn modified(file: &File) -> Option<SystemTime> {
-    file.metadata().ok()?.modified().ok()
+fn stamp(file: &File) -> Option<Stamp> {
+    let found = file.metadata().ok()?;
+    Some(Stamp { inode: found.ino(), changed_at: (found.ctime(), found.ctime_nsec()) })
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+
+    use contrail_query::Policy;
 
     use super::*;
 
@@ -340,5 +353,21 @@ mod tests {
         let held = files.hold(unlinked);
         assert!(matches!(held, Temporary::Named(_)));
         assert_eq!(io::read_to_string(held.open().unwrap()).unwrap(), "text");
+    }
+
+    /// Whoever else can write to the cache can do that while a query runs.
+    #[test]
+    fn a_summary_that_is_replaced_is_verified_though_its_time_of_modification_is_the_same() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = Files::open(NodeId(0), Some(folder.path()), Trust::AnyWriter).unwrap();
+        let summary = (Series::of_outputs([0; 32], Policy::Data), Span::new(0, 1));
+        let id = files.keep(files.create().unwrap(), 0, 0, Some(summary)).id;
+        let (file, is_trusted) = files.get(id).unwrap();
+        assert!(is_trusted);
+        let Place::Cached(path) = lock(&files.entries)[&id].place.clone() else { return };
+        let forged = tempfile::NamedTempFile::new_in(folder.path()).unwrap();
+        forged.as_file().set_modified(file.metadata().unwrap().modified().unwrap()).unwrap();
+        forged.persist(path).unwrap();
+        assert!(!files.get(id).unwrap().1);
     }
 }
