@@ -7,4 +7,4 @@ A writer that finds no room for 30 s lets its query go, since its job may hold w
 
 **Test.** `cluster/answers/src/tests.rs` `a_writer_pays_before_it_holds_much_and_until_its_answer_is_stored`.
 
-**Cost.** A node of 4 GiB writes ten large answers at once, five for one user, and one of 24 GiB 32. Others wait. Large nodes lend half as many spare parts as before.
+**Cost.** A node of 4 GiB writes ten large answers at once, five for one user, and one of 24 GiB 32. Others wait, but see [Q42](q42-quick-query-waits-for-writers.md). Large nodes lend half as many spare parts as before.

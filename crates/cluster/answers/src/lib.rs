@@ -102,6 +102,11 @@ impl Answer {
         Reader::new(self.clone(), entries[..passed].last().map_or(0, |mark| mark.offset))
     }
 
+    /// Starts at a [`Reader::offset`], which may be within a row.
+    pub fn read_at(&self, offset: u64) -> Reader {
+        Reader::new(self.clone(), offset)
+    }
+
     /// The sinks of a finished answer's first and last rows, if it has rows. It may fetch one part.
     pub async fn first_and_last_sinks(&self) -> Result<Option<(u64, u64)>, Error> {
         let (first, last_entry, tail, last_part) = {

@@ -63,6 +63,11 @@ impl Reader {
         Reader { memory: Some(memory), ..self }
     }
 
+    /// After an error, this lies in the part that could not be read.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
     /// The next bytes, which need not end with a row; `None` only at the end of the whole answer.
     /// Dropping the future loses nothing. After an error the reader must be dropped.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {

@@ -182,6 +182,10 @@ impl Writer {
         Ok(self.text.borrow().index.encode())
     }
 
+    pub fn is_stored(&self) -> bool {
+        self.is_stored
+    }
+
     /// Whether the store may have parts of an answer that this writer has not finished storing.
     pub fn has_loose_parts(&self) -> bool {
         !self.is_stored && !self.text.borrow().index.hashes.is_empty()

@@ -51,10 +51,11 @@ pub(crate) struct Quotas {
     pub(crate) bodies: FairPool,
     /// The bytes of entries that are not in the store yet.
     pub(crate) audit_entries: FairPool,
+    /// The bytes of answers on their way to the store.
+    pub(crate) answer_writers: FairPool,
     /// The three pools of a results stream are apart, so that no stream waits for what it holds.
     streams: FairPool,
     answer_parts: FairPool,
-    answer_writers: FairPool,
     long_rows: FairPool,
 }
 
@@ -127,10 +128,6 @@ impl Quotas {
         RowMemory(self.long_rows.empty_permit(user))
     }
 
-    pub(crate) fn answer_writers_for(&self, user: &str) -> Arc<dyn PartMemory> {
-        Arc::new(self.answer_writers.empty_permit(user))
-    }
-
     pub(crate) fn answer_parts_for(&self, user: &str) -> Arc<dyn PartMemory> {
         Arc::new(self.answer_parts.empty_permit(user))
     }
@@ -140,6 +137,10 @@ impl FairPool {
     fn new(name: &'static str, capacity: u64) -> FairPool {
         let (usage, released) = Default::default();
         FairPool(Arc::new(PoolState { name, capacity, usage, released }))
+    }
+
+    pub(crate) fn free(&self) -> u64 {
+        self.0.capacity - self.0.usage.lock().unwrap().total
     }
 
     pub(crate) fn empty_permit(&self, user: &str) -> Permit {

@@ -2,6 +2,9 @@
 
 use contrail_api::{ErrorCode, QueryState};
 use contrail_launcher::testing::TestCluster;
+use contrail_machine::{Channel, Time};
+use contrail_query::Query;
+use contrail_recording::{Message, Messages};
 use contrail_settings::{Limits, NodeSettings, SPACE_REPORTS_PREFIX};
 use contrail_store::Gateways;
 use futures::TryStreamExt;
@@ -131,6 +134,43 @@ async fn a_full_store_gets_no_answer_promised_but_a_lost_one_is_still_read() {
     for _ in 0..3 {
         assert_answer(&client, &lost, &expected).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_part_that_is_lost_within_a_long_row_is_computed_again_or_reported() {
+    const ADDENDS: u64 = 350_000;
+    let mut bench = Bench::start(Limits::default()).await;
+    // The guest skips each message's fifth byte, so a row has a run for each, and fills a part.
+    let message = |time| {
+        let bytes = vec![0; if time < ADDENDS { 5 } else { 1 }];
+        Message { time: Time(time), channel: Channel(1), bytes }
+    };
+    let (elf, mut traffic) =
+        (contrail_testkit::tally_elf(), Messages::new((0..=ADDENDS).map(message)));
+    let recording = bench.site.record(&elf, &mut traffic, 10 * ADDENDS).await;
+    let client = bench.site.client.clone();
+    let id = client.submit(&recording, &Query::default()).await.unwrap().id;
+    let expected = within_limit("the answer", client.answer(&id)).await.unwrap();
+    assert!(expected.find('\n').unwrap() > 4 << 20);
+    ended(&client, &id).await;
+    let store = Gateways::connect(&bench.settings.store).unwrap();
+    let second_part = format!("answers/{id}/000001").into();
+
+    store.delete(&second_part).await.unwrap();
+    bench.restart().await;
+    assert_answer(&client, &id, &expected).await;
+    let delete = async || client.delete_recording(recording.parse().unwrap()).await.is_ok();
+    eventually("the repair lets the recording go", delete).await;
+    bench.restart().await;
+    assert_answer(&client, &id, &expected).await;
+
+    let saved = store.get(&second_part).await.unwrap().bytes().await.unwrap();
+    store.delete(&second_part).await.unwrap();
+    let answer = within_limit("the error", client.answer(&id)).await;
+    assert_eq!(code(answer.map(|text| text.len())), ErrorCode::AnswerLost);
+    // What the node remembers of the loss must not outlast it.
+    store.put(&second_part, saved.into()).await.unwrap();
+    assert_answer(&client, &id, &expected).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

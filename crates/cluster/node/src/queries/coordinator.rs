@@ -18,6 +18,7 @@ use super::failures::{DEATHS_TO_FAIL, DEATHS_TO_SUSPECT, RecentAdvances};
 use super::leases::LEASE_LIFE;
 use super::query_store::{Claim, QuerySnapshot, StoredAnswer};
 use super::record::{Record, state_of, unix_milliseconds};
+use super::writer_memory::WriterMemory;
 use super::writing::{WriteError, write_answer};
 use super::{Dependencies, Queries};
 use crate::health::HealthCondition;
@@ -60,6 +61,8 @@ enum Stop {
     Failed(ApiError),
     /// The store is out of reach. A later attempt may do better.
     TransientFailure(ApiError),
+    /// Other answers hold the writers' memory. They will end, so this never fails the query.
+    NoMemory,
     /// The node is leaving, the claim is over, or the answer must be written afresh.
     LetGo,
 }
@@ -130,9 +133,11 @@ impl Queries {
         if claim.record.is_owed() {
             part_store.promise(self.parts.catalog.owed_answer_store());
         }
-        let writer = Writer::new(part_store.clone(), self.parts.spare_parts.clone())
-            .charged_to(self.parts.quotas.answer_writers_for(&claim.record.user));
+        let writer = Writer::new(part_store.clone(), self.parts.spare_parts.clone());
         let attempt = Arc::new(Attempt::new(writer.answer()));
+        let (pool, user) = (self.parts.quotas.answer_writers.clone(), claim.record.user.clone());
+        let writer =
+            writer.charged_to(Arc::new(WriterMemory { pool, user, attempt: attempt.clone() }));
         if let Some(older) = self.attempts.lock().unwrap().insert(claim.id, attempt.clone()) {
             older.abandon();
         }
@@ -198,6 +203,10 @@ impl Coordinator {
                 self.finish(Err(deletion.unwrap_or(error)), None).await;
             }
             Stop::TransientFailure(error) => self.suffer(error).await,
+            Stop::NoMemory => {
+                self.record.lock().unwrap().failures.prefer_another_node();
+                self.let_go().await;
+            }
             Stop::LetGo => self.let_go().await,
         }
         let Coordinator { queries, attempt, claim, suspect_slot, .. } = self;
@@ -206,6 +215,8 @@ impl Coordinator {
         let leave = &queries.parts.leave;
         let linger = async {
             leave.run_until_cancelled(queries.discard_if_unwanted(id, &mut writer)).await;
+            // Nobody reads any other text, and its writer would keep its place in the pool.
+            let writer = writer.is_stored().then_some(writer);
             let bytes = attempt.bytes_in_memory() as u32;
             if let Ok(_room) = queries.lingering_room.try_acquire_many(bytes) {
                 leave.run_until_cancelled(timeout(LINGER_FOR, attempt.abandoned())).await;
@@ -455,6 +466,7 @@ impl From<contrail_answers::Error> for Stop {
             contrail_answers::Error::StoreFull => {
                 Stop::Failed(ApiError::new(ErrorCode::StoreFull, error))
             }
+            contrail_answers::Error::NoMemory => Stop::NoMemory,
             // The fault may be this node's alone, so another gets a turn.
             _ => Stop::TransientFailure(unavailable(error)),
         }

@@ -3,7 +3,8 @@
 //! More at once would only queue at etcd, in front of the leases and writes of accepted work. The
 //! others wait here. A long queue takes a burst, such as many people asking about one incident. Once
 //! it overflows the load is taken to last, and a queue would only make everybody wait. So it is then
-//! cut short, and stays so until nobody has been refused for a while.
+//! cut short, and stays so until nobody has been refused for a while. As long as only one user is being
+//! refused, it is short only for that user.
 //!
 //! Whoever has fewest queries inside goes in next, and whoever has most here is refused first.
 
@@ -35,7 +36,8 @@ struct State {
     /// The oldest first. Dropping a sender refuses its query.
     queue: Vec<(Arrival, oneshot::Sender<()>)>,
     arrivals: u64,
-    refused_at: Option<Instant>,
+    /// The last two users who were refused, and when, the latest first.
+    refused: Vec<(String, Instant)>,
 }
 
 #[derive(Debug)]
@@ -67,16 +69,28 @@ impl State {
         self.arrivals += 1;
         self.queue.push((Arrival { number: self.arrivals, user: user.into() }, admit));
         self.fill_places();
-        let is_overloaded = self.refused_at.is_some_and(|at| at.elapsed() < OVERLOAD_ENDS_AFTER);
-        if self.queue.len() > if is_overloaded { SHORT_QUEUE } else { LONG_QUEUE } {
-            self.refused_at = Some(Instant::now());
-            while self.queue.len() > SHORT_QUEUE {
-                let held = |user: &str| self.inside_of(user) + self.waiting_of(user);
-                let place = self.first_by(|arrival| Reverse((held(&arrival.user), arrival.number)));
-                self.queue.remove(place);
-            }
+        self.refused.retain(|(_, at)| at.elapsed() < OVERLOAD_ENDS_AFTER);
+        while let Some(place) = self.excess() {
+            let (Arrival { user, .. }, _refusal) = self.queue.remove(place);
+            self.refused.retain(|(other, _)| *other != user);
+            self.refused.insert(0, (user, Instant::now()));
+            self.refused.truncate(2);
         }
         self.arrivals
+    }
+
+    /// The place in the queue of an arrival that must be refused.
+    fn excess(&self) -> Option<usize> {
+        let length_max = match self.refused.as_slice() {
+            [(user, _)] if self.waiting_of(user) > SHORT_QUEUE => {
+                return self.queue.iter().rposition(|(arrival, _)| arrival.user == *user);
+            }
+            [] | [_] => LONG_QUEUE,
+            _ => SHORT_QUEUE,
+        };
+        let held = |user: &str| self.inside_of(user) + self.waiting_of(user);
+        (self.queue.len() > length_max)
+            .then(|| self.first_by(|arrival| Reverse((held(&arrival.user), arrival.number))))
     }
 
     fn fill_places(&mut self) {
@@ -161,5 +175,15 @@ mod tests {
         drop((flood, second_flood, modest));
         tokio::time::advance(OVERLOAD_ENDS_AFTER).await;
         assert_eq!(tally(&mut arrive(&door, "ann", 50)), [PLACES, 50 - PLACES, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_users_flood_does_not_refuse_the_burst_of_another() {
+        let door = Door::default();
+        let mut flood = arrive(&door, "eve", 100);
+        let mut burst = arrive(&door, "ann", 50);
+        flood.append(&mut arrive(&door, "eve", 100));
+        assert_eq!(tally(&mut burst), [0, 50, 0]);
+        assert_eq!(tally(&mut flood)[..2], [PLACES, SHORT_QUEUE]);
     }
 }

@@ -16,7 +16,7 @@ pub(super) const DEATHS_TO_SUSPECT: usize = 3;
 pub(super) const DEATHS_TO_FAIL: usize = 6;
 const LOST_COORDINATORS_MAX: usize = 4 * DEATHS_TO_FAIL;
 /// The mark moves in steps of at least one part in this many, which spares etcd.
-const STEP_DIVISOR: u32 = 32;
+const STEP_DIVISOR: u64 = 32;
 /// A coordinator dies up to a check after it has saved the mark. So an attempt is further than the
 /// dead ones only if it lives for this many checks beyond the mark.
 const CHECKS_TO_SURVIVE: usize = 2;
@@ -59,6 +59,11 @@ impl FailureHistory {
         self.holder = None;
     }
 
+    /// The node of a transient failure gives way to the others. This does not add up as those do.
+    pub(super) fn prefer_another_node(&mut self) {
+        self.transient_failures = self.transient_failures.max(1);
+    }
+
     pub(super) fn is_clear(&self) -> bool {
         self.lost.is_empty() && self.transient_failures == 0
     }
@@ -67,9 +72,9 @@ impl FailureHistory {
     pub(super) fn move_mark(&mut self, RecentAdvances(recent): &RecentAdvances) -> bool {
         let (oldest, newest) = (recent[0], recent[CHECKS_TO_SURVIVE]);
         let judged = if self.is_clear() { newest } else { oldest };
-        let is_further = judged > self.furthest.one_step_on();
+        let is_further = judged.is_well_past(self.furthest);
         if is_further {
-            let furthest = judged.max(newest);
+            let furthest = self.furthest.joined(judged).joined(newest);
             *self = FailureHistory { holder: self.holder, furthest, ..FailureHistory::default() };
         }
         is_further
@@ -85,12 +90,21 @@ impl FailureHistory {
 }
 
 impl Advance {
-    fn one_step_on(self) -> Advance {
-        let step_on = |count: u64| count.saturating_add(count / u64::from(STEP_DIVISOR));
+    /// A step in any count will do, since a query may replay for long without writing a row.
+    fn is_well_past(self, mark: Advance) -> bool {
+        let is_a_step = |now: u64, then: u64| now > then.saturating_add(then / STEP_DIVISOR);
+        self > mark
+            && (is_a_step(self.answer_bytes, mark.answer_bytes)
+                || is_a_step(self.epochs_crossed.into(), mark.epochs_crossed.into())
+                || is_a_step(self.instructions, mark.instructions))
+    }
+
+    /// No count of the mark ever falls, or the same step could be forgiven twice.
+    fn joined(self, other: Advance) -> Advance {
         Advance {
-            answer_bytes: step_on(self.answer_bytes),
-            epochs_crossed: self.epochs_crossed + self.epochs_crossed / STEP_DIVISOR,
-            instructions: step_on(self.instructions),
+            answer_bytes: self.answer_bytes.max(other.answer_bytes),
+            epochs_crossed: self.epochs_crossed.max(other.epochs_crossed),
+            instructions: self.instructions.max(other.instructions),
         }
     }
 }
@@ -142,6 +156,21 @@ mod tests {
         let worst = |reached: fn(u64) -> u64| counts(reached).into_iter().max().unwrap();
         assert!(worst(|attempt| attempt * 4 * PACE) < DEATHS_TO_SUSPECT);
         assert!(worst(|attempt| attempt * PACE) < DEATHS_TO_FAIL);
+    }
+
+    #[test]
+    fn a_query_that_advances_without_writing_rows_is_not_blamed() {
+        let mut failures = FailureHistory::default();
+        for node in 1..=20 {
+            failures.pass_to(PeerId(node));
+            assert!(failures.deaths(|_| false) < DEATHS_TO_SUSPECT, "at attempt {node}");
+            let mut recent = RecentAdvances::new();
+            for check in 0..node * 4 {
+                let (answer_bytes, instructions_done) = (1000.into(), (check * PACE).into());
+                recent.push(&Progress { answer_bytes, instructions_done, ..Progress::default() });
+                failures.move_mark(&recent);
+            }
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@
 
 mod answer_room;
 mod attempt;
+mod broken_rows;
 mod calendar;
 mod coordinator;
 mod door;
@@ -30,6 +31,7 @@ mod sinks;
 mod status_view;
 mod submit;
 mod traces;
+mod writer_memory;
 mod writing;
 
 use std::collections::HashMap;
@@ -57,6 +59,7 @@ use tokio_util::task::TaskTracker;
 
 use self::answer_room::AnswerSizes;
 use self::attempt::{Attempt, Feed};
+use self::broken_rows::BrokenRows;
 pub(crate) use self::coordinator::explain as api_error;
 use self::door::Door;
 use self::key_checks::KeyChecks;
@@ -93,6 +96,7 @@ pub(crate) struct Queries {
     coordinators: TaskTracker,
     quarantine: Quarantine,
     answer_sizes: AnswerSizes,
+    broken_rows: BrokenRows,
     /// Held while this node coordinates a query that may be killing its coordinators.
     suspect_slot: Arc<Semaphore>,
     lingering_room: Semaphore,
@@ -131,6 +135,7 @@ impl Queries {
             coordinators: TaskTracker::new(),
             quarantine: Quarantine::default(),
             answer_sizes: AnswerSizes::new(),
+            broken_rows: BrokenRows::new(),
             suspect_slot: Arc::new(Semaphore::new(1)),
             metrics,
         })

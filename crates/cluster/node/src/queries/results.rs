@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Queries;
 use super::attempt::{Feed, HEARTBEAT};
+use super::broken_rows::BrokenRow;
 use super::on_demand::OnDemand;
 use super::query_store::QuerySnapshot;
 use super::relay::Relay;
@@ -166,7 +167,16 @@ impl Results {
                     }
                     Ok(Ok(Some(text))) => Some(Piece::Text(text)),
                     Ok(Ok(None)) => Some(Piece::Note(Note::End(summary.clone()))),
-                    Ok(Err(error)) => self.note_loss(error).map(|()| None)?,
+                    Ok(Err(error)) => {
+                        self.note_loss(error)?;
+                        if self.cursor.open_row_bytes() > 0 {
+                            let (previous_sink, offset) =
+                                (self.cursor.last_sink(), reader.offset());
+                            let row = BrokenRow { previous_sink, offset };
+                            self.queries.broken_rows.remember(self.id, row).await;
+                        }
+                        None
+                    }
                 }
             }
         })
@@ -185,7 +195,7 @@ impl Results {
             }
             pause = (pause * 2).clamp(SEARCH_PAUSE_MIN, HEARTBEAT);
             let snapshot = self.queries.query_store.read(self.id).await?;
-            if let Some(stored) = self.stored(&snapshot, after)? {
+            if let Some(stored) = self.stored(&snapshot, after).await? {
                 return Ok(stored);
             }
             let roster = &self.queries.parts.roster;
@@ -215,7 +225,7 @@ impl Results {
         Err(unavailable("this node cannot reach the query's coordinator"))
     }
 
-    fn stored(
+    async fn stored(
         &mut self,
         snapshot: &QuerySnapshot,
         after: Option<u64>,
@@ -237,10 +247,16 @@ impl Results {
             // It is not lost, but on its way to the store for the first time.
             return Ok(None);
         }
-        match Answer::open(self.queries.part_store(self.id), &snapshot.index) {
+        let (queries, memory) = (&self.queries, self.memory.parts.clone());
+        let (id, range) = (self.id, SinkRange { after: after.map(Big), through: self.through });
+        let open = async {
+            let answer = Answer::open(queries.part_store(id), &snapshot.index)?;
+            queries.broken_rows.check(id, &answer, range, memory.clone()).await.map(|()| answer)
+        };
+        match open.await {
             Ok(answer) => {
                 let progress = ending.progress.unwrap_or_default();
-                let reader = answer.read(after).charged_to(self.memory.parts.clone());
+                let reader = answer.read(after).charged_to(memory);
                 Ok(Some(Source::Stored(reader, summary, progress)))
             }
             Err(error) => self.note_loss(error).map(|()| None),
