@@ -100,9 +100,7 @@ async fn keeps_the_contract(settings: &StoreSettings) {
     store.put(&"contract/ab/neighbour".into(), "x".into()).await.unwrap();
     let list = async || {
         let objects = store.list(Some(&"contract/a".into())).map_ok(|object| object.location);
-        let mut listed: Vec<Path> = objects.try_collect().await.unwrap();
-        listed.sort();
-        listed
+        objects.try_collect::<Vec<Path>>().await.unwrap()
     };
     assert_eq!(list().await, names);
     let top = store.list_with_delimiter(Some(&"contract".into())).await.unwrap();

@@ -86,8 +86,11 @@ impl Catalog {
     /// one that was. This mends a catalog that was lost, or restored from an old backup.
     pub async fn rebuild(&self) -> Result<Findings, Error> {
         let stored = self.store.list_with_delimiter(Some(&layout::FOLDERS.into())).await?;
-        let deleted = names(&self.paths_under(&layout::TOMBSTONES.into()).await?);
         let labels = self.stored_label_versions().await?;
+        let mut present = names(&stored.common_prefixes);
+        present.extend(labels.keys());
+        present.extend(self.folders().await?.into_iter().map(|(name, _)| name));
+        let deleted = self.deleted_among(present).await?;
         let mut findings = Findings::default();
         let mut strays = names(&stored.common_prefixes);
         strays.extend(labels.keys().filter(|name| deleted.contains(name)));

@@ -102,7 +102,7 @@ impl Catalog {
         Ok(optional(self.store.head(path).await)?.map(|object| object.size))
     }
 
-    /// In ascending order.
+    /// In ascending order. Only for a prefix whose objects a quota limits.
     pub(crate) async fn paths_under(&self, prefix: &Path) -> Result<Vec<Path>, Error> {
         let objects = self.store.list(Some(prefix)).map_ok(|object| object.location);
         let mut paths: Vec<Path> = objects.try_collect().await?;
@@ -116,7 +116,8 @@ impl Catalog {
     }
 
     pub(crate) async fn remove_under(&self, prefix: &Path) -> Result<(), Error> {
-        self.remove(self.paths_under(prefix).await?).await
+        let paths = self.store.list(Some(prefix)).map_ok(|object| object.location);
+        Ok(self.store.delete_stream(paths.boxed()).try_for_each(async |_| Ok(())).await?)
     }
 }
 

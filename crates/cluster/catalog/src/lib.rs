@@ -51,6 +51,7 @@ mod error;
 mod growing;
 mod labels;
 mod layout;
+mod listing;
 mod quota;
 mod reading;
 mod reconciling;

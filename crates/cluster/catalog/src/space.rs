@@ -36,6 +36,8 @@ const CEPH_FULL_RATIO: f64 = 0.95;
 const PACING_PAUSE: Duration = Duration::from_millis(100);
 /// A user who holds more than this part of the store is large.
 const LARGE_USER_PART: f64 = 0.1;
+/// What the store takes for even the smallest object: a block, and its entries in the indexes.
+const OBJECT_BYTES_MIN: u64 = 8 << 10;
 const SMALL_ANSWER_BYTES_MAX: u64 = 64 << 10;
 const USERS_CACHED_MAX: u64 = 1024;
 
@@ -145,7 +147,7 @@ impl Catalog {
                     None => {}
                 }
             }
-            if self.space.try_write(space, bytes) {
+            if self.space.try_write(space, bytes.max(OBJECT_BYTES_MIN)) {
                 break;
             }
             sleep(PACING_PAUSE).await;
@@ -196,10 +198,13 @@ impl Catalog {
                 continue;
             }
             bytes += match &folder.newest {
-                Some(newest) if folder.recording == Some(newest.id) => newest.stored_bytes,
+                Some(newest) if folder.recording == Some(newest.id) => {
+                    newest.stored_bytes.max(newest.chunks * OBJECT_BYTES_MIN)
+                }
                 _ => {
                     let objects = self.store.list(Some(&name.folder()));
-                    objects.try_fold(0, async |sum, object| Ok(sum + object.size)).await?
+                    let sizes = objects.map_ok(|object| object.size.max(OBJECT_BYTES_MIN));
+                    sizes.try_fold(0, async |sum, size| Ok(sum + size)).await?
                 }
             };
         }

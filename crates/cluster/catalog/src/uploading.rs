@@ -1,6 +1,5 @@
 //! From the first chunk to the acknowledgement.
 
-use std::collections::HashSet;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -78,10 +77,10 @@ impl Catalog {
         Ok(upload)
     }
 
-    /// The chunks that need not be sent again.
+    /// Chunks that need not be sent again. Of a very large upload, these are only the first.
     pub async fn received(&self, upload: UploadId, user: &User) -> Result<Vec<ChunkHash>, Error> {
         self.admit(upload, user).await?;
-        let stored = self.chunks_in(upload).await?;
+        let stored = self.first_chunks_in(upload).await?;
         if stored.is_empty() {
             return Ok(stored);
         }
@@ -93,11 +92,6 @@ impl Catalog {
             }
         }
         Err(Error::Contended)
-    }
-
-    async fn chunks_in(&self, upload: UploadId) -> Result<Vec<ChunkHash>, Error> {
-        let paths = self.paths_under(&upload.chunks()).await?;
-        Ok(paths.iter().filter_map(|path| path.filename()?.parse().ok()).collect())
     }
 
     pub async fn put_chunk(
@@ -387,26 +381,10 @@ impl Catalog {
         let unnamed = self.check_listed(name, contents).await?;
         self.check_chunks(name, &contents.chunks).await?;
         if !others.has_fork {
-            self.remove(unnamed.into_iter().map(|hash| name.chunk(hash)).collect()).await?;
+            self.remove_unnamed(name, contents, unnamed).await?;
         }
         self.store.put(&name.manifest(), contents.bytes.clone().into()).await?;
         Ok(())
-    }
-
-    /// Comes before any request for a chunk, so that a forged manifest cannot cause a million. Gives
-    /// the folder's chunks that the manifest does not name.
-    async fn check_listed(
-        &self,
-        name: UploadId,
-        contents: &Contents,
-    ) -> Result<HashSet<ChunkHash>, Error> {
-        let mut unnamed: HashSet<ChunkHash> = self.chunks_in(name).await?.into_iter().collect();
-        let hashes = contents.chunks.iter().map(|chunk| chunk.hash);
-        let missing: Vec<ChunkHash> = hashes.filter(|hash| !unnamed.remove(hash)).collect();
-        match missing.is_empty() {
-            true => Ok(unnamed),
-            false => Err(Error::Incomplete { missing, total: contents.chunks.len() }),
-        }
     }
 
     pub(crate) async fn check_writable(&self, name: UploadId) -> Result<(), Error> {

@@ -32,14 +32,22 @@ pub(crate) enum Subject {
     Query(QueryId),
 }
 
+/// What never changes of a query.
+#[derive(Clone, Debug)]
+pub(crate) struct Origin {
+    pub(crate) recording: RecordingId,
+    pub(crate) user: String,
+    /// The oldest of those that held the recording when the query was asked.
+    pub(crate) claims: Vec<UploadId>,
+}
+
 pub(crate) struct AccessControl {
     default_readers: Vec<String>,
     /// By the token's ID. A refusal is never remembered, so a new reader gets in at once.
     granted: Cache<(String, RecordingId), ()>,
     /// The folders that hold a recording, which for a length are those of its run.
     folders: Cache<RecordingId, Arc<[UploadId]>>,
-    /// Each query's recording and user, which never change.
-    queries: Cache<QueryId, (RecordingId, String)>,
+    queries: Cache<QueryId, Origin>,
 }
 
 impl AccessControl {
@@ -56,8 +64,8 @@ impl AccessControl {
         saved(entry, readers)
     }
 
-    pub(crate) async fn remember(&self, query: QueryId, recording: RecordingId, user: String) {
-        self.queries.insert(query, (recording, user)).await;
+    pub(crate) async fn remember(&self, query: QueryId, origin: Origin) {
+        self.queries.insert(query, origin).await;
     }
 }
 
@@ -65,15 +73,21 @@ impl Node {
     pub(crate) async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError> {
         match subject {
             Subject::Recording(id) => Ok(id),
-            Subject::Query(id) => Ok(self.origin(id).await?.0),
+            Subject::Query(id) => Ok(self.origin(id).await?.recording),
         }
     }
 
+    /// A query whose recording has been deleted has the claims that held it.
+    pub(crate) async fn claims_about(&self, subject: Subject) -> Result<Vec<UploadId>, ApiError> {
+        let folders = self.folders_holding(self.recording_of(subject).await?).await?;
+        Ok(match subject {
+            Subject::Query(id) if folders.is_empty() => self.origin(id).await?.claims,
+            _ => folders.to_vec(),
+        })
+    }
+
     /// Empty if there is no such recording. It may be two seconds old.
-    pub(crate) async fn folders_holding(
-        &self,
-        id: RecordingId,
-    ) -> Result<Arc<[UploadId]>, ApiError> {
+    async fn folders_holding(&self, id: RecordingId) -> Result<Arc<[UploadId]>, ApiError> {
         let read = async {
             let folders = self.storage.catalog.folders_holding(id).await.map_err(refusal)?;
             Ok(folders.into())
@@ -100,7 +114,7 @@ impl Node {
         match (self.claim_for(token, recording).await, subject) {
             (Ok(_), _) => self.access.granted.insert(key, ()).await,
             (Err(error), Subject::Query(id)) if error.code == ErrorCode::UnknownRecording => {
-                if self.origin(id).await?.1 != token.user {
+                if self.origin(id).await?.user != token.user {
                     let reason =
                         "the query's recording has been deleted, so only its user may read it";
                     return Err(ApiError::new(ErrorCode::Forbidden, reason));
@@ -178,13 +192,13 @@ impl Node {
         Ok(claims.into_iter().map(|entry| self.access.show(entry)))
     }
 
-    async fn origin(&self, id: QueryId) -> Result<(RecordingId, String), ApiError> {
+    async fn origin(&self, id: QueryId) -> Result<Origin, ApiError> {
         if let Some(known) = self.access.queries.get(&id).await {
             return Ok(known);
         }
-        let (recording, user) = self.queries.origin(id).await?;
-        self.access.remember(id, recording, user.clone()).await;
-        Ok((recording, user))
+        let origin = self.queries.origin(id).await?;
+        self.access.remember(id, origin.clone()).await;
+        Ok(origin)
     }
 }
 

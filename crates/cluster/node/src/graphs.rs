@@ -1,6 +1,7 @@
 //! A recording's linked graphs, as the API describes them.
 
-use std::sync::Arc;
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use contrail_api::{
@@ -24,15 +25,35 @@ const BUSY_PAUSE: Duration = Duration::from_secs(5);
 /// New lengths keep coming, so on a cluster that stays busy their waits must not pile up.
 const FOLLOW_ATTEMPTS_MAX: usize = 12;
 
+/// The uploads, by user and recording, that wait to be followed or linked.
+#[derive(Debug, Default)]
+pub(crate) struct AwaitedLinks(Mutex<HashSet<(String, RecordingId)>>);
+
+impl AwaitedLinks {
+    /// A manifest may be sent any number of times, and its repeats must not each wait.
+    async fn unless_awaited(&self, user: &str, id: RecordingId, link: impl Future<Output = ()>) {
+        let key = (user.to_owned(), id);
+        if self.0.lock().unwrap().insert(key.clone()) {
+            link.await;
+            self.0.lock().unwrap().remove(&key);
+        }
+    }
+}
+
 /// Under the policies that the settings name. If this fails, the first query links the recording.
 /// A growing run is followed at every length, and linked only at its milestones.
 pub(crate) async fn link_uploaded(node: Arc<Node>, token: Token, id: RecordingId) {
-    if node.link_on_upload.is_empty() {
-        return;
+    if !node.link_on_upload.is_empty() {
+        node.awaited_links
+            .unless_awaited(&token.user, id, follow_and_link(&node, &token, id))
+            .await;
     }
+}
+
+async fn follow_and_link(node: &Node, token: &Token, id: RecordingId) {
     let Ok(lineage) = node.storage.catalog.lineage(id).await else { return };
     if lineage.is_some() {
-        join_all(node.link_on_upload.iter().map(|&policy| follow(&node, id, policy))).await;
+        join_all(node.link_on_upload.iter().map(|&policy| follow(node, id, policy))).await;
     }
     if lineage.is_some_and(|lineage| lineage.milestone.id != id) {
         return;
@@ -40,8 +61,11 @@ pub(crate) async fn link_uploaded(node: Arc<Node>, token: Token, id: RecordingId
     let is_worth_repeating =
         |error: ApiError| matches!(error.code, ErrorCode::Busy | ErrorCode::Unavailable);
     for &policy in &node.link_on_upload {
-        while node.queries.link(&token, id, policy).await.is_err_and(is_worth_repeating) {
+        while node.queries.link(token, id, policy).await.is_err_and(is_worth_repeating) {
             sleep(BUSY_PAUSE).await;
+            if node.tokens.stops_work(&token.id).await == Ok(true) {
+                return;
+            }
         }
     }
 }
@@ -122,4 +146,21 @@ pub fn describe_graph(policy: Policy, stored: Option<Stored>) -> Graph {
 fn describe_link(policy: Policy, QueryStatus { id, user, progress, .. }: QueryStatus) -> Graph {
     let (link, user) = (Some(id), Some(user));
     Graph { state: GraphState::Linking, link, user, progress, ..describe_graph(policy, None) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn only_the_first_of_a_users_equal_uploads_waits_for_its_link() {
+        let (awaited, id) = (AwaitedLinks::default(), RecordingId::of(b"manifest"));
+        let waits = |user| awaited.unless_awaited(user, id, pending()).now_or_never().is_none();
+        awaited.unless_awaited("eve", id, async {}).now_or_never().unwrap();
+        assert_eq!(["eve", "eve", "ann"].map(waits), [true, false, true]);
+    }
 }

@@ -14,8 +14,8 @@ use contrail_query::Policy;
 use contrail_recording::Recording;
 use contrail_views::VariableError;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
 
+use crate::interest::Interest;
 use crate::service::{Service, unless_deleted};
 
 /// A server's executors must know these, and those of explanations.
@@ -144,10 +144,14 @@ impl DecisionSites {
     }
 
     /// Blocks. Moments must come in ascending order.
-    pub(crate) fn pc_at(&mut self, moment: InstructionCount) -> Result<Address, ApiError> {
+    pub(crate) fn pc_at(
+        &mut self,
+        moment: InstructionCount,
+        interest: &Interest,
+    ) -> Result<Address, ApiError> {
         while self.batch.peek().is_none_or(|&(at, _)| at < moment) {
             if self.batch.next().is_none() {
-                let batch = Handle::current().block_on(self.batches.expect_next());
+                let batch = interest.block_on(self.batches.expect_next())?;
                 self.batch = batch.map_err(refusal)?.into_iter().peekable();
             }
         }

@@ -8,6 +8,7 @@ mod graphs;
 mod health;
 mod http;
 mod inspections;
+mod interest;
 mod local_server;
 mod memory;
 mod metrics;
@@ -37,6 +38,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::AccessControl;
 use crate::audit::AuditLog;
+use crate::graphs::AwaitedLinks;
 pub use crate::graphs::describe_graph;
 use crate::health::Health;
 pub use crate::http::openapi;
@@ -57,6 +59,7 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 struct Node {
     access: AccessControl,
     audit: AuditLog,
+    awaited_links: AwaitedLinks,
     dialer: Dialer,
     engine: Engine,
     etcd: Etcd,
@@ -176,6 +179,7 @@ impl Node {
         Ok(Node {
             access,
             audit,
+            awaited_links: AwaitedLinks::default(),
             dialer,
             engine,
             etcd,

@@ -179,7 +179,7 @@ impl Service for LocalService {
     }
 
     /// The only token is that of the user who opened the recording.
-    async fn claims_holding(&self, _: RecordingId) -> Result<Vec<String>, ApiError> {
+    async fn claims_holding(&self, _: Subject) -> Result<Vec<String>, ApiError> {
         Ok(Vec::new())
     }
 

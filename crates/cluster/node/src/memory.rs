@@ -63,7 +63,7 @@ impl MemoryPlan {
         self.front() + self.engine() - self.memory
     }
 
-    fn front(&self) -> u64 {
+    pub(crate) fn front(&self) -> u64 {
         // With no `..`, a new pool cannot be left out.
         let MemoryPlan {
             chunks,

@@ -18,7 +18,7 @@ use crate::memory::{MemoryPlan, VIEWS};
 use crate::stored::unavailable;
 
 const MIB: u64 = 1 << 20;
-const CONNECTIONS: u64 = 2048;
+pub(crate) const CONNECTIONS: u64 = 2048;
 /// An explanation is not a saved query, and so counts in no share of a user's but this.
 const EXPLANATIONS: u64 = 4;
 /// Each list copies all the claims that its user may read.
@@ -134,7 +134,7 @@ impl Quotas {
 }
 
 impl FairPool {
-    fn new(name: &'static str, capacity: u64) -> FairPool {
+    pub(crate) fn new(name: &'static str, capacity: u64) -> FairPool {
         let (usage, released) = Default::default();
         FairPool(Arc::new(PoolState { name, capacity, usage, released }))
     }

@@ -14,8 +14,8 @@ use contrail_settings::Secret;
 use futures::future::OptionFuture;
 
 use crate::Node;
-use crate::access::Subject;
-use crate::audit::AuditLog;
+use crate::access::{Origin, Subject};
+use crate::audit::{AuditLog, CLAIMS_MAX};
 use crate::health::HealthCondition;
 use crate::http::recordings::refusal;
 use crate::queries::Division;
@@ -27,8 +27,8 @@ pub(crate) trait Service: Send + Sync {
     async fn authenticate(&self, secret: &Secret) -> Result<Token, ApiError>;
     fn audit_log(&self) -> Option<&AuditLog>;
     async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError>;
-    /// For the audit log. Empty if there is no such recording.
-    async fn claims_holding(&self, id: RecordingId) -> Result<Vec<String>, ApiError>;
+    /// For the audit log: those on the subject's recording.
+    async fn claims_holding(&self, subject: Subject) -> Result<Vec<String>, ApiError>;
     /// Unless a method takes a token, its caller must have asked this first.
     async fn authorize(&self, token: &Token, subject: Subject) -> Result<(), ApiError>;
     async fn cluster(&self) -> Result<ClusterView, ApiError>;
@@ -122,8 +122,8 @@ impl Service for Node {
         Node::recording_of(self, subject).await
     }
 
-    async fn claims_holding(&self, id: RecordingId) -> Result<Vec<String>, ApiError> {
-        Ok(self.folders_holding(id).await?.iter().map(ToString::to_string).collect())
+    async fn claims_holding(&self, subject: Subject) -> Result<Vec<String>, ApiError> {
+        Ok(self.claims_about(subject).await?.iter().map(ToString::to_string).collect())
     }
 
     async fn authorize(&self, token: &Token, subject: Subject) -> Result<(), ApiError> {
@@ -182,9 +182,13 @@ impl Service for Node {
                     is_gone.then(|| self.queries.find_repeat(token, key, recording, query));
                 return OptionFuture::from(repeat).await.transpose()?.flatten().ok_or(refusal);
             }
-            let status = self.queries.submit(token, key, recording, query, cold).await?;
+            let mut claims = self.claims_about(Subject::Recording(recording)).await?;
+            claims.truncate(CLAIMS_MAX);
+            claims.shrink_to_fit();
+            let origin = Origin { recording, user: token.user.clone(), claims };
+            let status = self.queries.submit(token, key, origin.clone(), query, cold).await?;
             if let Ok(id) = status.id.parse() {
-                self.access.remember(id, recording, token.user.clone()).await;
+                self.access.remember(id, origin).await;
             }
             Ok(status)
         };

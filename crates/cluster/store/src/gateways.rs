@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::BytesMut;
 use contrail_settings::StoreSettings;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::{
@@ -25,6 +25,8 @@ use crate::reach::{self, Watched};
 /// Ceph's gateway gives up a connection that has been idle for 65 s. A request that is then sent on
 /// it fails, and makes a sound gateway a suspect.
 const CONNECTION_IDLE_MAX: Duration = Duration::from_secs(50);
+/// What S3 lists in one reply.
+const OBJECTS_PER_PAGE: usize = 1000;
 const DELETES_AT_ONCE: usize = 16;
 /// A damaged header must not make us reserve more than this ahead of the bytes.
 const RESERVATION_BYTES_MAX: u64 = 64 << 20;
@@ -34,7 +36,7 @@ const RESERVATION_BYTES_MAX: u64 = 64 << 20;
 ///
 /// A write may be carried out twice, and the second time may come late. So give one key only one
 /// content, and expect a deleted object to return now and then. For the same reason conditional
-/// and multipart writes are refused. A read or a listing is held whole in memory.
+/// and multipart writes are refused. A read is held whole in memory, and a listing a page at a time.
 #[derive(Clone, Debug)]
 pub struct Gateways {
     failover: Arc<Failover>,
@@ -90,6 +92,21 @@ impl Gateways {
     pub async fn watch_reach(&self, report: impl Fn(bool)) {
         reach::watch(self, report).await;
     }
+}
+
+async fn list_page(
+    failover: &Failover,
+    prefix: Option<Path>,
+    after: Option<Path>,
+) -> Result<Vec<ObjectMeta>> {
+    let list = |store: Arc<dyn ObjectStore>, pulse: Pulse| {
+        let objects = match &after {
+            Some(after) => store.list_with_offset(prefix.as_ref(), after),
+            None => store.list(prefix.as_ref()),
+        };
+        objects.take(OBJECTS_PER_PAGE).inspect_ok(move |_| pulse.beat()).try_collect()
+    };
+    failover.run(&failover.reads, list).await
 }
 
 impl Watched for Gateways {
@@ -162,16 +179,17 @@ impl ObjectStore for Gateways {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (failover, prefix) = (Arc::clone(&self.failover), prefix.cloned());
-        let objects = async move {
-            let list = |store: Arc<dyn ObjectStore>, pulse: Pulse| {
-                store
-                    .list(prefix.as_ref())
-                    .inspect_ok(move |_| pulse.beat())
-                    .try_collect::<Vec<_>>()
-            };
-            failover.run(&failover.reads, list).await
-        };
-        objects.map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten_stream().boxed()
+        // The state is `None` at the end, and otherwise the last path so far, if there is one.
+        let pages = stream::try_unfold(Some(None), move |state| {
+            let (failover, prefix) = (Arc::clone(&failover), prefix.clone());
+            async move {
+                let Some(after) = state else { return Ok::<_, Error>(None) };
+                let page = list_page(&failover, prefix, after).await?;
+                let next = page.get(OBJECTS_PER_PAGE - 1).map(|last| Some(last.location.clone()));
+                Ok(Some((stream::iter(page).map(Ok), next)))
+            }
+        });
+        pages.try_flatten().boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
@@ -248,6 +266,7 @@ mod tests {
     use std::cell::RefCell;
 
     use contrail_settings::{Durability, Secret};
+    use object_store::memory::InMemory;
     use tokio::net::{TcpListener, TcpStream};
     use tokio::time::sleep;
 
@@ -321,5 +340,21 @@ mod tests {
             (reports.into_inner(), connections.len()),
             (vec![false], 1 + reach::PROBES_AT_ONCE)
         );
+    }
+
+    #[tokio::test]
+    async fn a_long_listing_is_read_as_it_is_used_and_misses_nothing() {
+        let store = Arc::new(InMemory::new());
+        let failover = Arc::new(Failover::new(vec![("only".into(), store.clone())]));
+        let gateways = Gateways { failover, addresses: Arc::default() };
+        let paths = Vec::from_iter((0..3000).map(|number| Path::from(format!("a/{number:04}"))));
+        let (last, earlier) = paths.split_last().unwrap();
+        for path in earlier.iter().chain([&"b/0".into()]) {
+            store.put(path, PutPayload::new()).await.unwrap();
+        }
+        let mut listing = gateways.list(Some(&"a".into())).map_ok(|object| object.location);
+        assert_eq!(listing.try_next().await.unwrap().as_ref(), paths.first());
+        store.put(last, PutPayload::new()).await.unwrap();
+        assert!(listing.try_collect::<Vec<_>>().await.unwrap() == paths[1..]);
     }
 }

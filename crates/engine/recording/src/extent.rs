@@ -2,7 +2,7 @@
 
 use contrail_machine::{Event, InstructionCount, Span};
 use contrail_query::{Observed, Range, Selector, Term};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
     Error, Recording, Side,
@@ -116,11 +116,7 @@ impl Recording {
         mut folded: T,
         mut add: impl FnMut(T, Event) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let bytes = (block.piece.chunk.size + u64::from(block.piece.len)).min(PLANNING_BYTES_MAX);
-        let memory = match bytes > LARGE_BLOCK_BYTES {
-            true => PLANNING_BYTES.acquire_many(bytes as u32).await.ok(),
-            false => None,
-        };
+        let memory = reserve_for(block).await;
         let stored = self.storage().fetch(block.piece.chunk).join().await?;
         let work = move || {
             // The thread goes on if the caller has gone.
@@ -195,6 +191,15 @@ impl Extent {
             events: self.events + other.events,
             bytes: self.bytes + other.bytes,
         }
+    }
+}
+
+/// Hold this while a block is read by a request that has no memory of its own for it.
+pub(crate) async fn reserve_for(block: Block) -> Option<SemaphorePermit<'static>> {
+    let bytes = (block.piece.chunk.size + u64::from(block.piece.len)).min(PLANNING_BYTES_MAX);
+    match bytes > LARGE_BLOCK_BYTES {
+        true => PLANNING_BYTES.acquire_many(bytes as u32).await.ok(),
+        false => None,
     }
 }
 

@@ -5,6 +5,7 @@ use std::{ops::Range, path::Path, sync::Arc};
 use contrail_jit::Native;
 use contrail_machine::{End, InstructionCount, LoadError, PAGE_SIZE, Program};
 use object_store::ObjectStore;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Error, Facts, Manifest, RecordingId, Side,
@@ -22,11 +23,13 @@ const FIXED_REPLAY_BYTES: u64 = 1 << 20;
 
 /// Cheap to clone. It holds the manifest and the program, and fetches all else when asked.
 #[derive(Clone, Debug)]
-pub struct Recording(Arc<Shared>);
+pub struct Recording {
+    shared: Arc<Shared>,
+    storage: Storage,
+}
 
 #[derive(Debug)]
 struct Shared {
-    storage: Storage,
     manifest: Manifest,
     elf: ElfFile,
     /// The program, and its native code for as long as the recording is open.
@@ -68,14 +71,21 @@ impl Recording {
         block_on(Recording::open_in(storage, u64::MAX, ()))
     }
 
+    /// For work that nobody may want any more. Once `stop` is cancelled, whatever needs a further
+    /// chunk fails as [`Error::Cancelled`]. Earlier clones are not affected.
+    pub fn until(mut self, stop: CancellationToken) -> Recording {
+        self.storage.stop = Some(stop);
+        self
+    }
+
     /// Its objects, unchecked.
     pub fn store(&self) -> Arc<dyn ObjectStore> {
-        self.0.storage.store.clone()
+        self.storage.store.clone()
     }
 
     /// How many chunks a restore asks for before it has the first.
     pub fn requests_at_once(&self) -> usize {
-        self.0.storage.requests_at_once
+        self.storage.requests_at_once
     }
 
     pub fn open_folder(path: &Path) -> Result<Recording, Error> {
@@ -139,31 +149,33 @@ impl Recording {
         program: &Arc<Program>,
     ) -> Recording {
         let (native, meeting) = (Native::of(program), Meeting::default());
-        Recording(Arc::new(Shared { storage, manifest, elf, native, meeting }))
+        Recording { shared: Arc::new(Shared { manifest, elf, native, meeting }), storage }
     }
 
     /// What keeping the recording open costs: its manifest, its ELF file with the symbols in it, and its
     /// program. It does not change. A process that replays it takes [`native_bytes`](Self::native_bytes)
     /// besides, and [`memory_needed`](Self::memory_needed) for each replay.
     pub fn memory_bytes(&self) -> u64 {
-        self.0.manifest.memory_bytes() + self.0.elf.memory_bytes() + self.program().memory_bytes()
+        self.shared.manifest.memory_bytes()
+            + self.shared.elf.memory_bytes()
+            + self.program().memory_bytes()
     }
 
     /// About what the native code takes that replays compile for the program.
     pub fn native_bytes(&self) -> u64 {
-        self.0.native.memory_bytes() - self.program().memory_bytes()
+        self.shared.native.memory_bytes() - self.program().memory_bytes()
     }
 
     pub fn id(&self) -> RecordingId {
-        self.0.manifest.id()
+        self.shared.manifest.id()
     }
 
     pub fn facts(&self) -> &Facts {
-        self.0.manifest.facts()
+        self.shared.manifest.facts()
     }
 
     pub fn manifest(&self) -> &Manifest {
-        &self.0.manifest
+        &self.shared.manifest
     }
 
     /// The exit code, or the fault.
@@ -173,15 +185,15 @@ impl Recording {
 
     /// The guest's ELF file, as it was given to the recorder.
     pub fn elf(&self) -> &[u8] {
-        self.0.elf.bytes()
+        self.shared.elf.bytes()
     }
 
     pub fn program(&self) -> &Arc<Program> {
-        self.0.native.program()
+        self.shared.native.program()
     }
 
     pub(crate) fn native(&self) -> &Native {
-        &self.0.native
+        &self.shared.native
     }
 
     /// Ascending from 0, and each below the run's length: so a run of no instructions has none.
@@ -219,16 +231,16 @@ impl Recording {
     }
 
     pub(crate) fn contents(&self) -> &Contents {
-        &self.0.manifest.contents
+        &self.shared.manifest.contents
     }
 
     pub(crate) fn storage(&self) -> &Storage {
-        &self.0.storage
+        &self.storage
     }
 
     pub(crate) fn state_reader(&self, range: Range<u64>) -> StreamReader {
         let stream = &self.contents().states;
-        StreamReader::eager(self.storage(), &self.0.meeting, stream, "a checkpoint", range)
+        StreamReader::eager(self.storage(), &self.shared.meeting, stream, "a checkpoint", range)
     }
 
     pub(crate) fn log_reader(&self, side: Side) -> StreamReader {

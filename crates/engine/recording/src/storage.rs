@@ -13,6 +13,7 @@ use tokio::{
     runtime::{Builder, Handle, Runtime, RuntimeFlavor},
     task::JoinHandle,
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{Chunk, Error, MANIFEST_NAME, MAX_MANIFEST_BYTES};
 
@@ -40,6 +41,8 @@ pub(crate) struct Storage {
     runtime: Handle,
     /// How many chunks a restore asks for before it has the first.
     pub(crate) requests_at_once: usize,
+    /// Once this is cancelled, no further chunk is fetched.
+    pub(crate) stop: Option<CancellationToken>,
 }
 
 /// Work on the runtime, which is abandoned when this is dropped.
@@ -84,7 +87,7 @@ impl Storage {
             .ok()
             .filter(|runtime| runtime.runtime_flavor() == RuntimeFlavor::MultiThread);
         let runtime = current.unwrap_or_else(|| SPARE_RUNTIME.handle().clone());
-        Storage { store, runtime, requests_at_once: REQUESTS_TO_A_STORE }
+        Storage { store, runtime, requests_at_once: REQUESTS_TO_A_STORE, stop: None }
     }
 
     pub(crate) fn folder(path: &Path) -> Result<Storage, Error> {
@@ -127,7 +130,11 @@ impl Storage {
 
     fn fetch_with(&self, chunk: Chunk, options: GetOptions) -> Task<Bytes> {
         let store = self.store.clone();
+        let is_stopped = self.stop.as_ref().is_some_and(CancellationToken::is_cancelled);
         self.spawn(async move {
+            if is_stopped {
+                return Err(Error::Cancelled);
+            }
             let Some(stored) = get(&*store, &chunk.name(), chunk.size, options).await? else {
                 return Err(Error::damaged(chunk.name(), "is missing"));
             };

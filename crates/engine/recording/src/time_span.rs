@@ -7,6 +7,7 @@ use object_store::ObjectStore;
 
 use crate::{
     Error, Manifest, Recording,
+    extent::reserve_for,
     index::{Block, BlockDecoder},
     storage::Storage,
 };
@@ -27,9 +28,10 @@ impl Manifest {
         let Some(&block) = self.contents.inputs.index.iter().find(sets_the_clock) else {
             return Ok(times);
         };
-        let storage = Storage::new(store);
+        let (storage, memory) = (Storage::new(store), reserve_for(block).await);
         let stored = storage.fetch(block.piece.chunk).join().await?;
-        let first = storage.compute(move || first_time(block, &stored)).join().await?;
+        let decode = move || (first_time(block, &stored), drop(memory)).0;
+        let first = storage.compute(decode).join().await?;
         Ok(Some((first, last)))
     }
 }

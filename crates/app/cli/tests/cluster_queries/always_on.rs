@@ -246,6 +246,11 @@ async fn reads_and_queries_of_a_run_are_still_found_once_it_has_grown() {
     assert!(shows_read("routing").await);
     site.ok("recordings delete routing", "").await;
     assert!(shows_read(&last).await);
+
+    // The answer outlives the run. By now no node remembers which claims held it.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    crate::api::get(&site.client, &format!("/v1/queries/{query}?late")).await.unwrap();
+    assert!(site.ok(&format!("audit --recording {last}"), "").await.contains("?late"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

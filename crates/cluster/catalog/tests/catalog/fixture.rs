@@ -90,6 +90,13 @@ impl Fixture {
         }
     }
 
+    pub(crate) async fn add_tiny_chunks(&self, folder: UploadId, count: u32) {
+        for chunk in (0..count).map(u32::to_le_bytes) {
+            let path = format!("recordings/{folder}/{}", ChunkHash::of(&chunk).name());
+            self.store.put(&path.into(), chunk.to_vec().into()).await.unwrap();
+        }
+    }
+
     /// All but the tombstones.
     pub(crate) async fn objects(&self) -> Vec<Path> {
         let objects = self.store.list(Some(&"recordings".into()));

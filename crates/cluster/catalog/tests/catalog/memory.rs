@@ -1,10 +1,14 @@
 //! What requests about recordings can make a node hold.
 
-use contrail_catalog::{Catalog, Error, Shelf};
+use std::time::Duration;
+
+use contrail_catalog::{Catalog, Error, Quota, Shelf};
 use contrail_recording::{ChunkHash, MANIFEST_NAME};
 use contrail_store::ChunkCache;
 use contrail_testkit::open_bug;
+use futures::StreamExt;
 use futures::future::join_all;
+use object_store::ObjectStore;
 use object_store::path::Path;
 use tempfile::TempDir;
 
@@ -54,7 +58,7 @@ async fn only_a_few_recordings_are_loaded_at_once_and_heavy_ones_still_open() {
     let barrier = store.barrier.write().await;
     let release = async {
         // Loads that have not begun by then can only make the count smaller.
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         let begun = store.paths_read.lock().unwrap().len();
         drop(barrier);
         begun
@@ -78,6 +82,44 @@ fn recordings_that_are_in_use_stay_within_the_memory_for_open_ones() {
         assert!(bytes <= MEMORY_BYTES, "recordings in use take {bytes} bytes");
     };
     open_bug("S7", "recordings in use take", || {
+        tokio::runtime::Runtime::new().unwrap().block_on(test)
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_with_very_many_chunks_is_resumed_and_saved_without_holding_all_their_names() {
+    const STRAYS: u32 = 70_000;
+    let fixture = Fixture::start().await;
+    let (catalog, sample) =
+        (&fixture.catalog.clone().with_check_step(Duration::ZERO), Sample::new(1));
+    let upload = sample.stage(catalog).await;
+    fixture.add_tiny_chunks(upload, STRAYS).await;
+    let received = catalog.received(upload, &user("ada")).await.unwrap();
+    assert!(received.len() < STRAYS as usize / 2, "{} were named", received.len());
+
+    while let Err(error) = sample.finish(catalog, upload).await {
+        assert!(matches!(error, Error::Checking { .. }), "{error}");
+    }
+    sample.assert_whole(catalog).await;
+    let is_chunk = |path: &&Path| path.as_ref().contains("/chunks/");
+    assert_eq!(fixture.objects().await.iter().filter(is_chunk).count(), sample.chunks.len());
+}
+
+#[test]
+fn the_tombstones_that_a_user_leaves_are_limited() {
+    let test = async {
+        let Fixture { catalog, store, .. } = &Fixture::start().await;
+        let catalog = &catalog.clone().with_quota(Quota { recordings: 1, lengths: 1 });
+        let sample = Sample::new(1);
+        for _ in 0..20 {
+            if sample.upload(catalog).await.is_ok() {
+                catalog.delete(sample.id, None, &user("ada")).await.unwrap();
+            }
+        }
+        let tombstones = store.list(Some(&"deleted".into())).count().await;
+        assert!(tombstones < 20, "a user with a quota of one left {tombstones} tombstones");
+    };
+    open_bug("S15", "a user with a quota of one left", || {
         tokio::runtime::Runtime::new().unwrap().block_on(test)
     });
 }

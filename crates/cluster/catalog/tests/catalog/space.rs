@@ -70,3 +70,14 @@ async fn the_oldest_derived_objects_make_room_and_uploads_wait_for_it() {
     report(&fixture, 62).await;
     Sample::new(2).claim(catalog, "bob", "new").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tiny_chunks_make_a_large_user_by_what_they_take_of_the_store() {
+    let fixture = Fixture::start().await;
+    let (catalog, sample) = (&fixture.catalog, Sample::new(1));
+    let hoard = catalog.begin(&user("eve"), &named("hoard"), None).await.unwrap();
+    fixture.add_tiny_chunks(hoard, 3000).await;
+    report(&fixture, 75).await;
+    assert!(matches!(sample.claim(catalog, "eve", "more").await, Err(Error::Full(_))));
+    sample.claim(catalog, "bob", "run").await.unwrap();
+}

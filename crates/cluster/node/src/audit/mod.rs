@@ -32,7 +32,7 @@ const TEXT_BYTES_MAX: usize = 2 << 10;
 /// What an entry takes besides its texts.
 const FIXED_ENTRY_BYTES: u64 = 512;
 /// An entry names only the oldest claims on its recording.
-const CLAIMS_MAX: usize = 32;
+pub(crate) const CLAIMS_MAX: usize = 32;
 const CLAIM_BYTES: u64 = 64;
 /// Reserve this much before handling a request.
 pub(crate) const ENTRY_BYTES_MAX: u64 =

@@ -97,7 +97,7 @@ pub(super) async fn admit(
     let handle = async {
         entry.check_budget()?;
         if let Some(subject) = subject {
-            entry.name(&*service, subject).await?;
+            entry.note.name(&*service, subject).await?;
         }
         if let Some(subject) = guarded {
             service.authorize(&token, subject).await?;

@@ -6,7 +6,6 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode};
 use contrail_api::{ApiError, AuditFilter, AuditPage, AuditedAction, Token};
-use contrail_recording::RecordingId;
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -50,13 +49,17 @@ impl AuditNote {
         change(&mut self.0.lock().unwrap());
     }
 
-    pub(super) async fn name_recording(
+    pub(super) async fn name(
         &self,
         service: &dyn Service,
-        id: RecordingId,
+        subject: Subject,
     ) -> Result<(), ApiError> {
-        self.amend(|action| action.recording = Some(id.to_string()));
-        let claims = service.claims_holding(id).await?;
+        if let Subject::Query(id) = subject {
+            self.amend(|action| action.query = Some(id.to_string()));
+        }
+        let recording = service.recording_of(subject).await?;
+        self.amend(|action| action.recording = Some(recording.to_string()));
+        let claims = service.claims_holding(subject).await?;
         self.amend(|action| action.claims = claims);
         Ok(())
     }
@@ -99,17 +102,6 @@ impl<'a> PendingEntry<'a> {
         if let Some(log) = log {
             log.confirm().await;
         }
-    }
-
-    pub(super) async fn name(
-        &self,
-        service: &dyn Service,
-        subject: Subject,
-    ) -> Result<(), ApiError> {
-        if let Subject::Query(id) = subject {
-            self.note.amend(|action| action.query = Some(id.to_string()));
-        }
-        self.note.name_recording(service, service.recording_of(subject).await?).await
     }
 }
 
@@ -165,7 +157,11 @@ async fn read_audit_log(
         _ = node.audit.store_waiting().await;
     }
     if let Some(id) = filter.recording.as_ref().and_then(|id| id.parse().ok()) {
-        let claims = node.claims_holding(id).await?.into_iter().chain(filter.claims.take());
+        let claims = node
+            .claims_holding(Subject::Recording(id))
+            .await?
+            .into_iter()
+            .chain(filter.claims.take());
         filter.claims = Some(Vec::from_iter(claims).join(","));
     }
     Ok(Json(node.audit.page(&filter).await?))

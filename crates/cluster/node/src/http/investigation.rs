@@ -12,7 +12,6 @@ use contrail_machine::{EventNumber, Time};
 use contrail_query::{Grain, Observed};
 use contrail_recording::Side;
 use contrail_views::{DecisionReader, Ends, Reach, Sifting, Stop};
-use tokio::runtime::Handle;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path, malformed};
@@ -78,7 +77,7 @@ async fn request_of_reply(
     Path((id, number)): Path<(String, u64)>,
 ) -> Result<Json<RequestOfReply>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
-    let recording = service.open(parse("recording ID", &id)?).await?;
+    let recording = turn.open(&*service, &id).await?;
     turn.make(&*service, recording.id(), move || {
         let missing =
             || ApiError::new(ErrorCode::UnknownEvent, format!("there is no output {number}"));
@@ -136,7 +135,7 @@ async fn answer_decisions(
         return Err(malformed("this query is not about `branches` at the grain of events"));
     };
     let mut sites = DecisionSites::find(&*service, &reading.recording, span).await?;
-    let inspector = service.clone();
+    let (inspector, interest) = (service.clone(), turn.interest.clone());
     turn.make(&*service, reading.recording.id(), move || {
         let mut reader =
             DecisionReader::new(&reading.recording, span, LISTED_MAX).map_err(unreadable)?;
@@ -146,14 +145,14 @@ async fn answer_decisions(
         }
         let mut wants_more = Ok(true);
         let stop = reading.feed(&mut |line: &str| {
-            wants_more = reader.add_line(line, |moment| sites.pc_at(moment));
+            wants_more = reader.add_line(line, |moment| sites.pc_at(moment, &interest));
             wants_more == Ok(true)
         })?;
         wants_more?;
         // Its executor is given back before the next is asked for.
         drop(sites);
         let codes = inspect_once(&*inspector, &reading.recording, LookUpCode(reader.places()));
-        let codes = Handle::current().block_on(codes)?.0;
+        let codes = interest.block_on(codes)??.0;
         reader.finish(codes, stop != Stop::End).map_err(unreadable)
     })
     .await

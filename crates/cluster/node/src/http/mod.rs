@@ -107,6 +107,8 @@ fn assemble(service: Arc<dyn Service>, guarded: Router, open: Router) -> Router 
 }
 
 async fn unknown_route(method: Method, OriginalUri(uri): OriginalUri) -> ApiError {
-    let message = format!("there is no {method} {}; see /openapi.json", uri.path());
+    // The reply may never be read, so it repeats only the start of what the client chose.
+    let message =
+        format!("there is no {:.16} {:.200}; see /openapi.json", method.as_str(), uri.path());
     ApiError::new(ErrorCode::UnknownRoute, message)
 }

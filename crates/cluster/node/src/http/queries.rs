@@ -24,6 +24,7 @@ use super::admission::Allowance;
 use super::audit::AuditNote;
 use super::extract::{Caller, JsonBody, Parameters, Path, malformed};
 use super::{Shared, SharedRoutes};
+use crate::access::Subject;
 use crate::queries::{PAGE_MEMORY_BYTES, unknown_query};
 use crate::service::{PieceSource, Pieces, Service};
 
@@ -90,7 +91,7 @@ async fn submit_query(
     let query = (request.query.parse())
         .map_err(|error| ApiError::new(ErrorCode::InvalidQuery, format!("the query: {error}")))?;
     audit.amend(|action| action.detail = Some(query.to_json()));
-    audit.name_recording(&*service, recording).await?;
+    audit.name(&*service, Subject::Recording(recording)).await?;
     let status = service.submit(&token, key, recording, query, request.cold).await?;
     audit.amend(|action| action.query = Some(status.id.clone()));
     Ok(Json(status))

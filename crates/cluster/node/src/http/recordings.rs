@@ -24,6 +24,9 @@ use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
 use crate::access::{Subject, check_readers};
 
+/// A hash, its text, and that text in the response.
+const RECEIVED_CHUNK_BYTES: u64 = 256;
+
 pub(super) fn shared_routes() -> SharedRoutes {
     SharedRoutes::new().routes(routes!(list_recordings)).routes(routes!(describe_recording))
 }
@@ -48,6 +51,7 @@ pub(super) fn routes() -> Routes {
 async fn begin_upload(
     State(node): State<Arc<Node>>,
     caller: Caller,
+    allowance: Allowance,
     JsonBody(NewUpload { name, recording, labels }): JsonBody<NewUpload>,
 ) -> Result<Json<Upload>, ApiError> {
     let tags = labels.into_iter().map(|(key, value)| (key, Some(value))).collect();
@@ -56,6 +60,7 @@ async fn begin_upload(
     let user = user(caller);
     let upload = node.storage.catalog.begin(&user, &label, recording).await.map_err(refusal)?;
     let received = node.storage.catalog.received(upload, &user).await.map_err(refusal)?;
+    allowance.reserve(received.len() as u64 * RECEIVED_CHUNK_BYTES).await?;
     let received = received.iter().map(ToString::to_string).collect();
     Ok(Json(Upload { id: upload.to_string(), received }))
 }

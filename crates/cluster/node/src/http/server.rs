@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -13,26 +14,29 @@ use axum::{BoxError, Router};
 use contrail_api::ApiError;
 use contrail_listener::{Listener, Stranger};
 use futures::task::AtomicWaker;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
-use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
-use tower::{ServiceExt, service_fn};
+use tower::ServiceExt;
 
 use super::delivery;
 use crate::quota::{FairPool, Permit};
 
 /// What all strangers together may have: this many connections,
 const STRANGERS_MAX: usize = 256;
-/// each with this many requests under way,
+/// each with this many requests under way.
 const STRANGER_REQUESTS_MAX: usize = 64;
-/// and this many bytes read, until a request with a valid token arrives on it.
-const STRANGER_BYTES_MAX: usize = 128 << 10;
+/// How much is read from a stranger, and from a user while a body waits to be paid for.
+const UNPAID_BYTES_MAX: usize = 128 << 10;
+/// On users' connections, from their arrival to their last byte, with a valid token or without.
+const OPEN_REQUESTS_MAX: u64 = 16_384;
 const STREAMS_PER_CONNECTION_MAX: u32 = 1024;
 /// Ends the long requests of a client that has vanished.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
@@ -51,6 +55,8 @@ pub(super) struct Connection {
     drain: CancellationToken,
     state: Mutex<ConnectionState>,
     stranger_requests: Arc<Semaphore>,
+    /// All connections share it.
+    open_requests: FairPool,
     paused_reader: AtomicWaker,
 }
 
@@ -58,21 +64,32 @@ pub(super) struct Connection {
 struct ConnectionState {
     client: Client,
     active_at: Instant,
+    unasked_bodies: usize,
+    /// Read since the client last was a user with no unasked body.
+    unpaid_bytes: usize,
 }
 
 /// Whose share the connection counts against.
 #[derive(Debug)]
 enum Client {
     Stranger { _place: Stranger },
-    User { _slot: Permit },
+    User { name: String, _slot: Permit },
 }
 
-/// A socket that stops reading from a stranger who has sent enough.
+/// A socket that stops reading once it has taken in enough that nobody has paid for.
 struct MeteredSocket {
     socket: TcpStream,
     connection: Arc<Connection>,
-    bytes_read: usize,
 }
+
+/// A request's body. A handler pays for it before it asks for the first frame, or else drops it.
+struct MeteredBody {
+    frames: Incoming,
+    unasked: Option<UnaskedBody>,
+}
+
+/// Counts a body that HTTP/2 would gather in memory, up to its whole window.
+struct UnaskedBody(Arc<Connection>);
 
 /// Serves until `stop` is cancelled. Open connections then break, and their clients fail over.
 /// Only `contrail ui`, on loopback, has no `acceptor`.
@@ -84,9 +101,10 @@ pub(crate) async fn serve(
     stop: CancellationToken,
 ) {
     let listener = Listener::new(socket, STRANGERS_MAX);
+    let open_requests = FairPool::new("open requests", OPEN_REQUESTS_MAX);
     while let Some((socket, stranger, close)) = stop.run_until_cancelled(listener.accept()).await {
-        let connection = Connection::new(stranger, close);
-        let socket = MeteredSocket { socket, connection: connection.clone(), bytes_read: 0 };
+        let connection = Connection::new(stranger, close, open_requests.clone());
+        let socket = MeteredSocket { socket, connection: connection.clone() };
         let (acceptor, router, stop) = (acceptor.clone(), router.clone(), stop.clone());
         tokio::spawn(async move {
             tokio::select! {
@@ -135,8 +153,10 @@ async fn speak_http(
         .initial_stream_window_size(4 << 20)
         .initial_connection_window_size(16 << 20);
     let drain = connection.drain.clone();
-    let respond = service_fn(move |request| connection.clone().respond(router.clone(), request));
-    let service = TowerToHyperService::new(respond);
+    let service = service_fn(move |request: Request<Incoming>| {
+        let request = request.map(|frames| MeteredBody::new(frames, &connection));
+        connection.clone().respond(router.clone(), request)
+    });
     let mut exchange = pin!(builder.serve_connection(TokioIo::new(stream), service));
     if let Some(outcome) = drain.run_until_cancelled(exchange.as_mut()).await {
         return outcome;
@@ -146,13 +166,23 @@ async fn speak_http(
 }
 
 impl Connection {
-    fn new(stranger: Stranger, close: CancellationToken) -> Arc<Connection> {
+    fn new(
+        stranger: Stranger,
+        close: CancellationToken,
+        open_requests: FairPool,
+    ) -> Arc<Connection> {
         let client = Client::Stranger { _place: stranger };
         Arc::new(Connection {
             close,
             drain: CancellationToken::new(),
-            state: Mutex::new(ConnectionState { client, active_at: Instant::now() }),
+            state: Mutex::new(ConnectionState {
+                client,
+                active_at: Instant::now(),
+                unasked_bodies: 0,
+                unpaid_bytes: 0,
+            }),
             stranger_requests: Arc::new(Semaphore::new(STRANGER_REQUESTS_MAX)),
+            open_requests,
             paused_reader: AtomicWaker::new(),
         })
     }
@@ -161,7 +191,9 @@ impl Connection {
     pub(super) fn recognise(&self, user: &str, connections: &FairPool) -> Result<(), ApiError> {
         let mut state = self.state.lock().unwrap();
         if matches!(state.client, Client::Stranger { .. }) {
-            state.client = Client::User { _slot: connections.try_take(user, 1)? };
+            state.client =
+                Client::User { name: user.into(), _slot: connections.try_take(user, 1)? };
+            state.unpaid_bytes = 0;
             self.paused_reader.wake();
         }
         Ok(())
@@ -180,10 +212,9 @@ impl Connection {
     async fn respond(
         self: Arc<Self>,
         router: Router,
-        mut request: Request<hyper::body::Incoming>,
+        mut request: Request<MeteredBody>,
     ) -> Result<Response, BoxError> {
-        let slot = self.is_stranger().then(|| self.stranger_requests.clone().try_acquire_owned());
-        let slot = slot.transpose()?;
+        let place = self.take_place()?;
         request.extensions_mut().insert(self.clone());
         let response = router.oneshot(request).await?;
         // A client that is told to ask another node may know only a load balancer, which can give
@@ -191,9 +222,15 @@ impl Connection {
         if response.status() == StatusCode::SERVICE_UNAVAILABLE {
             self.drain.cancel();
         }
-        Ok(match slot {
-            Some(slot) => delivery::hold_until_sent(response, slot).0,
-            None => response,
+        Ok(delivery::hold_until_sent(response, place).0)
+    }
+
+    fn take_place(&self) -> Result<Box<dyn Send + Sync>, BoxError> {
+        Ok(match &self.state.lock().unwrap().client {
+            Client::Stranger { .. } => {
+                Box::new(self.stranger_requests.clone().try_acquire_owned()?)
+            }
+            Client::User { name, .. } => Box::new(self.open_requests.try_take(name, 1)?),
         })
     }
 
@@ -216,22 +253,64 @@ impl Connection {
     }
 }
 
+impl MeteredBody {
+    fn new(frames: Incoming, connection: &Arc<Connection>) -> MeteredBody {
+        let unasked = (!frames.is_end_stream()).then(|| {
+            connection.state.lock().unwrap().unasked_bodies += 1;
+            UnaskedBody(connection.clone())
+        });
+        MeteredBody { frames, unasked }
+    }
+}
+
+impl Body for MeteredBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        self.unasked = None;
+        Pin::new(&mut self.frames).poll_frame(context)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.frames.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.frames.size_hint()
+    }
+}
+
+impl Drop for UnaskedBody {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock().unwrap();
+        state.unasked_bodies -= 1;
+        if state.unasked_bodies == 0 && matches!(state.client, Client::User { .. }) {
+            state.unpaid_bytes = 0;
+            self.0.paused_reader.wake();
+        }
+    }
+}
+
 impl AsyncRead for MeteredSocket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.bytes_read > STRANGER_BYTES_MAX {
-            self.connection.paused_reader.register(context.waker());
-            if self.connection.is_stranger() {
-                return Poll::Pending;
-            }
-            self.bytes_read = 0;
+        self.connection.paused_reader.register(context.waker());
+        if self.connection.state.lock().unwrap().unpaid_bytes > UNPAID_BYTES_MAX {
+            return Poll::Pending;
         }
         let filled = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        self.bytes_read += buffer.filled().len() - filled;
+        let mut state = self.connection.state.lock().unwrap();
+        if state.unasked_bodies > 0 || matches!(state.client, Client::Stranger { .. }) {
+            state.unpaid_bytes += buffer.filled().len() - filled;
+        }
         Poll::Ready(Ok(()))
     }
 }
@@ -265,3 +344,6 @@ impl AsyncWrite for MeteredSocket {
         Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -13,13 +13,14 @@ use contrail_peers::Piece;
 use contrail_query::{Grain, Observed, Query, Range};
 use contrail_recording::{Recording, RecordingId, Side};
 use contrail_views::{AnswerReader, PageReader, PictureReader, Search, Stop};
-use tokio::runtime::Handle;
+use tokio_util::sync::DropGuard;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path, malformed};
 use super::queries::parse_id;
 use super::recordings::parse;
 use super::{Shared, SharedRoutes};
+use crate::interest::Interest;
 use crate::quota::{Permit, RowMemory};
 use crate::service::{Pieces, Service, unless_deleted, unreadable};
 
@@ -30,6 +31,8 @@ const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
 pub(super) struct Turn {
     slot: Permit,
     token: Token,
+    pub(super) interest: Interest,
+    request: DropGuard,
 }
 
 /// An answer, from some row on, and what is needed to tell it in events.
@@ -39,6 +42,7 @@ pub(super) struct Reading {
     pieces: Pieces,
     is_running: bool,
     row_memory: RowMemory,
+    interest: Interest,
 }
 
 pub(super) fn routes() -> SharedRoutes {
@@ -61,7 +65,7 @@ async fn timeline(
     Parameters(TimelineRequest { from, to }): Parameters<TimelineRequest>,
 ) -> Result<Json<Timeline>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
-    let recording = service.open(parse("recording ID", &id)?).await?;
+    let recording = turn.open(&*service, &id).await?;
     let span = recording.time_span().await.map_err(unreadable)?;
     let (first, last) = span.map_or((0, 0), |(first, last)| (first.0, last.0));
     let times = range("time", from.map_or(first, |from| from.0), to.map_or(last, |to| to.0))?;
@@ -93,7 +97,7 @@ async fn search_events(
         start: start.unwrap_or_default().0,
     };
     let turn = Turn::wait(&*service, caller).await?;
-    let recording = service.open(parse("recording ID", &id)?).await?;
+    let recording = turn.open(&*service, &id).await?;
     turn.make(&*service, recording.id(), move || {
         contrail_views::search(&recording, &search).map_err(unreadable)
     })
@@ -111,7 +115,7 @@ async fn read_event(
     Parameters(ExcerptRequest { offset }): Parameters<ExcerptRequest>,
 ) -> Result<Json<Excerpt>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
-    let (recording, side) = (service.open(parse("recording ID", &id)?).await?, side_of(side));
+    let (recording, side) = (turn.open(&*service, &id).await?, side_of(side));
     turn.make(&*service, recording.id(), move || {
         let found =
             contrail_views::event(&recording, side, EventNumber(number), offset.unwrap_or(0));
@@ -176,13 +180,14 @@ impl Reading {
         let status = service.status(id).await?;
         let after = first_sink.and_then(|first| first.0.checked_sub(1)).map(Big);
         Ok(Reading {
-            recording: service.open(parse("recording ID", &status.recording)?).await?,
+            recording: turn.open(service, &status.recording).await?,
             query: status.query.parse().map_err(malformed)?,
             pieces: service
                 .results(&turn.token, id, SinkRange { after, through: None }, memory)
                 .await?,
             is_running: status.state == QueryState::Running,
             row_memory: service.quotas().long_rows_for(&turn.token.user),
+            interest: turn.interest.clone(),
         })
     }
 
@@ -200,7 +205,7 @@ impl Reading {
     pub(super) fn feed(&mut self, reader: &mut impl AnswerReader) -> Result<Stop, ApiError> {
         let (mut is_flowing, mut whole_rows) = (false, Cursor::after(None));
         loop {
-            match Handle::current().block_on(self.pieces.next()) {
+            match self.interest.block_on(self.pieces.next())? {
                 Piece::Text(text) => {
                     is_flowing = true;
                     let rows = whole_rows.feed(&text);
@@ -228,17 +233,28 @@ impl Turn {
     ) -> Result<Turn, ApiError> {
         let slot = service.quotas().views.empty_permit(&token.user);
         slot.resize(1).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
-        Ok(Turn { slot, token })
+        let (interest, request) = Interest::new();
+        Ok(Turn { slot, token, interest, request })
     }
 
-    /// The thread keeps the turn even if the client goes away.
+    /// It can be read only for as long as the request lasts.
+    pub(super) async fn open(
+        &self,
+        service: &dyn Service,
+        id: &str,
+    ) -> Result<Recording, ApiError> {
+        Ok(self.interest.limit(service.open(parse("recording ID", id)?).await?))
+    }
+
+    /// If the client goes away, the thread keeps the turn until its next read or wait, which fails.
     pub(super) async fn make<T: Send + 'static>(
         self,
         service: &dyn Service,
         recording: RecordingId,
         view: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<Json<T>, ApiError> {
-        let made = tokio::task::spawn_blocking(move || (view(), drop(self.slot)).0).await;
+        let Turn { slot, request: _request, .. } = self;
+        let made = tokio::task::spawn_blocking(move || (view(), drop(slot)).0).await;
         let made = made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
         unless_deleted(service, recording, made).await.map(Json)
     }

@@ -48,7 +48,6 @@ use contrail_catalog::Catalog;
 use contrail_engine::{BlobId, Engine, NodeId, QueryId};
 use contrail_etcd::Etcd;
 use contrail_peers::{Dialer, Host, PeerId, Piece, Roster};
-use contrail_recording::RecordingId;
 use contrail_settings::Limits;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -73,6 +72,7 @@ pub(crate) use self::record::unix_milliseconds;
 pub(crate) use self::sinks::Division;
 pub(crate) use self::status_view::load_of;
 pub(crate) use self::submit::COORDINATED_MAX;
+use crate::access::Origin;
 use crate::health::Health;
 use crate::metrics::QueryMetrics;
 use crate::quota::Quotas;
@@ -148,9 +148,9 @@ impl Queries {
     }
 
     /// The query's recording, and its user.
-    pub(crate) async fn origin(&self, id: QueryId) -> Result<(RecordingId, String), ApiError> {
-        let Record { recording, user, .. } = self.query_store.read(id).await?.record;
-        Ok((recording, user))
+    pub(crate) async fn origin(&self, id: QueryId) -> Result<Origin, ApiError> {
+        let Record { recording, user, claims, .. } = self.query_store.read(id).await?.record;
+        Ok(Origin { recording, user, claims })
     }
 
     pub(crate) async fn cancel(

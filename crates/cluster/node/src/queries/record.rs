@@ -6,6 +6,7 @@ use contrail_api::{
     AnswerSummary, ApiError, ErrorCode, JobKind, Progress, QueryFilter, QueryState, QueryStatus,
     Spec, Token,
 };
+use contrail_catalog::UploadId;
 use contrail_engine::{Engine, Failure, QueryId, Run, Source};
 use contrail_peers::Member;
 use contrail_query::{Policy, Query, Selector};
@@ -33,6 +34,9 @@ pub(super) struct Record {
     /// The etcd key: for a query a hash of what the user sent, and for a link its [`link_key`].
     pub(super) idempotency_key: String,
     pub(super) recording: RecordingId,
+    /// Those that held the recording at the start. The audit log names them once it is deleted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) claims: Vec<UploadId>,
     #[serde(with = "contrail_query::json")]
     pub(super) query: Query,
     /// It is not to use the linked graph.
@@ -78,6 +82,7 @@ impl Record {
             token: None,
             idempotency_key,
             recording,
+            claims: Vec::new(),
             query,
             cold: false,
             share: Share::default(),

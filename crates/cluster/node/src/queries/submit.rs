@@ -15,6 +15,7 @@ use super::coordinator::{Start, explain};
 use super::query_store::{Claim, LargeQueries, Preconditions, SMALL_QUERY_BYTES, idempotency_key};
 use super::record::{Record, Share, new_id};
 use super::{CONFLICTS_MAX, Queries, contended};
+use crate::access::Origin;
 use crate::health::HealthCondition;
 use crate::stored::unavailable;
 
@@ -64,12 +65,12 @@ impl Queries {
         self: &Arc<Self>,
         token: &Token,
         key: &[u8],
-        recording: RecordingId,
+        Origin { recording, user, claims }: Origin,
         query: Query,
         cold: bool,
     ) -> Result<QueryStatus, ApiError> {
         let key = idempotency_key(&token.user, key);
-        let record = Record { cold, ..Record::new(token.user.clone(), key, recording, query) };
+        let record = Record { cold, claims, ..Record::new(user, key, recording, query) };
         self.start(record.asked_with(token)).await
     }
 

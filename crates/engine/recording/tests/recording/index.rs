@@ -9,6 +9,7 @@ use contrail_recording::{
 };
 use contrail_testkit::{Guest, echo_elf, random_query};
 use futures::executor::block_on;
+use tokio_util::sync::CancellationToken;
 
 use crate::{message, record_to};
 
@@ -155,4 +156,14 @@ fn many_terms_that_fit_everywhere_are_merged_and_those_that_name_events_stay_exa
         extent,
         Some(Extent { span: long_span(100, 28_098), events: 14_000, bytes: 28_000 })
     );
+}
+
+#[test]
+fn a_reader_that_is_stopped_reads_no_further_and_leaves_others_alone() {
+    let (stop, all) = (CancellationToken::new(), Selector { terms: vec![Term::EVERYTHING] });
+    let mut events = LONG.clone().until(stop.clone()).events(Side::Outputs, &all);
+    events.next().unwrap().unwrap();
+    stop.cancel();
+    assert!(matches!(events.find_map(Result::err), Some(Error::Cancelled)));
+    assert!(LONG.event(Side::Outputs, EventNumber(EVENTS - 1)).unwrap().is_some());
 }
