@@ -22,5 +22,4 @@ not groups, so a large store may wait where it need not. Every start after a ful
 - Starting all daemons when all are present, or lifting `noup`: they join one by one, and the first three can go active alone.
 - Waiting until the groups are active without the disk: after a blackout that is never.
 
-**Not covered.** A machine resumed with its old memory makes no start. And there is a window if a daemon's only fellow witnesses die between its admission and its
-joining, while two other daemons can serve the group at once. Mostly Ceph needs 30 s to find those, and the supervisor acts after 8.
+**Not covered.** A machine resumed with its old memory makes no start, and witnesses may die just as a daemon joins. See L50 and L51.

@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::thread;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::history::History;
+use super::history::{self, History};
 use super::map::{Map, Rule, Tree};
 use super::witnesses::{Attendance, Period};
 use super::{Session, pause};
@@ -49,7 +49,13 @@ struct View {
     attendance: Attendance,
 }
 
-pub(super) fn announce(session: &Session, id: i32, standing: Standing) -> Result<()> {
+/// Tells the others not to wait for the disk of `host`, which may not even say whose it is.
+pub(super) fn announce_damage(session: &Session, host: &str) -> Result<()> {
+    let tree = Tree::read(session)?;
+    tree.daemons_of(host).iter().try_for_each(|&id| announce(session, id, Standing::Lost))
+}
+
+fn announce(session: &Session, id: i32, standing: Standing) -> Result<()> {
     let up_from = Map::read(session)?.daemon(id).map_or(0, |daemon| daemon.up_from);
     let key = format!("{ANNOUNCEMENT_PREFIX}{id}");
     let value = serde_json::to_string(&Announcement { standing, up_from })?;
@@ -68,6 +74,10 @@ impl Admission {
         let joins_others = !view.attendance.running.is_empty();
         if view.missing(|_| true).is_empty() || joins_others && view.missing_for(id).is_empty() {
             return Ok(());
+        }
+        // The store may serve without the missing, though nobody has noted that.
+        if joins_others && history::settle(session).is_ok_and(|has_moved| has_moved) {
+            bail!("the store has just settled");
         }
         view.attendance.accounted_for.extend(view.announced.keys());
         view.check_none_of(&view.missing(|_| true))?;
@@ -93,7 +103,8 @@ impl Admission {
         id: i32,
         epoch: u64,
     ) -> Result<Vec<String>> {
-        let view = self.view(session)?;
+        let mut view = self.view(session)?;
+        view.attendance.accounted_for.insert(id);
         if pause::is_complete(&view.map, &Rule::read_all(session)?) {
             return Ok(Vec::new());
         }

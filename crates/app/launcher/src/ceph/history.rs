@@ -19,10 +19,12 @@ const SETTLED_KEY: &str = "contrail/storage/settled";
 #[derive(Debug, Default)]
 pub(super) struct History(BTreeMap<u64, Map>);
 
-/// Moves the settled epoch up to now. It fails while some placement group is not active.
-pub(super) fn settle(session: &Session) -> Result<()> {
+/// Moves the settled epoch up to now, and tells whether it was behind. It fails while some
+/// placement group is not active.
+pub(super) fn settle(session: &Session) -> Result<bool> {
     let map = Map::read(session)?;
-    if settled_epoch(session)? < map.epoch {
+    let is_behind = settled_epoch(session)? < map.epoch;
+    if is_behind {
         groups::check(session, &map, "not all groups serve", |group| group.is("active"))?;
         let epoch = map.epoch.to_string();
         session.command(
@@ -30,7 +32,7 @@ pub(super) fn settle(session: &Session) -> Result<()> {
             "",
         )?;
     }
-    Ok(())
+    Ok(is_behind)
 }
 
 fn settled_epoch(session: &Session) -> Result<u64> {

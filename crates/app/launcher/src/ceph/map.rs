@@ -12,6 +12,9 @@ use super::rados::if_found;
 pub(super) struct Map {
     pub epoch: u64,
     pub full_ratio: f64,
+    /// Such as `norecover`.
+    #[serde(rename = "flags_set")]
+    pub flags: Vec<String>,
     pub pools: Vec<Pool>,
     #[serde(rename = "osds")]
     pub daemons: Vec<StorageDaemon>,

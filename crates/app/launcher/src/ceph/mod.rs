@@ -10,6 +10,7 @@ mod monitor;
 mod pause;
 mod pools;
 mod rados;
+mod reserve;
 mod space;
 mod storage;
 mod stores;

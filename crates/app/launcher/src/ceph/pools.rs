@@ -87,11 +87,12 @@ pub(super) fn groups_for(pool: &str, daemons: usize) -> u32 {
 }
 
 fn create_pools(supervisor: &Supervisor, session: &Session) -> Result<()> {
-    // Groups that are made on few daemons would have to move as soon as the rest appear.
-    let up = Map::read(session)?.daemons_up();
-    ensure!(up >= COPIES_KEPT, "fewer than {COPIES_KEPT} storage daemons are up");
+    let map = Map::read(session)?;
+    let is_missing = |name: &&str| map.pools.iter().all(|pool| pool.pool_name != *name);
     let daemons = supervisor.process.config.cluster.hosts_with(Role::Storage).count();
-    for pool in SMALL_POOLS.into_iter().chain([DATA_POOL]) {
+    for pool in SMALL_POOLS.into_iter().chain([DATA_POOL]).filter(is_missing) {
+        // Groups that are made on few daemons would have to move as soon as the rest appear.
+        ensure!(map.daemons_up() >= COPIES_KEPT, "fewer than {COPIES_KEPT} storage daemons are up");
         let groups = groups_for(pool, daemons);
         let request = json!({ "prefix": "osd pool create", "pool": pool, "pg_num": groups });
         session.command(&request, "")?;

@@ -179,7 +179,35 @@ fn bounded<T: Send + 'static>(
 ) -> Result<T> {
     let (sender, receiver) = mpsc::channel();
     std::thread::spawn(move || drop(sender.send(call())));
-    receiver.recv_timeout(limit).ok().context("Ceph does not answer")?
+    let outcome = receiver.recv_timeout(limit);
+    #[cfg(target_env = "gnu")]
+    skip_destructors_at_exit();
+    outcome.ok().context("Ceph does not answer")?
+}
+
+/// When a process ends, the library frees its tables, and any thread that still uses them crashes
+/// it. So a handler of ours ends the process first, with the same status. Handlers run last to first,
+/// and the library adds one as it first uses each table, so ours is added anew after each call.
+#[cfg(target_env = "gnu")]
+fn skip_destructors_at_exit() {
+    use std::sync::atomic::{AtomicU64, Ordering};
+
+    /// Each handler takes memory. After this many calls, only each power of two adds one.
+    const EARLY_CALLS: u64 = 4096;
+    static CALLS_MADE: AtomicU64 = AtomicU64::new(0);
+    // SAFETY: these are the signatures of `stdlib.h` and `unistd.h`, and any arguments will do.
+    unsafe extern "C" {
+        safe fn on_exit(handler: extern "C" fn(c_int, *mut c_void), with: *mut c_void) -> c_int;
+        safe fn _exit(status: c_int) -> !;
+    }
+    extern "C" fn end_now(status: c_int, _: *mut c_void) {
+        _exit(status)
+    }
+    let calls = CALLS_MADE.fetch_add(1, Ordering::Relaxed);
+    if calls < EARLY_CALLS || calls.is_power_of_two() {
+        // It fails only without memory, or if the process is ending already.
+        on_exit(end_now, null_mut());
+    }
 }
 
 struct Connection {
@@ -261,8 +289,36 @@ fn check(code: c_int) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Role;
+    use crate::ceph::{ADMINISTRATOR, OPTIONS_FILE};
     use crate::site::Site;
     use crate::testing::TestCluster;
+
+    /// The test runs itself as the processes that end.
+    #[test]
+    fn a_process_can_end_while_other_threads_are_in_the_library() {
+        const OPTIONS_VARIABLE: &str = "CONTRAIL_TEST_CEPH_OPTIONS";
+        const STATUS: i32 = 7;
+        const THREADS: usize = 4;
+        if let Some(options) = std::env::var_os(OPTIONS_VARIABLE) {
+            let (sender, rounds) = mpsc::channel();
+            for (sender, options) in vec![(sender, options); THREADS] {
+                let ask = move || Session::open(options.as_ref(), ADMINISTRATOR)?.query("osd dump");
+                std::thread::spawn(move || while sender.send(ask()).is_ok() {});
+            }
+            rounds.iter().filter_map(Result::<Value>::ok).take(THREADS).for_each(drop);
+            std::process::exit(STATUS);
+        }
+        let cluster = TestCluster::with_roles(0, &[Role::Etcd, Role::Monitor]).unwrap();
+        let site = Site::open(cluster.client_file().parent().unwrap()).unwrap();
+        let options = site.find("monitor-0").unwrap().run_folder().join(OPTIONS_FILE);
+        for _ in 0..20 {
+            let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+            child.arg("a_process_can_end_while_other_threads").env(OPTIONS_VARIABLE, &options);
+            let status = child.output().unwrap().status;
+            assert_eq!(status.code(), Some(STATUS), "{status}");
+        }
+    }
 
     #[test]
     fn a_question_fails_cleanly_if_its_group_loses_its_last_daemon() {

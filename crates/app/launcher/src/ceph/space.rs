@@ -1,6 +1,5 @@
 //! Tells the nodes, and `cluster status`, how full one storage daemon is. Ceph would tell only a
-//! manager, and by the time that it refuses writes it refuses those of a deletion too. Should that
-//! happen all the same, deletions get room of their own.
+//! manager, and by the time that it refuses writes it refuses those of a deletion too.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -9,12 +8,10 @@ use anyhow::{Context, Result};
 use contrail_settings::{Fullness, SPACE_REPORTS_PREFIX, Space, SpaceReport};
 use serde_json::json;
 
-use super::map::Map;
-use super::{Session, Setup};
+use super::Setup;
 use crate::cluster_file::COPIES_KEPT;
 use crate::etcd;
 use crate::process::Process;
-use crate::supervisor::Supervisor;
 
 const CHECK_PERIOD: Duration = Duration::from_millis(500);
 /// A smaller change of the used ratio waits for the next renewal.
@@ -22,9 +19,6 @@ const CHANGE_WORTH_REPORTING: f64 = 0.005;
 const RENEWAL_PERIOD: Duration = Duration::from_secs(5);
 /// A lost host's report is gone before Ceph copies its objects elsewhere, so they never count twice.
 const REPORT_LIFETIME: Duration = Duration::from_secs(25);
-/// Ceph's own default, from which it refuses every write.
-const FULL_RATIO: f64 = 0.95;
-const FULL_RATIO_FOR_DELETIONS: f64 = 0.98;
 /// In the run folder. It holds the whole store's [`Space`].
 const SPACE_FILE: &str = "space.json";
 
@@ -56,35 +50,6 @@ pub(crate) fn warning(process: &Process) -> Option<String> {
         Fullness::NoUploads | Fullness::NoWrites => "full",
     };
     Some(format!("{state}: {:.0}% is used; delete recordings or add storage", 100.0 * ratio))
-}
-
-/// Copies that are made after a loss can fill a daemon to Ceph's limit, where a deletion could not
-/// write its tombstone. So the copying is stopped and the limit raised, until there is room again.
-/// The nodes refuse all other writes long before.
-pub(super) fn keep_room_for_deletions(
-    supervisor: &Supervisor,
-    session: &Session,
-    map: &Map,
-) -> Result<()> {
-    let any_is = |state: &str| {
-        let mut running = map.daemons.iter().filter(|daemon| daemon.is_up());
-        running.any(|daemon| daemon.state.iter().any(|each| each == state))
-    };
-    let set_flag = |verb| session.command(&json!({ "prefix": verb, "key": "norecover" }), "");
-    let set_limit =
-        |ratio| session.command(&json!({ "prefix": "osd set-full-ratio", "ratio": ratio }), "");
-    let is_raised = map.full_ratio as f32 == FULL_RATIO_FOR_DELETIONS as f32;
-    // In each case the flag comes first, so that a step that is cut short is taken again.
-    if any_is("full") && !is_raised {
-        supervisor.note("a daemon is full: recovery stops, and the rest is kept for deletions");
-        set_flag("osd set")?;
-        set_limit(FULL_RATIO_FOR_DELETIONS)?;
-    } else if is_raised && !any_is("full") && !any_is("backfillfull") {
-        supervisor.note("there is room again, and recovery goes on");
-        set_flag("osd unset")?;
-        set_limit(FULL_RATIO)?;
-    }
-    Ok(())
 }
 
 fn measure(setup: &Setup) -> Result<SpaceReport> {

@@ -25,6 +25,7 @@ const CRASHES_MAX: u32 = 3;
 const COPIES_ELSEWHERE_MIN: usize = 2;
 /// How long to wait for those copies before the store is tried again.
 const REPLACEMENT_PATIENCE: Duration = Duration::from_secs(30);
+const WITNESS_CHECK_PERIOD: Duration = Duration::from_millis(500);
 const FILL_CHECK_PERIOD: Duration = Duration::from_secs(2);
 /// Longer than a false alarm about a daemon lasts, and well short of the half minute after which
 /// Ceph gives its placement groups to others.
@@ -48,8 +49,9 @@ pub(crate) fn supervise(supervisor: &Supervisor) -> Ended {
         let (store, standing) = storage.choose_store(crashes)?;
         let epoch = storage.await_admission(&store.identity, standing)?;
         let mut daemon = supervisor.spawn(store.command(setup, setup.daemon("ceph-osd"))?)?;
-        match stores::await_joining(setup, &mut daemon) {
-            Ok(()) => {
+        match storage.join(&mut daemon, store.identity.id, epoch) {
+            Ok(false) => {}
+            Ok(true) => {
                 store.mark_as_tried();
                 crashes = 0;
                 storage.serve(daemon, store.identity.id, epoch)?;
@@ -76,14 +78,12 @@ impl Storage<'_> {
             {
                 return Ok((store, Standing::Waiting));
             }
-            if crashes == CRASHES_MAX
-                && let Some(Store { identity, .. }) = &found
-            {
+            if crashes == CRASHES_MAX && found.is_some() {
                 self.check_disk_is_to_blame()?;
-                let announce =
-                    || admission::announce(&self.connect()?, identity.id, Standing::Lost);
-                supervisor.wait_for("the monitors", announce)?;
             }
+            let announce =
+                || admission::announce_damage(&self.connect()?, &supervisor.process.name);
+            supervisor.wait_for("the monitors", announce)?;
             if self.await_copies_elsewhere()? {
                 break;
             }
@@ -159,6 +159,27 @@ impl Storage<'_> {
         Ok(true)
     }
 
+    /// Waits until the daemon has joined. False if it loses its fellow witnesses before that, since
+    /// Ceph might then believe it alone from its first moment.
+    fn join(&self, daemon: &mut Daemon<'_>, id: i32, epoch: u64) -> Result<bool> {
+        let (mut admission, mut lost) = (Admission::default(), Vec::new());
+        let mut checked = Instant::now();
+        daemon.wait_until(|| {
+            stores::check_joined(self.setup).or_else(|joining| {
+                if checked.elapsed() > WITNESS_CHECK_PERIOD {
+                    let ask = |session| admission.lost_witnesses(&session, id, epoch);
+                    lost = self.connect().and_then(ask).unwrap_or_default();
+                    checked = Instant::now();
+                }
+                if lost.is_empty() { Err(joining) } else { Ok(()) }
+            })
+        })?;
+        if !lost.is_empty() {
+            self.supervisor.note(&format!("it must not join without {}", lost.join(", ")));
+        }
+        Ok(lost.is_empty())
+    }
+
     /// Returns without an error only if the daemon has been ended, and must be admitted anew.
     fn serve(&self, mut daemon: Daemon<'_>, id: i32, epoch: u64) -> Result<()> {
         let mut admission = Admission::default();
@@ -192,7 +213,7 @@ impl Storage<'_> {
                 daemon.watch()?;
             }
             let Ok(session) = self.connect() else { continue };
-            if history::settle(&session).and_then(|()| groups::check_all_copies(&session)).is_ok() {
+            if history::settle(&session).and_then(|_| groups::check_all_copies(&session)).is_ok() {
                 return Ok(true);
             }
             let lost = lost_witnesses().unwrap_or_default();

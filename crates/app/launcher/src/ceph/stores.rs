@@ -15,7 +15,7 @@ use super::{ADMINISTRATOR, Session, Setup, generate_key, keyring};
 use crate::cluster_file::Port;
 use crate::host_config::create_private_folder;
 use crate::process::State;
-use crate::supervisor::{Daemon, Helper, Supervisor};
+use crate::supervisor::{Helper, Supervisor};
 
 const DEFAULT_SIZE: ByteSize = ByteSize::gib(100);
 const STORE_FOLDER: &str = "store";
@@ -66,18 +66,16 @@ pub(super) fn try_an_empty_one(supervisor: &Supervisor, setup: &Setup) -> Result
     let draft = draft(supervisor, setup)?;
     let mut command = draft.command(setup, setup.daemon("ceph-osd"))?;
     command.args(UNPLACED);
-    let joined = await_joining(setup, &mut supervisor.spawn(command)?);
+    let joined = supervisor.spawn(command)?.wait_until(|| check_joined(setup));
     supervisor
         .wait_for("the monitors", || forget(&setup.connect(ADMINISTRATOR)?, &draft.identity))?;
     fs::remove_dir_all(draft.folder)?;
     joined
 }
 
-pub(super) fn await_joining(setup: &Setup, daemon: &mut Daemon<'_>) -> Result<()> {
-    daemon.wait_until(|| {
-        ensure!(setup.ask_daemon("status")?["state"] == "active", "joining the cluster");
-        Ok(())
-    })
+pub(super) fn check_joined(setup: &Setup) -> Result<()> {
+    ensure!(setup.ask_daemon("status")?["state"] == "active", "joining the cluster");
+    Ok(())
 }
 
 /// Starts a daemon on each store that was set aside, so that Ceph can fetch what only those hold.

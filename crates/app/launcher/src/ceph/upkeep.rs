@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::admission::Admission;
 use super::map::{Map, Pool};
-use super::{Session, Setup, groups, history, pools, space};
+use super::{Session, Setup, groups, history, pools, reserve};
 use crate::supervisor::Supervisor;
 
 /// Asking every placement group is dear, so trimming waits for this many new maps.
@@ -40,7 +40,7 @@ impl Upkeep {
             return Ok(());
         }
         let map = Map::read(session)?;
-        space::keep_room_for_deletions(supervisor, session, &map)?;
+        reserve::keep(supervisor, session, &map)?;
         // The supervisor that paused the pools may have died since.
         self.admission.resume_pools(session)?;
         history::settle(session)?;

@@ -1,11 +1,13 @@
 //! The whole store, through S3.
 
 use std::fs;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use contrail_launcher::testing::TestCluster;
 use contrail_launcher::{Role, State};
 use contrail_settings::ATTESTED_COPIES_KEY;
+use contrail_testkit::open_bug;
 use rand::prelude::*;
 use reqwest::blocking::Client;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
@@ -18,6 +20,7 @@ const OBJECT_BYTES: usize = 100_000;
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(600);
 const ROLES: [Role; 4] = [Role::Etcd, Role::Monitor, Role::Storage, Role::Gateway];
 const DISKS: [&str; 5] = ["storage-0", "storage-1", "storage-2", "storage-3", "storage-4"];
+const SETTLED_KEY: &str = "key=contrail/storage/settled";
 
 struct Store {
     cluster: TestCluster,
@@ -90,6 +93,16 @@ impl Store {
         names.iter().for_each(|name| self.cluster.begin_start(name).unwrap());
     }
 
+    /// Returns once the daemons are admitted. They join when the flag `noup` is unset.
+    fn begin_start_without_joining(&self, names: &[&str]) {
+        // Under `noup`, a false alarm about a running daemon would last.
+        self.ceph("osd set", "key=nodown");
+        self.ceph("osd set", "key=noup");
+        self.begin_start(names);
+        names.iter().for_each(|name| _ = self.await_pid(name));
+        self.ceph("osd unset", "key=nodown");
+    }
+
     /// Leaves each object on three of the other four disks, and all daemons down.
     fn write_without_storage_3_and_stop(&self) {
         self.ceph("osd set", "key=noout");
@@ -98,12 +111,71 @@ impl Store {
         self.kill(&DISKS);
     }
 
+    /// Leaves each object on just the first three disks, the others down, and storage-0 running.
+    fn write_to_three_disks(&self) {
+        self.start_and_fill(&DISKS);
+        self.kill(&DISKS[3..]);
+        let tree: serde_json::Value = self.ceph("osd tree", "format=json").parse().unwrap();
+        for name in &DISKS[3..] {
+            let host = tree["nodes"].as_array().unwrap().iter().find(|node| node["name"] == *name);
+            self.ceph("osd out", &format!("ids={}", host.unwrap()["children"][0]));
+        }
+        self.write(0..OBJECTS);
+        self.await_settled();
+    }
+
+    fn await_map(&self, what: &str, holds: impl Fn(&str) -> bool) {
+        eventually(what, || holds(&self.ceph("osd dump", "format=json")).then_some(()).ok_or(()));
+    }
+
+    /// Waits until a supervisor has noted that every placement group is active.
+    fn await_settled(&self) {
+        let map: serde_json::Value = self.ceph("osd stat", "format=json").parse().unwrap();
+        let now = map["epoch"].as_u64();
+        eventually("settling", || match self.ceph("config-key get", SETTLED_KEY).parse().ok() {
+            settled if settled >= now => Ok(()),
+            settled => Err(settled),
+        });
+    }
+
+    fn await_pid(&self, name: &str) -> u32 {
+        eventually("a daemon", || self.cluster.status(name).unwrap().pid.ok_or(()))
+    }
+
+    /// Lowering Ceph's limits stands in for filling the disks.
+    fn fill_to_cephs_limit(&self) {
+        self.ceph("osd set-nearfull-ratio", "ratio=0.0001");
+        self.ceph("osd set-backfillfull-ratio", "ratio=0.0001");
+        self.ceph("osd set-full-ratio", "ratio=0.0001");
+        self.await_map("recovery stops", |map| map.contains("norecover"));
+    }
+
     fn await_attested(&self, copies: &str) {
         eventually("the attestation", || match self.cluster.etcd_get(ATTESTED_COPIES_KEY) {
             Ok(Some(attested)) if attested == copies => Ok(()),
             other => Err(other),
         });
     }
+}
+
+/// A daemon that no supervisor has started. Dropping it kills it.
+struct Unsupervised(Child);
+
+impl Drop for Unsupervised {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// What starts the running process `pid` again.
+fn command_of(pid: u32) -> Command {
+    let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+    let mut words = line.split_terminator('\0');
+    let mut command = Command::new(words.next().unwrap());
+    command.args(words).current_dir(fs::read_link(format!("/proc/{pid}/cwd")).unwrap());
+    command.stdout(Stdio::null()).stderr(Stdio::null());
+    command
 }
 
 fn content(number: u64) -> Vec<u8> {
@@ -174,15 +246,91 @@ fn a_daemon_whose_fellow_witnesses_die_while_it_starts_goes_back_to_waiting() {
     store.write(0..OBJECTS);
     store.kill(&["storage-0"]);
     old.restore(&store.cluster, "storage-0");
-    store.ceph("osd set", "key=noup");
-    store.begin_start(&["storage-0"]);
-    eventually("its admission", || store.cluster.status("storage-0").unwrap().pid.ok_or(()));
+    store.begin_start_without_joining(&["storage-0"]);
     store.kill(&["storage-1", "storage-2"]);
     store.ceph("osd unset", "key=noup");
     store.begin_start(&["storage-3"]);
     await_detail(&store.cluster, "storage-0", "storage-1, storage-2 may hold writes");
     store.start_and_fill(&DISKS);
     store.check(0..OBJECTS);
+}
+
+/// With the two that were away, the old disk could serve the moment that it joins.
+#[test]
+fn an_old_disk_does_not_join_once_its_fellow_witnesses_have_died() {
+    let store = Store::start();
+    let old = Snapshot::take(&store.cluster, "storage-0");
+    store.write_to_three_disks();
+    store.kill(&["storage-0"]);
+    old.restore(&store.cluster, "storage-0");
+    store.begin_start_without_joining(&["storage-0", "storage-3", "storage-4"]);
+    store.kill(&["storage-1", "storage-2"]);
+    await_detail(&store.cluster, "storage-0", "storage-1, storage-2 may hold writes");
+    store.ceph("osd unset", "key=noup");
+    store.ceph("osd in", "ids=0,1,2,3,4");
+    store.start_and_fill(&DISKS);
+    store.check(0..OBJECTS);
+}
+
+/// A machine that is resumed from a snapshot of its memory has a daemon that joins unasked.
+#[test]
+fn a_daemon_that_joins_on_an_old_disk_without_a_start_undoes_no_write() {
+    open_bug("L51", "Status(404", || {
+        let store = Store::start();
+        let old = Snapshot::take(&store.cluster, "storage-0");
+        store.write_to_three_disks();
+        let mut resume = command_of(store.await_pid("storage-0"));
+        store.kill(&DISKS);
+        old.restore(&store.cluster, "storage-0");
+        let _resumed = Unsupervised(resume.spawn().unwrap());
+        store.ceph("osd in", "ids=0,1,2,3,4");
+        store.begin_start(&DISKS[3..]);
+        DISKS[3..].iter().for_each(|name| store.cluster.wait_until_ready(name).unwrap());
+        store.await_settled();
+        store.begin_start(&DISKS[1..3]);
+        DISKS[1..3].iter().for_each(|name| store.cluster.wait_until_ready(name).unwrap());
+        store.check(0..OBJECTS);
+    });
+}
+
+/// It waits for the others to hold its objects, so they must not wait for it.
+#[test]
+fn nobody_waits_for_a_disk_that_no_longer_says_whose_it_is() {
+    let store = Store::start();
+    store.write_without_storage_3_and_stop();
+    let data = store.cluster.status("storage-0").unwrap().data;
+    fs::write(data.join("store/identity.toml"), [0xa5; 64]).unwrap();
+    store.start_and_fill(&DISKS);
+    store.check(0..OBJECTS);
+}
+
+/// Monitors of an earlier version never note that the store has gone on without a host. Nor does
+/// a leading monitor whose guard lags.
+#[test]
+fn a_daemon_joins_a_store_that_serves_without_waiting_for_a_host_that_has_left() {
+    let store = Store::start();
+    store.start_and_fill(&DISKS);
+    store.kill(&["storage-3"]);
+    store.write(0..OBJECTS);
+    store.start_and_fill(&DISKS);
+    store.kill(&["storage-0"]);
+    store.start_and_fill(&DISKS);
+    store.kill(&["storage-4", "monitor-0"]);
+    store.cluster.begin_start_with_lagging_guard("monitor-0").unwrap();
+    await_detail(&store.cluster, "monitor-0", "in a quorum");
+    store.kill(&["storage-1"]);
+    store.ceph("config-key rm", SETTLED_KEY);
+    store.cluster.start("storage-1").unwrap();
+    store.check(0..OBJECTS);
+}
+
+#[test]
+fn the_first_monitor_does_its_upkeep_after_a_start_with_three_storage_daemons() {
+    let store = Store::start();
+    store.write_to_three_disks();
+    store.kill(&["monitor-0"]);
+    store.cluster.start("monitor-0").unwrap();
+    store.fill_to_cephs_limit();
 }
 
 #[test]
@@ -205,7 +353,7 @@ fn after_a_blackout_a_healthy_store_goes_on_without_one_host() {
     store.ceph("osd set", "key=nodown");
     eventually("a healthy store", || {
         let map: serde_json::Value = store.ceph("osd stat", "format=json").parse().unwrap();
-        let settled = store.ceph("config-key get", "key=contrail/storage/settled");
+        let settled = store.ceph("config-key get", SETTLED_KEY);
         let is_whole = map["num_up_osds"] == 5 && map["num_remapped_pgs"] == 0;
         if is_whole && map["epoch"].as_u64() == settled.parse().ok() { Ok(()) } else { Err(map) }
     });
@@ -257,24 +405,27 @@ fn objects_come_back_from_stores_that_were_set_aside() {
     store.check(0..OBJECTS);
 }
 
-/// Lowering Ceph's limits stands in for filling the disks.
 #[test]
 fn a_store_at_cephs_own_limit_stops_copying_and_takes_the_writes_of_a_deletion() {
     let store = Store::start();
-    let await_map = |what, holds: fn(&str) -> bool| {
-        eventually(what, || {
-            Some(store.ceph("osd dump", "format=json")).filter(|map| holds(map)).ok_or(())
-        })
-    };
-    store.ceph("osd set-nearfull-ratio", "ratio=0.0001");
-    store.ceph("osd set-backfillfull-ratio", "ratio=0.0001");
-    store.ceph("osd set-full-ratio", "ratio=0.0001");
-    await_map("recovery stops", |map| map.contains("norecover"));
+    store.fill_to_cephs_limit();
     store.write(0..1);
     store.ceph("osd set-backfillfull-ratio", "ratio=0.9");
-    await_map("recovery goes on", |map| {
+    store.await_map("recovery goes on", |map| {
         !map.contains("norecover") && map.contains("\"full_ratio\":0.94")
     });
+}
+
+/// Only copying can move objects to the host that has come.
+#[test]
+fn a_store_at_cephs_own_limit_copies_again_while_it_has_a_further_host() {
+    let store = Store::start();
+    store.ceph("osd out", "ids=4");
+    store.fill_to_cephs_limit();
+    store.ceph("osd in", "ids=4");
+    store.await_map("recovery goes on", |map| !map.contains("norecover"));
+    store.ceph("osd out", "ids=4");
+    store.await_map("recovery stops again", |map| map.contains("norecover"));
 }
 
 #[test]
