@@ -156,6 +156,7 @@ mod tests {
         let worst = |reached: fn(u64) -> u64| counts(reached).into_iter().max().unwrap();
         assert!(worst(|attempt| attempt * 4 * PACE) < DEATHS_TO_SUSPECT);
         assert!(worst(|attempt| attempt * PACE) < DEATHS_TO_FAIL);
+        assert!(worst(|attempt| attempt.min(3) * 4 * PACE) >= DEATHS_TO_FAIL);
     }
 
     #[test]
