@@ -35,15 +35,16 @@ struct Progress {
 }
 
 impl Catalog {
-    /// Begins a check of the chunks that a folder has, and gives those that need not be sent again.
+    /// Begins a check of the chunks that `folder` has, and gives those that need not be sent to `upload`.
     /// The chunks that this step does not reach count as sound, unless damage has been found.
     pub(crate) async fn begin_check(
         &self,
+        upload: UploadId,
         folder: UploadId,
         mut stored: Vec<ChunkHash>,
     ) -> Result<Vec<ChunkHash>, Error> {
         stored.sort();
-        let key = check_key(folder, folder);
+        let key = check_key(upload, folder);
         let mut progress = Progress { sound_through: None, ..self.progress(&key).await? };
         let verdicts = self.take_step(folder, None, &stored).await?;
         progress.advance(&stored, &verdicts);

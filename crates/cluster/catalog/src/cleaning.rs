@@ -9,7 +9,6 @@ use std::time::Duration;
 use contrail_settings::Fullness;
 use futures::{StreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::state::{CLEANER_KEY, Folder, ListedFolder, Seen, Stage};
 use crate::{Catalog, Entry, Error, UploadId, layout};
@@ -157,11 +156,6 @@ impl Catalog {
         assert!(folder.value.stage.is_open());
         Ok(self.manifests_in(name).await?.is_empty()
             && self.change([folder.unchanged()], [folder.at(Stage::Doomed)]).await?)
-    }
-
-    async fn sweep(&self, name: UploadId) -> Result<(), Error> {
-        self.store.put(&name.tombstone(), PutPayload::new()).await?;
-        self.empty(name).await
     }
 }
 

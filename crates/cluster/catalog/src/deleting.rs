@@ -23,7 +23,7 @@ impl Catalog {
         let choice = choice.into();
         // To call a claim unknown that only etcd has lost would pass for its deletion.
         if let Some(name) = choice.claim {
-            self.recover(name).await?;
+            self.recover(name, id).await?;
         }
         let name = match self.choose(id, &choice, user).await {
             Err(error @ (Error::UnknownRecording(_) | Error::NoClaim(_))) => {
@@ -32,27 +32,27 @@ impl Catalog {
             chosen => chosen?.folder,
         };
         for _ in 0..ATTEMPTS_MAX {
-            let Some(folder) = self.folder(name).await? else { return Ok(()) };
-            if folder.value.stage == Stage::Doomed {
-                return self.bury(name).await;
+            let folder = self.folder(name).await?;
+            if let Some(folder) = folder.filter(|folder| folder.value.stage != Stage::Doomed) {
+                let entry = folder.value.entry(name).ok_or(Error::Contended)?;
+                choice.check_version(&entry.label)?;
+                if !self.withdraw(&entry, &folder).await? {
+                    continue;
+                }
             }
-            let entry = folder.value.entry(name).ok_or(Error::Contended)?;
-            choice.check_version(&entry.label)?;
-            if self.withdraw(&entry, &folder).await? {
-                return self.bury(name).await;
+            if self.bury(name).await? {
+                return Ok(());
             }
         }
         Err(Error::Contended)
     }
 
-    /// Enters a claim again if etcd has lost it.
-    async fn recover(&self, name: UploadId) -> Result<(), Error> {
-        let folder = self.folder(name).await?;
-        if folder.is_none_or(|folder| folder.value.stage.is_open())
-            && !self.manifests_in(name).await?.is_empty()
-        {
+    /// Enters a claim again if etcd has lost it, or this length of it.
+    async fn recover(&self, name: UploadId, id: RecordingId) -> Result<(), Error> {
+        if self.length_in(name, id).await?.is_none() && !self.manifests_in(name).await?.is_empty() {
             self.register_stray(name).await?;
             self.restore(name).await?;
+            self.restore_lengths(name).await?;
         }
         Ok(())
     }
@@ -110,43 +110,13 @@ impl Catalog {
                 let Some(length) = folder.newest else { continue };
                 let is_of_it = length.id == id || choice.claim == Some(name);
                 // The earlier lengths of a run are no longer known once it is doomed.
-                if is_of_it || folder.has_grown {
-                    self.bury(name).await?;
+                if (is_of_it || folder.has_grown) && !self.bury(name).await? {
+                    return Err(Error::Contended);
                 }
                 has_found |= is_of_it
                     && choice.fits(&Entry { folder: name, label: folder.label, length }, user);
             }
         }
         Ok(has_found)
-    }
-
-    /// Gives a doomed folder its tombstone, and empties it in the background.
-    pub(crate) async fn bury(&self, name: UploadId) -> Result<(), Error> {
-        self.store.put(&name.tombstone(), PutPayload::new()).await?;
-        self.remove_lengths(name).await?;
-        let catalog = self.clone();
-        tokio::spawn(async move {
-            if let Err(error) = catalog.empty(name).await {
-                tracing::warn!(%error, upload = %name, "leaving a folder to the cleaner");
-            }
-        });
-        Ok(())
-    }
-
-    /// Only for a folder that has its tombstone. A write that lands later makes a stray of it.
-    pub(crate) async fn empty(&self, name: UploadId) -> Result<(), Error> {
-        let folder = self.folder(name).await?;
-        let Some(folder) = folder.filter(|folder| folder.value.stage == Stage::Doomed) else {
-            return Ok(());
-        };
-        if !self.remove_lengths(name).await? {
-            return Ok(());
-        }
-        self.remove_under(&name.folder()).await?;
-        self.remove_under(&name.later_labels()).await?;
-        if let Some(newest) = &folder.value.newest {
-            self.remove_derived_if_deleted(newest.id).await?;
-        }
-        self.change([folder.unchanged()], [folder.remove()]).await.map(drop)
     }
 }

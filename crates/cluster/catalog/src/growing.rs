@@ -253,7 +253,7 @@ fn enter_length(folder: UploadId, length: &Length) -> [TxnOp; 2] {
     [put(length_key(length.id, folder), length), growth]
 }
 
-fn lineage_key(folder: UploadId, id: RecordingId) -> String {
+pub(crate) fn lineage_key(folder: UploadId, id: RecordingId) -> String {
     format!("{}{id}", growth_key(folder))
 }
 

@@ -180,21 +180,18 @@ impl Catalog {
         Ok(())
     }
 
-    /// The newest version of each label that has changed.
+    /// The newest version of each label that has changed, and zero for a folder with only a notice.
     pub(crate) async fn stored_label_versions(&self) -> Result<BTreeMap<UploadId, u64>, Error> {
-        let paths = self.paths_under(&layout::LABELS.into()).await?;
-        let versions = paths.iter().filter_map(|path| {
+        let mut versions = BTreeMap::new();
+        for path in self.paths_under(&layout::LABELS.into()).await? {
             let mut parts = path.as_ref().rsplit('/');
-            let version = parts.next()?.parse().ok()?;
-            Some((parts.next()?.parse().ok()?, version))
-        });
-        Ok(versions.collect())
-    }
-
-    /// Zero if the label has never changed.
-    pub(crate) async fn stored_label_version(&self, name: UploadId) -> Result<u64, Error> {
-        let paths = self.paths_under(&name.later_labels()).await?;
-        Ok(paths.iter().filter_map(|path| path.filename()?.parse().ok()).max().unwrap_or(0))
+            let version = parts.next().and_then(|part| part.parse().ok()).unwrap_or(0);
+            if let Some(name) = parts.next().and_then(|part| part.parse().ok()) {
+                let newest = versions.entry(name).or_default();
+                *newest = version.max(*newest);
+            }
+        }
+        Ok(versions)
     }
 
     /// Tries to give etcd a newer label that the store has. The writes that etcd lost may also have

@@ -5,7 +5,8 @@
 //! recordings/UPLOAD/label.json               its owner and first name, for a rebuild
 //! recordings/UPLOAD/growing/COUNT-RECORDING  the newest manifest of a run that has not ended
 //! recordings/UPLOAD/lengths/RECORDING        how to make an earlier manifest from a later one
-//! labels/UPLOAD/VERSION                      its label, once that has changed
+//! labels/UPLOAD/VERSION                      its label, from the time that it is saved
+//! labels/UPLOAD/doomed-VERSION-LENGTH        notice that a tombstone may follow
 //! deleted/UPLOAD                             a tombstone
 //! derived/RECORDING/...                      caches computed from a recording
 //! ```

@@ -15,7 +15,7 @@
 //! any clock or lock:
 //!
 //! 1. A folder gets its manifest only after every chunk was seen in it.
-//! 2. A folder gets a tombstone only after it is doomed, and loses an object only after that.
+//! 2. A folder gets a tombstone only once the store has notice of its doom, and is emptied only after that.
 //! 3. A folder is saved only if it has a manifest and no tombstone. Tombstones stay for good.
 //!
 //! And four keep what was acknowledged:
@@ -40,6 +40,7 @@
 //! In a store that is nearly full they are the first to go, the oldest first, and a put fails in the
 //! way that [`contrail_store::is_full`] recognises. In a small store a put may also have to wait.
 
+mod burying;
 mod checking;
 mod choosing;
 mod cleaning;

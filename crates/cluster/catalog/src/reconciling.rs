@@ -2,7 +2,7 @@
 //!
 //! etcd can lose its latest writes at any time, also under nodes that keep running. The store has
 //! everything that was acknowledged, so every change of a folder begins here. Nothing in this module
-//! removes anything that has no tombstone.
+//! removes any part of a recording.
 
 use std::time::Duration;
 
@@ -56,13 +56,14 @@ impl Catalog {
             let Some(folder) = folder.filter(|folder| folder.value.stage != Stage::Doomed) else {
                 return Ok(None);
             };
-            let (is_deleted, stored_version) =
-                tokio::try_join!(self.has_tombstone(name), self.stored_label_version(name))?;
-            if is_deleted {
+            // In this order, since a notice is removed with its folder, once that has its tombstone.
+            let stored = self.stored_labels(name).await?;
+            if stored.dooms(&folder.value) || self.has_tombstone(name).await? {
                 self.condemn(name, &folder).await?;
-            } else if stored_version > folder.value.label.version {
-                self.adopt_label(name, &folder, stored_version).await?;
+            } else if stored.version > folder.value.label.version {
+                self.adopt_label(name, &folder, stored.version).await?;
             } else {
+                self.remove_notices(name, &stored).await?;
                 return Ok(Some(folder));
             }
         }

@@ -87,8 +87,9 @@ impl Catalog {
             }
             match self.withdraw(&entry, &folder).await {
                 Ok(true) => {
-                    tracing::info!(recording = %entry.length.id, name = entry.label.name, "expired");
-                    self.bury(name).await?;
+                    if self.bury(name).await? {
+                        tracing::info!(recording = %entry.length.id, name = entry.label.name, "expired");
+                    }
                 }
                 Ok(false) | Err(Error::Held(_) | Error::InUse { .. }) => {}
                 Err(error) => return Err(error),

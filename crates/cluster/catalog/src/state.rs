@@ -78,7 +78,7 @@ pub struct Label {
     pub tags: BTreeMap<String, String>,
     /// Keeps the claim from being deleted, by hand or for its age.
     pub is_held: bool,
-    /// Zero at first, and greater after each change.
+    /// Zero until the folder is saved, and greater after each change.
     pub version: u64,
 }
 

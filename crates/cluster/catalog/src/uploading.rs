@@ -40,7 +40,9 @@ impl Catalog {
     /// Begins an upload, or finds one to resume if the recording's ID is known beforehand.
     ///
     /// If the user has saved the recording under this name already, this gives that folder, so that
-    /// uploading it again checks it and replaces any chunk that the store has lost or damaged.
+    /// uploading it again checks it and replaces any chunk that the store has lost or damaged. But
+    /// this request may be a late copy, and so changes no label. An upload that has other labels gets
+    /// a folder of its own, and passes them on when it is merged into the claim, which happens once.
     pub async fn begin(
         &self,
         user: &User,
@@ -53,7 +55,8 @@ impl Catalog {
         self.check_durability().await?;
         if let Some(id) = recording
             && let Some(entry) = self.claim_of(id, &user.name, Some(&label.name)).await?
-            && self.claim_again(entry.folder, user, &label.as_tags()).await?.is_some()
+            && label.as_tags().apply(&entry.label)? == entry.label
+            && self.claim_again(entry.folder, user, &LabelChange::default()).await?.is_some()
         {
             return Ok(entry.folder);
         }
@@ -79,19 +82,39 @@ impl Catalog {
 
     /// Chunks that need not be sent again. Of a very large upload, these are only the first.
     pub async fn received(&self, upload: UploadId, user: &User) -> Result<Vec<ChunkHash>, Error> {
-        self.admit(upload, user).await?;
-        let stored = self.first_chunks_in(upload).await?;
-        if stored.is_empty() {
-            return Ok(stored);
+        let folder = self.admit(upload, user).await?;
+        let mut stored = self.first_chunks_in(upload).await?;
+        if !stored.is_empty() {
+            self.note_old_chunks(upload).await?;
         }
+        let twin = self.twin_of(upload, &folder).await?;
+        if let Some(twin) = twin {
+            stored = self.first_chunks_in(twin).await?;
+        }
+        match stored.is_empty() {
+            true => Ok(stored),
+            false => self.begin_check(upload, twin.unwrap_or(upload), stored).await,
+        }
+    }
+
+    async fn note_old_chunks(&self, upload: UploadId) -> Result<(), Error> {
         for _ in 0..ATTEMPTS_MAX {
             let folder = self.folder(upload).await?.ok_or(Error::UnknownUpload(upload))?;
             let resumed = Folder { has_old_chunks: true, ..folder.value.clone() };
             if self.change([folder.unchanged()], [folder.replace(&resumed)]).await? {
-                return self.begin_check(upload, stored).await;
+                return Ok(());
             }
         }
         Err(Error::Contended)
+    }
+
+    /// The saved claim into which an open upload is to be merged. One that has a manifest is never
+    /// merged, since it may have been acknowledged.
+    async fn twin_of(&self, upload: UploadId, folder: &Folder) -> Result<Option<UploadId>, Error> {
+        let Some(id) = folder.recording.filter(|_| folder.stage.is_open()) else { return Ok(None) };
+        let twin = self.claim_of(id, &folder.label.owner, Some(&folder.label.name)).await?;
+        let Some(twin) = twin.filter(|twin| twin.folder != upload) else { return Ok(None) };
+        Ok(self.manifests_in(upload).await?.is_empty().then_some(twin.folder))
     }
 
     pub async fn put_chunk(
@@ -247,12 +270,10 @@ impl Catalog {
         let saved = own.value.entry(upload).filter(|entry| entry.length.id == contents.id);
         let mut has_old_chunks = own.value.has_old_chunks || saved.is_some();
         if own.value.stage.is_open() {
-            let has_manifest = !self.manifests_in(upload).await?.is_empty();
-            let twin = self.claim_of(contents.id, &label.owner, Some(&label.name)).await?;
-            if let Some(twin) = twin.filter(|twin| twin.folder != upload && !has_manifest) {
-                return self.merge_into(twin.folder, user, (upload, own), contents).await;
+            if let Some(twin) = self.twin_of(upload, &own.value).await? {
+                return self.merge_into(twin, user, (upload, own), contents).await;
             }
-            has_old_chunks |= has_manifest;
+            has_old_chunks |= !self.manifests_in(upload).await?.is_empty();
             self.mend_runs_of_same_name(upload, label, contents).await?;
             self.store.put(&upload.label(), encode(label).into()).await?;
         }
@@ -329,8 +350,7 @@ impl Catalog {
             return Ok(None);
         }
         // It may yet get a manifest, from which a rebuild would revive the recording once deleted.
-        self.bury(upload).await?;
-        Ok(Some(entry))
+        Ok(self.bury(upload).await?.then_some(entry))
     }
 
     /// The claim that `owner` has on a whole recording, for which that user asked for `name`.
@@ -438,6 +458,9 @@ impl Catalog {
         let (mut conditions, mut changes) = (vec![own.unchanged()], Vec::new());
         if own.value.stage.is_open() {
             saved.label = self.with_free_name(upload, &saved.label).await?;
+            // The store gets this version before the acknowledgement, so that a cleaner which took
+            // the upload for abandoned can tell, whatever etcd forgets.
+            saved.label.version = saved.label.version.max(1);
             conditions.push(absent(&name_key(&saved.label.name)));
             changes.push(put(name_key(&saved.label.name), &upload));
         }

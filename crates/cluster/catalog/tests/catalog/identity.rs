@@ -2,8 +2,6 @@
 
 use contrail_catalog::{Catalog, Choice, Entry, Error, LabelChange, pin};
 use contrail_etcd::Txn;
-use contrail_testkit::open_bug;
-use tokio::runtime::Runtime;
 
 use crate::fixture::{Fixture, Sample, hold, named, user};
 
@@ -136,21 +134,32 @@ async fn relabelling_one_claim_does_not_keep_another_from_being_deleted() {
     }
 }
 
-#[test]
-fn a_late_beginning_of_an_upload_undoes_no_later_label() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_beginning_of_an_upload_undoes_no_later_label() {
     let labelled = |value: &str| LabelChange {
         tags: [("case".into(), Some(value.into()))].into(),
         ..named("run")
     };
-    let test = async {
-        let Fixture { catalog, .. } = &Fixture::start().await;
-        let (sample, ada, first) = (Sample::new(1), user("ada"), labelled("17"));
-        let upload = catalog.begin(&ada, &first, Some(sample.id)).await.unwrap();
-        sample.send(catalog, upload).await.unwrap();
-        catalog.change_label(sample.id, None, &ada, &labelled("18")).await.unwrap();
-        catalog.begin(&ada, &first, Some(sample.id)).await.unwrap();
-        let label = catalog.describe(sample.id).await.unwrap().label;
-        assert_eq!(label.tags["case"], "18", "the old label is back");
-    };
-    open_bug("W15", "the old label is back", || Runtime::new().unwrap().block_on(test));
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (sample, ada, first) = (Sample::new(1), user("ada"), labelled("17"));
+    let case = async || catalog.describe(sample.id).await.unwrap().label.tags["case"].clone();
+    let upload = catalog.begin(&ada, &first, Some(sample.id)).await.unwrap();
+    sample.send(catalog, upload).await.unwrap();
+    catalog.change_label(sample.id, None, &ada, &labelled("18")).await.unwrap();
+    catalog.begin(&ada, &first, Some(sample.id)).await.unwrap();
+    sample.finish(catalog, upload).await.unwrap();
+    assert_eq!(case().await, "18");
+
+    // An upload that is meant does set its labels, and needs no chunk for that.
+    let again = catalog.begin(&ada, &labelled("19"), Some(sample.id)).await.unwrap();
+    assert_eq!(catalog.received(again, &ada).await.unwrap().len(), sample.chunks.len());
+    catalog.begin(&ada, &first, Some(sample.id)).await.unwrap();
+    assert_eq!(sample.finish(catalog, again).await.unwrap().folder, upload);
+    assert_eq!(case().await, "19");
+
+    catalog.change_label(sample.id, None, &ada, &labelled("20")).await.unwrap();
+    sample.finish(catalog, again).await.unwrap();
+    catalog.clean(0).await.unwrap();
+    assert_eq!((case().await, catalog.list().await.unwrap().len()), ("20".into(), 1));
+    sample.assert_whole(catalog).await;
 }

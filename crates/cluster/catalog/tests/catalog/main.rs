@@ -5,6 +5,7 @@ mod claims;
 mod dating;
 mod fixture;
 mod growing;
+mod held_up;
 mod hesitant;
 mod identity;
 mod memory;

@@ -10,8 +10,12 @@ use crate::fixture::{Fixture, Sample, hold, named, user};
 use crate::races::Pause;
 
 /// One round of retention, under which a claim lasts from one round to the next.
-async fn expire(catalog: &Catalog) {
-    catalog.expire(Duration::ZERO, Duration::ZERO, &BTreeSet::new()).await.unwrap();
+pub(crate) async fn try_to_expire(catalog: &Catalog) -> Result<(), Error> {
+    catalog.expire(Duration::ZERO, Duration::ZERO, &BTreeSet::new()).await
+}
+
+pub(crate) async fn expire(catalog: &Catalog) {
+    try_to_expire(catalog).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -216,4 +220,17 @@ async fn a_claim_that_etcd_has_lost_is_still_deleted_for_good() {
     catalog.delete(sample.id, claim, &user("ada")).await.unwrap();
     catalog.clean(0).await.unwrap();
     assert_eq!(fixture.objects().await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_is_deleted_by_a_length_that_etcd_has_lost() {
+    let fixture = Fixture::start().await;
+    let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 3));
+    let upload = lengths[0].stage(catalog).await;
+    lengths[0].finish(catalog, upload).await.unwrap();
+    let backup = fixture.back_up().await;
+    let claim = Choice::exactly(&lengths[1].send(catalog, upload).await.unwrap());
+    fixture.restore(backup).await;
+    catalog.delete(lengths[1].id, claim, &user("ada")).await.unwrap();
+    assert_eq!(catalog.list().await.unwrap(), []);
 }
