@@ -41,12 +41,7 @@ impl Catalog {
             return Ok(false);
         }
         self.remove_lengths(name).await?;
-        let catalog = self.clone();
-        tokio::spawn(async move {
-            if let Err(error) = catalog.empty(name).await {
-                tracing::warn!(%error, upload = %name, "leaving a folder to the cleaner");
-            }
-        });
+        self.empty_in_background(name);
         Ok(true)
     }
 
@@ -120,7 +115,7 @@ impl Catalog {
     }
 
     /// Only for a folder that has its tombstone. A write that lands later makes a stray of it.
-    async fn empty(&self, name: UploadId) -> Result<(), Error> {
+    pub(crate) async fn empty(&self, name: UploadId) -> Result<(), Error> {
         let Some(folder) = self.doomed(name).await? else { return Ok(()) };
         if !self.remove_lengths(name).await? {
             return Ok(());

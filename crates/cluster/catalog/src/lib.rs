@@ -48,6 +48,7 @@ mod copies;
 mod dating;
 mod deleting;
 mod derived;
+mod emptying;
 mod error;
 mod growing;
 mod labels;
@@ -74,6 +75,7 @@ use object_store::ObjectStore;
 
 pub use crate::choosing::Choice;
 pub use crate::cleaning::Findings;
+use crate::emptying::Emptying;
 pub use crate::error::Error;
 pub use crate::labels::LabelChange;
 pub use crate::quota::Quota;
@@ -102,6 +104,7 @@ pub struct Catalog {
     chunk_names: ChunkNames,
     check_step: Duration,
     confirmed: Confirmed,
+    emptying: Emptying,
 }
 
 /// For the transaction that saves a query: holds while the recording is in the catalog.
@@ -133,6 +136,7 @@ impl Catalog {
             chunk_names,
             check_step,
             confirmed: Confirmed::new(),
+            emptying: Emptying::default(),
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 use std::fmt;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use futures::StreamExt;
@@ -28,6 +28,9 @@ pub(crate) struct Hesitant {
     pub(crate) barrier: RwLock<()>,
     pub(crate) reads_begun: AtomicUsize,
     pub(crate) paths_read: Mutex<Vec<Path>>,
+    /// Removals of an object whose path has this never end.
+    pub(crate) unremovable: Mutex<Option<&'static str>>,
+    pub(crate) removals_stuck: Arc<AtomicUsize>,
     /// Writes fail if their paths begin with this.
     pub(crate) unwritable: Mutex<Option<&'static str>>,
 }
@@ -71,7 +74,14 @@ impl ObjectStore for Hesitant {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.objects.delete_stream(paths.then(|path| hesitate(async { path })).boxed())
+        let (part, stuck) = (*self.unremovable.lock().unwrap(), self.removals_stuck.clone());
+        let remove = move |path: Result<Path>| {
+            let has_part = |(path, part): (&Path, &str)| path.as_ref().contains(part);
+            let is_stuck = path.as_ref().ok().zip(part).is_some_and(has_part);
+            stuck.fetch_add(is_stuck.into(), Ordering::Relaxed);
+            hesitate(async move { if is_stuck { std::future::pending().await } else { path } })
+        };
+        self.objects.delete_stream(paths.then(remove).boxed())
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

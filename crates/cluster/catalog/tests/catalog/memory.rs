@@ -1,5 +1,6 @@
 //! What requests about recordings can make a node hold.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use contrail_catalog::{Catalog, Error, Quota, Shelf};
@@ -122,4 +123,19 @@ fn the_tombstones_that_a_user_leaves_are_limited() {
     open_bug("S15", "a user with a quota of one left", || {
         tokio::runtime::Runtime::new().unwrap().block_on(test)
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_of_a_deletion_empty_its_folder_once() {
+    let Fixture { catalog, store, .. } = &Fixture::start().await;
+    let sample = Sample::new(1);
+    sample.upload(catalog).await.unwrap();
+    *store.unremovable.lock().unwrap() = Some("/chunks/");
+    for _ in 0..10 {
+        catalog.delete(sample.id, None, &user("ada")).await.unwrap();
+    }
+    // Removals that have not begun by then can only make the count smaller.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let at_once = store.removals_stuck.load(Ordering::Relaxed);
+    assert!(at_once <= 1, "the folder is being emptied {at_once} times at once");
 }
