@@ -1,7 +1,7 @@
 # Q54. A process that had used librados could crash as it ended
 
 **Seen.** The kernel's log had a segmentation fault in `memcmp`, on unmapped memory, while only tests ran. A process that ends while its threads talk
-to Ceph crashes in a like way within a few tries. That it was the same crash is likely, and not proven.
+to Ceph crashes within a few tries, and one such crash was at the very same instruction.
 
 **Cause.** `exit` runs the library's destructors, which free its tables, while other threads use them. A call that timed out is left behind on purpose, and
 nobody waits for the thread that confirms copies. So a test that had passed, or a `cluster` command, could end with a signal.
