@@ -6,6 +6,8 @@ guesses. Entries are not kept up to date, so their names for crates and commands
 **†** marks an entry whose mechanism went when the scheduler and the engine were rebuilt, and **‡** one of which only a part still stands.
 The problems that they describe are still real.
 
+[The bugs](bugs/README.md) have a folder of their own, with a file for each.
+
 ## Scheduling and memory
 
 - [One order of tasks](one-order-of-tasks.md): the present scheduler.

@@ -5,7 +5,7 @@
 **Cause.** Only entries that waited in memory were charged to their user. Stored ones were charged to nobody, and passed the store's limits, as they must for a deletion to be logged.
 
 **Fix.** `cluster/node/src/audit/budget.rs` counts each user's stored bytes in etcd, by the hour. A user has a tenth of the store, and a hundredth once it fills. Past that, requests are refused as `store_full`,
-apart from uploads, listing and deleting, so that no recorder stops and room can be made. The entries of such a user have only the route's pattern, and so merge into a few counts. A deletion keeps its recording's ID.
+apart from uploads, listing, cancelling and deleting, so that no recorder stops and room can be made. The entries of such a user have only the route's pattern, and so merge into a few counts. A deletion keeps its recording's ID.
 
 **Test.** `cluster_queries/audit.rs` `a_flood_of_requests_takes_only_its_users_part_of_the_store`. Before the fix all 40,000 requests were taken.
 

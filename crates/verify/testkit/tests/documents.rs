@@ -1,4 +1,4 @@
-//! Every test that `docs/promises.md` names exists.
+//! Every test that `docs/promises.md` names exists, and the README lists every open bug.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -20,6 +20,23 @@ fn every_test_that_holds_a_promise_exists() {
     let document = fs::read_to_string(top().join("docs/promises.md")).unwrap();
     let missing = missing_from(&document, &sources());
     assert!(missing.is_empty(), "docs/promises.md names what does not exist: {missing:#?}");
+}
+
+#[test]
+fn the_readme_lists_each_open_bug_with_its_test() {
+    let readme = fs::read_to_string(top().join("README.md")).unwrap();
+    let mut sources = sources();
+    assert_eq!(missing_from(&readme, &sources), [""; 0], "the README names what does not exist");
+    sources.retain(|source| !source.path.contains("/testkit/"));
+    for source in sources {
+        for (at, call) in source.text.match_indices("open_bug(") {
+            let (before, after) = (&source.text[..at], &source.text[at + call.len()..]);
+            let bug = between(after, "\"").next().unwrap();
+            let test = before.rsplit("\nfn ").next().unwrap().split('(').next().unwrap();
+            let lists_it = |row: &str| row.starts_with(&format!("| {bug} |")) && row.contains(test);
+            assert!(readme.lines().any(lists_it), "the README lacks {bug}, with `{test}`");
+        }
+    }
 }
 
 #[test]

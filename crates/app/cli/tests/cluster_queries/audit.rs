@@ -9,7 +9,7 @@ use object_store::memory::InMemory;
 use tokio::task::block_in_place;
 
 use crate::api::{code, get};
-use crate::harness::{GATEWAYS, PROGRAM, Site, eventually};
+use crate::harness::{GATEWAYS, PROGRAM, Site, echo, eventually};
 
 async fn entries(site: &Site, filter: &str) -> Vec<AuditEntry> {
     let log = site.ok(&format!("audit --json {filter}"), "").await;
@@ -50,6 +50,9 @@ async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
     let (recording, copy) = (site.record_echo(1).await.parse().unwrap(), InMemory::new());
     site.client.download(recording, &copy, &|_, _| ()).await.unwrap();
 
+    site.ok(&format!("recordings share {recording} user:mallory"), "").await;
+    let query = mallory.submit(&recording.to_string(), &echo(1).0).await.unwrap().id;
+
     let is_refused = async |client: &Client, number: u32| {
         let reply = get(client, &format!("/v1/tokens?{number}{}", "\\".repeat(2040))).await;
         code(reply) == ErrorCode::StoreFull
@@ -60,6 +63,7 @@ async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
         .await;
 
     get(&ann, "/v1/session").await.unwrap();
+    mallory.cancel(&query).await.unwrap();
     for (client, name) in [(&ann, "anns"), (&mallory, "mallorys")] {
         client.upload(&copy, name, &|_, _| ()).await.unwrap();
         client.delete_recording(recording).await.unwrap();

@@ -117,13 +117,15 @@ impl Drop for PendingEntry<'_> {
 }
 
 impl Excess {
-    /// The user can still save recordings and make room, neither of which reads a recording.
+    /// The user can still save recordings, make room and stop, none of which reads a recording.
     fn of(request: &Request, refusal: ApiError) -> Excess {
         let (method, pattern) = (request.method(), pattern_of(request));
         let is_served = match pattern {
             "/v1/recordings" | "/v1/recordings/{id}" | "/v1/recordings/{id}/claim" => {
                 matches!(*method, Method::GET | Method::DELETE)
             }
+            "/v1/queries/{id}/cancel" => true,
+            "/v1/session" => method == Method::DELETE,
             _ => pattern.starts_with("/v1/uploads"),
         };
         // A client can make up methods too.
