@@ -6,6 +6,9 @@
 
 **Fix.** `PipedTraffic` reads on a thread, so the recorder can stop waiting when a span has passed on the host's clock, also within a message. It then takes a checkpoint, as it does for live traffic.
 
-**Test.** `a_piped_run_is_saved_while_its_pipe_is_silent`.
+That left the end of the run. After a guest had exited or crashed, the recorder first read the rest of the traffic to check it, so a pipe that stayed open kept
+the crash from being saved. The last manifest now comes first. A flaw in the rest of the traffic is still an error, but leaves the whole run.
+
+**Tests.** `a_piped_run_is_saved_while_its_pipe_is_silent` and `a_piped_run_that_crashes_is_saved_while_its_pipe_stays_open`.
 
 **Cost.** The checkpoints of such a run, and so its ID, can depend on timing. Its events do not. Up to 16 MiB of a message is read ahead. A cadence in instructions is still kept exactly.

@@ -164,9 +164,16 @@ fn record_with(
     recorder.program.write(elf, &mut recorder.world.uploader)?;
     recorder.program.cut(&mut recorder.world.uploader)?;
     let end = recorder.run(progress)?;
-    recorder.world.traffic.finish()?;
+    // A pipe may stay open for good, so the end of the run must not wait for the end of the traffic.
+    let saves_first = is_continuous && recorder.world.traffic.can_fall_silent();
+    if !saves_first {
+        recorder.world.traffic.finish()?;
+    }
     let last = recorder.draft(end)?;
     let manifest = recorder.committer.finish(last)?;
+    if saves_first {
+        recorder.world.traffic.finish()?;
+    }
 
     let mut file = ElfFile::with_capacity(elf.len())?;
     file.append(elf);

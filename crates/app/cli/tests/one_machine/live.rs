@@ -175,3 +175,19 @@ fn a_piped_run_is_saved_while_its_pipe_is_silent() {
         assert_eq!(facts(cut.to_string()), facts("plain".into()));
     }
 }
+
+#[test]
+fn a_piped_run_that_crashes_is_saved_while_its_pipe_stays_open() {
+    let source = "#include <contrail.h>
+        int main(void) { static char in[4]; contrail_recv(in, 4); __builtin_trap(); }";
+    let folder = built(source, &[(1, 7, "ping"), (1, 7, "pong")]);
+    folder.ok(&format!("{RECORD} plain --checkpoint-every 1e9"));
+    let id = folder.json("contrail info plain --json")["id"].take();
+    folder.ok(&format!(
+        r#"saved() {{ contrail info piped --json 2>/dev/null | grep {id} >/dev/null; }}
+        {{
+            cat traffic.bin
+            until saved; do [ $SECONDS -lt 300 ] || exit 9; sleep 0.05; done
+        }} | contrail record shop.elf --traffic - --continuous --checkpoint-every 1e9 --out piped"#
+    ));
+}
