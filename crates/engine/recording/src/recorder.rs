@@ -71,8 +71,10 @@ struct Recorder<'a> {
     schedule: Schedule,
     output_hasher: mpsc::SyncSender<HashWork>,
     is_continuous: bool,
-    /// Set if the host's clock decides on checkpoints.
+    /// Set if the host's clock decides on checkpoints, and not the run's.
     host_span: Option<Duration>,
+    /// Set if waiting this long for traffic brings a checkpoint too.
+    waiting_span: Option<Duration>,
 }
 
 impl Options {
@@ -103,8 +105,8 @@ pub fn record(
 /// A store that fails is tried again for twenty minutes, and the guest runs on until 1 GiB waits for
 /// it. If it refuses the token, those minutes begin only once the guest waits.
 ///
-/// With live or piped traffic, a span of time is measured by the host's clock, so that a guest that
-/// has fallen idle is saved too.
+/// With live traffic, a span of time is measured by the host's clock, so that a guest that has
+/// fallen idle is saved too. With piped traffic, a span also ends once the guest has waited that long.
 pub fn record_continuously(
     store: Arc<dyn ObjectStore>,
     elf: &[u8],
@@ -132,17 +134,17 @@ fn record_with(
     refuse_to_overwrite(&storage)?;
 
     let is_continuous = listener.is_some();
-    let (cadence, host_span) = match options.cadence {
+    let (cadence, host_span, waiting_span) = match options.cadence {
         Cadence::Time { span, max_instructions, .. }
             if is_continuous && traffic.real_time().is_some() =>
         {
-            (Options::checkpoint_every(max_instructions).cadence, Some(span))
+            (Options::checkpoint_every(max_instructions).cadence, Some(span), None)
         }
         // Its messages carry their own times, which stand still during a silence.
         Cadence::Time { span, .. } if is_continuous && traffic.can_fall_silent() => {
-            (options.cadence, Some(span))
+            (options.cadence, None, Some(span))
         }
-        cadence => (cadence, None),
+        cadence => (cadence, None, None),
     };
     let (uploader, output_hasher) = (Uploader::new(&storage, listener), output_hasher()?);
     let mut recorder = Recorder {
@@ -159,6 +161,7 @@ fn record_with(
         output_hasher,
         is_continuous,
         host_span,
+        waiting_span,
     };
     // The program goes first, so that a store that cannot be written shows at once.
     recorder.program.write(elf, &mut recorder.world.uploader)?;
@@ -197,15 +200,18 @@ impl Recorder<'_> {
         self.set_timer();
         loop {
             let until = slice_end.min(self.schedule.latest());
-            match self.machine.run(until, &mut self.world, &mut native.plain(&mut self.schedule)) {
+            let outcome =
+                self.machine.run(until, &mut self.world, &mut native.plain(&mut self.schedule));
+            let was_kept_waiting = match outcome {
                 Ok(Some(end)) => return Ok(end),
-                Ok(None) | Err(Interruption::CheckpointDue) => {}
+                Ok(None) | Err(Interruption::CheckpointDue) => false,
+                Err(Interruption::KeptWaiting) => true,
                 Err(Interruption::Failed(error)) => return Err(error),
-            }
+            };
             let instructions = self.machine.cpu.instructions;
             let is_overdue =
                 self.world.next_checkpoint.is_some_and(|(_, due)| Instant::now() >= due);
-            if is_overdue || self.schedule.is_due(instructions) {
+            if was_kept_waiting || is_overdue || self.schedule.is_due(instructions) {
                 self.take_checkpoint()?;
             }
             if instructions == slice_end {
@@ -245,6 +251,8 @@ impl Recorder<'_> {
         let span = self.host_span.map(|span| span.saturating_mul(slowdown));
         let due = span.and_then(|span| Instant::now().checked_add(span));
         self.world.next_checkpoint = due.map(|due| (self.checkpoints.last(), due));
+        self.world.patience =
+            self.waiting_span.map(|span| (self.checkpoints.last(), span.saturating_mul(slowdown)));
     }
 
     /// Sends all that is buffered on its way.

@@ -1,6 +1,6 @@
 //! The world of a guest that is being recorded: it answers calls, and logs every event.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use contrail_machine::{
     CLOCK_CHANNEL, Channel, Cpu, Event, InputCall, InstructionCount, RANDOM_CHANNEL, Received,
@@ -15,6 +15,8 @@ pub(super) enum Interruption {
     Failed(Error),
     /// The machine is as it was before the call, and can make it again after the checkpoint.
     CheckpointDue,
+    /// Likewise, since the traffic has kept the guest waiting for too long.
+    KeptWaiting,
 }
 
 pub(super) struct LiveWorld<'a> {
@@ -26,6 +28,9 @@ pub(super) struct LiveWorld<'a> {
     /// If set, a guest that has run past this checkpoint is interrupted at its first `recv` from
     /// this time on, or in the one in which it is then waiting.
     pub(super) next_checkpoint: Option<(InstructionCount, Instant)>,
+    /// If set, a guest that has run past this checkpoint is interrupted once its waits in `recv` add
+    /// up to this. So traffic that never keeps it waiting gives the same run on any machine.
+    pub(super) patience: Option<(InstructionCount, Duration)>,
     random: SplitMix64,
     /// Holds a clock reading or random bytes.
     buffer: Vec<u8>,
@@ -53,9 +58,23 @@ impl<'a> LiveWorld<'a> {
             outputs: LogWriter { index: IndexWriter::default(), bytes: output_bytes },
             now: Time(0),
             next_checkpoint: None,
+            patience: None,
             random: SplitMix64::default(),
             buffer: Vec::new(),
         }
+    }
+
+    /// False if the guest's patience ends before its next message has come.
+    fn await_traffic(&mut self, cpu: &Cpu) -> bool {
+        let Some((last, left)) = &mut self.patience else { return true };
+        let began = Instant::now();
+        if *last >= cpu.instructions || self.traffic.wait_until(began) {
+            return true;
+        }
+        let Some(deadline) = began.checked_add(*left) else { return true };
+        let has_come = self.traffic.wait_until(deadline);
+        *left = left.saturating_sub(began.elapsed());
+        has_come
     }
 }
 
@@ -76,6 +95,9 @@ impl World for LiveWorld<'_> {
                     && (Instant::now() >= due || !self.traffic.wait_until(due))
                 {
                     return Err(Interruption::CheckpointDue);
+                }
+                if !self.await_traffic(cpu) {
+                    return Err(Interruption::KeptWaiting);
                 }
                 let Some(received) = self.traffic.receive(cpu, capacity).map_err(Error::from)?
                 else {

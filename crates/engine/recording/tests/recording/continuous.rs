@@ -3,11 +3,14 @@
 use std::{
     ops::ControlFlow,
     sync::{Arc, atomic::Ordering, mpsc},
+    thread,
+    time::{Duration, Instant},
 };
 
+use contrail_machine::{Cpu, Received};
 use contrail_recording::{
-    Ending, Error, Listener, Messages, Notice, Options, Prefix, Recording, RecordingId, Traffic,
-    TrafficReader, record_continuously,
+    Cadence, Ending, Error, Listener, Messages, Notice, Options, Prefix, Recording, RecordingId,
+    Traffic, TrafficError, TrafficReader, record_continuously,
 };
 use contrail_testkit::{Guest, echo_elf};
 use futures::executor::block_on;
@@ -90,4 +93,45 @@ fn a_store_that_is_away_neither_stalls_the_guest_nor_loses_anything() {
     let whole = block_on(Recording::open(disk.clone())).unwrap();
     assert_eq!((whole.facts().outputs, whole.facts().end), (MESSAGES, Ending::Exit));
     verify(&whole).unwrap();
+}
+
+/// Each message takes a moment, but the guest has to wait for it only if the pipe `is_slow`.
+struct Pipe<T> {
+    messages: T,
+    is_slow: bool,
+}
+
+impl<T: Traffic> Traffic for Pipe<T> {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        self.messages.receive(cpu, capacity)
+    }
+
+    fn can_fall_silent(&self) -> bool {
+        true
+    }
+
+    fn wait_until(&mut self, deadline: Instant) -> bool {
+        if self.is_slow && deadline <= Instant::now() {
+            return false;
+        }
+        thread::sleep(Duration::from_millis(1));
+        true
+    }
+}
+
+#[test]
+fn a_pipe_changes_the_id_only_if_its_waits_add_up_to_a_span() {
+    let span = Duration::from_millis(20);
+    let cadence = Cadence::Time { span, min_instructions: 1, max_instructions: 1 << 30 };
+    let id_of = |traffic: &mut dyn Traffic| {
+        let (options, store) = (Options { cadence }, InMemory::new());
+        let (go_on, listener) = (&mut |_| ControlFlow::Continue(()), Box::new(|_: Notice<'_>| {}));
+        record_continuously(Arc::new(store), &echo_elf(8), traffic, &options, go_on, listener)
+            .unwrap()
+            .id()
+    };
+    let messages = || Messages::new((0..100).map(|_| message(1, 1, b"ping".to_vec())));
+    let from_a_file = id_of(&mut messages());
+    assert_eq!(id_of(&mut Pipe { messages: messages(), is_slow: false }), from_a_file);
+    assert_ne!(id_of(&mut Pipe { messages: messages(), is_slow: true }), from_a_file);
 }
