@@ -1,6 +1,7 @@
 //! The names of cached summaries. A name says all that a later process needs to know of its file.
 //!
-//! It is `EDITION-RUN-...-SEAL.summary`, and the seal covers all before it, the file's hash included.
+//! It is `EDITION-RUN-...-START-END-HASHSEAL.summary`, and the seal covers all before it, the file's hash included.
+//! The two share a field, so that the span stands where it does in the names of earlier editions.
 
 use contrail_machine::{InstructionCount, Span};
 use contrail_query::Policy;
@@ -10,21 +11,23 @@ use crate::{EDITION, Trust};
 
 const ENDING: &str = ".summary";
 const RUN_DIGITS: usize = 64;
+const HASH_DIGITS: usize = 32;
 /// No edition has had fewer.
 const FIELDS_MIN: usize = 8;
 
 pub(crate) fn name(series: Series, Span { start, end }: Span, hash: u128, trust: Trust) -> String {
     let Series { run, policy, sinks, shared_until } = series;
     let (run, [shared_until, start, end]) = (hex::encode(run), [shared_until.0, start.0, end.0]);
-    let fields =
-        format!("{EDITION}-{run}-{policy}-{sinks:x}-{shared_until}-{start}-{end}-{hash:x}");
-    format!("{fields}-{}{ENDING}", trust.seal(fields.as_bytes()))
+    let fields = format!(
+        "{EDITION}-{run}-{policy}-{sinks:x}-{shared_until}-{start}-{end}-{hash:0HASH_DIGITS$x}"
+    );
+    format!("{fields}{}{ENDING}", trust.seal(fields.as_bytes()))
 }
 
 /// `None` unless this edition gave the name, and with a seal that is trusted.
 pub(crate) fn parse(text: &str, trust: Trust) -> Option<(Series, Span, u128)> {
     let fields: Vec<&str> = text.split('-').collect();
-    let [EDITION, run, policy, sinks, shared_until, start, end, hash, _seal] = fields[..] else {
+    let [EDITION, run, policy, sinks, shared_until, start, end, sealed_hash] = fields[..] else {
         return None;
     };
     let series = Series {
@@ -34,7 +37,7 @@ pub(crate) fn parse(text: &str, trust: Trust) -> Option<(Series, Span, u128)> {
         shared_until: InstructionCount(shared_until.parse().ok()?),
     };
     let span = Span::new(start.parse().ok()?, end.parse().ok()?);
-    let hash = u128::from_str_radix(hash, 16).ok()?;
+    let hash = u128::from_str_radix(sealed_hash.get(..HASH_DIGITS)?, 16).ok()?;
     (name(series, span, hash, trust) == text).then_some((series, span, hash))
 }
 

@@ -201,13 +201,13 @@ fn saved_summaries_spare_a_replay_and_damaged_ones_are_made_again() {
     // A summary under the name of another passes the hash in that name, if that is changed to fit.
     let files = saved();
     let fields = |file: &std::path::Path| {
-        Vec::from_iter(file.to_str().unwrap().rsplitn(3, '-').map(str::to_owned))
+        Vec::from_iter(file.to_str().unwrap().rsplitn(2, '-').map(str::to_owned))
     };
     for (file, next) in files.iter().zip(files.iter().cycle().skip(1)) {
-        let ([seal, hash, _], [.., place]) = (&fields(file)[..], &fields(next)[..]) else {
+        let ([sealed_hash, _], [_, place]) = (&fields(file)[..], &fields(next)[..]) else {
             panic!()
         };
-        std::fs::rename(file, format!("{place}-{hash}-{seal}")).unwrap();
+        std::fs::rename(file, format!("{place}-{sealed_hash}")).unwrap();
     }
     assert_eq!(instructions_logged(), cold);
 
