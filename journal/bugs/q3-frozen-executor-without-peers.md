@@ -12,3 +12,6 @@ The exit of a killed executor is waited for 10 s at most. A limit that grows for
 `a_worker_that_is_killed_again_and_again_beside_frozen_executors_fails_no_query` brings back the frozen executors that `adad0d0` took out of its neighbour.
 
 **Cost.** On one machine, work that uses no CPU for 3, 12 and 48 s in turn fails its query with an error, where it used to wait.
+
+**What is left.** A suspension starts the count again. So a hung executor that has only the floor's short turns is not replaced until better queries leave it 3 s on end.
+Keeping the count across suspensions did not help, probably because each signal costs the process a little CPU time, which counts as running. A test with turns of half a second showed it, but depends on timing, and was not kept.

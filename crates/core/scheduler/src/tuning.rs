@@ -70,6 +70,10 @@ pub(crate) const FLOOR_PART: f64 = 0.07;
 pub(crate) const OVERTAKEN_FLOOR_PART: f64 = 0.55;
 /// A lease on the floor takes new tasks until it has run for this long.
 pub(crate) const LEASE_LASTS: u64 = 20;
+/// It is revoked once one task has run for this long while others wait. Each revocation doubles that for the job.
+pub(crate) const FIRST_OVERDUE_LIMIT: u64 = 100;
+/// That job then has no lease for this many times as long as the others have waited.
+pub(crate) const REVOKED_PAUSE_FACTOR: u64 = 2;
 /// A job that has been passed over for this long may have any memory for its lease, even all of the pool.
 pub(crate) const STARVED_AFTER: u64 = 100;
 /// A query that has had its way for this long gives way to a later one again.

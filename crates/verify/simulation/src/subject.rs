@@ -96,7 +96,7 @@ impl Subject {
         Rc::new(Subject { recording: random.random(), history: guest.history(), guest, layout })
     }
 
-    pub(crate) fn instructions(&self) -> u64 {
+    pub fn instructions(&self) -> u64 {
         self.history.instructions.0
     }
 

@@ -70,6 +70,12 @@ fn storms_that_once_stood_still_end() {
     assert_eq!(run_seeds(31_001_303..31_001_304, cramped_storm).1, []);
 }
 
+/// For a minute, each node dies before it can run a task.
+#[test]
+fn a_run_of_crashes_is_no_standstill() {
+    assert_eq!(run_seeds(92_000_677..92_000_678, storm).1, []);
+}
+
 #[test]
 fn the_files_of_a_dead_planner_are_deleted_once_it_has_a_successor() {
     check(12, |seed| {
@@ -263,4 +269,72 @@ fn a_later_query_does_not_try_a_machine_whose_executors_keep_crashing() {
     open_bug("Q20", "it was tried again", || {
         assert_eq!(failures_of_a_query(), 0, "it was tried again")
     });
+}
+
+#[test]
+fn a_query_that_stops_its_workers_is_given_up_before_it_has_stopped_each_twice() {
+    let (mut cluster, nodes) = cluster(0, 5, 1);
+    cluster.pace.replay = Duration::from_secs(100);
+    let question = question(&Subject::with_checkpoints(&mut cluster.random, 1000, 50), 0);
+    let query = admit(&mut cluster, nodes[0], &question);
+    let (spared, mut stops) = ([nodes[0], cluster.planner(query).unwrap()], 0);
+    while !cluster.run_until(TICK, |cluster| cluster.ending(query).is_some()) {
+        assert!(cluster.now() < DEADLINE, "the query does not end");
+        for node in cluster.living() {
+            if !spared.contains(&node) && cluster.load(node).tasks_running > 0 {
+                cluster.strike(Fault::Crash(node));
+                stops += 1;
+            }
+        }
+    }
+    open_bug("Q20", "workers", || assert!(stops < 2 * nodes.len(), "it stopped {stops} workers"));
+}
+
+/// Four nodes that each have room for the summaries of so many percent of the question's run.
+fn with_room(seed: u64, percent: u64) -> (Cluster, Vec<NodeId>, Question) {
+    let (mut cluster, nodes) = cluster(seed, 4, 2);
+    let subject = Subject::with_checkpoints(&mut cluster.random, 2000, 40);
+    cluster.set_summary_room(subject.instructions() * percent / 100);
+    (cluster, nodes, subject.whole_question(Policy::Data, Strategy::PruneThenForward))
+}
+
+#[test]
+fn a_link_that_is_taken_over_keeps_the_summaries_that_fit() {
+    check(12, |seed| {
+        let (mut cluster, nodes, question) = with_room(seed, 60);
+        cluster.pace.step = Duration::from_millis(300);
+        let link = cluster.link(nodes[0], &question, u64::MAX);
+        let planner = cluster.planner(link).unwrap();
+        cluster.link(any_worker(&nodes, planner), &question, u64::MAX);
+        cluster.run_for(Duration::from_secs(1 + seed % 4));
+        assert!(cluster.is_linking());
+        cluster.strike(Fault::Crash(planner));
+        assert_is_linked(&mut cluster, &question);
+        assert_eq!(cluster.tally.count("summaries evicted"), 0);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn cold_queries_that_each_fit_the_disks_do_not_evict_each_others_summaries() {
+    let [in_turn, at_once] = [DEADLINE, Duration::ZERO].map(|pause| {
+        let (tally, broken) = run_seeds(0..4, |seed| {
+            let (mut cluster, nodes, question) = with_room(seed, 45);
+            (cluster.pace.step, cluster.pace.best_luck) = (Duration::from_secs(3), 1.0);
+            for &node in &nodes[..3] {
+                let twin = question.about_twin(&mut cluster.random);
+                let query = admit(&mut cluster, node, &twin);
+                cluster.run_until(pause, |cluster| cluster.ending(query).is_some());
+            }
+            cluster.finish(DEADLINE)
+        });
+        assert_eq!(broken, []);
+        tally
+    });
+    let counts =
+        |tally: &Tally| (tally.count("queries answered"), tally.count("summaries evicted"));
+    assert_eq!(counts(&in_turn), (12, 0));
+    let (answered, evicted) = counts(&at_once);
+    assert_eq!(answered, 12);
+    open_bug("Q20", "were evicted", || assert_eq!(evicted, 0, "summaries were evicted"));
 }

@@ -124,6 +124,94 @@ fn a_small_narrow_query_does_not_wait_for_an_endless_one() {
     });
 }
 
+/// A node of one core, on which a pass that takes so many times as long as usual, and so many percent of the memory, has
+/// had a minute beside steady narrow queries.
+fn beside_a_long_task(seed: u64, factor: u32, percent: u64) -> (Cluster, QueryId, Vec<Asker>) {
+    let (mut cluster, nodes) = cluster(seed, 1, 1);
+    cluster.pace.replay = seconds(2);
+    let question = subject(&mut cluster, 1).whole_question(Policy::Index, Strategy::Backward);
+    let long = cluster.submit(nodes[0], &question);
+    cluster.costly_passes.insert(long, factor);
+    cluster.appetites.insert(long, Limits::new(1, 800, 0).task_memory_bytes() / 100 * percent);
+    cluster.run_for(seconds(5));
+    let mut others = askers(&mut cluster, 2, 1, seconds(3));
+    keep_asking(&mut cluster, &mut others, seconds(60), |_| false);
+    (cluster, long, others)
+}
+
+#[test]
+fn an_endless_task_that_needs_much_memory_does_not_keep_its_core_from_narrow_queries() {
+    check(4, |seed| {
+        let percent = [50, 100][seed as usize % 2];
+        let (mut cluster, endless, mut others) = beside_a_long_task(seed, u32::MAX, percent);
+        let before = cluster.tally.count("queries answered");
+        let go_on = |cluster: &Cluster| cluster.tally.count("queries answered") > before + 5;
+        assert!(keep_asking(&mut cluster, &mut others, DEADLINE, go_on), "they starve");
+        cluster.cancel(endless);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn an_endless_task_does_not_keep_the_floor_from_a_link() {
+    check(2, |seed| {
+        let (mut cluster, endless, mut others) = beside_a_long_task(seed, u32::MAX, 0);
+        let linked = question(&subject(&mut cluster, 2), seed);
+        cluster.link(cluster.living()[0], &linked, u64::MAX);
+        let is_linked = |cluster: &Cluster| cluster.graph(linked.job.series).is_some();
+        assert!(keep_asking(&mut cluster, &mut others, 2 * DEADLINE, is_linked), "it starves");
+        cluster.cancel(endless);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn an_endless_task_does_not_keep_its_memory_from_a_query_that_needs_all() {
+    check(2, |seed| {
+        let (mut cluster, endless, _) = beside_a_long_task(seed, u32::MAX, 0);
+        let large = subject(&mut cluster, 2).whole_question(Policy::Data, Strategy::Backward);
+        let all = Limits::new(1, 800, 0).task_memory_bytes();
+        cluster.replay_appetites.insert(large.job.series, all);
+        let large = cluster.submit(cluster.living()[0], &large);
+        assert!(cluster.run_until(DEADLINE, is_answered(large)), "it starves");
+        cluster.cancel(endless);
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn a_task_that_is_longer_than_any_first_lease_still_ends_beside_steady_narrow_queries() {
+    check(4, |seed| {
+        let (mut cluster, long, mut others) = beside_a_long_task(seed, 8000, 100);
+        assert!(
+            keep_asking(&mut cluster, &mut others, 4 * DEADLINE, is_answered(long)),
+            "it starves"
+        );
+        cluster.finish(DEADLINE)
+    });
+}
+
+#[test]
+fn a_user_who_keeps_replacing_many_endless_queries_holds_up_no_small_one() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 1);
+        let mut endless = askers(&mut cluster, 8, 1, seconds(100_000));
+        let mut modest = Asker::new(&mut cluster, 2, Strategy::Backward, seconds(6));
+        for second in 0..14 {
+            keep_asking(&mut cluster, &mut endless, seconds(1), |_| false);
+            let is_running = |query: &QueryId| cluster.ending(*query).is_none();
+            let running =
+                Vec::from_iter(endless.iter().flat_map(|one| one.query).filter(is_running));
+            running.into_iter().for_each(|query| cluster.cancel(query));
+            if second == 9 {
+                modest.ask(&mut cluster, nodes[1]);
+            }
+        }
+        assert_eq!(cluster.ending(modest.query.unwrap()), Some(Ending::Answered));
+        cluster.finish(DEADLINE)
+    });
+}
+
 #[test]
 fn later_narrow_queries_leave_an_accepted_query_half_of_the_cores() {
     check(4, |seed| {
@@ -182,29 +270,41 @@ fn a_slow_reader_does_not_keep_the_memory_from_a_later_query() {
         assert_eq!(cluster.load(node).reserved_bytes, limits.task_memory_bytes());
         let later = subject(&mut cluster, 1).whole_question(Policy::Index, Strategy::Backward);
         let later = cluster.submit(node, &later);
-        assert!(cluster.run_until(DEADLINE, is_answered(later)), "it starves");
+        assert!(cluster.run_until(seconds(120), is_answered(later)), "it starves");
         cluster.cancel(slow);
         cluster.finish(DEADLINE)
     });
 }
 
+/// So many greedy users keep so many questions each before the cluster.
+fn ask_now_and_then(seed: u64, users: u64, each: usize) -> Tally {
+    let (mut cluster, nodes) = cluster(seed, 2, 2);
+    let mut greedy = Vec::new();
+    for user in 0..users {
+        greedy.extend(askers(&mut cluster, each, 10 + user, seconds(3)));
+    }
+    let mut modest = Asker::new(&mut cluster, 1, Strategy::Backward, seconds(3));
+    for _ in 0..4 {
+        keep_asking(&mut cluster, &mut greedy, seconds(1), |_| false);
+        let query = modest.ask(&mut cluster, nodes[1]);
+        keep_asking(&mut cluster, &mut greedy, DEADLINE, |one| one.ending(query).is_some());
+        assert_eq!(cluster.ending(query), Some(Ending::Answered), "it is kept out");
+    }
+    cluster.finish(DEADLINE)
+}
+
 #[test]
 fn greedy_users_do_not_keep_out_one_who_asks_now_and_then() {
-    check(3, |seed| {
-        let (mut cluster, nodes) = cluster(seed, 2, 2);
-        let (mut greedy, (users, each)) = (Vec::new(), [(1, 8), (2, 4), (4, 2)][seed as usize]);
-        for user in 0..users {
-            greedy.extend(askers(&mut cluster, each, 10 + user, seconds(3)));
-        }
-        let mut modest = Asker::new(&mut cluster, 1, Strategy::Backward, seconds(3));
-        keep_asking(&mut cluster, &mut greedy, seconds(5), |_| false);
-        for _ in 0..4 {
-            keep_asking(&mut cluster, &mut greedy, seconds(1), |_| false);
-            let query = modest.ask(&mut cluster, nodes[1]);
-            keep_asking(&mut cluster, &mut greedy, DEADLINE, |one| one.ending(query).is_some());
-            assert_eq!(cluster.ending(query), Some(Ending::Answered));
-        }
-        cluster.finish(DEADLINE)
+    check(4, |seed| {
+        let (users, each) = [(1, 8), (2, 4), (4, 2), (6, 2)][seed as usize];
+        ask_now_and_then(seed, users, each)
+    });
+}
+
+#[test]
+fn nor_do_many_users_who_each_ask_again_as_soon_as_they_are_answered() {
+    open_bug("O4", "it is kept out", || {
+        check(4, |seed| ask_now_and_then(seed, [6, 8][seed as usize % 2], 1));
     });
 }
 
@@ -241,6 +341,28 @@ fn wait_of_linked_queries(count: usize, within: Duration) -> Duration {
 fn the_wait_of_expensive_linked_queries_does_not_grow_with_the_load() {
     let [full, triple] = [80, 240].map(|count| wait_of_linked_queries(count, seconds(120)));
     assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
+}
+
+/// The same on one seed, with even pauses between them.
+fn wait_of_even_linked_queries(seed: u64, count: u32) -> Duration {
+    let (mut cluster, nodes, question) = linked(seed, Sizes::default(), u64::MAX);
+    cluster.pace.step = seconds(6);
+    for &node in nodes.iter().cycle().take(count as usize) {
+        cluster.run_for(seconds(120) / count);
+        cluster.submit(node, &question);
+    }
+    cluster.finish(10 * DEADLINE).percentile("from submission to the answer", 50).unwrap()
+}
+
+#[test]
+fn nor_does_it_on_any_one_seed_if_they_come_evenly() {
+    open_bug("O2", "became", || {
+        check(6, |seed| {
+            let [full, triple] = [80, 240].map(|count| wait_of_even_linked_queries(seed, count));
+            assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
+            Tally::default()
+        });
+    });
 }
 
 #[test]

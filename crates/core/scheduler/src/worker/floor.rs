@@ -5,6 +5,9 @@
 //! the lease, and they go first for a part of the time. When another job is due, the lease takes no new task
 //! and its replays seal what they have. So every lease leaves work that is kept.
 //!
+//! Some tasks can neither seal nor end soon. A lease that such a task drags out is revoked, and the job's next one may
+//! last twice as long. So a task of any length ends at last, and an endless one leaves the others most of the time.
+//!
 //! Only the first job of a class and level can have the lease. Those behind it wait for it to end, as it will.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +21,8 @@ use crate::{
     Class, JobId, TaskId, UserId,
     peer::Context,
     tuning::{
-        FLOOR_PART, LEASE_LASTS, OVERTAKEN_FLOOR_PART, OVERTAKING_REMEMBERED, STARVED_AFTER,
-        floor_weight,
+        FIRST_OVERDUE_LIMIT, FLOOR_PART, LEASE_LASTS, OVERTAKEN_FLOOR_PART, OVERTAKING_REMEMBERED,
+        REVOKED_PAUSE_FACTOR, STARVED_AFTER, floor_weight,
     },
     units::Tick,
 };
@@ -46,6 +49,8 @@ struct Lease {
     ticks_lacking: u64,
     /// It is for one task that needs more than the floor's part of the pool, and which always goes first.
     is_large: bool,
+    /// For each task that others have waited for: since when, and for how many ticks of its running. A renewal keeps these.
+    overdue: BTreeMap<TaskId, (Tick, u64)>,
 }
 
 /// How one job has fared here.
@@ -61,6 +66,9 @@ struct Wait {
     let_by: Option<JobId>,
     /// Another has done so too.
     is_overtaken: bool,
+    /// How many of its leases have been revoked.
+    revocations: u32,
+    next_lease_at: Tick,
 }
 
 /// A job that is passed over, with the first of its tasks that does not run.
@@ -155,19 +163,22 @@ impl Worker {
         let next = eligible.max_by(|one, other| claim(one).total_cmp(&claim(other))).copied();
         match &self.floor.lease {
             None => next.into_iter().for_each(|next| self.grant_lease(next, context.now)),
-            Some(lease) if lease.ticks_run >= LEASE_LASTS => {
+            Some(lease) => {
+                let has_lasted = lease.ticks_run >= LEASE_LASTS;
                 // The best job is passed over only if it lacks memory, and then the lease may be in its way.
                 let is_in_the_way = candidates.iter().any(|one| {
                     one.priority.job() != lease.job && self.tasks[&one.task].lacks_memory
                 });
                 let is_due = next.map(|next| next.priority.job() == lease.job);
                 if lease.is_large || is_in_the_way || is_due == Some(false) {
-                    self.seal_leased_replays(context);
-                } else if is_due == Some(true) {
+                    if has_lasted {
+                        self.seal_leased_replays(context);
+                    }
+                    self.revoke_if_overdue(context.now);
+                } else if has_lasted && is_due == Some(true) {
                     self.renew_lease();
                 }
             }
-            Some(_) => {}
         }
     }
 
@@ -276,8 +287,9 @@ impl Worker {
     }
 
     fn is_eligible(&self, candidate: &Candidate, now: Tick) -> bool {
-        let is_starved = self.floor.waits[&candidate.priority.job()].ticks >= STARVED_AFTER;
-        !self.is_large(candidate) || (is_starved && now >= self.floor.next_large_at)
+        let wait = &self.floor.waits[&candidate.priority.job()];
+        let may_be_large = wait.ticks >= STARVED_AFTER && now >= self.floor.next_large_at;
+        now >= wait.next_lease_at && (may_be_large || !self.is_large(candidate))
     }
 
     fn is_large(&self, candidate: &Candidate) -> bool {
@@ -295,8 +307,9 @@ impl Worker {
     fn grant_lease(&mut self, candidate: Candidate, began_at: Tick) {
         let (job, is_large) = (candidate.priority.job(), self.is_large(&candidate));
         let tasks = BTreeSet::from_iter(is_large.then_some(candidate.task));
+        let (ticks_run, ticks_lacking, overdue) = Default::default();
         self.floor.lease =
-            Some(Lease { job, tasks, began_at, ticks_run: 0, ticks_lacking: 0, is_large });
+            Some(Lease { job, tasks, began_at, ticks_run, ticks_lacking, is_large, overdue });
         self.renew_lease();
     }
 
@@ -304,6 +317,24 @@ impl Worker {
         let lease = self.floor.lease.as_mut().expect("there is a lease");
         lease.ticks_run = 0;
         self.floor.waits.entry(lease.job).or_default().claim = 0.0;
+    }
+
+    /// For a tick in which others wait for the lease to end.
+    fn revoke_if_overdue(&mut self, now: Tick) {
+        let Lease { job, tasks, overdue, .. } =
+            self.floor.lease.as_mut().expect("there is a lease");
+        overdue.retain(|id, _| tasks.contains(id));
+        for (id, entry) in tasks.iter().filter_map(|id| self.tasks.get_key_value(id)) {
+            let is_served = entry.state == State::Running || entry.ticks_held_back > 0;
+            overdue.entry(*id).or_insert((now, 0)).1 += u64::from(is_served);
+        }
+        let wait = self.floor.waits.entry(*job).or_default();
+        let limit = FIRST_OVERDUE_LIMIT << wait.revocations;
+        if let Some(&(since, _)) = overdue.values().find(|(_, ticks)| *ticks >= limit) {
+            wait.revocations += 1;
+            wait.next_lease_at = now.after(REVOKED_PAUSE_FACTOR * now.since(since));
+            self.floor.end_lease(now);
+        }
     }
 
     fn seal_leased_replays(&mut self, context: &mut Context) {

@@ -57,7 +57,7 @@ pub struct Cluster {
     /// The nodes that wait for a graph, each with its job.
     links: BTreeSet<(NodeId, JobId)>,
     now: Duration,
-    /// When a task last had a core, a reader took text, a node was paused, or nobody waited.
+    /// When a task last had a core, a reader took text, a node crashed or was paused, or nobody waited.
     moved_at: Duration,
     /// By moment, and then in the order of scheduling.
     queue: BTreeMap<(Duration, u64), (NodeId, Event)>,
@@ -249,6 +249,11 @@ impl Cluster {
         self.announce_members();
         self.run_for(self.pace.news);
         ids
+    }
+
+    /// For each node's summaries.
+    pub fn set_summary_room(&mut self, bytes: u64) {
+        self.room_bytes = Some(bytes);
     }
 
     pub fn now(&self) -> Duration {
