@@ -13,5 +13,6 @@ The exit of a killed executor is waited for 10 s at most. A limit that grows for
 
 **Cost.** On one machine, work that uses no CPU for 3, 12 and 48 s in turn fails its query with an error, where it used to wait.
 
-**What is left.** A suspension starts the count again. So a hung executor that has only the floor's short turns is not replaced until better queries leave it 3 s on end.
-Keeping the count across suspensions did not help, probably because each signal costs the process a little CPU time, which counts as running. A test with turns of half a second showed it, but depends on timing, and was not kept.
+**Short turns.** At first a suspension began the count again, so a hung executor that had only the floor's short turns was never replaced. Merely keeping the count did not help, since
+each signal costs even a hung process about 130 µs of CPU time. `StallWatch` keeps the count and allows for that:
+`a_hung_executor_is_noticed_though_it_has_only_short_turns_and_a_slow_one_is_not`. That test gives the CPU times by hand, as one with a real process depended on timing.

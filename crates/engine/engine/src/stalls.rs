@@ -4,7 +4,7 @@
 //! that has failed three times fails its job. So the limit grows each time that the same work stalls
 //! here again. In a cluster the next attempt goes to another worker, whose limit is still the first.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use contrail_machine::Span;
 use contrail_scheduler::{Grant, QueryId};
@@ -20,6 +20,28 @@ pub(crate) struct Stall {
     span: Option<Span>,
 }
 
+/// Counts the ticks in which one executor should have run, since it last did.
+#[derive(Debug)]
+pub(crate) struct StallWatch {
+    limit_ticks: u32,
+    ticks: u32,
+    /// More CPU time than this shows that it has run.
+    idle_cpu: Duration,
+    is_signalled: bool,
+}
+
+/// What an executor has been doing during a tick.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Expectation {
+    Running,
+    Suspended,
+    /// For the store or for memory. A thread, whose CPU time is not measured, counts as this too.
+    Waiting,
+}
+
+/// Stopping or resuming wakes every thread even of a hung process. With five threads one signal
+/// took 130 µs.
+const CPU_PER_SIGNALLED_TICK: Duration = Duration::from_micros(500);
 const FIRST_LIMIT_TICKS: u32 = 30;
 const LIMIT_GROWTH: u32 = 4;
 const GROWTHS_MAX: usize = 2;
@@ -36,6 +58,33 @@ impl Stalls {
             self.0.pop_front();
         }
         self.0.push_back(stall);
+    }
+}
+
+impl StallWatch {
+    pub(crate) fn new(limit_ticks: u32) -> StallWatch {
+        StallWatch { limit_ticks, ticks: 0, idle_cpu: Duration::ZERO, is_signalled: false }
+    }
+
+    /// `cpu` is all that the executor has used. A suspension keeps the count, since a task that has
+    /// only short turns would otherwise never reach the limit.
+    pub(crate) fn tick(&mut self, expectation: Expectation, cpu: Duration) {
+        if std::mem::take(&mut self.is_signalled) {
+            self.idle_cpu += CPU_PER_SIGNALLED_TICK;
+        }
+        match expectation {
+            Expectation::Running if cpu <= self.idle_cpu => self.ticks += 1,
+            Expectation::Suspended if cpu <= self.idle_cpu => {}
+            _ => (self.ticks, self.idle_cpu) = (0, cpu),
+        }
+    }
+
+    pub(crate) fn note_signal(&mut self) {
+        self.is_signalled = true;
+    }
+
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.ticks >= self.limit_ticks
     }
 }
 
@@ -58,6 +107,25 @@ impl Stall {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// How many turns of five ticks pass until it counts as stalled, if each uses this much CPU.
+    fn turns_until_stalled(cpu_per_turn: Duration) -> Option<u32> {
+        let (mut watch, mut cpu) = (StallWatch::new(FIRST_LIMIT_TICKS), Duration::ZERO);
+        (1..=100).find(|_| {
+            watch.note_signal();
+            cpu += cpu_per_turn;
+            (0..5).for_each(|_| watch.tick(Expectation::Running, cpu));
+            watch.note_signal();
+            (0..50).for_each(|_| watch.tick(Expectation::Suspended, cpu));
+            watch.is_stalled()
+        })
+    }
+
+    #[test]
+    fn a_hung_executor_is_noticed_though_it_has_only_short_turns_and_a_slow_one_is_not() {
+        assert_eq!(turns_until_stalled(Duration::from_micros(260)), Some(6));
+        assert_eq!(turns_until_stalled(Duration::from_millis(2)), None);
+    }
 
     #[test]
     fn only_work_that_has_stalled_before_is_waited_for_longer() {

@@ -35,7 +35,7 @@ use crate::{
     graph_reads::Queue,
     lock,
     protocol::{Call, Content, FromExecutor, Order, Reply, ToExecutor, frame, parse},
-    stalls::Stall,
+    stalls::{Expectation, Stall, StallWatch},
     task_files::TaskFiles,
     with_causes,
 };
@@ -74,9 +74,7 @@ struct Session {
     is_suspended: bool,
     /// It has filled its reservation, and the scheduler has been asked for more.
     awaits_memory: bool,
-    /// For how many ticks it has had a core and nothing to wait for, and has not run.
-    ticks_stalled: u32,
-    ticks_stalled_max: u32,
+    stall_watch: StallWatch,
     /// Under which name the CPU time is counted now.
     activity: &'static str,
     /// For a replay, the part of its span that has no summary yet.
@@ -144,7 +142,7 @@ impl Session {
         let (cpu, nonce) = ([executor.usage().cpu; 2], rand::random());
         let unsealed = grant.task.work.span().filter(|_| grant.task.work.is_replay());
         let due = DueOutputs::of(&grant.task.work);
-        let ticks_stalled_max = lock(&driver.stalls).limit_ticks(Stall::of(&grant));
+        let stall_watch = StallWatch::new(lock(&driver.stalls).limit_ticks(Stall::of(&grant)));
         Session {
             driver,
             grant,
@@ -160,8 +158,7 @@ impl Session {
             cpu,
             is_suspended: false,
             awaits_memory: false,
-            ticks_stalled: 0,
-            ticks_stalled_max,
+            stall_watch,
             activity,
             unsealed,
             verdict: None,
@@ -197,7 +194,7 @@ impl Session {
         }
         self.executor.kill();
         let stalled = || (Err(Failure::Unavailable("an executor has stalled".into()).into()), None);
-        if self.is_stalled() {
+        if self.stall_watch.is_stalled() {
             lock(&self.driver.stalls).add(Stall::of(&self.grant));
             // Whatever froze this executor has most likely frozen those too.
             self.driver.retire_idle_executors();
@@ -272,9 +269,9 @@ impl Session {
                     }
                 }
                 _ = ticks.tick() => {
-                    self.ticks_stalled = if self.should_run() { self.ticks_stalled + 1 } else { 0 };
                     self.report(None);
-                    if self.is_stalled() {
+                    self.stall_watch.tick(self.expectation(), self.cpu[1]);
+                    if self.stall_watch.is_stalled() {
                         return None;
                     }
                 }
@@ -307,19 +304,21 @@ impl Session {
         None
     }
 
-    /// Whether the executor's CPU time should be growing. That of a thread is not measured.
-    fn should_run(&self) -> bool {
+    fn expectation(&self) -> Expectation {
         let is_measured = self.executor.process_id().is_some();
-        is_measured && !self.is_suspended && !self.awaits_memory && !self.calls.awaits_store()
-    }
-
-    fn is_stalled(&self) -> bool {
-        self.ticks_stalled >= self.ticks_stalled_max
+        if !is_measured || self.awaits_memory || self.calls.awaits_store() {
+            Expectation::Waiting
+        } else if self.is_suspended {
+            Expectation::Suspended
+        } else {
+            Expectation::Running
+        }
     }
 
     fn obey(&mut self, control: Control) {
         if let Control::Suspend | Control::Resume = control {
             self.is_suspended = matches!(control, Control::Suspend);
+            self.stall_watch.note_signal();
         }
         match control {
             Control::Suspend => self.executor.suspend(),
@@ -447,9 +446,6 @@ impl Session {
 
     fn report(&mut self, position: Option<Position>) {
         let usage = self.executor.usage();
-        if usage.cpu != self.cpu[1] {
-            self.ticks_stalled = 0;
-        }
         let mut statistics = lock(&self.driver.statistics);
         statistics.resident_bytes.insert(self.grant.executor, usage.resident_bytes);
         let all_bytes = statistics.resident_bytes.values().sum();
