@@ -17,3 +17,5 @@ A new query that finds no request slot is `busy` in the same way.
 **Cost.** More than 64 queries that reach one node at once are mostly refused, even if the cluster has room. A burst of slow submissions enters at 16 a second or more.
 
 **Not chosen.** A wait of 50 ms for a place. It refuses a burst of fifty cold queries, and makes a slow machine refuse sound work.
+
+**Still open.** [Timed](costs.md) at three times the full load, accepted tiny queries kept within 1.2 times their wait in one run of three, and took 1.5 and 1.7 times in the others. No test shows that yet.

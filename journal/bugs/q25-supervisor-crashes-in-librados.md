@@ -13,3 +13,5 @@ maps, in which no group has a daemon. That order of events was not reproduced.
 **Test.** `a_question_fails_cleanly_if_its_group_loses_its_last_daemon`.
 
 **Cost.** One more request to the monitors for each group that is asked.
+
+**Its test failed once by a race of its own.** A daemon answered after `TestCluster::pause` had returned, since a stop takes effect only when one of the process's threads gets a core. `pause` now waits for that.

@@ -6,9 +6,9 @@
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use contrail_settings::{ClientSettings, NodeSettings};
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -183,12 +183,21 @@ impl TestCluster {
         kill(&self.site)
     }
 
+    /// Returns once the process stands still. The signal goes to one thread, and on a busy machine
+    /// the others run on until that thread gets a core.
     pub fn pause(&self, name: &str) -> Result<()> {
-        self.signal(name, Signal::STOP)
+        let pid = self.pid(name)?;
+        site::signal(pid, Signal::STOP)?;
+        let deadline = Instant::now() + READY_LIMIT;
+        while is_running(pid) {
+            ensure!(Instant::now() < deadline, "{name} does not stop");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
 
     pub fn resume(&self, name: &str) -> Result<()> {
-        self.signal(name, Signal::CONT)
+        site::signal(self.pid(name)?, Signal::CONT)
     }
 
     /// Starts a process that is down, and waits until it is ready.
@@ -248,8 +257,8 @@ impl TestCluster {
         Ok(self.etcd.get_or_init(|| client))
     }
 
-    fn signal(&self, name: &str, signal: Signal) -> Result<()> {
-        site::signal(self.status(name)?.pid.with_context(|| format!("{name} is down"))?, signal)
+    fn pid(&self, name: &str) -> Result<u32> {
+        self.status(name)?.pid.with_context(|| format!("{name} is down"))
     }
 
     fn spawn_supervisor(&self, process: &Process, guarding: Guarding) -> Result<()> {
@@ -267,6 +276,17 @@ impl TestCluster {
         let _ = std::fs::remove_dir_all(self.folder.path().join("data"));
         eprintln!("the cluster's logs are kept in {}", self.folder.path().join("logs").display());
     }
+}
+
+/// False once the process has ended, or any of its threads has stopped, which stops them all.
+fn is_running(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let states = threads.filter_map(|thread| {
+        let stat = std::fs::read_to_string(thread.path().join("stat")).ok()?;
+        stat.rsplit_once(") ")?.1.chars().next()
+    });
+    let states = Vec::from_iter(states.filter(|&state| state != 'Z'));
+    !states.is_empty() && !states.contains(&'T')
 }
 
 fn kill(site: &Site) -> Result<()> {

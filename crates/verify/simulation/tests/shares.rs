@@ -212,28 +212,37 @@ fn a_user_who_keeps_replacing_many_endless_queries_holds_up_no_small_one() {
     });
 }
 
+/// The wait of an accepted query alone, and beside later narrow ones.
+fn waits_alone_and_overtaken(seed: u64) -> [Duration; 2] {
+    let strategy = [Strategy::Backward, Strategy::PruneThenForward][seed as usize % 2];
+    [0, 4].map(|count| {
+        let (mut cluster, nodes) = cluster(seed, 3, 2);
+        cluster.pace.best_luck = 1.0;
+        let subject = spanning(&mut cluster);
+        let question = subject.question_between([[0.0, 0.1], [0.9, 1.0]], Policy::Data, strategy);
+        let mut later = askers(&mut cluster, count, 2, seconds(3));
+        cluster.pace.replay = seconds(60);
+        let query = admit(&mut cluster, nodes[0], &question.unwrap());
+        assert!(keep_asking(&mut cluster, &mut later, DEADLINE, is_answered(query)), "it starves");
+        assert!(count == 0 || cluster.tally.count("queries answered") > 5, "{}", cluster.tally);
+        cluster.wait(query).unwrap()
+    })
+}
+
 #[test]
 fn later_narrow_queries_leave_an_accepted_query_half_of_the_cores() {
     check(4, |seed| {
-        let strategy = [Strategy::Backward, Strategy::PruneThenForward][seed as usize % 2];
-        let [alone, beside] = [0, 4].map(|count| {
-            let (mut cluster, nodes) = cluster(seed, 3, 2);
-            cluster.pace.best_luck = 1.0;
-            let subject = spanning(&mut cluster);
-            let question =
-                subject.question_between([[0.0, 0.1], [0.9, 1.0]], Policy::Data, strategy);
-            let mut later = askers(&mut cluster, count, 2, seconds(3));
-            cluster.pace.replay = seconds(60);
-            let query = admit(&mut cluster, nodes[0], &question.unwrap());
-            assert!(
-                keep_asking(&mut cluster, &mut later, DEADLINE, is_answered(query)),
-                "it starves"
-            );
-            assert!(count == 0 || cluster.tally.count("queries answered") > 5, "{}", cluster.tally);
-            cluster.wait(query).unwrap()
-        });
+        let [alone, beside] = waits_alone_and_overtaken(seed);
         assert!(beside <= alone.mul_f64(2.5), "{alone:?} became {beside:?}");
         Tally::default()
+    });
+}
+
+#[test]
+fn later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth() {
+    let [alone, beside] = waits_alone_and_overtaken(1);
+    open_bug("O3", "became", || {
+        assert!(beside <= alone.mul_f64(1.2), "{alone:?} became {beside:?}")
     });
 }
 
