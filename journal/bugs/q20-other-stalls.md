@@ -11,3 +11,6 @@ For (a), cold queries that each fit the disks, but not together, all replay at o
 They do end, but `cramped-storm` seed 91000124, with seven queries on two nodes that cannot exchange files, was seen to miss its 900 s that way.
 For (d), a lost worker counts against no query: `a_query_that_stops_its_workers_is_given_up_before_it_has_stopped_each_twice`. Both are expected to fail.
 Counting lost workers would fail sound queries under steady losses, unless a node that starts again could tell which task had stalled it. No fix has been tried for these three.
+
+**A standstill beside a frozen machine.** At `90b06a4d` a warm lookup held one task on a node of one core whose executors were frozen, and did nothing for 58 s, until the fault was lifted. That node was given over 40 further
+tasks in that minute, and each stalled. Likely the lookup was suspended behind them: a suspended executor is never found stalled, and a lookup gets no lease unless it lacks memory. It has no test of its own.

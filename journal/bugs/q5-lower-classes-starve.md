@@ -15,3 +15,6 @@ a next summary that was larger than all of it. And a stream of `batch` queries c
 
 **Other ways.** A floor of a tenth of the cores made a narrow query 22% slower: it always took the same cores, and a job ends with its last task. It is now a part of the time.
 Dropping a task from the lease as soon as it waited for its reader let better jobs kill it before any text was taken.
+
+**Still open.** The floor has one lease at a time, and a slow restore makes each long. On a busy machine a link had its first turn only after 95 s to over 120 s, behind several of an `index` query's.
+`a_short_link_ends_within_two_minutes_beside_a_long_index_query` is expected to fail. Left to try: let a job that has never had a lease go first.

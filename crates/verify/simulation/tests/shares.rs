@@ -94,6 +94,29 @@ fn an_index_query_and_a_link_end_beside_steady_narrow_and_wide_queries() {
     });
 }
 
+/// A lease lasts until its replay has sealed, which a slow restore makes long.
+#[test]
+fn a_short_link_ends_within_two_minutes_beside_a_long_index_query() {
+    let (mut cluster, nodes) = cluster(1, 1, 2);
+    cluster.pace.restore = seconds(5);
+    let mut others = askers(&mut cluster, 3, 0, seconds(3));
+    for _ in 0..2 {
+        others.push(Asker::new(&mut cluster, 0, Strategy::PruneThenForward, seconds(2)));
+    }
+    keep_asking(&mut cluster, &mut others, seconds(3), |_| false);
+    cluster.pace.replay = seconds(1000);
+    let index = spanning(&mut cluster).whole_question(Policy::Index, Strategy::Backward);
+    admit(&mut cluster, nodes[0], &index);
+    cluster.pace.replay = seconds(2);
+    let linked = question(&spanning(&mut cluster), 1);
+    cluster.link(nodes[0], &linked, u64::MAX);
+    let has_ended = |cluster: &Cluster| cluster.graph(linked.job.series).is_some();
+    let began = cluster.now();
+    assert!(keep_asking(&mut cluster, &mut others, DEADLINE, has_ended), "it starves");
+    let wait = cluster.now() - began;
+    open_bug("Q5", "it waited", || assert!(wait < seconds(120), "it waited {wait:?}"));
+}
+
 #[test]
 fn a_task_that_needs_all_the_memory_gets_it_beside_steady_narrow_queries() {
     check(6, |seed| {
