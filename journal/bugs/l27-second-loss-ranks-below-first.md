@@ -1,4 +1,4 @@
-# L27. A second accepted loss ranks below the first
+# L27. A second accepted loss ranked below the first
 
 This came with the fix of [L5](l5-given-up-member-wakes.md). Before that, the two got the same number.
 
@@ -7,13 +7,14 @@ When c came back its log led, and the writes that were acknowledged after the se
 
 **The cause.** No log that was present knew of the first loss, so only the clocks ranked the two.
 
-**The fix.** Any two majorities share a member. Each member now keeps its latest generation in its run folder, apart from its data, and reports it.
-A new generation is later than all that are reported.
+**The fix.** No clock is used any more. A generation names the earlier ones that its members knew of, and outranks only those (`guard/generation.rs`).
+Any two majorities share a member, which keeps the generations that it knows in its run folder, apart from its data. If that whole machine was replaced too, the two are *rivals*.
+A rival's member that returns to a serving majority rejoins it. If all have stopped, they wait, and `accept-loss` keeps the side of the member that it names.
 
-**The test.** `a_second_loss_outranks_the_first_whatever_the_clocks_say` (`rejoin.rs`, for both programs).
+**The tests** (`rejoin.rs`, for both programs). `a_second_loss_outranks_the_first_whatever_the_clocks_say`, `only_an_operator_ranks_two_losses_that_knew_nothing_of_each_other` and
+`a_member_of_a_forgotten_loss_rejoins_a_majority_that_serves`. The second replaces a test that expected the later loss to win with no operator, which no rule can do safely: see below.
 
-**The cost.** One more field in a guard's report, which 0.1.0 ignores.
+**The cost.** Rivals need an operator even where the clocks would have been right. Stores' notes and guards' reports have new fields, which 0.1.0 ignores.
 
-**What is left.** If the shared member's whole machine was replaced too, and the first loss's members are all gone or silent, only the clocks can rank the two.
-Nothing else could: whichever came first, the same disks are left. The guard could notice the fork and ask an operator, if each store named the generations before it; that is not built.
-`a_second_loss_outranks_a_first_that_no_machine_remembers` shows it, and is expected to fail.
+**Failed attempts.** Remembering only the latest generation left the replaced machine's case to the clocks. Letting the side with most logs win was rejected:
+if the losses come in the other order and the replaced machine is put back, the same disks are left, and the majority is then the side that was given up.

@@ -14,7 +14,7 @@ That guard stops it on seeing the later generation, and rejoins with an empty st
 
 Three holes beside it were closed too:
 
-- Two accepted losses could get the same number, if those present at the second had missed the first. A generation is now at least the time in seconds.
+- Two accepted losses could get the same number, if those present at the second had missed the first. Numbers now grow by a random step.
 - A member that was cut off alone could be told to accept a loss. It then marked its log with the new generation, and failed. That log outranked
   the majority's at the next comparison. A loss now needs a majority to be present, and the mark is written only when the seconds are chosen.
 - A woken guard that still called itself serving kept a second from following the new leader.
@@ -35,5 +35,5 @@ ran on and could still reach the member that was cut off. It answered no read an
 - `accept-loss` is refused unless a majority is present. Before, it succeeded and did not help.
 - It needs all members that are present to run this version, and they cannot go back to 0.1.0 afterwards. Clusters that accepted a loss under 0.1.0 keep their credentials.
 - Afterwards, etcd's peer ports trust an authority that comes from the store's key, and `rotate-certificates` does not replace it.
-- Two accepted losses could be ranked wrongly by their clocks: see [L27](l27-second-loss-ranks-below-first.md).
+- Two accepted losses that knew nothing of each other can need an operator: see [L27](l27-second-loss-ranks-below-first.md).
 - A serving guard asks the others for their phase every 20 s.

@@ -77,6 +77,10 @@ impl Supervisor {
         let files = rustix::process::getrlimit(Resource::Nofile);
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
         let progress = Progress { supervisor: std::process::id(), ..Progress::default() };
+        // `down` kills the process that this file names, so an earlier one must not be left in it.
+        process.write_progress(&progress).with_context(|| {
+            format!("cannot record the progress of {} in its run folder", process.name)
+        })?;
         let log = process.open_log()?;
         let supervisor = Supervisor { process, progress: Mutex::new(progress), log, _lock: lock };
         supervisor.report(State::Starting, "");

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use super::{ADMINISTRATOR, Setup, copies, encode_key, keyring, needed, pools};
 use crate::cluster_file::{Port, Role};
-use crate::guard::{self, Gather, Position, Reports, Store, Voter, generation};
+use crate::guard::{self, Gather, Position, Reports, Store, Voter};
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
 
 /// The monitor's own data, inside a store.
@@ -73,7 +73,7 @@ impl Monitor<'_> {
     /// database. Clients and storage daemons have other keys, and notice no change.
     fn write_peer_key(&self, store: &Store) -> Result<()> {
         let shared = needed(&self.supervisor.process.config.identity.monitor_key)?;
-        let derived = generation::key(store.generation, shared);
+        let derived = store.generation.key(shared);
         let key = derived.map(|bytes| encode_key(&std::array::from_fn(|index| bytes[index])));
         let text = keyring("mon.", key.as_ref().unwrap_or(shared), &[("mon", "allow *")]);
         let path = store.folder.join(DATA_FOLDER).join("keyring");

@@ -18,7 +18,7 @@ pub(crate) use self::client::Client;
 use self::client::{Connection, Listed};
 use self::log::Log;
 use crate::cluster_file::{ETCD_PEER_PORTS, Host, Port, Role};
-use crate::guard::{self, Gather, Phase, Position, Reports, Store, Voter, generation};
+use crate::guard::{self, Gather, Phase, Position, Reports, Store, Voter};
 use crate::process::Process;
 use crate::supervisor::{self, Ended, Guarding, Supervisor};
 use crate::{host_config, tls};
@@ -89,12 +89,11 @@ impl Member<'_> {
 
     /// A member that serves in the latest generation, and has just answered a linearizable read.
     fn sponsor(&self, reports: &Reports) -> Option<Connection<'_>> {
-        let generation = |host: &Host| match reports[&host.process_name(Role::Etcd)] {
-            Some(Phase::Serving { generation }) => Some(generation),
-            _ => None,
+        let latest = guard::serving_generation(reports)?.number;
+        let is_serving = |host: &&Host| match &reports[&host.process_name(Role::Etcd)] {
+            Some(Phase::Serving { generation }) => generation.number == latest,
+            _ => false,
         };
-        let latest = self.hosts().filter_map(generation).max()?;
-        let is_serving = |host: &&Host| generation(host) == Some(latest);
         let mut serving = self.hosts().filter(is_serving).map(|host| self.connect(host));
         serving.find(Connection::has_quorum)
     }
@@ -182,7 +181,7 @@ impl Member<'_> {
     /// The seed of the authority that the peers of `store` trust, if it is not the cluster's. The
     /// store's key is the one secret that every host config has.
     fn peer_seed(&self, store: &Store) -> Option<[u8; 32]> {
-        generation::key(store.generation, &self.process.config.identity.store_key)
+        store.generation.key(&self.process.config.identity.store_key)
     }
 
     fn peer_tls_files(&self, store: &Store) -> TlsFiles {

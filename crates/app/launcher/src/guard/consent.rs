@@ -35,7 +35,8 @@ pub(crate) fn accept_loss(process: &Process) -> Result<()> {
         Ok(()) if has_gone_on() => bail!("nothing was given up: {name} has a quorum again"),
         Ok(()) => bail!(
             "nothing was given up: {name} can go on only if a majority of the members is present, \
-             if only on empty disks, and the rest are down or cut off"
+             if only on empty disks, and the rest are down or cut off. If logs go on from \
+             different losses, name a member that took part in the last"
         ),
     }
 }

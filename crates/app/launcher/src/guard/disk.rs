@@ -4,13 +4,14 @@
 //! from before its daemon first starts, and the member reports the furthest log of all its stores.
 //! Once a store has committed a write in a quorum it is *established*, and the others are deleted.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::generation::Generation;
+use super::generation::{Generation, Number};
 use super::report::{Holding, Log, Position};
 use super::stamp::Stamp;
 use crate::host_config::create_private_folder;
@@ -31,7 +32,7 @@ pub(super) struct Disk {
     folder: PathBuf,
     /// Lies outside the data folder, and so tells a lost disk from a new member.
     served_mark: PathBuf,
-    /// Likewise outside, so that the member knows its latest generation after losing its disk.
+    /// Likewise outside, so that the member knows its generations after losing its disk.
     generation_file: PathBuf,
     cluster_id: String,
 }
@@ -39,6 +40,7 @@ pub(super) struct Disk {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Store {
     pub folder: PathBuf,
+    #[serde(flatten)]
     pub generation: Generation,
     /// Where the log ended that this store was made to copy. A shorter copy has acknowledged
     /// nothing, and does not count: by its generation it could outrank a whole log.
@@ -98,9 +100,9 @@ impl Disk {
         Stamp::take(&self.folder, FILES_DEPTH)
     }
 
-    pub(super) fn remembered_generation(&self) -> Generation {
+    pub(super) fn remembered_generations(&self) -> BTreeSet<Number> {
         let text = fs::read_to_string(&self.generation_file).unwrap_or_default();
-        text.parse().unwrap_or(0)
+        text.split_whitespace().filter_map(|number| number.parse().ok()).collect()
     }
 
     pub(super) fn established(&self) -> Option<Store> {
@@ -120,7 +122,7 @@ impl Disk {
         let mut damage = has_served.then(|| "no store holds a log".to_owned());
         let mut logs = Vec::new();
         for store in stores {
-            let (generation, is_established) = (store.generation, is_established(&store));
+            let (generation, is_established) = (store.generation.clone(), is_established(&store));
             match position(&store.folder) {
                 Ok(Some(position)) if position >= store.counts_from => {
                     logs.push((Log { generation, position, is_established }, store));
@@ -129,7 +131,7 @@ impl Disk {
                 Err(error) => damage = Some(format!("{error:#}")),
             }
         }
-        match (logs.into_iter().max_by_key(|(log, _)| *log), damage) {
+        match (logs.into_iter().max_by_key(|(log, _)| log.rank()), damage) {
             (Some((log, store)), _) => {
                 Contents { holding: Holding::Log(log), furthest: Some(store) }
             }
@@ -141,7 +143,7 @@ impl Disk {
     /// Makes a store, and deletes those that are neither established nor the furthest.
     pub(super) fn create_empty(
         &self,
-        generation: Generation,
+        generation: &Generation,
         contents: &Contents,
     ) -> Result<Store> {
         create_private_folder(&self.folder)?;
@@ -149,13 +151,15 @@ impl Disk {
         self.remove_all_but(&kept)?;
         let folder = self.folder.join(format!("{STORE_PREFIX}{:08x}", rand::random::<u32>()));
         create_private_folder(&folder)?;
-        Ok(Store { folder, generation, counts_from: Position::default() })
+        Ok(Store { folder, generation: generation.clone(), counts_from: Position::default() })
     }
 
     /// Must return before a daemon runs on `store`.
     pub(super) fn mark_started(&self, store: &Store) -> Result<()> {
-        if store.generation > self.remembered_generation() {
-            let text = store.generation.to_string();
+        let mut remembered = self.remembered_generations();
+        if !remembered.contains(&store.generation.number) {
+            remembered.extend(store.generation.known());
+            let text = Vec::from_iter(remembered.iter().map(Number::to_string)).join("\n");
             contrail_settings::write_private(&self.generation_file, text.as_bytes())?;
         }
         self.write_note(&store.folder.join(STARTED_FILE), store)
@@ -173,7 +177,8 @@ impl Disk {
     }
 
     fn write_note(&self, path: &Path, store: &Store) -> Result<()> {
-        let store = Store { folder: store.folder.strip_prefix(&self.folder)?.into(), ..*store };
+        let folder = store.folder.strip_prefix(&self.folder)?.into();
+        let store = Store { folder, ..store.clone() };
         let note = Note { cluster_id: Some(self.cluster_id.clone()), store };
         Ok(contrail_settings::write(path, &note)?)
     }
@@ -212,7 +217,7 @@ mod tests {
     }
 
     fn establish_first_store(disk: &Disk) -> Store {
-        let store = disk.create_empty(0, &disk.read(|_| Ok(None))).unwrap();
+        let store = disk.create_empty(&Generation::default(), &disk.read(|_| Ok(None))).unwrap();
         disk.mark_started(&store).unwrap();
         disk.establish(&store).unwrap();
         store
@@ -226,7 +231,7 @@ mod tests {
         let note = "folder = 'store-0123abcd'\ngeneration = 1\n";
         fs::write(disk.folder.join(ESTABLISHED_FILE), note).unwrap();
         disk.check_is_ours(|_| false).unwrap();
-        assert_eq!(disk.read(|_| Ok(Some(Position(1, 1)))).furthest.unwrap().generation, 1);
+        assert_eq!(disk.read(|_| Ok(Some(Position(1, 1)))).furthest.unwrap().generation.number, 1);
     }
 
     #[test]
@@ -239,7 +244,8 @@ mod tests {
                 Ok(Some(if store == whole.folder { Position(2, 90) } else { copied }))
             })
         };
-        let copy = disk.create_empty(1, &read(Position::default())).unwrap();
+        let later = Generation::after([0].into());
+        let copy = disk.create_empty(&later, &read(Position::default())).unwrap();
         let copy = Store { counts_from: leaders_log, ..copy };
         disk.mark_started(&copy).unwrap();
         assert_eq!(read(Position(2, 10)).furthest.unwrap().folder, whole.folder);

@@ -23,7 +23,7 @@
 
 mod consent;
 mod disk;
-pub(crate) mod generation;
+mod generation;
 mod report;
 mod rules;
 mod stamp;
@@ -32,7 +32,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::seq::SliceRandom;
@@ -44,6 +44,7 @@ use self::generation::Generation;
 use self::report::{Exchange, Holding, Seconds, Ticket};
 pub(crate) use self::report::{Phase, Position, Reports};
 use self::rules::Step;
+pub(crate) use self::rules::serving_generation;
 use self::stamp::Stamp;
 use crate::process::State;
 use crate::supervisor::{Crashed, Daemon, Ended, Guarding, POLL, Stopped, Supervisor};
@@ -125,7 +126,9 @@ pub(crate) fn supervise(supervisor: &Supervisor, voter: &impl Voter, guarding: G
     let mut pause = Duration::ZERO;
     loop {
         pause = match guard.wait_and_start(pause) {
-            Ok((daemon, generation)) => guard.serve(daemon, generation).map(|()| Duration::ZERO)?,
+            Ok((daemon, generation)) => {
+                guard.serve(daemon, &generation).map(|()| Duration::ZERO)?
+            }
             Err(error) if error.is::<Stopped>() => return Err(error),
             Err(error) => {
                 supervisor.report(State::Waiting, &format!("to try again: {error:#}"));
@@ -150,7 +153,7 @@ impl<'a, V: Voter> Guard<'a, V> {
                 accepts_loss: self.given_up.is_some(),
                 given_up: self.given_up.clone().unwrap_or_default(),
                 ticket: self.ticket,
-                remembered: self.disk.remembered_generation(),
+                remembers: self.disk.remembered_generations(),
             };
             self.exchange.publish_about(waiting.clone(), &stamp);
             if Instant::now() < not_before {
@@ -170,20 +173,17 @@ impl<'a, V: Voter> Guard<'a, V> {
                     self.given_up = None;
                     let prepare =
                         |store: &Store, gather: Gather<'_>| voter.rejoin(store, &reports, gather);
-                    return self.join(&step, *generation, Position::default(), &contents, prepare);
+                    return self.join(&step, generation, Position::default(), &contents, prepare);
                 }
                 Step::Rejoin { .. } => self.explain(&rules::obstacle(&reports)),
                 Step::Second { leader, generation, start } => {
                     let prepare =
                         |store: &Store, gather: Gather<'_>| voter.second(store, leader, gather);
-                    return self.join(&step, *generation, *start, &contents, prepare);
+                    return self.join(&step, generation, *start, &contents, prepare);
                 }
-                Step::Lead { generation, accepts_loss: false } => {
-                    return self.lead(*generation, &contents, &reports);
-                }
-                Step::Lead { generation, accepts_loss: true } => {
-                    let next = generation::after(*generation, SystemTime::now());
-                    return self.lead(next, &contents, &reports);
+                Step::Lead { generation } => return self.lead(generation, &contents, &reports),
+                Step::LeadAfterLoss { known } => {
+                    return self.lead(&Generation::after(known.clone()), &contents, &reports);
                 }
                 Step::Wait(obstacle) => self.explain(obstacle),
             }
@@ -244,7 +244,7 @@ impl<'a, V: Voter> Guard<'a, V> {
 
     /// Returns whether an operator has just accepted a loss.
     fn take_consent(&mut self, reports: &Reports) -> bool {
-        let loss = rules::loss_to_accept(reports);
+        let loss = rules::loss_to_accept(&self.supervisor.process.name, reports);
         let Some(members) = loss.filter(|_| consent::take(&self.supervisor.process.run_folder()))
         else {
             return false;
@@ -257,8 +257,13 @@ impl<'a, V: Voter> Guard<'a, V> {
     fn explain(&self, obstacle: &rules::Obstacle) {
         let process = &self.supervisor.process;
         let mut detail = obstacle.to_string();
-        if obstacle.operator_can_overrule() {
-            let (folder, name) = (process.config.folder.display(), &process.name);
+        let (folder, name) = (process.config.folder.display(), &process.name);
+        if matches!(obstacle, rules::Obstacle::Rivals { .. }) {
+            detail += &format!(
+                ". If {name} took part in the last, this keeps its side's writes and gives up the \
+                 other's: contrail cluster accept-loss --dir {folder} {name}"
+            );
+        } else if obstacle.operator_can_overrule() {
             detail += &format!(
                 ". If that cannot be mended, and you accept that the latest acknowledged writes \
                  may be lost: contrail cluster accept-loss --dir {folder} {name}"
@@ -270,7 +275,7 @@ impl<'a, V: Voter> Guard<'a, V> {
     fn join(
         &mut self,
         step: &Step,
-        generation: Generation,
+        generation: &Generation,
         counts_from: Position,
         contents: &Contents,
         prepare: impl FnOnce(&Store, Gather<'_>) -> Result<Command>,
@@ -288,19 +293,20 @@ impl<'a, V: Voter> Guard<'a, V> {
             rules::all_stopped(reports) || rules::is_superseded(generation, reports)
         })?;
         self.establish(&store)?;
-        Ok((daemon, generation))
+        Ok((daemon, store.generation))
     }
 
     fn lead(
         &mut self,
-        generation: Generation,
+        generation: &Generation,
         shown: &Contents,
         seen: &Reports,
     ) -> Result<Started<'a>> {
         const ACTIVITY: &str = "leading, since no member has a later log";
         // Of two that both think themselves furthest, at least one sees the other's claim.
         let name = &self.supervisor.process.name;
-        self.exchange.publish(Phase::Leading { seconds: Seconds::default(), generation });
+        let leading = |seconds| Phase::Leading { seconds, generation: generation.clone() };
+        self.exchange.publish(leading(Seconds::default()));
         let unchanged = |(other, phase)| other == name || seen.get(other) == Some(phase);
         ensure!(self.exchange.gather().iter().all(unchanged), "another member has moved");
         // The wait may have been long, and an operator may have been at the disk meanwhile.
@@ -311,7 +317,7 @@ impl<'a, V: Voter> Guard<'a, V> {
             Some(store) => store.clone(),
             None => self.disk.create_empty(generation, &contents)?,
         };
-        let store = Store { generation, ..found.clone() };
+        let store = Store { generation: generation.clone(), ..found.clone() };
         let command = match contents.furthest {
             Some(_) => self.voter.resume(&store)?,
             None => self.voter.found(&store)?,
@@ -322,7 +328,7 @@ impl<'a, V: Voter> Guard<'a, V> {
         let led = chosen.and_then(|seconds| {
             // Only now: a log that finds no seconds must not outrank those that were given up.
             self.disk.mark_started(&store)?;
-            self.exchange.publish(Phase::Leading { seconds: seconds.clone(), generation });
+            self.exchange.publish(leading(seconds.clone()));
             self.await_quorum(&mut daemon, ACTIVITY, |reports| {
                 rules::seconds_have_left(&seconds, reports)
                     || rules::is_superseded(generation, reports)
@@ -331,7 +337,7 @@ impl<'a, V: Voter> Guard<'a, V> {
         self.crashes += u32::from(led.as_ref().is_err_and(|error| error.is::<Crashed>()));
         led?;
         self.establish(&store)?;
-        Ok((daemon, generation))
+        Ok((daemon, store.generation))
     }
 
     fn start(&mut self, store: &Store, command: Command) -> Result<Daemon<'a>> {
@@ -343,7 +349,7 @@ impl<'a, V: Voter> Guard<'a, V> {
     fn establish(&mut self, store: &Store) -> Result<()> {
         self.disk.establish(store)?;
         (self.patience, self.crashes, self.given_up) = (PATIENCE_FIRST, 0, None);
-        self.exchange.publish(Phase::Serving { generation: store.generation });
+        self.exchange.publish(Phase::Serving { generation: store.generation.clone() });
         Ok(())
     }
 
@@ -430,7 +436,7 @@ impl<'a, V: Voter> Guard<'a, V> {
 
     /// Returns, with the daemon stopped, once the members must compare their logs, or have gone on
     /// without this one.
-    fn serve(&mut self, mut daemon: Daemon<'_>, generation: Generation) -> Result<()> {
+    fn serve(&mut self, mut daemon: Daemon<'_>, generation: &Generation) -> Result<()> {
         self.supervisor.report(State::Ready, "");
         let [mut checked, mut had_quorum, mut asked] = [Instant::now(); 3];
         let reason = loop {

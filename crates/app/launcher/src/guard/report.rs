@@ -11,7 +11,7 @@ use anyhow::Result;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 
-use super::generation::Generation;
+use super::generation::{Generation, Number};
 use super::stamp::Stamp;
 use crate::cluster_file::{Host, Port, Role};
 use crate::listener::{Listener, SILENCE_LIMIT, impatient};
@@ -33,17 +33,19 @@ pub(crate) enum Phase {
         #[serde(default)]
         given_up: BTreeSet<String>,
         ticket: Ticket,
-        /// The latest generation in which this member has started a daemon, on whatever disk.
+        /// The generations that this member's daemons have known of, on whatever disk.
         #[serde(default)]
-        remembered: Generation,
+        remembers: BTreeSet<Number>,
     },
     Leading {
         seconds: Seconds,
+        #[serde(flatten)]
         generation: Generation,
     },
     /// On an empty store, to second or to rejoin.
     Joining,
     Serving {
+        #[serde(flatten)]
         generation: Generation,
     },
 }
@@ -58,13 +60,20 @@ pub(crate) enum Holding {
     Log(Log),
 }
 
-/// The greatest of all members' logs leads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Log {
+    #[serde(flatten)]
     pub generation: Generation,
     pub position: Position,
     /// Whether the guard has seen this store commit a write in a quorum.
     pub is_established: bool,
+}
+
+impl Log {
+    /// Of several logs, the one with the greatest rank goes furthest.
+    pub(super) fn rank(&self) -> (Number, Position, bool) {
+        (self.generation.number, self.position, self.is_established)
+    }
 }
 
 /// A random number that a guard draws anew whenever its daemon may have voted. A leader names its

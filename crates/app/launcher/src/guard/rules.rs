@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use super::generation::Generation;
-use super::report::{Holding, Phase, Position, Reports, Seconds, Ticket};
+use super::generation::{self, Generation, Number};
+use super::report::{Holding, Log, Phase, Position, Reports, Seconds, Ticket};
 
 /// Far longer than an election takes.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
@@ -23,10 +23,11 @@ pub(super) enum Step {
         start: Position,
     },
     Lead {
-        /// That of the furthest log. With a loss, the latest that any member knows of.
         generation: Generation,
-        /// If so, a new generation begins.
-        accepts_loss: bool,
+    },
+    /// In a new generation, which outranks all that any member knows of.
+    LeadAfterLoss {
+        known: BTreeSet<Number>,
     },
     Wait(Obstacle),
 }
@@ -37,6 +38,8 @@ pub(super) enum Obstacle {
     Silent(Vec<String>),
     /// These have lost their stores, and were enough to acknowledge a write by themselves.
     Lost(Vec<String>),
+    /// These have logs of rival generations. `missing` have no log to show.
+    Rivals { holders: Vec<String>, missing: Vec<String> },
     /// Another member will move first.
     Others,
 }
@@ -44,44 +47,45 @@ pub(super) enum Obstacle {
 /// The step for the member `name`, which is waiting.
 pub(super) fn next_step(name: &str, ticket: Ticket, reports: &Reports) -> Step {
     let answers = || reports.iter().filter_map(|(name, phase)| Some((name, phase.as_ref()?)));
-    let serving = answers().filter_map(|(_, phase)| match phase {
-        Phase::Serving { generation } if !is_superseded(*generation, reports) => Some(*generation),
-        _ => None,
-    });
-    if let Some(generation) = serving.max() {
-        return Step::Rejoin { generation };
+    if let Some(generation) = serving_generation(reports) {
+        return Step::Rejoin { generation: generation.clone() };
     }
-    let mut holdings = Vec::new();
+    let mut waiting = Vec::new();
     for (member, phase) in answers() {
         match phase {
             Phase::Leading { seconds, generation } if seconds.named.get(name) == Some(&ticket) => {
                 let (leader, start) = (member.clone(), seconds.start);
-                return Step::Second { leader, generation: *generation, start };
+                return Step::Second { leader, generation: generation.clone(), start };
             }
-            Phase::Waiting { holding, .. } => holdings.push((member, holding)),
+            Phase::Waiting { .. } => waiting.push((member, log(phase))),
             _ => {}
         }
     }
     let obstacle = obstacle(reports);
-    if holdings.len() < answers().count() {
+    if waiting.len() < answers().count() {
         return Step::Wait(obstacle);
     }
     let is_overruled = obstacle.operator_can_overrule();
-    if is_overruled && !loss_is_accepted(reports) {
-        return Step::Wait(obstacle);
+    if is_overruled {
+        let Some(consenting) = consenting_member(reports) else { return Step::Wait(obstacle) };
+        let rivals = rivals_of(consenting, reports).unwrap_or_default();
+        waiting.retain(|(member, _)| !rivals.contains(*member));
     }
-    let log = |holding: &Holding| match *holding {
-        Holding::Log(log) => Some(log),
-        _ => None,
-    };
-    match holdings.into_iter().max_by_key(|&(member, holding)| (log(holding), Reverse(member))) {
-        Some((furthest, holding)) if furthest == name => {
-            let own = log(holding).map_or(0, |log| log.generation);
-            let generation = if is_overruled { own.max(remembered(reports)) } else { own };
-            Step::Lead { generation, accepts_loss: is_overruled }
+    match waiting.into_iter().max_by_key(|&(member, log)| (log.map(Log::rank), Reverse(member))) {
+        Some((furthest, _)) if furthest != name => Step::Wait(Obstacle::Others),
+        Some(_) if is_overruled => Step::LeadAfterLoss { known: known_generations(reports) },
+        Some((_, log)) => {
+            Step::Lead { generation: log.map(|log| log.generation.clone()).unwrap_or_default() }
         }
-        _ => Step::Wait(Obstacle::Others),
+        None => Step::Wait(Obstacle::Others),
     }
+}
+
+/// The one generation in which members serve that have not been given up.
+pub(crate) fn serving_generation(reports: &Reports) -> Option<&Generation> {
+    let mut current = serving(reports).filter(|generation| !is_superseded(generation, reports));
+    let first = current.next()?;
+    current.all(|other| other.number == first.number).then_some(first)
 }
 
 /// What keeps the members from comparing their logs and going on with the furthest.
@@ -94,7 +98,12 @@ pub(super) fn obstacle(reports: &Reports) -> Obstacle {
         Phase::Waiting { holding, .. } => *holding != Holding::New,
         _ => false,
     }) > 0;
-    if !silent.is_empty() {
+    let latest = latest_logged(reports);
+    if latest.len() > 1 {
+        let holders = holders(reports, |number| latest.contains(&number));
+        let missing = Vec::from_iter(without_log(reports));
+        Obstacle::Rivals { holders: Vec::from_iter(holders), missing }
+    } else if !silent.is_empty() {
         Obstacle::Silent(silent)
     } else if has_served && empty.len() * 2 > reports.len() {
         Obstacle::Lost(empty)
@@ -103,19 +112,27 @@ pub(super) fn obstacle(reports: &Reports) -> Obstacle {
     }
 }
 
-/// The members whose logs an operator would give up by accepting a loss now. It is None if that
-/// would not let the rest go on.
-pub(super) fn loss_to_accept(reports: &Reports) -> Option<BTreeSet<String>> {
+/// The members whose logs an operator would give up by accepting a loss at `name` now. It is None
+/// if that would not let the rest go on.
+pub(super) fn loss_to_accept(name: &str, reports: &Reports) -> Option<BTreeSet<String>> {
     let would_help = obstacle(reports).operator_can_overrule() && has_majority(reports);
-    would_help.then(|| without_log(reports))
+    loss_at(name, reports).filter(|_| would_help)
 }
 
 /// Whether others have gone on in a later generation, and so without any daemon of this one.
-pub(super) fn is_superseded(own: Generation, reports: &Reports) -> bool {
+pub(super) fn is_superseded(own: &Generation, reports: &Reports) -> bool {
+    // A majority that serves outranks even a rival, which could not have begun without one of them.
+    let has_majority =
+        |number| serving(reports).filter(|it| it.number == number).count() * 2 > reports.len();
     reports.values().flatten().any(|phase| match phase {
-        Phase::Serving { generation } => *generation > own,
+        Phase::Serving { generation } => {
+            generation.outranks(own.number)
+                || generation.number != own.number && has_majority(generation.number)
+        }
         // A leader that has named no seconds may yet find that it cannot go on.
-        Phase::Leading { seconds, generation } => *generation > own && !seconds.named.is_empty(),
+        Phase::Leading { seconds, generation } => {
+            generation.outranks(own.number) && !seconds.named.is_empty()
+        }
         _ => false,
     })
 }
@@ -151,14 +168,34 @@ fn can_compare(reports: &Reports) -> bool {
     reports.values().all(Option::is_some) || loss_is_accepted(reports)
 }
 
-/// An operator's consent covers only the members that had no log to show when it was given.
 fn loss_is_accepted(reports: &Reports) -> bool {
-    let missing = without_log(reports);
-    let covers = |phase: &Phase| match phase {
-        Phase::Waiting { accepts_loss: true, given_up, .. } => given_up.is_superset(&missing),
+    consenting_member(reports).is_some()
+}
+
+/// An operator's consent covers only the members whose logs were at stake when it was given.
+fn consenting_member(reports: &Reports) -> Option<&String> {
+    let consents = |name: &&String| match &reports[*name] {
+        Some(Phase::Waiting { accepts_loss: true, given_up, .. }) => {
+            loss_at(name, reports).is_some_and(|loss| given_up.is_superset(&loss))
+        }
         _ => false,
     };
-    has_majority(reports) && reports.values().flatten().any(covers)
+    reports.keys().find(consents).filter(|_| has_majority(reports))
+}
+
+fn loss_at(name: &str, reports: &Reports) -> Option<BTreeSet<String>> {
+    Some(&rivals_of(name, reports)? | &without_log(reports))
+}
+
+/// If there are rivals, the members that have a log of another generation than `name` has. It is
+/// None if `name` has none of the rivals, and so cannot stand for a choice among them.
+fn rivals_of(name: &str, reports: &Reports) -> Option<BTreeSet<String>> {
+    let latest = latest_logged(reports);
+    if latest.len() <= 1 {
+        return Some(BTreeSet::new());
+    }
+    let own = log(reports[name].as_ref()?)?.generation.number;
+    latest.contains(&own).then(|| holders(reports, |number| number != own))
 }
 
 /// Without one, the silent members may be serving on the other side of a partition.
@@ -166,12 +203,40 @@ fn has_majority(reports: &Reports) -> bool {
     count(reports, |_| true) * 2 > reports.len()
 }
 
-fn remembered(reports: &Reports) -> Generation {
-    let generations = reports.values().flatten().map(|phase| match phase {
-        Phase::Waiting { remembered, .. } => *remembered,
-        _ => 0,
-    });
-    generations.max().unwrap_or(0)
+fn known_generations(reports: &Reports) -> BTreeSet<Number> {
+    let mut known = BTreeSet::new();
+    for phase in reports.values().flatten() {
+        known.extend(log(phase).into_iter().flat_map(|log| log.generation.known()));
+        if let Phase::Waiting { remembers, .. } = phase {
+            known.extend(remembers);
+        }
+    }
+    known
+}
+
+fn latest_logged(reports: &Reports) -> BTreeSet<Number> {
+    generation::latest(reports.values().flatten().filter_map(log).map(|log| &log.generation))
+}
+
+fn holders(reports: &Reports, test: impl Fn(Number) -> bool) -> BTreeSet<String> {
+    let holds = |phase: &Option<Phase>| {
+        phase.as_ref().and_then(log).is_some_and(|log| test(log.generation.number))
+    };
+    BTreeSet::from_iter(names(reports, holds))
+}
+
+fn log(phase: &Phase) -> Option<&Log> {
+    match phase {
+        Phase::Waiting { holding: Holding::Log(log), .. } => Some(log),
+        _ => None,
+    }
+}
+
+fn serving(reports: &Reports) -> impl Iterator<Item = &Generation> {
+    reports.values().flatten().filter_map(|phase| match phase {
+        Phase::Serving { generation } => Some(generation),
+        _ => None,
+    })
 }
 
 fn without_log(reports: &Reports) -> BTreeSet<String> {
@@ -182,7 +247,7 @@ fn is_empty(phase: &Option<Phase>) -> bool {
     matches!(phase, Some(Phase::Waiting { holding: Holding::New | Holding::Lost { .. }, .. }))
 }
 
-fn names(reports: &Reports, test: fn(&Option<Phase>) -> bool) -> Vec<String> {
+fn names(reports: &Reports, test: impl Fn(&Option<Phase>) -> bool) -> Vec<String> {
     reports.iter().filter(|(_, phase)| test(phase)).map(|(name, _)| name.clone()).collect()
 }
 
@@ -209,6 +274,15 @@ impl fmt::Display for Obstacle {
                 "for an operator: the disks of {} are empty or damaged",
                 names.join(" and ")
             ),
+            Obstacle::Rivals { holders, missing } => {
+                write!(
+                    formatter,
+                    "for an operator: the logs of {} go on from different losses, and none shows \
+                     which was accepted last",
+                    holders.join(" and ")
+                )?;
+                missing.iter().try_for_each(|name| write!(formatter, "; {name} shows no log"))
+            }
             Obstacle::Others => formatter.write_str("for the other members to form a quorum"),
         }
     }
@@ -217,7 +291,6 @@ impl fmt::Display for Obstacle {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::guard::report::Log;
 
     const TICKET: Ticket = 1;
 
@@ -226,24 +299,44 @@ mod tests {
         Seconds { named, needed: 1, start: Position::default() }
     }
 
+    /// From 100 on, a generation has a key, and knows the others of its hundred that are below it.
+    fn generation(short: Number) -> Generation {
+        let number = |short| if short < 100 { short } else { 2_000_000_000 + short };
+        Generation {
+            number: number(short),
+            earlier: (short / 100 * 100..short).map(number).collect(),
+        }
+    }
+
     /// Members `a`, `b` and so on, one word each: `-` is silent, `new` and `lost` hold no log,
     /// `GENERATION.TERM.INDEX` holds one, `founding` holds one that is not established, and a final
-    /// `!` accepts the loss of `a` and `b`. `woken` serves in an earlier generation than the rest.
+    /// `!` accepts the loss of `a` and `b`. `woken` serves in an earlier generation than the rest,
+    /// and `serving@GENERATION` in that one.
     fn reports(words: &str) -> Reports {
         let phase = |word: &str| {
             let holding = match word.trim_end_matches('!') {
                 "-" => return None,
-                "serving" => return Some(Phase::Serving { generation: 7 }),
-                "woken" => return Some(Phase::Serving { generation: 6 }),
+                "serving" => return Some(Phase::Serving { generation: generation(7) }),
+                "woken" => return Some(Phase::Serving { generation: generation(6) }),
+                word if word.starts_with("serving@") => {
+                    let generation = generation(word["serving@".len()..].parse().unwrap());
+                    return Some(Phase::Serving { generation });
+                }
                 "joining" => return Some(Phase::Joining),
                 "leads-b" => {
-                    return Some(Phase::Leading { seconds: seconds("b", TICKET), generation: 7 });
+                    return Some(Phase::Leading {
+                        seconds: seconds("b", TICKET),
+                        generation: generation(7),
+                    });
                 }
                 "led-b" => {
-                    return Some(Phase::Leading { seconds: seconds("b", 0), generation: 7 });
+                    return Some(Phase::Leading {
+                        seconds: seconds("b", 0),
+                        generation: generation(7),
+                    });
                 }
                 "founding" => Holding::Log(Log {
-                    generation: 0,
+                    generation: generation(0),
                     position: Position(1, 3),
                     is_established: false,
                 }),
@@ -253,7 +346,7 @@ mod tests {
                     let numbers: Vec<u64> = log.split('.').map(|n| n.parse().unwrap()).collect();
                     let position = Position(numbers[1], numbers[2]);
                     Holding::Log(Log {
-                        generation: numbers[0] as u32,
+                        generation: generation(numbers[0] as u32),
                         position,
                         is_established: true,
                     })
@@ -261,7 +354,13 @@ mod tests {
             };
             let (accepts_loss, given_up) =
                 (word.ends_with('!'), ["a", "b"].map(String::from).into());
-            Some(Phase::Waiting { holding, accepts_loss, given_up, ticket: TICKET, remembered: 0 })
+            Some(Phase::Waiting {
+                holding,
+                accepts_loss,
+                given_up,
+                ticket: TICKET,
+                remembers: [].into(),
+            })
         };
         ('a'..).map(String::from).zip(words.split(' ').map(phase)).collect()
     }
@@ -292,15 +391,29 @@ mod tests {
             ("- - 0.2.9!", ""),
             ("0.2.8 0.2.9! -", ""),
             ("- 0.2.9! lost", ""),
+            ("100.9.9 101.2.5 7.9.9", "b leads 101"),
+            ("200.2.9 100.2.9 100.2.9", ""),
+            ("200.2.9 lost 100.2.9!", "c leads 201"),
+            ("200.2.9 100.2.9! 100.3.1", "c leads 201"),
+            ("200.2.9! 100.2.9 100.2.9", ""),
+            ("200.2.9 100.2.9 0.2.9!", ""),
+            ("serving@100 serving@100 200.2.9", "c rejoins 100"),
+            ("serving@200 serving@100 lost", ""),
+            ("serving@200 serving@100 serving@100 serving@100 lost", "e rejoins 100"),
         ] {
-            let reports = reports(members);
+            let (reports, short) = (reports(members), |number: Number| number % 1000);
             let waiting =
                 reports.iter().filter(|(_, is)| matches!(is, Some(Phase::Waiting { .. })));
             let moves = waiting.filter_map(|(name, _)| match next_step(name, TICKET, &reports) {
-                Step::Rejoin { generation } => Some(format!("{name} rejoins {generation}")),
+                Step::Rejoin { generation } => {
+                    Some(format!("{name} rejoins {}", short(generation.number)))
+                }
                 Step::Second { leader, .. } => Some(format!("{name} seconds {leader}")),
-                Step::Lead { generation, accepts_loss } => {
-                    Some(format!("{name} leads {}", generation + u32::from(accepts_loss)))
+                Step::Lead { generation } => {
+                    Some(format!("{name} leads {}", short(generation.number)))
+                }
+                Step::LeadAfterLoss { known } => {
+                    Some(format!("{name} leads {}", short(*known.last().unwrap()) + 1))
                 }
                 Step::Wait(_) => None,
             });
@@ -316,10 +429,20 @@ mod tests {
             ("lost new 0.2.9", Some("ab")),
             ("serving - -", None),
             ("serving lost 0.2.9", None),
+            ("100.2.9 200.2.9 100.2.8", Some("b")),
+            ("100.2.9 200.2.9 -", Some("bc")),
+            ("0.2.9 200.2.9 100.2.9", None),
         ] {
-            let given_up = loss_to_accept(&reports(members)).map(String::from_iter);
+            let given_up = loss_to_accept("a", &reports(members)).map(String::from_iter);
             assert_eq!(given_up.as_deref(), expected, "{members}");
         }
+    }
+
+    #[test]
+    fn a_rival_that_wakes_gives_way_to_a_majority_and_never_stops_one() {
+        let reports = reports("serving@100 serving@100 serving@200");
+        assert!(is_superseded(&generation(200), &reports));
+        assert!(!is_superseded(&generation(100), &reports));
     }
 
     #[test]

@@ -40,6 +40,8 @@ for_both!(
     a_member_that_was_given_up_is_shut_out_until_it_has_caught_up,
     a_member_that_never_stopped_can_accept_a_loss,
     a_second_loss_outranks_the_first_whatever_the_clocks_say,
+    only_an_operator_ranks_two_losses_that_knew_nothing_of_each_other,
+    a_member_of_a_forgotten_loss_rejoins_a_majority_that_serves,
     a_loss_is_accepted_despite_a_kill_at_any_moment,
     only_an_operator_goes_on_after_most_disks_are_lost,
     disks_that_turn_up_again_need_no_decision,
@@ -287,21 +289,48 @@ fn a_member_that_never_stopped_can_accept_a_loss(trio: &Trio) {
 }
 
 fn a_second_loss_outranks_the_first_whatever_the_clocks_say(trio: &Trio) {
-    assert_eq!(writes_kept_after_two_losses(trio, || {}), FEW_WRITES);
+    write_after_two_losses(trio, || {});
+    trio.cluster.kill_all().unwrap();
+    trio.start_all();
+    assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
 }
 
-#[test]
-fn a_second_loss_outranks_a_first_that_no_machine_remembers() {
-    let trio = Trio::start(Role::Etcd);
-    let memory = trio.cluster.client_file().with_file_name("hosts/etcd-1/run/etcd-1/generation");
-    let kept = writes_kept_after_two_losses(&trio, || fs::remove_file(memory).unwrap());
-    contrail_testkit::open_bug("L27", "the later writes are lost", || {
-        assert_eq!(kept, FEW_WRITES, "the later writes are lost");
-    });
+/// The same disks would be left if the two losses had come in the other order.
+fn only_an_operator_ranks_two_losses_that_knew_nothing_of_each_other(trio: &Trio) {
+    write_after_two_losses(trio, || forget_generations(trio, &trio.names[1]));
+    trio.cluster.kill_all().unwrap();
+    trio.names.iter().for_each(|name| trio.cluster.begin_start(name).unwrap());
+    for name in &trio.names {
+        await_detail(&trio.cluster, name, "go on from different losses");
+        assert_eq!(trio.cluster.status(name).unwrap().pid, None);
+    }
+    trio.cluster.accept_loss(&trio.names[0]).unwrap();
+    trio.start_all();
+    assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
+    trio.cluster.kill_all().unwrap();
+    trio.start_all();
+    assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
+}
+
+fn a_member_of_a_forgotten_loss_rejoins_a_majority_that_serves(trio: &Trio) {
+    let [first, second, third] = &trio.names;
+    write_after_two_losses(trio, || forget_generations(trio, second));
+    trio.cluster.start(third).unwrap();
+    trio.cluster.kill(first).unwrap();
+    assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
+    trio.cluster.kill_all().unwrap();
+    trio.start_all();
+    assert_eq!(trio.count(0..FEW_WRITES), FEW_WRITES);
+}
+
+/// As when the member's whole machine is replaced.
+fn forget_generations(trio: &Trio, name: &str) {
+    let memory = format!("hosts/{name}/run/{name}/generation");
+    fs::remove_file(trio.cluster.client_file().with_file_name(memory)).unwrap();
 }
 
 /// Only the second member is present at both losses, each time on an empty disk.
-fn writes_kept_after_two_losses(trio: &Trio, between: impl FnOnce()) -> usize {
+fn write_after_two_losses(trio: &Trio, between: impl FnOnce()) {
     let [first, second, third] = &trio.names;
     let go_on_without = |survivor: &String, silent: &String| {
         wipe(&trio.cluster, second);
@@ -311,16 +340,13 @@ fn writes_kept_after_two_losses(trio: &Trio, between: impl FnOnce()) -> usize {
         [survivor, second].iter().for_each(|name| trio.cluster.wait_until_ready(name).unwrap());
     };
     trio.cluster.kill_all().unwrap();
-    // The first loss then gets the number that a clock in the year 2096 would give it.
+    // The first loss then gets a greater number than a second that knows nothing of it.
     edit_notes(&trio.cluster, third, "generation = 0", "generation = 4000000000");
     go_on_without(third, first);
     trio.cluster.kill_all().unwrap();
     between();
     go_on_without(first, third);
     trio.write(0..FEW_WRITES);
-    trio.cluster.kill_all().unwrap();
-    trio.start_all();
-    trio.count(0..FEW_WRITES)
 }
 
 /// Each attempt lasts longer than the one before, until a write is acknowledged.
@@ -530,6 +556,19 @@ fn nothing_acknowledged_is_lost_under_load_and_random_faults(trio: &Trio) {
     trio.check_writes_during(|acknowledged| {
         (0..setting("CONTRAIL_ROUNDS").unwrap_or(6)).for_each(|round| strike(round, acknowledged));
     });
+}
+
+#[test]
+fn no_supervisor_runs_under_the_process_number_of_an_earlier_one() {
+    let trio = Trio::start(Role::Etcd);
+    trio.cluster.kill("etcd-0").unwrap();
+    // Writing then fails, as on a full disk.
+    let draft = trio.cluster.client_file().with_file_name("hosts/etcd-0/run/etcd-0/progress.draft");
+    fs::create_dir(&draft).unwrap();
+    let refusal = trio.cluster.begin_start("etcd-0").unwrap_err();
+    assert!(refusal.to_string().contains("cannot record the progress"), "{refusal:#}");
+    fs::remove_dir(draft).unwrap();
+    trio.cluster.start("etcd-0").unwrap();
 }
 
 /// Ends a helping thread even if the test fails.
