@@ -5,12 +5,16 @@
 **Fix.** For (c), any job that waits takes that memory with a lease on the floor, after 10 s: `shares.rs` `a_slow_reader_does_not_keep_the_memory_from_a_later_query`. For (a), a dead planner's files are now deleted ([Q6](q6-dead-planners-files.md)), but it is not known whether they were the cause.
 In the simulation a link that is taken over loses no summary that fits: `losses.rs` `a_link_that_is_taken_over_keeps_the_summaries_that_fit`.
 
-**Still open.** For (b), each planner learns by itself that a worker is sick, and forgets it after a second or two. `losses.rs` `a_later_query_does_not_try_a_machine_whose_executors_keep_crashing` is expected to fail.
-A worker would have to probe itself, since a poisonous guest must not make it look sick. 
-For (a), cold queries that each fit the disks, but not together, all replay at once, and the later ones lose what they have made: `cold_queries_that_each_fit_the_disks_do_not_evict_each_others_summaries`.
+**Still open.** For (a), cold queries that each fit the disks, but not together, all replay at once, and the later ones lose what they have made: `cold_queries_that_each_fit_the_disks_do_not_evict_each_others_summaries`.
 They do end, but `cramped-storm` seed 91000124, with seven queries on two nodes that cannot exchange files, was seen to miss its 900 s that way.
 For (d), a lost worker counts against no query: `a_query_that_stops_its_workers_is_given_up_before_it_has_stopped_each_twice`. Both are expected to fail.
-Counting lost workers would fail sound queries under steady losses, unless a node that starts again could tell which task had stalled it. No fix has been tried for these three.
+Counting lost workers would fail sound queries under steady losses, unless a node that starts again could tell which task had stalled it. No fix has been tried for these two.
 
-**A standstill beside a frozen machine.** At `90b06a4d` a warm lookup held one task on a node of one core whose executors were frozen, and did nothing for 58 s, until the fault was lifted. That node was given over 40 further
-tasks in that minute, and each stalled. Likely the lookup was suspended behind them: a suspended executor is never found stalled, and a lookup gets no lease unless it lacks memory. It has no test of its own.
+**A machine whose executors keep freezing or crashing (b).** At `90b06a4d` a warm lookup stood still for 58 s on a node of one core whose executors were frozen, while that node was given over 40 further tasks.
+Each planner learnt by itself that the worker was sick, and forgot it after a second. So tasks came faster than they could be found stalled, at 3 s each, and the lookup queued among them. [Q120](q120-later-jobs-take-the-turn.md) may have kept it at the back.
+
+Now the worker probes itself after a failure, with an executor that has no guest, so that a poisonous guest cannot make it look sick (`worker/health.rs`). While probes fail, every planner takes its tasks away and gives it none.
+The tests are `sickness.rs`, where a lookup waited up to 96 s before, and `losses.rs` `a_later_query_does_not_try_a_machine_whose_executors_keep_crashing`.
+
+That costs one small process, outside the pool, for 2 s after a failure, and a field in workers' reports. Finding a frozen machine takes about 6 s: one task's stall and one probe's. A machine so starved that a probe is silent for 3 s loses its tasks too.
+A probe does not try the disk, and faults that come less often than every 2 s may pass it. Giving lookups leases was not tried: each would only have stalled sooner.

@@ -205,6 +205,7 @@ impl Sheet {
         self.gauge("summaries", "Held here", load.summaries as u64);
         self.gauge("summaries_bytes", "On disk", load.summary_bytes);
         self.gauge("scratch_bytes", "The other files of jobs", load.scratch_bytes);
+        self.gauge("executors_sick", "1 while probes fail", u64::from(statistics.is_sick));
         self.counter("executors_lost", "Crashed or out of memory", statistics.executors_lost);
         self.counter("instructions_logged", "In sealed epochs", statistics.instructions_logged);
         let cpu = Family::<Label, Counter<f64, AtomicU64>>::default();

@@ -162,6 +162,8 @@ pub(crate) struct Capacity {
     pub(crate) task_memory_bytes: u64,
     /// False while the worker cannot read the store.
     pub(crate) reaches_store: bool,
+    /// Its executors freeze or crash, even without a guest.
+    pub(crate) is_sick: bool,
     /// The greatest ticket that it has seen. A new job takes one that is greater than all of these.
     pub(crate) last_ticket: u64,
 }
@@ -271,6 +273,13 @@ impl Scope {
             Method::Read { .. } | Method::Inspect { .. } => Scope::Job(id),
             _ => Scope::Series(job.series),
         }
+    }
+}
+
+impl Capacity {
+    /// Whether the worker knows of nothing that is wrong with it.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.reaches_store && !self.is_sick
     }
 }
 

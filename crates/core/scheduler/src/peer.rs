@@ -67,6 +67,9 @@ pub enum Effect {
     Kill(TaskId),
     /// Ends an idle executor.
     Retire(ExecutorId),
+    /// Starts an executor that has no guest, and sees whether it keeps answering for
+    /// [`PROBE_LASTS`](crate::tuning::PROBE_LASTS). Must be answered by [`Peer::probe_ended`].
+    Probe,
     Delete(BlobId),
     /// A job of this node's has been admitted, has more of its answer, or has ended.
     Wake(JobId),
@@ -247,6 +250,11 @@ impl Peer {
         self.worker.summaries.of(series).next().is_some()
     }
 
+    /// Whether its last probe has failed.
+    pub fn is_sick(&self) -> bool {
+        self.worker.health.is_sick()
+    }
+
     pub fn load(&self) -> Load {
         self.worker.load()
     }
@@ -294,6 +302,10 @@ impl Peer {
         retained_bytes: Option<u64>,
     ) {
         self.worker.task_ended(id, outcome, retained_bytes, &mut self.context);
+    }
+
+    pub fn probe_ended(&mut self, has_passed: bool) {
+        self.worker.health.probe_ended(has_passed, self.context.now);
     }
 
     // Calls from this node's users.

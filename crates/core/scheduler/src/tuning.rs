@@ -27,6 +27,10 @@ pub(crate) const FAULTS_REMEMBERED: u64 = 600;
 pub(crate) const LARGEST_WORKER_AWAITED: u64 = 300;
 /// After a task fails on a worker, others are preferred for this long.
 pub(crate) const FAILURE_BACKOFF: u64 = 10;
+/// A probe passes once its executor has answered for this long. A shorter one could slip between two faults.
+pub const PROBE_LASTS: Duration = Duration::from_secs(2);
+/// A worker whose probe has failed waits this long before the next.
+pub(crate) const SICK_PROBE_PAUSE: u64 = 10;
 /// A job fails when the same work has failed this often. Lost workers are not counted.
 pub(crate) const ATTEMPTS_MAX: usize = 3;
 /// It also fails when the work has gone from one worker to another and failed there this often, in whatever way.

@@ -34,7 +34,7 @@ use crate::{
     files::{Files, PIECE_BYTES},
     graph_cache::PageCache,
     graphs::Graphs,
-    lock,
+    lock, probe,
     stalls::Stalls,
     task::{self, Control, EXIT_TIMEOUT, Idle},
 };
@@ -179,8 +179,8 @@ impl Driver {
 
     pub(crate) fn statistics(&self) -> Statistics {
         let peer = lock(&self.peer);
-        let (load, cores_wanted) = (peer.load(), peer.cores_wanted());
-        Statistics { load, cores_wanted, ..lock(&self.statistics).clone() }
+        let (load, is_sick, cores_wanted) = (peer.load(), peer.is_sick(), peer.cores_wanted());
+        Statistics { load, is_sick, cores_wanted, ..lock(&self.statistics).clone() }
     }
 
     /// A file of this node's or another's, in order and unverified.
@@ -233,6 +233,10 @@ impl Driver {
         piece.ok_or(TaskError::Missing(file))
     }
 
+    pub(crate) fn is_shutting_down(&self) -> bool {
+        self.chores.is_closed()
+    }
+
     pub(crate) async fn shut_down(self: &Arc<Self>) {
         lock(&self.running).values().for_each(|task| _ = task.send(Control::Kill));
         self.chores.close();
@@ -282,7 +286,8 @@ impl Driver {
             Effect::Send(to, message) => {
                 self.transport.send(to, message.encode(), message.mentions())
             }
-            Effect::Start(_) if self.chores.is_closed() => {}
+            Effect::Start(_) | Effect::Probe if self.is_shutting_down() => {}
+            Effect::Probe => _ = self.chores.spawn_on(probe::run(self.clone()), &self.runtime),
             Effect::Start(grant) => {
                 let (sender, controls) = mpsc::unbounded_channel();
                 lock(&self.running).insert(grant.id, sender);

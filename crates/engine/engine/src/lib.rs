@@ -19,6 +19,7 @@ mod graphs;
 mod inspection;
 mod jobs;
 mod overflow;
+mod probe;
 mod protocol;
 mod run;
 mod seal;

@@ -17,6 +17,8 @@ pub(crate) enum ToExecutor {
     StopAt(InstructionCount),
     /// Answers the call with this number.
     Reply(u64, Reply),
+    /// Only a probe is asked this.
+    Echo,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,6 +51,7 @@ pub(crate) enum FromExecutor {
     /// With the nonce of its task.
     Position(u128, Position),
     Done(Result<(), TaskError>),
+    Echo,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -42,7 +42,7 @@ pub(crate) enum Expectation {
 /// Stopping or resuming wakes every thread even of a hung process. With five threads one signal
 /// took 130 µs.
 const CPU_PER_SIGNALLED_TICK: Duration = Duration::from_micros(500);
-const FIRST_LIMIT_TICKS: u32 = 30;
+pub(crate) const FIRST_LIMIT_TICKS: u32 = 30;
 const LIMIT_GROWTH: u32 = 4;
 const GROWTHS_MAX: usize = 2;
 const STALLS_REMEMBERED: usize = 1024;

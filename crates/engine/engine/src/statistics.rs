@@ -9,6 +9,8 @@ use crate::GraphStatistics;
 #[derive(Clone, Debug, Default)]
 pub struct Statistics {
     pub load: Load,
+    /// Its executors freeze or crash, even without a guest.
+    pub is_sick: bool,
     /// What the jobs that are planned or refused here could use.
     pub cores_wanted: u64,
     /// What each executor was last seen to hold.

@@ -373,6 +373,7 @@ impl Session {
                     }
             }
             FromExecutor::Call(_, Call::Create) => !self.created.is_writing(),
+            FromExecutor::Echo => false,
             FromExecutor::Done(Ok(())) => self.due.are_all_made(),
             FromExecutor::Call(..) | FromExecutor::Position(..) | FromExecutor::Done(_) => true,
         }
@@ -411,7 +412,7 @@ impl Session {
             FromExecutor::Position(nonce, position) if nonce == self.nonce => {
                 return self.report(Some(position));
             }
-            FromExecutor::Position(..) | FromExecutor::Done(_) => return,
+            FromExecutor::Position(..) | FromExecutor::Done(_) | FromExecutor::Echo => return,
             FromExecutor::Inline(kind) => (kind, Blob::Inline(payload)),
             FromExecutor::Written { content, bytes, hash } => {
                 let Some(file) = self.created.finish(bytes) else { return };

@@ -1,6 +1,15 @@
 //! What the front does with an executor that a guest has taken over, and how it reads a task's items.
 
-use std::{fs::File, io::Write, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    io::Write,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use contrail_executor::{Channel, Frame};
 use contrail_machine::{InstructionCount, Span};
@@ -191,7 +200,7 @@ async fn engine_sending(bytes: Vec<u8>, folder: &Path) -> (RecordingId, Engine) 
     engine_launching(Launcher::Process { program: "/bin/sh".into(), arguments }).await
 }
 
-/// Returns once there is a second executor, and says whether the front took all calls of the first.
+/// Returns once there are a probe and a second executor, and says whether the front took all calls of the first.
 async fn await_replacement_after(calls: impl Iterator<Item = Call>) -> bool {
     let folder = tempfile::tempdir().unwrap();
     let frames = calls.flat_map(|call| {
@@ -201,7 +210,7 @@ async fn await_replacement_after(calls: impl Iterator<Item = Call>) -> bool {
     let (id, engine) = engine_sending(frames.collect(), folder.path()).await;
     let _run = engine.admit(QueryId(0), id, Query::default(), Source::Replay).await.unwrap();
     let is_replaced = async {
-        while std::fs::read(folder.path().join("starts")).unwrap_or_default().len() < 2 {
+        while std::fs::read(folder.path().join("starts")).unwrap_or_default().len() < 3 {
             tokio::time::sleep(TICK).await;
         }
     };
@@ -214,6 +223,28 @@ async fn await_replacement_after(calls: impl Iterator<Item = Call>) -> bool {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_frozen_executor_is_replaced_on_a_machine_with_no_peers() {
     await_replacement_after(std::iter::empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_is_sick_for_as_long_as_its_executors_die_without_a_guest() {
+    static IS_MENDED: AtomicBool = AtomicBool::new(false);
+    let (id, engine) = engine_with(|channel| {
+        if IS_MENDED.load(Relaxed) {
+            crate::serve(channel);
+        }
+    })
+    .await;
+    failure_of(&engine, id).await;
+    for is_sick in [true, false] {
+        let has_come = async {
+            while engine.0.statistics().is_sick != is_sick {
+                tokio::time::sleep(TICK).await;
+            }
+        };
+        // The limit only turns a hang into a failure.
+        tokio::time::timeout(Duration::from_secs(60), has_come).await.expect("it finds out");
+        IS_MENDED.store(true, Relaxed);
+    }
 }
 
 /// The kernel charges a socket's buffer some hundred bytes for each reply, so these overfill it.

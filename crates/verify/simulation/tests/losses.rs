@@ -266,9 +266,7 @@ fn a_later_query_does_not_try_a_machine_whose_executors_keep_crashing() {
         own.filter(|(.., event)| matches!(event, Event::Ended { problem: Some(_), .. })).count()
     };
     assert!(failures_of_a_query() > 0);
-    open_bug("Q20", "it was tried again", || {
-        assert_eq!(failures_of_a_query(), 0, "it was tried again")
-    });
+    assert_eq!(failures_of_a_query(), 0, "it was tried again");
 }
 
 #[test]

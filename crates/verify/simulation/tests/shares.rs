@@ -286,6 +286,25 @@ fn users_whose_queries_are_of_one_size_take_turns() {
     });
 }
 
+/// Its user's later queries keep ending, and another user's keep the core busy.
+#[test]
+fn a_query_does_not_lose_its_turn_to_its_users_later_ones() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1, 1);
+        cluster.pace.best_luck = 1.0;
+        let mut others = askers(&mut cluster, 2, 2, seconds(4));
+        keep_asking(&mut cluster, &mut others, TICK, |_| false);
+        let mut own = Asker::new(&mut cluster, 1, Strategy::Backward, seconds(4));
+        let first = own.ask(&mut cluster, nodes[0]);
+        while !keep_asking(&mut cluster, &mut others, seconds(1), is_answered(first)) {
+            assert!(cluster.now() < seconds(20), "it starves");
+            let later = admit(&mut cluster, nodes[0], &own.like);
+            cluster.cancel(later);
+        }
+        cluster.finish(DEADLINE)
+    });
+}
+
 #[test]
 fn a_slow_reader_does_not_keep_the_memory_from_a_later_query() {
     check(6, |seed| {

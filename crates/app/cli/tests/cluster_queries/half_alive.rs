@@ -18,7 +18,7 @@ async fn black_hole() -> (TcpListener, String) {
 }
 
 /// The executors of node-0 never answer, and it shares no work with node-1, which has another edition.
-/// So the query cannot end there, though node-0 finds nothing wrong with itself and never lets go.
+/// So the query cannot end there, though node-0 never lets go.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_takes_the_query_from_a_deaf_coordinator_that_holds_its_lease() {
     let (_hole, nowhere) = black_hole().await;

@@ -191,7 +191,7 @@ impl Planner {
         let Some(&head @ Want { job, span, .. }) = queue.front() else { return };
         let replays_at = |worker: NodeId| self.replays_before(head, worker);
         let cores = self.workers.cores(context) as usize;
-        let able = self.workers.live().filter(|(_, view)| view.capacity.reaches_store);
+        let able = self.workers.live().filter(|(_, view)| view.capacity.is_sound());
         let in_use: usize = able.map(|(worker, _)| replays_at(worker)).sum();
         let mut candidates = match idle_only {
             true => self.helpers(context),

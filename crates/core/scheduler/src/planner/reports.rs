@@ -59,8 +59,11 @@ impl Planner {
             let Some(assignment) = self.workers.assignments.get(&id) else { continue };
             let is_stranded =
                 assignment.uses_graph && !capacity.reaches_store && self.can_avoid_store_outage();
-            match tasks.iter().find(|task| task.id == id) {
+            let report = tasks.iter().find(|task| task.id == id);
+            let has_ended = report.is_some_and(|task| task.outcome.is_some());
+            match report {
                 _ if is_stranded => self.lose_task(id),
+                _ if !has_ended && self.workers.should_leave(assignment) => self.lose_task(id),
                 Some(task) => self.update_task(task.clone(), context),
                 None if assignment.first_sent.is_some_and(|sent| sent <= heeded) => {
                     self.lose_task(id)
@@ -85,6 +88,7 @@ impl Planner {
         let mut paces: Vec<f64> = first_attempts.filter_map(|replay| replay.pace).collect();
         let is_foreign = |task: &TaskReport| {
             task.outcome.is_none()
+                && !capacity.is_sick
                 && !context.is_unissued(task.id)
                 && !self.workers.assignments.contains_key(&task.id)
         };

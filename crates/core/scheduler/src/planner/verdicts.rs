@@ -93,9 +93,8 @@ impl Workers {
     /// work must fail alike in several turns, and in more if a worker that could do it has not been tried.
     pub(super) fn are_convinced(&self, attempts: &[Attempt], appetite: Appetite) -> bool {
         let Some(last) = attempts.last() else { return false };
-        let able = self
-            .live()
-            .filter(|(_, view)| view.capacity.reaches_store && self.fits(appetite, view));
+        let able =
+            self.live().filter(|(_, view)| view.capacity.is_sound() && self.fits(appetite, view));
         let able = Vec::from_iter(able.map(|(worker, _)| worker));
         if able.iter().all(|&worker| worker == last.worker) {
             return attempts.iter().filter(|one| one.worker == last.worker).count() >= ATTEMPTS_MAX;

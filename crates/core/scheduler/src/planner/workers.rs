@@ -142,16 +142,30 @@ impl Workers {
     }
 
     /// The workers that may be given new work: of the live ones that it fits on, those with no trouble, or
-    /// failing that, those with the least.
+    /// failing that, those with the least. A sick one is not used while another has yet to report.
     pub(super) fn usable(&self, appetite: Appetite, now: Tick) -> Vec<NodeId> {
-        let trouble = |view: &View| (!view.capacity.reaches_store, now < view.avoided_until);
-        let large_enough = self.live().filter(|(_, view)| self.fits(appetite, view));
+        let trouble = |View { capacity, avoided_until, .. }: &View| {
+            (capacity.is_sick, !capacity.reaches_store, now < *avoided_until)
+        };
+        let may_be_used = |view: &View| {
+            !view.capacity.is_sick || self.views.values().all(|other| other.state != State::New)
+        };
+        let large_enough =
+            self.live().filter(|(_, view)| self.fits(appetite, view) && may_be_used(view));
         let least = large_enough.clone().map(|(_, view)| trouble(view)).min();
         large_enough.filter(|(_, view)| Some(trouble(view)) == least).map(|(id, _)| id).collect()
     }
 
+    /// Whether the task is on a sick worker, and a sound one has the memory to take it.
+    pub(super) fn should_leave(&self, task: &Assignment) -> bool {
+        let own = self.views[&task.worker].capacity;
+        let bytes = task.memory_bytes_min.min(own.task_memory_bytes);
+        let mut others = self.live().map(|(_, view)| view.capacity);
+        own.is_sick && others.any(|other| other.is_sound() && other.task_memory_bytes >= bytes)
+    }
+
     pub(super) fn cores(&self, context: &Context) -> u64 {
-        let cores = self.live().filter(|(_, view)| view.capacity.reaches_store);
+        let cores = self.live().filter(|(_, view)| view.capacity.is_sound());
         let cores: u64 = cores.map(|(_, view)| u64::from(view.capacity.cores)).sum();
         cores.clamp(1, context.limits.cores_per_query.into())
     }

@@ -91,6 +91,11 @@ impl Entry {
         matches!(self.state, State::Ended(_))
     }
 
+    /// A planner moves such a replay before its executor is found stalled.
+    pub(super) fn stands_still(&self) -> bool {
+        self.replay.as_ref().is_some_and(|meter| meter.report.ticks_stalled > CONFIRMATION_LASTS)
+    }
+
     /// Where a replay could stop and seal now, if it has logged for as long as it took to get to its span.
     pub(super) fn worthwhile_cut(&self) -> Option<InstructionCount> {
         let meter = self.replay.as_ref()?;

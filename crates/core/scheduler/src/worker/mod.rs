@@ -4,6 +4,7 @@ mod admission;
 mod dispatch;
 mod entry;
 mod floor;
+mod health;
 mod pool;
 mod summaries;
 
@@ -21,6 +22,7 @@ use self::{
     dispatch::{Arrival, Priority},
     entry::{Entry, State},
     floor::Floor,
+    health::Health,
     pool::Pool,
     summaries::Summaries,
 };
@@ -39,6 +41,7 @@ use crate::{
 pub(crate) struct Worker {
     pub(crate) limits: Limits,
     pub(crate) reaches_store: bool,
+    pub(crate) health: Health,
     pub(crate) summaries: Summaries,
     sessions: BTreeMap<SessionId, Session>,
     /// The sequence number and the time of each recent close, which earlier orders must not undo.
@@ -105,6 +108,7 @@ impl Worker {
         Worker {
             limits,
             reaches_store: true,
+            health: Health::default(),
             summaries: Summaries::new(),
             sessions: BTreeMap::new(),
             closed: BTreeMap::new(),
@@ -128,6 +132,7 @@ impl Worker {
                 meter.tick(entry.state == State::Running);
             }
         }
+        self.health.tick(context);
         self.tick_floor(context);
         self.tick_gates(context);
         self.pool.retire_unused(context);
@@ -230,7 +235,11 @@ impl Worker {
         let entry = self.tasks.get_mut(&id).expect("only a running task ends");
         let was_killed = entry.state == State::Dying;
         self.pool.free(id, retained_bytes.filter(|_| !was_killed), context);
-        if !was_killed && retained_bytes.is_none() && matches!(outcome, Err(TaskError::Failed(_))) {
+        let has_failed = !was_killed && matches!(outcome, Err(TaskError::Failed(_)));
+        if has_failed || entry.stands_still() {
+            self.health.probe(context);
+        }
+        if has_failed && retained_bytes.is_none() {
             // What ended this executor may have ended the idle ones too, and their next tasks would take the blame.
             self.pool.retire_idle(context);
         }
@@ -344,7 +353,8 @@ impl Worker {
         }
     }
 
-    /// Its user has had a turn, and so that user's other jobs of the tier go behind those of other users.
+    /// Its user has had a turn, and so that user's later jobs of the tier go behind those of other users. Earlier ones
+    /// stay, or a stream of quick jobs could keep them at the back for ever.
     fn end_job(&mut self, id: JobId, ended: &Claim, context: &Context) {
         if !ended.is_admitted {
             return;
@@ -359,7 +369,9 @@ impl Worker {
             .filter(|claim| claim.is_admitted && claim.tier == ended.tier)
             .partition(|claim| claim.job.user == ended.job.user);
         if !others.is_empty() {
-            own.into_iter().for_each(|claim| claim.turn = self.last_ticket.saturating_add(1));
+            for claim in own.into_iter().filter(|claim| claim.arrival > ended.arrival) {
+                claim.turn = self.last_ticket.saturating_add(1);
+            }
         }
     }
 
@@ -449,6 +461,7 @@ impl Worker {
             summary_bytes_per_core: self.summaries.room_bytes / u64::from(cores),
             task_memory_bytes: self.pool.task_bytes_max(),
             reaches_store: self.reaches_store,
+            is_sick: self.health.is_sick(),
             last_ticket: self.last_ticket,
         };
         Report {

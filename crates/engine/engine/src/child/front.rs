@@ -76,6 +76,7 @@ impl Front {
                     }
                     self.report_position();
                 }
+                (ToExecutor::Echo, _) => self.tell(&FromExecutor::Echo, &[]),
                 (ToExecutor::Reply(number, reply), payload) => {
                     let caller = lock(&self.calls).as_mut().and_then(|calls| calls.remove(&number));
                     _ = caller.map(|caller| {

@@ -77,6 +77,11 @@ impl Cluster {
         self.sick = Some(id);
     }
 
+    /// Until the calm, the node's executors stand still as they start.
+    pub fn freeze_executors(&mut self, id: NodeId) {
+        self.frozen = Some(id);
+    }
+
     /// The node's executors crash, if they have a task or as they get one, until another is sickened.
     pub fn crash_executors(&mut self, id: NodeId) {
         self.sicken(id);
@@ -105,7 +110,7 @@ impl Cluster {
     pub fn calm(&mut self) {
         self.trace(format_args!("calm"));
         self.network.heal();
-        (self.fuse, self.sick, self.full) = (None, None, None);
+        (self.fuse, self.sick, self.frozen, self.full) = (None, None, None, None);
         for id in std::mem::take(&mut self.storeless) {
             self.with_peer(id, |peer| peer.set_reaches_store(true));
         }

@@ -80,6 +80,8 @@ pub struct Cluster {
     pub seals_alike: bool,
     /// Every executor of this node crashes.
     sick: Option<NodeId>,
+    /// Every executor that this node starts stands still.
+    frozen: Option<NodeId>,
     /// This node's disk takes no file, though it offers room.
     full: Option<NodeId>,
     /// Nodes whose tasks hang if they wait for the store.
@@ -157,6 +159,8 @@ enum Event {
     /// With the generation of the task at the time.
     Task(TaskId, u64),
     Position(TaskId),
+    /// With whether it has passed.
+    Probed(bool),
     Read(JobId),
     Fetched(JobId, Part, Result<Bytes, TaskError>),
     /// These two outlive the node.
@@ -231,6 +235,7 @@ impl Cluster {
             tasks_grow: false,
             seals_alike: false,
             sick: None,
+            frozen: None,
             full: None,
             storeless: Vec::new(),
             next_restore_waits: None,
@@ -374,6 +379,9 @@ impl Cluster {
                 self.continue_task(id, task, generation);
             }
             Event::Position(task) => self.report_position(id, task),
+            Event::Probed(has_passed) => {
+                _ = self.with_peer(id, |peer| peer.probe_ended(has_passed))
+            }
             Event::Read(job) => self.read(id, job),
             Event::Fetched(job, part, text) => {
                 self.moved_at = self.now;
@@ -443,6 +451,7 @@ impl Cluster {
             Effect::StopAt(task, cut) => self.stop_task_at(id, task, cut),
             Effect::Kill(task) => self.kill_task(id, task),
             Effect::Retire(executor) => _ = self.node(id).executors.remove(&executor),
+            Effect::Probe => self.probe(id),
             Effect::Delete(blob) => {
                 self.node(id).disk.files.remove(&blob).expect("limit: a file is deleted twice");
             }

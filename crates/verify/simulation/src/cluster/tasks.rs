@@ -9,6 +9,7 @@ use bytes::Bytes;
 use contrail_machine::InstructionCount;
 use contrail_scheduler::{
     BlobId, DueOutputs, Failure, Grant, NodeId, OutputKind, Position, Stored, TaskError, TaskId,
+    tuning::PROBE_LASTS,
 };
 use rand::{Rng, seq::IndexedRandom};
 
@@ -38,6 +39,7 @@ pub(super) enum State {
     Ending(Result<(), TaskError>),
     /// It is about to fill its reservation, or has and waits for more.
     Outgrowing,
+    Stalled,
     Dying,
 }
 
@@ -45,6 +47,8 @@ pub(super) enum State {
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this, TCP sends a lost packet again.
 const RETRANSMISSION: Duration = Duration::from_millis(200);
+/// As in the engine, an executor is given up once it should have run for this long, and has not.
+const STALL_LIMIT: Duration = Duration::from_secs(3);
 const DYING: Duration = Duration::from_millis(5);
 
 impl Cluster {
@@ -86,11 +90,22 @@ impl Cluster {
             (if self.tasks_grow { State::Outgrowing } else { gives_up }, self.pace.step)
         } else if self.sick == Some(id) {
             (State::Ending(Err(Failure::Crashed("sick".into()).into())), self.pace.step)
+        } else if self.frozen == Some(id) {
+            (State::Stalled, STALL_LIMIT)
         } else if grant.task.work.is_replay() {
             self.begin_replay(id, grant)
         } else {
             self.fetch_inputs(id, grant)
         }
+    }
+
+    pub(super) fn probe(&mut self, id: NodeId) {
+        let (time, has_passed) = match Some(id) {
+            node if node == self.sick => (DYING, false),
+            node if node == self.frozen => (STALL_LIMIT, false),
+            _ => (PROBE_LASTS, true),
+        };
+        self.schedule(time, id, Event::Probed(has_passed));
     }
 
     pub(super) fn grow_task(&mut self, id: NodeId, task: TaskId, bytes: u64) {
@@ -162,6 +177,11 @@ impl Cluster {
         let (mut outputs, mut next) = (Vec::new(), Duration::ZERO);
         let state = match std::mem::replace(&mut running.state, State::Dying) {
             State::Dying => return self.end_task(id, task, Err(TaskError::Preempted), None),
+            State::Stalled => {
+                self.tally.add("fault: a task fails", 1);
+                let failure = Failure::Unavailable("an executor has stalled".into());
+                return self.end_task(id, task, Err(failure.into()), None);
+            }
             State::Outgrowing => {
                 running.state = State::Outgrowing;
                 if self.with_peer(id, |peer| peer.task_outgrew(task)) == Some(false) {

@@ -379,7 +379,7 @@ impl Dataflow {
     }
 
     /// A task of `column` runs at its `home`, where its inputs are, or else where this job has least to do. It
-    /// leaves a home that is too small or has just failed, or that lacks the store if the flag says that it needs that.
+    /// leaves a home that is too small, is sick or has just failed, or that lacks the store if the flag says that it needs that.
     /// `None` if that worker has enough of this job's tasks, unless all others wait for this one.
     pub(super) fn choose_worker(
         &self,
@@ -400,6 +400,7 @@ impl Dataflow {
         let is_fit = |&(home, needs_store): &(NodeId, bool)| {
             let view = &workers.views[&home];
             let is_sound = context.now >= view.distrusted_until
+                && !view.capacity.is_sick
                 && (view.capacity.reaches_store || !needs_store);
             (is_sound && workers.fits(appetite, view))
                 || workers.usable(appetite, context.now).contains(&home)
