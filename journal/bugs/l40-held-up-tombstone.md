@@ -5,11 +5,9 @@ or grows, and that is acknowledged. The node wakes and writes its tombstone, and
 
 **Cause.** A tombstone is final, and rested on one earlier look at etcd. The store has no conditional writes.
 
-**Fix.** `burying.rs` first writes a notice with the folder's version and length, and sends the tombstone only if etcd still has the doom after that. So any tombstone
-on its way has a notice from before the rollback, which the next change finds, and which dooms the folder again. A notice that the folder has passed is removed.
-
-The doom itself can be held up too, and reach an etcd that has lost an acknowledgement. So a folder is entered again if the store has a newer label than was doomed.
-A claim's first version is now 1 and is stored, so that this also covers an upload that was taken for abandoned. What is left is L41.
+**Fix.** A notice in the store comes before every tombstone, and a folder is entered again if the store has a newer label than was doomed.
+A claim's first version is now 1 and is stored, so that this also covers an upload that was taken for abandoned.
+At first etcd said whether a notice was in time. That left gaps, and [L41](l41-held-up-expiry.md) replaced it by a vote in the store.
 
 A deletion also used to succeed if etcd had lost the folder in the middle of it. Now only a tombstone is success.
 

@@ -1,13 +1,12 @@
 //! Names, tags, holds and readers, and keeping a label's changes in the store for a rebuild.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
 
 use contrail_etcd::TxnOp;
 use contrail_recording::RecordingId;
 use object_store::ObjectStoreExt;
 
-use crate::state::{Folder, Seen, Stage, absent, encode, name_key, put};
+use crate::state::{Folder, Seen, Stage, absent, encode, name_key, number_after, put};
 use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, Label, UploadId, User, layout};
 
 const NAME_BYTES_MAX: usize = 200;
@@ -81,8 +80,7 @@ impl Catalog {
                 if change.apply(&entry.label)? != entry.label {
                     return Err(Error::UnknownRecording(id));
                 }
-                self.store_label(entry.folder, &entry.label).await?;
-                return Ok(entry);
+                return self.secure(entry).await?.ok_or(Error::UnknownRecording(id));
             }
             chosen => chosen?,
         };
@@ -113,10 +111,11 @@ impl Catalog {
         user: &User,
         tags: &LabelChange,
     ) -> Result<Option<Entry>, Error> {
-        let renew =
-            |label: &Label| Ok(Label { version: next_version(label), ..tags.apply(label)? });
+        let renew = |label: &Label| {
+            Ok(Label { version: number_after(label.version), ..tags.apply(label)? })
+        };
         self.relabel(name, &Choice::default(), user, renew).await?;
-        self.renew(name).await
+        Ok(self.renew(name).await?.map(|renewal| renewal.entry))
     }
 
     /// The only way in which a user changes a label. `None` if the claim is gone.
@@ -139,7 +138,7 @@ impl Catalog {
                     return Err(Error::NameTaken(label.name));
                 }
                 self.check_room_for_label(user, &entry.label, &label).await?;
-                label.version = next_version(&entry.label);
+                label.version = number_after(entry.label.version);
                 entry.label = label.clone();
                 if !self
                     .replace_label(name, &folder, Folder { label, ..folder.value.clone() })
@@ -148,10 +147,18 @@ impl Catalog {
                     continue;
                 }
             }
-            self.store_label(name, &entry.label).await?;
-            return Ok(Some(entry));
+            return self.secure(entry).await;
         }
         Err(Error::Contended)
+    }
+
+    /// Stores a claim's label, so that no removal that began earlier takes the claim. `None` if one has.
+    pub(crate) async fn secure(&self, entry: Entry) -> Result<Option<Entry>, Error> {
+        self.store_label(entry.folder, &entry.label).await?;
+        if self.settle(entry.folder).await?.is_none() {
+            return self.reconcile(entry.folder).await.map(|_| None);
+        }
+        Ok(Some(entry))
     }
 
     /// `label`, with a suffix on its name if that is taken.
@@ -180,7 +187,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// The newest version of each label that has changed, and zero for a folder with only a notice.
+    /// The newest version of each label that has changed, and zero for a folder that has none.
     pub(crate) async fn stored_label_versions(&self) -> Result<BTreeMap<UploadId, u64>, Error> {
         let mut versions = BTreeMap::new();
         for path in self.paths_under(&layout::LABELS.into()).await? {
@@ -230,12 +237,4 @@ impl Catalog {
         changes.push(folder.replace(&relabelled));
         self.change(conditions, changes).await
     }
-}
-
-/// Only the first term is needed for order. The second keeps a version from being given out twice if
-/// etcd loses a change whose write to the store is still on its way, as the store has no
-/// conditional writes.
-fn next_version(label: &Label) -> u64 {
-    let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    (label.version + 1).max(unix_milliseconds)
 }

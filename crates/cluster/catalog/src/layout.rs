@@ -6,7 +6,8 @@
 //! recordings/UPLOAD/growing/COUNT-RECORDING  the newest manifest of a run that has not ended
 //! recordings/UPLOAD/lengths/RECORDING        how to make an earlier manifest from a later one
 //! labels/UPLOAD/VERSION                      its label, from the time that it is saved
-//! labels/UPLOAD/doomed-VERSION-LENGTH        notice that a tombstone may follow
+//! labels/UPLOAD/renewed-NUMBER               that its age has begun again
+//! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
 //! deleted/UPLOAD                             a tombstone
 //! derived/RECORDING/...                      caches computed from a recording
 //! ```
@@ -23,6 +24,7 @@ use crate::{Catalog, Error, Length, UploadId};
 pub(crate) const FOLDERS: &str = "recordings";
 pub(crate) const TOMBSTONES: &str = "deleted";
 pub(crate) const LABELS: &str = "labels";
+pub(crate) const RENEWAL_PREFIX: &str = "renewed-";
 /// Is written only to see that writing works.
 pub(crate) const WRITE_PROBE: &str = "probe/write";
 pub(crate) const DERIVED: &str = "derived";
@@ -76,6 +78,11 @@ impl UploadId {
     /// Each version has a name of its own, so that a late write cannot bring back an older one.
     pub(crate) fn later_label(self, version: u64) -> Path {
         format!("{LABELS}/{self}/{version:020}").into()
+    }
+
+    /// The newest sorts last.
+    pub(crate) fn renewal(self, number: u64) -> Path {
+        format!("{LABELS}/{self}/{RENEWAL_PREFIX}{number:020}").into()
     }
 
     pub(crate) fn tombstone(self) -> Path {

@@ -15,7 +15,7 @@
 //! any clock or lock:
 //!
 //! 1. A folder gets its manifest only after every chunk was seen in it.
-//! 2. A folder gets a tombstone only once the store has notice of its doom, and is emptied only after that.
+//! 2. A folder gets a tombstone only by a verdict that rests on the store alone, and is emptied only after that.
 //! 3. A folder is saved only if it has a manifest and no tombstone. Tombstones stay for good.
 //!
 //! And four keep what was acknowledged:
@@ -62,6 +62,7 @@ mod shared_read;
 mod space;
 mod state;
 mod uploading;
+mod verdicts;
 
 use std::fmt::Display;
 use std::sync::Arc;

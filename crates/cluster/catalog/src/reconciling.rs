@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use crate::growing::new_chunks;
 use crate::state::{Folder, Seen, Stage};
 use crate::uploading::Contents;
+use crate::verdicts::Extent;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
 
 /// How long a node goes by one look at the store.
@@ -49,22 +50,22 @@ impl Catalog {
             .is_none_or(|newest| newest > entry.label.version)
     }
 
-    /// The folder once etcd has its tombstone and its newest label. `None` if it is doomed or unknown.
+    /// The folder once etcd has its tombstone, its newest label and its newest renewal. `None` if it is doomed or unknown.
     pub(crate) async fn reconcile(&self, name: UploadId) -> Result<Option<Seen<Folder>>, Error> {
         for _ in 0..ATTEMPTS_MAX {
             let folder = self.folder(name).await?;
             let Some(folder) = folder.filter(|folder| folder.value.stage != Stage::Doomed) else {
                 return Ok(None);
             };
-            // In this order, since a notice is removed with its folder, once that has its tombstone.
-            let stored = self.stored_labels(name).await?;
-            if stored.dooms(&folder.value) || self.has_tombstone(name).await? {
-                self.condemn(name, &folder).await?;
-            } else if stored.version > folder.value.label.version {
-                self.adopt_label(name, &folder, stored.version).await?;
-            } else {
-                self.remove_notices(name, &stored).await?;
-                return Ok(Some(folder));
+            match self.settle(name).await? {
+                None => self.condemn(name, &folder).await?,
+                Some(Extent { version, .. }) if version > folder.value.label.version => {
+                    self.adopt_label(name, &folder, version).await?;
+                }
+                Some(Extent { renewal, .. }) if renewal > folder.value.renewal => {
+                    self.change([folder.unchanged()], [folder.renewed(renewal)]).await?;
+                }
+                Some(_) => return Ok(Some(folder)),
             }
         }
         Err(Error::Contended)

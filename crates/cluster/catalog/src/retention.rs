@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use contrail_settings::Limits;
+use object_store::{ObjectStoreExt, PutPayload};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use crate::state::{CLOCK_KEY, Folder, Seen, absent, put};
+use crate::state::{CLOCK_KEY, Folder, Seen, absent, number_after, put};
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId, User};
 
 /// A recorder learns of a shorter retention only from the answer to a heartbeat.
@@ -17,6 +19,16 @@ const HEARTBEAT_PERIOD_MAX: Duration = Duration::from_secs(10);
 const HEARTBEAT_PERIOD_MIN: Duration = Duration::from_millis(250);
 /// So many in a row may be lost.
 const HEARTBEATS_PER_LIFETIME: u32 = 8;
+/// A store that is away must not hold up the next heartbeat.
+const HEARTBEAT_STORE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A claim whose age has just begun again in etcd.
+pub(crate) struct Renewal {
+    pub(crate) entry: Entry,
+    pub(crate) number: u64,
+    /// The folder as it was until then.
+    pub(crate) before: Folder,
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Clock {
@@ -36,24 +48,41 @@ impl Catalog {
     /// Keeps the upload of a recorder that has nothing to send from being abandoned, or expiring.
     pub async fn note_heartbeat(&self, upload: UploadId, user: &User) -> Result<(), Error> {
         let folder = self.admit(upload, user).await?;
-        if folder.can_grow() {
-            self.renew(upload).await?;
+        // The cleaner starts an age once in a round, so most heartbeats need nothing of the store.
+        if folder.can_grow()
+            && let Some(renewal) = self.renew(upload).await?
+            && renewal.before.aging_since.is_some()
+        {
+            let stored = timeout(HEARTBEAT_STORE_TIMEOUT, self.store_renewal(&renewal)).await;
+            if !matches!(stored, Ok(Ok(()))) {
+                tracing::debug!(%upload, "only etcd knows of a heartbeat");
+            }
         }
         Ok(())
     }
 
     /// Begins a claim's age again. It always writes, so that an expiry that is under way fails.
     /// `None` if the folder is no claim.
-    pub(crate) async fn renew(&self, name: UploadId) -> Result<Option<Entry>, Error> {
+    pub(crate) async fn renew(&self, name: UploadId) -> Result<Option<Renewal>, Error> {
         for _ in 0..ATTEMPTS_MAX {
             let Some(folder) = self.folder(name).await? else { return Ok(None) };
             let Some(entry) = folder.value.entry(name) else { return Ok(None) };
-            let young = Folder { aging_since: None, ..folder.value.clone() };
-            if self.change([folder.unchanged()], [folder.replace(&young)]).await? {
-                return Ok(Some(entry));
+            let number = number_after(folder.value.renewal);
+            if self.change([folder.unchanged()], [folder.renewed(number)]).await? {
+                return Ok(Some(Renewal { entry, number, before: folder.value }));
             }
         }
         Err(Error::Contended)
+    }
+
+    /// Makes a renewal outlast a rollback of etcd. Older ones go.
+    pub(crate) async fn store_renewal(&self, renewal: &Renewal) -> Result<(), Error> {
+        let name = renewal.entry.folder;
+        let path = name.renewal(renewal.number);
+        self.store.put(&path, PutPayload::new()).await?;
+        let mut older = self.paths_under(&name.later_labels()).await?;
+        older.retain(|other| (name.renewal(0)..path.clone()).contains(other));
+        self.remove(older).await
     }
 
     /// Deletes each claim that has had no acknowledgement or heartbeat for `retention`, unless it is

@@ -5,7 +5,7 @@ use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use contrail_etcd::{Compare, CompareOp, GetOptions, KeyValue, PutOptions, Txn, TxnOp};
 use contrail_recording::{Facts, Prefix, RecordingId};
@@ -102,6 +102,9 @@ pub(crate) struct Folder {
     pub(crate) is_dated: bool,
     /// The catalog's clock when the cleaner first saw the latest acknowledgement or heartbeat.
     pub(crate) aging_since: Option<u64>,
+    /// Greater after each acknowledgement or heartbeat.
+    #[serde(default)]
+    pub(crate) renewal: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -273,6 +276,10 @@ impl Seen<Folder> {
         self.replace(&Folder { recording: Some(recording), ..self.value.clone() })
     }
 
+    pub(crate) fn renewed(&self, renewal: u64) -> TxnOp {
+        self.replace(&Folder { renewal, aging_since: None, ..self.value.clone() })
+    }
+
     /// Dooms the folder, and takes its claim out of the catalog if it has one.
     pub(crate) fn doom(&self, name: UploadId) -> Vec<TxnOp> {
         let mut changes = vec![self.at(Stage::Doomed)];
@@ -295,6 +302,7 @@ impl Folder {
             has_old_chunks: false,
             is_dated: true,
             aging_since: None,
+            renewal: 0,
         }
     }
 
@@ -373,6 +381,14 @@ pub(crate) fn put(key: impl Into<Vec<u8>>, value: &impl Serialize) -> TxnOp {
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("the catalog's values are plain structures")
+}
+
+/// The next version of a label, or the next renewal. Only the first term is needed for order. The
+/// second keeps a number from being given out twice if etcd loses a change whose write to the store is
+/// still on its way, as the store has no conditional writes.
+pub(crate) fn number_after(number: u64) -> u64 {
+    let unix_milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    (number + 1).max(unix_milliseconds)
 }
 
 impl UploadId {

@@ -181,8 +181,13 @@ impl Catalog {
 
     /// The last step of every acknowledgement, be it the first, a repeat, or that of a second copy.
     async fn acknowledge(&self, entry: Entry) -> Result<Entry, Error> {
-        let renewed = self.renew(entry.folder).await?.ok_or(Error::UnknownUpload(entry.folder))?;
-        self.store_label(entry.folder, &renewed.label).await?;
+        let unknown = || Error::UnknownUpload(entry.folder);
+        let renewal = self.renew(entry.folder).await?.ok_or_else(unknown)?;
+        // Of any other claim, the label says all that there is to lose.
+        if renewal.before.has_grown || renewal.before.aging_since.is_some() {
+            self.store_renewal(&renewal).await?;
+        }
+        let renewed = self.secure(renewal.entry).await?.ok_or_else(unknown)?;
         // Any write may have waited out the loss of a machine, so this comes last.
         self.await_copies().await?;
         Ok(Entry { label: renewed.label, ..entry })

@@ -224,6 +224,11 @@ impl Sample {
         upload
     }
 
+    /// As a recorder does it with its first length.
+    pub(crate) async fn begin_run(&self, catalog: &Catalog) -> UploadId {
+        self.finish(catalog, self.stage(catalog).await).await.unwrap().folder
+    }
+
     pub(crate) async fn finish(&self, catalog: &Catalog, upload: UploadId) -> Result<Entry, Error> {
         catalog.finish(upload, &user("ada"), self.manifest.clone()).await
     }

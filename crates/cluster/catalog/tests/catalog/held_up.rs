@@ -1,12 +1,16 @@
 //! A removal that is held up at each of its steps, while etcd is rolled back to before it and the
 //! folder gets a new acknowledgement.
 
-use contrail_catalog::{Choice, Error};
-use contrail_testkit::open_bug;
-use tokio::runtime::Runtime;
+use contrail_catalog::{Choice, Error, UploadId};
+use futures::TryStreamExt;
+use futures::future::{FusedFuture, maybe_done};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::fixture::{Fixture, Sample, hold, user};
-use crate::races::Pause;
+use crate::races::{Pause, take_step};
 use crate::rollback::{expire, try_to_expire};
 
 async fn assert_lasts(fixture: &Fixture, sample: &Sample) {
@@ -14,6 +18,13 @@ async fn assert_lasts(fixture: &Fixture, sample: &Sample) {
     fixture.restore(Vec::new()).await;
     fixture.catalog.clean(9).await.unwrap();
     sample.assert_whole(&fixture.catalog).await;
+}
+
+/// A run of one length, which the next round of retention takes.
+async fn silent_run(Fixture { catalog, .. }: &Fixture, first: &Sample) -> UploadId {
+    let upload = first.begin_run(catalog).await;
+    expire(catalog).await;
+    upload
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -48,10 +59,8 @@ async fn an_expiry_takes_no_run_that_grew_meanwhile() {
     while !pause.is_past_end {
         fixture.reset().await;
         let catalog = &fixture.catalog;
-        let upload = lengths[0].stage(catalog).await;
-        lengths[0].finish(catalog, upload).await.unwrap();
+        let upload = silent_run(&fixture, &lengths[0]).await;
         lengths[1].send_chunks(catalog, upload).await;
-        expire(catalog).await;
         let backup = fixture.back_up().await;
         let grow = async {
             fixture.restore(backup).await;
@@ -119,19 +128,135 @@ async fn an_upload_that_etcd_dooms_having_lost_its_acknowledgement_comes_back() 
     assert_lasts(&fixture, &sample).await;
 }
 
-#[test]
-fn a_run_that_etcd_expires_having_lost_its_newest_length_comes_back() {
-    let test = async {
-        let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_etcd_expires_having_lost_its_newest_length_comes_back() {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let (catalog, upload) = (&fixture.catalog, silent_run(&fixture, &lengths[0]).await);
+    let doomed = doomed_by(&fixture, try_to_expire(catalog)).await;
+    lengths[1].send(catalog, upload).await.unwrap();
+    fixture.restore(doomed).await;
+    catalog.clean(9).await.unwrap();
+    assert_eq!(catalog.list().await.unwrap().len(), 1, "the run is gone");
+    lengths[0].assert_whole(catalog).await;
+    assert_lasts(&fixture, &lengths[1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_whose_heartbeat_etcd_has_lost_and_it_expires_when_it_is_silent_again() {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let (catalog, upload) = (&fixture.catalog, silent_run(&fixture, &lengths[0]).await);
+    let doomed = doomed_by(&fixture, try_to_expire(catalog)).await;
+    catalog.note_heartbeat(upload, &user("ada")).await.unwrap();
+    fixture.restore(doomed).await;
+    catalog.clean(9).await.unwrap();
+    expire(catalog).await;
+    lengths[0].assert_whole(catalog).await;
+    expire(catalog).await;
+    assert_eq!(catalog.list().await.unwrap(), []);
+}
+
+async fn objects_among_labels(fixture: &Fixture) -> Vec<Path> {
+    let objects = fixture.store.list(Some(&"labels".into()));
+    objects.map_ok(|object| object.location).try_collect().await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_notice_takes_no_run_that_grew_though_etcd_is_rolled_back_again() {
+    let (fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let (catalog, upload) = (&fixture.catalog, silent_run(&fixture, &lengths[0]).await);
+    let (backup, before) = (fixture.back_up().await, objects_among_labels(&fixture).await);
+    *fixture.store.unwritable.lock().unwrap() = Some("deleted/");
+    try_to_expire(catalog).await.unwrap_err();
+    *fixture.store.unwritable.lock().unwrap() = None;
+    // The notice has not arrived yet, and so nothing that follows it has been sent.
+    let mut written = objects_among_labels(&fixture).await;
+    written.retain(|path| !before.contains(path));
+    for path in &written {
+        fixture.store.delete(path).await.unwrap();
+    }
+    fixture.restore(backup.clone()).await;
+    lengths[1].send(catalog, upload).await.unwrap();
+
+    let notice = written.iter().find(|path| path.as_ref().contains("doomed-")).unwrap();
+    fixture.store.put(notice, "".into()).await.unwrap();
+    fixture.restore(backup).await;
+    assert_lasts(&fixture, &lengths[1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_that_is_held_up_across_a_rollback_and_a_deletion_is_not_acknowledged() {
+    let (mut fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
+    let (mut pause, change) = (Pause::default(), hold(true));
+    while !pause.is_past_end {
+        fixture.reset().await;
         let catalog = &fixture.catalog;
-        let upload = lengths[0].stage(catalog).await;
-        lengths[0].finish(catalog, upload).await.unwrap();
-        expire(catalog).await;
+        let claim = Choice::exactly(&sample.upload(catalog).await.unwrap());
+        let backup = fixture.back_up().await;
+        let delete = async {
+            fixture.restore(backup).await;
+            catalog.delete(sample.id, claim.clone(), &ada).await
+        };
+        let keep = catalog.change_label(sample.id, claim.clone(), &ada, &change);
+        if let (Ok(_), deleted) = pause.interleave(keep, delete).await {
+            deleted.unwrap_err();
+            assert_lasts(&fixture, &sample).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_a_length_that_is_held_up_across_a_rollback_and_an_expiry() {
+    let (mut fixture, lengths) = (Fixture::start().await, Sample::lengths(0, 2));
+    let mut pause = Pause::default();
+    while !pause.is_past_end {
+        fixture.reset().await;
+        let (catalog, upload) = (&fixture.catalog, silent_run(&fixture, &lengths[0]).await);
+        lengths[1].send_chunks(catalog, upload).await;
         let doomed = doomed_by(&fixture, try_to_expire(catalog)).await;
-        lengths[1].send(catalog, upload).await.unwrap();
-        fixture.restore(doomed).await;
-        catalog.clean(9).await.unwrap();
-        assert_eq!(catalog.list().await.unwrap().len(), 1, "the run is gone");
-    };
-    open_bug("L41", "the run is gone", || Runtime::new().unwrap().block_on(test));
+        let bury = async {
+            fixture.restore(doomed).await;
+            catalog.clean(9).await.unwrap();
+        };
+        if pause.interleave(lengths[1].finish(catalog, upload), bury).await.0.is_ok() {
+            assert_lasts(&fixture, &lengths[1]).await;
+        }
+    }
+}
+
+/// etcd has let both a hold and a deletion through, and only the store can keep them apart.
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_who_take_turns_at_any_steps_reach_one_verdict() {
+    let (mut fixture, sample, ada) = (Fixture::start().await, Sample::new(1), user("ada"));
+    let (change, mut outcomes) = (hold(true), Vec::new());
+    for seed in 0..100 {
+        fixture.reset().await;
+        let (catalog, mut random) = (&fixture.catalog, StdRng::seed_from_u64(seed));
+        let claim = Choice::exactly(&sample.upload(catalog).await.unwrap());
+        let backup = fixture.back_up().await;
+        let keep = catalog.change_label(sample.id, claim.clone(), &ada, &change);
+        let mut keep = Box::pin(maybe_done(keep));
+        while !catalog.describe(sample.id).await.unwrap().label.is_held {
+            take_step(&mut keep).await;
+        }
+        fixture.restore(backup).await;
+        let mut delete = Box::pin(maybe_done(catalog.delete(sample.id, claim, &ada)));
+        while catalog.describe(sample.id).await.is_ok() {
+            take_step(&mut delete).await;
+        }
+        while !(keep.is_terminated() && delete.is_terminated()) {
+            for _ in 0..random.random_range(0..12) {
+                take_step(&mut delete).await;
+            }
+            for _ in 0..random.random_range(0..24) {
+                take_step(&mut keep).await;
+            }
+        }
+        let is_held = keep.as_mut().take_output().unwrap().is_ok();
+        assert_ne!(is_held, delete.as_mut().take_output().unwrap().is_ok(), "seed {seed}");
+        if is_held {
+            assert_lasts(&fixture, &sample).await;
+        }
+        outcomes.push(is_held);
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
 }

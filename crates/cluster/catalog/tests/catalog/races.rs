@@ -3,10 +3,11 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use contrail_catalog::Error;
+use futures::future::MaybeDone;
 
 use crate::fixture::{Fixture, Sample, user};
 use crate::hesitant::HESITATIONS;
@@ -51,6 +52,16 @@ impl Pause {
             None => (paused.await, rival),
         }
     }
+}
+
+/// Runs an operation to just before its next request to the store, or just after. Calls to etcd
+/// take no step of their own.
+pub(crate) async fn take_step<F: Future>(operation: &mut Pin<Box<MaybeDone<F>>>) {
+    let step = poll_fn(|context| match operation.as_mut().poll(context) {
+        Poll::Pending if HESITATIONS.with(Cell::get) == 0 => Poll::Pending,
+        _ => Poll::Ready(()),
+    });
+    HESITATIONS.scope(Cell::new(0), step).await;
 }
 
 /// Whatever was acknowledged is whole, after the cleaner's worst and the loss of the catalog.
@@ -160,8 +171,7 @@ async fn a_paused_repeat_of_one_length_never_harms_the_later_ones() {
         while !pause.is_past_end {
             fixture.reset().await;
             let catalog = &fixture.catalog;
-            let upload = lengths[0].stage(catalog).await;
-            lengths[0].finish(catalog, upload).await.unwrap();
+            let upload = lengths[0].begin_run(catalog).await;
             lengths[1].send_chunks(catalog, upload).await;
             let recorder = async {
                 for length in &lengths[1..=last] {

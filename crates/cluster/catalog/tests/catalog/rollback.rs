@@ -103,8 +103,7 @@ async fn a_run_cannot_be_forked_from_before_its_lost_lengths() {
     let catalog = &fixture.catalog;
     let (lengths, fork) = (Sample::lengths(0, 3), Sample::lengths_of(&[0, 9, 9, 9]));
     assert_eq!(lengths[0].id, fork[0].id);
-    let upload = lengths[0].stage(catalog).await;
-    lengths[0].finish(catalog, upload).await.unwrap();
+    let upload = lengths[0].begin_run(catalog).await;
     let backup = fixture.back_up().await;
     lengths[1].send(catalog, upload).await.unwrap();
 
@@ -126,8 +125,7 @@ async fn a_fork_that_slips_in_shares_no_summaries_with_the_lost_length_and_spare
     while !pause.is_past_end {
         fixture.reset().await;
         let catalog = &fixture.catalog;
-        let upload = lengths[0].stage(catalog).await;
-        lengths[0].finish(catalog, upload).await.unwrap();
+        let upload = lengths[0].begin_run(catalog).await;
         fork[2].send_chunks(catalog, upload).await;
         let backup = fixture.back_up().await;
         let grow_and_lose = async {
@@ -153,8 +151,7 @@ async fn another_end_of_a_run_overwrites_none_that_was_acknowledged() {
     let fixture = Fixture::start().await;
     let catalog = &fixture.catalog;
     let (lengths, fork) = (Sample::lengths(0, 2), Sample::lengths_of(&[0, 9]));
-    let upload = lengths[0].stage(catalog).await;
-    lengths[0].finish(catalog, upload).await.unwrap();
+    let upload = lengths[0].begin_run(catalog).await;
     let before = fixture.back_up().await;
     assert!(matches!(fork[2].finish(catalog, upload).await, Err(Error::Incomplete { .. })));
     let expecting_fork = fixture.back_up().await;
@@ -226,8 +223,7 @@ async fn a_claim_that_etcd_has_lost_is_still_deleted_for_good() {
 async fn a_run_is_deleted_by_a_length_that_etcd_has_lost() {
     let fixture = Fixture::start().await;
     let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 3));
-    let upload = lengths[0].stage(catalog).await;
-    lengths[0].finish(catalog, upload).await.unwrap();
+    let upload = lengths[0].begin_run(catalog).await;
     let backup = fixture.back_up().await;
     let claim = Choice::exactly(&lengths[1].send(catalog, upload).await.unwrap());
     fixture.restore(backup).await;

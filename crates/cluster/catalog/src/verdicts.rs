@@ -1,0 +1,158 @@
+//! Whether a doomed folder gets its tombstone. The store alone decides that.
+//!
+//! A tombstone cannot be taken back. Any write may be held up for any time, etcd may forget a doom or
+//! an acknowledgement any number of times, and the store has no conditional writes. So:
+//!
+//! 1. A remover writes a *notice* of how far the folder had come, and then looks for anything further.
+//! 2. Whoever acknowledges something writes a new label or renewal, and then looks for notices.
+//!
+//! At least one of them sees the other. If both do, neither knows what the other saw, so each notice
+//! is put to a vote, which anybody can finish and which always has the same verdict. Only one who saw
+//! nothing further starts out for the doom. So no acknowledgement that missed the notice is undone.
+//!
+//! The vote is the "lean consensus" of Aspnes (Fast deterministic consensus in a noisy environment,
+//! 2000): the two sides race through numbered rounds, a voter joins the side that is ahead, and a lead
+//! of two rounds wins. Votes stay until their folder is emptied, since a late voter needs them.
+
+use std::collections::BTreeSet;
+
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutPayload};
+
+use crate::layout::RENEWAL_PREFIX;
+use crate::state::Folder;
+use crate::{Catalog, Error, UploadId};
+
+/// A vote goes past its third round only while voters of both sides move in step.
+const ROUNDS_MAX: u32 = 64;
+/// The notice is written like a vote for the doom, before the first round.
+const NOTICE_ROUND: u32 = 0;
+
+/// How far a folder has come. Neither number ever falls, unless etcd loses writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Extent {
+    pub(crate) version: u64,
+    pub(crate) renewal: u64,
+}
+
+/// What the store lists among a folder's later labels.
+#[derive(Debug)]
+struct StoredLabels {
+    extent: Extent,
+    votes: BTreeSet<Vote>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Vote {
+    notice: Extent,
+    side: Verdict,
+    round: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Doomed,
+    Spared,
+}
+
+impl Catalog {
+    /// Only for a folder that etcd has doomed.
+    pub(crate) async fn give_notice(&self, name: UploadId, folder: &Folder) -> Result<(), Error> {
+        let notice = Extent { version: folder.label.version, renewal: folder.renewal };
+        self.cast(name, Vote { notice, side: Verdict::Doomed, round: NOTICE_ROUND }).await
+    }
+
+    /// How far the store has a folder, once each notice has its verdict. `None` if the folder has a
+    /// tombstone by then. Otherwise no notice, however late, can undo what was stored before this call.
+    ///
+    /// This is the only place that writes a tombstone.
+    pub(crate) async fn settle(&self, name: UploadId) -> Result<Option<Extent>, Error> {
+        let stored = self.stored_labels(name).await?;
+        // A look for the tombstone follows every listing, since votes go once it is there.
+        let mut notices = stored.votes.iter().filter(|vote| vote.round == NOTICE_ROUND);
+        while !self.has_tombstone(name).await? {
+            let Some(vote) = notices.next() else { return Ok(Some(stored.extent)) };
+            if self.verdict(name, vote.notice).await? == Verdict::Doomed {
+                self.store.put(&name.tombstone(), PutPayload::new()).await?;
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    /// The notice must be in the store already.
+    async fn verdict(&self, name: UploadId, notice: Extent) -> Result<Verdict, Error> {
+        let mut stored = self.stored_labels(name).await?;
+        let has_passed =
+            stored.extent.version > notice.version || stored.extent.renewal > notice.renewal;
+        let mut side = if has_passed { Verdict::Spared } else { Verdict::Doomed };
+        let vote = |side, round| Vote { notice, side, round };
+        for round in 1..=ROUNDS_MAX {
+            if !stored.votes.contains(&vote(side, round)) {
+                match stored.votes.contains(&vote(side.other(), round)) {
+                    true => side = side.other(),
+                    false => self.cast(name, vote(side, round)).await?,
+                }
+            }
+            stored = self.stored_labels(name).await?;
+            if round > 1 && !stored.votes.contains(&vote(side.other(), round - 1)) {
+                return Ok(side);
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    async fn cast(&self, name: UploadId, vote: Vote) -> Result<(), Error> {
+        self.store.put(&vote.path(name), PutPayload::new()).await?;
+        Ok(())
+    }
+
+    /// A label or a renewal goes only once a later one is stored, which is also listed later. So a
+    /// listing misses none for that.
+    async fn stored_labels(&self, name: UploadId) -> Result<StoredLabels, Error> {
+        let paths = self.paths_under(&name.later_labels()).await?;
+        let names = || paths.iter().filter_map(Path::filename);
+        let greatest = |prefix| {
+            names().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).max().unwrap_or(0)
+        };
+        Ok(StoredLabels {
+            extent: Extent { version: greatest(""), renewal: greatest(RENEWAL_PREFIX) },
+            votes: names().filter_map(Vote::parse).collect(),
+        })
+    }
+}
+
+impl Vote {
+    /// It lies among the labels, which every change lists anyway, and sorts after them.
+    fn path(self, folder: UploadId) -> Path {
+        let Vote { notice: Extent { version, renewal }, side, round } = self;
+        format!("{}/{}-{version}-{renewal}-{round}", folder.later_labels(), side.name()).into()
+    }
+
+    fn parse(name: &str) -> Option<Vote> {
+        let [side, version, renewal, round] = Vec::from_iter(name.split('-'))[..] else {
+            return None;
+        };
+        Some(Vote {
+            notice: Extent { version: version.parse().ok()?, renewal: renewal.parse().ok()? },
+            side: [Verdict::Doomed, Verdict::Spared].into_iter().find(|it| it.name() == side)?,
+            round: round.parse().ok()?,
+        })
+    }
+}
+
+impl Verdict {
+    fn name(self) -> &'static str {
+        match self {
+            Verdict::Doomed => "doomed",
+            Verdict::Spared => "spared",
+        }
+    }
+
+    fn other(self) -> Verdict {
+        match self {
+            Verdict::Doomed => Verdict::Spared,
+            Verdict::Spared => Verdict::Doomed,
+        }
+    }
+}
