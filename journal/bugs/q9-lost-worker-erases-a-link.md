@@ -3,16 +3,19 @@
 **How it showed.** A link of 10 s had not ended after 78 s and 27 losses.
 
 **Cause.** A lost epoch was cut anew among the idle cores, so its summaries differed, and `erase_dependents` dropped the backward stages of all earlier epochs and every forward stage.
+The buckets also need a file from every epoch at once.
 
-**Fix, in part.** Once a scan has crossed an epoch, a loss has it replayed whole, between the same cuts, and it is not split (`Dataflow::epochs_to_repeat`). If that gives the same
-bytes, only the lost files are made again.
+**Fix.** Once a scan has crossed an epoch, a loss has it replayed whole, between the same cuts (`Dataflow::epochs_to_repeat`). If that gives the same bytes, only the lost files are made again.
+That is enough for rare losses. From its second on, a link *saves* (`planner/dataflow/saving.rs`): results that would be files go to the store, and the files that it has are copied there.
+The backward chain then crosses one epoch in each task. So the pruned end of the run stays pruned, however a lost epoch is sealed again, and once all is pruned no loss costs more than its running tasks.
 
-**Tests.** `losses.rs` `a_link_ends_though_one_worker_after_another_is_lost`, with two losses in the time that the link takes alone.
+**Tests.** `losses.rs` `a_link_ends_though_one_worker_after_another_is_lost`, with two losses in the time that the link takes alone. With four, 10 of 12 links did not end in eight times that before they saved:
+`it_does_so_even_if_they_are_lost_faster_than_their_work_is_made_again`, and `and_even_if_a_lost_epoch_seals_at_other_cuts`. `saved.rs` tests the objects.
 
-**Cost.** Idle cores no longer share such an epoch, so it takes as long as it first did.
+**Cost.** Idle cores no longer share a repeated epoch. A link that saves writes all its intermediate results to the store, and reads each item with two requests; at full size that is unmeasured.
+The objects stay until a graph is published. Tasks and outputs have new forms in the messages between nodes.
 
-**Still open.** The buckets need a file from every epoch at once, so a link still needs a gap between losses that is as long as one repair. With four losses in its time, 10 of 12 simulated
-links do not end in eight times that: `it_does_so_even_if_they_are_lost_faster_than_their_work_is_made_again` is expected to fail. And a replay that seals elsewhere, since it has other memory
-or its lease on the floor ends, still erases as much as before. The pruned epochs and the bundles for the buckets would have to be kept in the store.
+**Limits.** An epoch must still be replayed and pruned within the life of one worker. A link that loses its *planner* begins its passes again from the summaries, as a query does.
 
 **Other ways.** Moving the link to ever fewer workers was rejected: where all machines fail alike, it is then lost as often in its longer time.
+A copy on a second worker would have to be made again after each loss, and would double the files on disks that are short already.

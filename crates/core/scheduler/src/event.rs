@@ -78,6 +78,8 @@ pub enum Event {
     PassEnded {
         remaining: Span,
     },
+    /// The link has lost several workers, and keeps its results in the store from now on.
+    LinkSaves,
     LinkGivenUp {
         reason: String,
     },

@@ -12,8 +12,8 @@ use contrail_summary::Summary;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Class, EpochInput, Failure, Job, Method, Output, Stage, Stored, TaskError, Work, bundle,
-    job::Direction,
+    Blob, Class, EpochInput, Failure, Job, Method, Output, Saved, Stage, Stored, TaskError, Work,
+    bundle, job::Direction, saved,
 };
 
 /// All that a task can reach.
@@ -25,6 +25,10 @@ pub trait Host {
     /// What [`bundle::cut`] gives for the file. It need not be checked.
     fn open_item(&self, file: Stored, index: u32) -> Result<Bytes, TaskError>;
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()>;
+    /// For an output that is among the [objects](Host::objects).
+    fn emit_saved(&self, kind: OutputKind, saved: Saved);
+    /// A larger output becomes a file.
+    fn inline_bytes_max(&self, kind: OutputKind) -> usize;
     /// The recording's linked graphs.
     fn objects(&self) -> &dyn Objects;
     /// A folder among those objects that no other task has been given.
@@ -80,14 +84,25 @@ struct TextWriter<'a> {
     part: Vec<u8>,
 }
 
+type Emit<'a> = &'a dyn Fn(OutputKind, &[u8]) -> Result<(), TaskError>;
+
+/// A bucket holds the items of this many epochs at a time.
+const SHARES_OPENED_AT_ONCE: usize = 16;
+
 /// Panics if the work runs the guest, which needs a recording and so is the caller's to do.
 pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError> {
     let mut text = TextWriter { host, part: Vec::new() };
-    let open_all =
-        |blobs: &[Blob]| blobs.iter().map(|one| open(one, host)).collect::<Result<Vec<_>, _>>();
+    let open_all = |blobs: &[Blob]| open_all(blobs, host);
+    let emit = |kind: OutputKind, bytes: &[u8]| {
+        match work.saves() && bytes.len() > host.inline_bytes_max(kind) {
+            true => host.emit_saved(kind, Saved::write(bytes, host.objects())?),
+            false => host.emit(kind, bytes)?,
+        }
+        Ok(())
+    };
     match work {
         Work::Replay { .. } | Work::Inspect { .. } => unreachable!("the caller runs the guest"),
-        Work::Epochs { stage: Stage::Speculate(pass), epochs, carried: Some(earlier) } => {
+        Work::Epochs { stage: Stage::Speculate(pass), epochs, carried: Some(earlier), .. } => {
             let context = pass_context(job, *pass, host);
             let mut guess = stages::Guess::new(context, &open(earlier, host)?)?;
             for (step, epoch) in epochs.iter().enumerate() {
@@ -98,11 +113,16 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
                 }
             }
         }
-        Work::Epochs { stage, epochs, carried: Some(carried) } => {
-            scan(job, *stage, epochs, &open(carried, host)?, host)?;
+        Work::Epochs { stage, epochs, carried: Some(carried), .. } => {
+            scan(job, *stage, epochs, &open(carried, host)?, &emit, host)?;
         }
-        Work::Epochs { stage, epochs, carried: None } => {
-            epochs.iter().try_for_each(|epoch| map(job, *stage, epoch, &mut text, host))?;
+        Work::Epochs { stage, epochs, carried: None, .. } => {
+            epochs
+                .iter()
+                .try_for_each(|epoch| map(job, *stage, epoch, (&emit, &mut text), host))?;
+        }
+        Work::Save { files } => {
+            files.iter().try_for_each(|file| emit(OutputKind::Result, &open(file, host)?))?;
         }
         Work::Merge { sources } => stages::merge(&slices(&open_all(sources)?), &mut text)?,
         Work::Read { part } => {
@@ -124,8 +144,8 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
         }
         Work::WriteBucket { index, references } => {
             let mut bucket = link::BucketWriter::new(link::Layout::default(), *index, job.shards());
-            for share in references {
-                bucket.add(&open(share, host)?)?;
+            for shares in references.chunks(SHARES_OPENED_AT_ONCE) {
+                open_all(shares)?.iter().try_for_each(|share| bucket.add(share))?;
             }
             let note = bucket.finish(&host.fresh_folder(), host.objects())?;
             host.emit(OutputKind::Note, &note)?;
@@ -156,10 +176,10 @@ fn map(
     job: &Job,
     stage: Stage,
     epoch: &EpochInput,
-    text: &mut TextWriter<'_>,
+    (emit, text): (Emit<'_>, &mut TextWriter<'_>),
     host: &dyn Host,
 ) -> Result<(), TaskError> {
-    let inputs = open_inputs(epoch, host)?;
+    let inputs = open_all(&epoch.blobs, host)?;
     let summary = || host.open_summary(epoch.summary.ok_or_else(malformed)?);
     let context = |pass| pass_context(job, pass, host);
     let result = match (stage, &slices(&inputs)[..]) {
@@ -192,7 +212,7 @@ fn map(
         }
         _ => return Err(malformed()),
     };
-    Ok(host.emit(OutputKind::Result, &result)?)
+    emit(OutputKind::Result, &result)
 }
 
 /// A serial stage, across consecutive epochs.
@@ -201,20 +221,21 @@ fn scan(
     stage: Stage,
     epochs: &[EpochInput],
     carried: &[u8],
+    emit: Emit<'_>,
     host: &dyn Host,
 ) -> Result<(), TaskError> {
     type Cross<'a> = &'a mut dyn FnMut(&EpochInput, &[&[u8]]) -> Result<Vec<u8>, TaskError>;
     let cross_all = |cross: Cross<'_>| {
         let mut items = Vec::new();
         for epoch in epochs {
-            let result = cross(epoch, &slices(&open_inputs(epoch, host)?))?;
+            let result = cross(epoch, &slices(&open_all(&epoch.blobs, host)?))?;
             match stage.is_sharded() {
                 true => items.push(result),
-                false => host.emit(OutputKind::Result, &result)?,
+                false => emit(OutputKind::Result, &result)?,
             }
         }
         if stage.is_sharded() {
-            host.emit(OutputKind::Result, &bundle::pack(&items))?;
+            emit(OutputKind::Result, &bundle::pack(&items))?;
         }
         Ok::<_, TaskError>(())
     };
@@ -261,7 +282,7 @@ fn scan(
         }
         _ => return Err(malformed()),
     };
-    Ok(host.emit(OutputKind::Carried { is_empty }, &packed)?)
+    emit(OutputKind::Carried { is_empty }, &packed)
 }
 
 fn pass_context<'a>(job: &'a Job, pass: Pass, host: &'a dyn Host) -> stages::Context<'a> {
@@ -277,11 +298,22 @@ fn open(blob: &Blob, host: &dyn Host) -> Result<Bytes, TaskError> {
         &Blob::Item(file, index) => {
             bundle::check(&host.open_item(file, index)?, index).ok_or(TaskError::Missing(file))
         }
+        &Blob::Saved(saved, item) => Ok(saved::read(&[(saved, item)], host.objects())?.remove(0)),
     }
 }
 
-fn open_inputs(epoch: &EpochInput, host: &dyn Host) -> Result<Vec<Bytes>, TaskError> {
-    epoch.blobs.iter().map(|blob| open(blob, host)).collect()
+/// Those that are in the store are asked for together.
+fn open_all(blobs: &[Blob], host: &dyn Host) -> Result<Vec<Bytes>, TaskError> {
+    let wanted = blobs.iter().filter_map(|blob| match *blob {
+        Blob::Saved(saved, item) => Some((saved, item)),
+        _ => None,
+    });
+    let mut read = saved::read(&Vec::from_iter(wanted), host.objects())?.into_iter();
+    let open = |blob: &Blob| match blob {
+        Blob::Saved(..) => Ok(read.next().expect("each has been read")),
+        _ => open(blob, host),
+    };
+    blobs.iter().map(open).collect()
 }
 
 fn slices(blobs: &[Bytes]) -> Vec<&[u8]> {

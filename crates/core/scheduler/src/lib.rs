@@ -27,6 +27,7 @@ mod outputs;
 mod peer;
 mod planner;
 mod preference;
+mod saved;
 mod task;
 pub mod tuning;
 mod units;
@@ -41,6 +42,7 @@ pub use message::{EpochView, Message, Progress};
 pub use outputs::DueOutputs;
 pub use peer::{Effect, Limits, Member, Peer};
 pub use preference::Preference;
+pub use saved::Saved;
 pub use task::{
     Blob, BlobId, EpochInput, Grant, Output, Phase, Position, Stored, Task, TaskError, TaskId, Work,
 };

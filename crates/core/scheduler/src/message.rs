@@ -100,6 +100,8 @@ pub(crate) struct Orders {
     pub(crate) deletions: Vec<BlobId>,
     /// The version of the worker's list of summaries that the planner has.
     pub(crate) inventory_seen: u64,
+    /// What the planner expects to seal there yet. `None` if later planners should not wait for its room.
+    pub(crate) coming_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,10 +156,7 @@ pub(crate) struct Capacity {
     pub(crate) cores: u32,
     /// The cores that nothing of the planner's best class, or of a better one, wants.
     pub(crate) idle_cores: u32,
-    /// For the series' summaries, those that are there included.
-    pub(crate) summary_bytes: u64,
-    /// One core's share of the room for all summaries.
-    pub(crate) summary_bytes_per_core: u64,
+    pub(crate) room: Room,
     /// The most that one task can reserve.
     pub(crate) task_memory_bytes: u64,
     /// False while the worker cannot read the store.
@@ -166,6 +165,16 @@ pub(crate) struct Capacity {
     pub(crate) is_sick: bool,
     /// The greatest ticket that it has seen. A new job takes one that is greater than all of these.
     pub(crate) last_ticket: u64,
+}
+
+/// A worker's disk for the summaries of one series, those that are there included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Room {
+    pub(crate) bytes: u64,
+    /// One core's share of the room for all series.
+    pub(crate) bytes_per_core: u64,
+    /// If earlier planners are ahead, what will be left once they have sealed what they need.
+    pub(crate) bytes_in_line: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ impl DueOutputs {
                 (kinds_of(*stage, epochs.len()), *stage == Stage::Rows)
             }
             Work::Merge { .. } | Work::Read { .. } | Work::Inspect { .. } => (Vec::new(), true),
+            Work::Save { files } => (vec![OutputKind::Result; files.len()], false),
             Work::WriteBucket { .. } => (vec![OutputKind::Note], false),
             Work::Replay { .. } | Work::Publish { .. } | Work::GiveUp { .. } => (Vec::new(), false),
         };

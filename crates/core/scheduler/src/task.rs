@@ -6,7 +6,7 @@ use bytes::Bytes;
 use contrail_machine::{InstructionCount, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::{ExecutorId, Failure, Job, JobId, NodeId, Stage, bundle};
+use crate::{ExecutorId, Failure, Job, JobId, NodeId, Saved, Stage, bundle};
 
 /// Never reused, by any planner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,7 +38,10 @@ pub enum Work {
     /// Makes one output for each epoch, or text. A serial stage starts from `carried`. So does a
     /// speculation, which makes no output for its first epoch. A sharded stage puts all its outputs
     /// in one bundle. Writing a segment makes two: a note, and a bundle for the buckets.
-    Epochs { stage: Stage, epochs: Vec<EpochInput>, carried: Option<Blob> },
+    /// If it `saves`, what would be a file goes to the store.
+    Epochs { stage: Stage, epochs: Vec<EpochInput>, carried: Option<Blob>, saves: bool },
+    /// Copies a link's files to the store, and makes a result for each.
+    Save { files: Vec<Blob> },
     /// Makes the text of a backward query from the sources of each epoch.
     Merge { sources: Vec<Blob> },
     /// Makes the text of one of the job's parts from the linked graph.
@@ -69,6 +72,8 @@ pub enum Blob {
     Stored(Stored),
     /// One item of a [`bundle`]. It is only ever a task's input.
     Item(Stored, u32),
+    /// It is in the store. As a task's input, it may stand for one item of that.
+    Saved(Saved, Option<u32>),
 }
 
 /// A file on one node's disk.
@@ -153,16 +158,22 @@ impl Work {
     /// Whether it may read or write a graph.
     pub fn uses_graph(&self) -> bool {
         match self {
-            Work::Epochs { stage, .. } => *stage == Stage::WriteSegment,
+            Work::Epochs { stage, saves, .. } => *saves || *stage == Stage::WriteSegment,
             Work::Replay { .. } | Work::Merge { .. } => false,
             _ => true,
         }
+    }
+
+    /// Whether its large outputs go to the store.
+    pub fn saves(&self) -> bool {
+        matches!(self, Work::Epochs { saves: true, .. } | Work::Save { .. })
     }
 
     pub fn name(&self) -> &'static str {
         match self {
             Work::Replay { .. } => "replay",
             Work::Epochs { stage, .. } => stage.name(),
+            Work::Save { .. } => "save",
             Work::Merge { .. } => "merge",
             Work::Read { .. } => "read graph",
             Work::Inspect { .. } => "inspect",
@@ -189,9 +200,9 @@ impl Work {
     pub fn reads(&self) -> impl Iterator<Item = (Stored, Option<u32>)> {
         let (epochs, blobs): (&[EpochInput], [&[Blob]; 2]) = match self {
             Work::Epochs { epochs, carried, .. } => (epochs, [carried.as_slice(), &[]]),
-            Work::Merge { sources: blobs } | Work::WriteBucket { references: blobs, .. } => {
-                (&[], [blobs, &[]])
-            }
+            Work::Merge { sources: blobs }
+            | Work::Save { files: blobs }
+            | Work::WriteBucket { references: blobs, .. } => (&[], [blobs, &[]]),
             Work::Publish { segments, buckets } => (&[], [segments, buckets]),
             Work::Replay { .. }
             | Work::Read { .. }
@@ -201,7 +212,7 @@ impl Work {
         let blobs = blobs.into_iter().flatten().chain(epochs.iter().flat_map(|epoch| &epoch.blobs));
         let summaries = epochs.iter().filter_map(|epoch| Some((epoch.summary?, None)));
         summaries.chain(blobs.filter_map(|blob| match *blob {
-            Blob::Inline(_) => None,
+            Blob::Inline(_) | Blob::Saved(..) => None,
             Blob::Stored(file) => Some((file, None)),
             Blob::Item(file, index) => Some((file, Some(index))),
         }))
@@ -224,6 +235,7 @@ impl Blob {
         match self {
             Blob::Inline(bytes) => bytes.len() as u64,
             Blob::Stored(stored) | Blob::Item(stored, _) => stored.bytes,
+            Blob::Saved(saved, _) => saved.bytes,
         }
     }
 
@@ -233,7 +245,7 @@ impl Blob {
 
     pub fn stored(&self) -> Option<Stored> {
         match self {
-            Blob::Inline(_) => None,
+            Blob::Inline(_) | Blob::Saved(..) => None,
             Blob::Stored(stored) | Blob::Item(stored, _) => Some(*stored),
         }
     }
@@ -247,6 +259,7 @@ impl Blob {
                 item.map_or(Blob::EMPTY, Blob::Inline)
             }
             Blob::Stored(file) | Blob::Item(file, _) => Blob::Item(*file, index),
+            Blob::Saved(saved, _) => Blob::Saved(*saved, Some(index)),
         }
     }
 }

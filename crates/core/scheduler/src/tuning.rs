@@ -113,6 +113,10 @@ pub(crate) const RESERVATION_GROWTH: u64 = 4;
 pub(crate) const IDLE_EXECUTOR_LASTS: u64 = 200;
 /// One part in this many of the room for summaries is shared evenly among the planners.
 pub(crate) const GUARANTEED_ROOM_DIVISOR: u64 = 4;
+/// A wide job loses its place on the disks only once it has sunk by this many levels.
+pub(crate) const LEVELS_SUNK_ON_DISK_MIN: u32 = 3;
+/// A job waits for the room of earlier jobs until it is this old. Then it makes do with what is left.
+pub(crate) const ROOM_AWAITED: u64 = 6000;
 
 // Admission.
 
@@ -215,6 +219,8 @@ pub(crate) const INSTRUCTIONS_PER_SHARD: u64 = 1_000_000_000;
 pub(crate) const SHARDS_MAX: u64 = 64;
 /// More batches let the next stage start sooner, but a shard packs all that it holds after each.
 pub(crate) const BATCHES_PER_SCAN: u64 = 8;
+/// A link that has lost this many workers keeps its results in the store. One loss costs less than that does.
+pub(crate) const LOSSES_BEFORE_SAVING: u32 = 2;
 /// Once one part in this many of the run is pruned, the graph's size is extrapolated from it.
 pub(crate) const LINK_SAMPLE_DIVISOR: u64 = 8;
 /// Linking gives up if that extrapolation passes the budget this many times over.

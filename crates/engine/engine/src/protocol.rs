@@ -8,7 +8,9 @@ use bytes::Bytes;
 use contrail_executor::Frame;
 use contrail_graph::Read;
 use contrail_machine::{InstructionCount, Span};
-use contrail_scheduler::{BlobId, Job, LinkOutcome, OutputKind, Position, Stored, Task, TaskError};
+use contrail_scheduler::{
+    BlobId, Job, LinkOutcome, OutputKind, Position, Saved, Stored, Task, TaskError,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,6 +44,8 @@ pub(crate) enum FromExecutor {
     Verified(BlobId),
     /// The payload is the output.
     Inline(OutputKind),
+    /// The output is among the objects of the graph.
+    Saved(OutputKind, Saved),
     /// The output is in the file that was last created.
     Written {
         content: Content,

@@ -257,7 +257,7 @@ impl Run {
         let Blob::Stored(file) = parts[0].text else {
             let inline = parts.iter().map_while(|part| match &part.text {
                 Blob::Inline(text) => Some(&text[..]),
-                Blob::Stored(_) | Blob::Item(..) => None,
+                Blob::Stored(_) | Blob::Item(..) | Blob::Saved(..) => None,
             });
             return Some(Ok(Bytes::from(inline.collect::<Vec<_>>().concat()).slice(skipped..)));
         };

@@ -359,6 +359,9 @@ impl Session {
                 (self.unsealed).is_some_and(|rest| at.max(rest.start) <= end && end <= rest.end)
             }
             FromExecutor::Inline(kind) => self.due.take(kind) && payload.len() <= INLINE_BYTES_MAX,
+            FromExecutor::Saved(kind, _) => {
+                work.saves() && kind != OutputKind::Note && self.due.take(kind)
+            }
             FromExecutor::Written { content, bytes, .. } => {
                 self.created.written_bytes() == Some(bytes)
                     && TaskFiles::may_have(bytes, self.grant.memory_bytes)
@@ -414,6 +417,7 @@ impl Session {
             }
             FromExecutor::Position(..) | FromExecutor::Done(_) | FromExecutor::Echo => return,
             FromExecutor::Inline(kind) => (kind, Blob::Inline(payload)),
+            FromExecutor::Saved(kind, saved) => (kind, Blob::Saved(saved, None)),
             FromExecutor::Written { content, bytes, hash } => {
                 let Some(file) = self.created.finish(bytes) else { return };
                 match content {

@@ -12,7 +12,7 @@ use contrail_graph::{InMemory, Objects};
 use contrail_machine::{InstructionCount, Memory, Span};
 use contrail_scheduler::{
     Blob, BlobId, Failure, Grant, Helpers, Host, InTurn, LinkOutcome, NodeId, Output, OutputKind,
-    Series, Stored, TaskError, Work, bundle, execute,
+    Saved, Series, Stored, TaskError, Work, bundle, execute,
 };
 use contrail_summary::{Logger, Summary};
 
@@ -46,7 +46,8 @@ pub(crate) struct File {
 /// What a task has made, before any of it is written.
 #[derive(Debug, Default)]
 pub(crate) struct Products {
-    pub(crate) outputs: Vec<(OutputKind, Bytes)>,
+    /// What is inline here may yet become a file.
+    pub(crate) outputs: Vec<(OutputKind, Blob)>,
     pub(crate) link: Option<LinkOutcome>,
 }
 
@@ -54,7 +55,7 @@ struct TaskHost<'a> {
     grant: &'a Grant,
     read: &'a dyn Fn(Stored) -> Option<Bytes>,
     objects: &'a InMemory,
-    part_bytes: usize,
+    sizes: Sizes,
     folder: u64,
     products: RefCell<Products>,
 }
@@ -68,6 +69,12 @@ thread_local! {
 impl Default for Sizes {
     fn default() -> Sizes {
         Sizes { part_bytes: 1 << 18, inline_bytes_max: 64 }
+    }
+}
+
+impl Sizes {
+    fn inline_bytes_max(self, kind: OutputKind) -> usize {
+        if kind == OutputKind::Note { usize::MAX } else { self.inline_bytes_max }
     }
 }
 
@@ -85,7 +92,7 @@ impl Disk {
             return Ok(self.seal(subject, grant.job.series, &[span.start, span.end], 1));
         }
         let products = self.execute(grant, &|file| self.read(file), &InMemory::default(), 0)?;
-        Ok(products.outputs.into_iter().map(|(kind, bytes)| self.write(kind, bytes)).collect())
+        Ok(products.outputs.into_iter().map(|(kind, blob)| self.write(kind, blob)).collect())
     }
 
     pub(crate) fn read(&self, file: Stored) -> Option<Bytes> {
@@ -144,18 +151,19 @@ impl Disk {
         objects: &InMemory,
         folder: u64,
     ) -> Result<Products, TaskError> {
-        let (part_bytes, products) = (self.sizes.part_bytes, RefCell::default());
-        let host = TaskHost { grant, read, objects, part_bytes, folder, products };
+        let (sizes, products) = (self.sizes, RefCell::default());
+        let host = TaskHost { grant, read, objects, sizes, folder, products };
         execute(&grant.job, &grant.task.work, &host).map(|()| host.products.take())
     }
 
-    pub(crate) fn write(&mut self, kind: OutputKind, content: Bytes) -> Output {
-        let bytes = content.len();
-        let blob = match bytes <= self.sizes.inline_bytes_max || kind == OutputKind::Note {
-            true => Blob::Inline(content),
-            false => Blob::Stored(self.insert(content, bytes as u64, None)),
-        };
-        kind.of(blob)
+    pub(crate) fn write(&mut self, kind: OutputKind, blob: Blob) -> Output {
+        kind.of(match blob {
+            Blob::Inline(content) if content.len() > self.sizes.inline_bytes_max(kind) => {
+                let bytes = content.len() as u64;
+                Blob::Stored(self.insert(content, bytes, None))
+            }
+            blob => blob,
+        })
     }
 
     /// For a summary that an earlier process left.
@@ -195,8 +203,19 @@ impl Host for TaskHost<'_> {
     }
 
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()> {
-        self.products.borrow_mut().outputs.push((kind, Bytes::copy_from_slice(bytes)));
+        self.products
+            .borrow_mut()
+            .outputs
+            .push((kind, Blob::Inline(Bytes::copy_from_slice(bytes))));
         Ok(())
+    }
+
+    fn emit_saved(&self, kind: OutputKind, saved: Saved) {
+        self.products.borrow_mut().outputs.push((kind, Blob::Saved(saved, None)));
+    }
+
+    fn inline_bytes_max(&self, kind: OutputKind) -> usize {
+        self.sizes.inline_bytes_max(kind)
     }
 
     fn objects(&self) -> &dyn Objects {
@@ -225,6 +244,6 @@ impl Host for TaskHost<'_> {
     }
 
     fn part_bytes(&self) -> usize {
-        self.part_bytes
+        self.sizes.part_bytes
     }
 }

@@ -217,12 +217,12 @@ fn a_node_that_can_exchange_no_file_is_the_one_that_is_left_out_even_if_it_plans
 }
 
 /// Loses one worker after another, so many in the time that the link takes alone. Its planner is spared.
-fn link_under_steady_losses(seed: u64, losses: u32) -> Tally {
+fn link_under_steady_losses(seed: u64, losses: u32, seals_alike: bool) -> Tally {
     let start = || {
         let (mut cluster, nodes) = cluster(seed, 5, 1);
         (cluster.pace.step, cluster.pace.lease) = (Duration::from_millis(300), Duration::ZERO);
         (cluster.pace.downtime, cluster.sizes) = (Duration::ZERO, SMALL_FILES);
-        cluster.seals_alike = true;
+        cluster.seals_alike = seals_alike;
         let question = question(&Subject::with_checkpoints(&mut cluster.random, 2000, 40), 0);
         let link = cluster.link(nodes[0], &question, u64::MAX);
         let spared = [nodes[0], cluster.planner(link).unwrap()];
@@ -244,14 +244,17 @@ fn link_under_steady_losses(seed: u64, losses: u32) -> Tally {
 
 #[test]
 fn a_link_ends_though_one_worker_after_another_is_lost() {
-    check(12, |seed| link_under_steady_losses(seed, 2));
+    check(12, |seed| link_under_steady_losses(seed, 2, true));
 }
 
 #[test]
 fn it_does_so_even_if_they_are_lost_faster_than_their_work_is_made_again() {
-    open_bug("Q9", "the link has not ended", || {
-        check(12, |seed| link_under_steady_losses(seed, 4));
-    });
+    check(12, |seed| link_under_steady_losses(seed, 4, true));
+}
+
+#[test]
+fn and_even_if_a_lost_epoch_seals_at_other_cuts() {
+    check(12, |seed| link_under_steady_losses(seed, 4, false));
 }
 
 #[test]
@@ -332,7 +335,5 @@ fn cold_queries_that_each_fit_the_disks_do_not_evict_each_others_summaries() {
     let counts =
         |tally: &Tally| (tally.count("queries answered"), tally.count("summaries evicted"));
     assert_eq!(counts(&in_turn), (12, 0));
-    let (answered, evicted) = counts(&at_once);
-    assert_eq!(answered, 12);
-    open_bug("Q20", "were evicted", || assert_eq!(evicted, 0, "summaries were evicted"));
+    assert_eq!(counts(&at_once), (12, 0));
 }

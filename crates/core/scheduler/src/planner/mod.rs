@@ -9,6 +9,7 @@ mod cutter;
 mod dataflow;
 mod placement;
 mod reports;
+mod room;
 mod status;
 mod tiling;
 mod transfers;
@@ -79,6 +80,11 @@ struct JobEntry {
     floor: Class,
     level: u32,
     is_cold: bool,
+    /// The instructions that it wants and that have no summary.
+    unsealed: u64,
+    added_at: Tick,
+    /// When its client last had no text to take.
+    read_at: Tick,
     /// Its stages may run, so it holds their files from now on.
     has_begun: bool,
     /// It is the first wide job here, needs no replay, and has had few `pass_ticks`.
@@ -192,6 +198,9 @@ impl Planner {
             ticket: 0,
             level: 0,
             is_cold: false,
+            unsealed: 0,
+            added_at: context.now,
+            read_at: context.now,
             has_begun: false,
             is_light: false,
             pass_ticks: 0,
@@ -288,6 +297,9 @@ impl Planner {
                 (job.must_plan, job.progress) = (true, None);
             }
             job.pass_ticks += job.dataflow.task_count() as u64;
+            if job.answer.0.is_none() {
+                job.read_at = now;
+            }
         }
         self.workers.notify_all();
         (self.must_place, self.must_balance) = (true, true);
@@ -338,6 +350,7 @@ impl Planner {
         }
         self.record_events(context);
         self.choose_light_job();
+        self.claim_room(context);
         let jobs = &self.jobs;
         let jobs_for =
             |worker| jobs.iter().filter_map(|(&id, job)| job.order_for(id, worker)).collect();
@@ -502,7 +515,7 @@ impl Planner {
         let floor = job.floor.max(class_if(has_costly_passes || (is_index && unsealed > 0)));
         let by_pace = if unsealed > 0 { class_if(factor > BULK_COST_FACTOR) } else { job.class };
         let class = floor.max(by_pace);
-        job.floor = floor;
+        (job.floor, job.unsealed) = (floor, unsealed);
         if class != job.class && job.phase == JobPhase::Running {
             self.workers.events.push((id, Event::Reclassified { class }));
         }

@@ -1,27 +1,26 @@
 //! Where and when epochs are replayed.
 //!
 //! All jobs' wants are put in one list, the soonest needed first. Workers with free cores take
-//! neighbouring epochs from the head of that list, as far as their disks have room. To make room, the
-//! summary that is needed last is evicted, but never for an epoch that is needed later still. So a
-//! run whose summaries do not fit is replayed just ahead of the pass, with no mode of its own.
+//! neighbouring epochs from the head of that list, as far as their disks have room.
 
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 
-use contrail_machine::{InstructionCount, Span};
+use contrail_machine::Span;
 
 use super::{
     Move, Planner,
     cutter::Cutter,
+    room::{Rank, Ranks, UNWANTED},
     tiling::{Tile, TileState},
     workers::Assignment,
 };
 use crate::{
-    Blob, Class, Event, JobId, Layout, Method, NodeId, Stored, Task, Work,
+    Class, Event, JobId, Layout, Method, NodeId, Task, Work,
     job::Direction,
     peer::Context,
     tuning::{
         EPOCH_INSTRUCTIONS_MAX, EPOCHS_PER_LOST_EPOCH_MAX, FOLLOWED_BLOCK_INSTRUCTIONS,
-        PLANNED_EPOCHS_MAX, RESERVATION_MIN, SUMMARY_SIZE_MARGIN,
+        PLANNED_EPOCHS_MAX, RESERVATION_MIN,
     },
 };
 
@@ -38,24 +37,14 @@ struct Want {
     is_blocking: bool,
 }
 
-/// For each wanted summary, by its start.
-type Ranks = BTreeMap<InstructionCount, Rank>;
-
-#[derive(Clone, Copy, Debug)]
-struct Rank {
-    /// Its place in the list, or zero if it is the first that some job needs.
-    place: usize,
-    /// A job can use it without waiting for any replay, so it is not evicted for one.
-    is_usable_now: bool,
-}
-
 impl Planner {
     pub(super) fn place(&mut self, context: &mut Context) {
         let jobs = self.jobs_in_order();
         jobs.iter().for_each(|&job| self.plan_gaps(job, context));
         let (mut planned, ranks) = self.rank_wants(&jobs);
         for worker in self.workers.live().map(|(id, _)| id).collect::<Vec<_>>() {
-            self.make_room(worker, 0, usize::MAX - 1, &ranks);
+            let room = [self.workers.views[&worker].capacity.room.bytes, self.disk_share(worker)];
+            self.make_room((worker, room), 0, UNWANTED - 1, &ranks);
             self.yield_room(worker, &ranks, context);
         }
         while let Some(tier) = planned.front().map(|want| want.tier) {
@@ -202,6 +191,8 @@ impl Planner {
                 .map(|one| (one, usize::MAX))
                 .collect(),
         };
+        let roomy = self.workers_with_room(queue.iter().map(|want| want.span), ranks, context);
+        candidates.retain(|(worker, _)| roomy.as_ref().is_none_or(|roomy| roomy.contains(worker)));
         if self.jobs[&job].job.method == Method::Follow && !candidates.is_empty() {
             // One epoch at a time would always go to the first worker, and fill only its disk.
             let turn = span.start.0 / FOLLOWED_BLOCK_INSTRUCTIONS % candidates.len() as u64;
@@ -222,7 +213,7 @@ impl Planner {
             let count = if queue.len() >= 2 * cores { worker_cores } else { share };
             offered -= free;
             for _ in 0..count {
-                if !self.assign_replay(worker, queue, ranks, context) {
+                if !self.assign_replay(worker, queue, (ranks, roomy.is_some()), context) {
                     break;
                 }
             }
@@ -249,12 +240,15 @@ impl Planner {
         &mut self,
         worker: NodeId,
         queue: &mut VecDeque<Want>,
-        ranks: &Ranks,
+        (ranks, has_room_elsewhere): (&Ranks, bool),
         context: &mut Context,
     ) -> bool {
-        let share = self.disk_share(worker);
+        let Some(head) = queue.front() else { return false };
+        let in_line = self.room_in_line(worker, head.job, context);
+        let room @ [_, share] = in_line
+            .unwrap_or([self.workers.views[&worker].capacity.room.bytes, self.disk_share(worker)]);
         self.join_head(queue, share, context);
-        let Some(want) = queue.front_mut() else { return false };
+        let want = &mut queue[0];
         let pieces = self.expected_bytes(want.span, share).div_ceil(share);
         let shortest = self.shortest_epoch(want.span, context);
         let len = want.span.len().div_ceil(pieces.max(1)).max(shortest).min(want.span.len());
@@ -266,9 +260,17 @@ impl Planner {
             Direction::Backward => (Span::new(end.0 - len, end.0), Span::new(start.0, end.0 - len)),
         };
         let bytes = self.expected_bytes(span, share);
-        // An evicted summary is soon wanted itself. If it could evict the next, all would be replayed twice.
-        let kept_rank = if want.is_blocking { want.rank } else { 2 * want.rank };
-        if !self.make_room(worker, bytes, kept_rank, ranks) && !want.is_blocking {
+        let may_wait = has_room_elsewhere
+            || in_line.is_some()
+            || context.now < self.workers.views[&worker].awaits_room_until;
+        let kept_rank = match may_wait {
+            true => UNWANTED - 1,
+            false if want.is_blocking => want.rank,
+            // An evicted summary is soon wanted itself. If it could evict the next, all would be replayed twice.
+            false => 2 * want.rank,
+        };
+        let may_overfill = want.is_blocking && !may_wait;
+        if !self.make_room((worker, room), bytes, kept_rank, ranks) && !may_overfill {
             return false;
         }
         let mut cuts: Vec<_> = self.cuts_within(span).collect();
@@ -287,7 +289,7 @@ impl Planner {
     }
 
     /// An epoch must be worth the plain replay that leads up to it.
-    fn shortest_epoch(&self, span: Span, context: &Context) -> u64 {
+    pub(super) fn shortest_epoch(&self, span: Span, context: &Context) -> u64 {
         let shortest = Cutter::new(span, &self.layout).shortest() as f64;
         (shortest / self.cost_factor(context).max(1.0)) as u64
     }
@@ -312,91 +314,6 @@ impl Planner {
             queue.remove(1);
             queue[0].span = span;
         }
-    }
-
-    /// What one replay may write. A planner that has little room uses fewer cores, and not shorter
-    /// epochs, but only once it knows how much room they take.
-    fn disk_share(&self, worker: NodeId) -> u64 {
-        let capacity = self.workers.views[&worker].capacity;
-        let cores = u64::from(capacity.cores.max(1));
-        let replays = match self.sealed[1] {
-            0 => cores,
-            _ => capacity.summary_bytes / capacity.summary_bytes_per_core.max(1),
-        };
-        (capacity.summary_bytes / replays.clamp(1, cores)).max(1)
-    }
-
-    /// Before anything is sealed, a replay is only known to stop at its `share` of the disk.
-    fn expected_bytes(&self, span: Span, share: u64) -> u64 {
-        let [bytes, instructions] = self.sealed.map(|sum| sum as f64);
-        match self.sealed[1] {
-            0 => share,
-            _ => (bytes / instructions * span.len() as f64 * SUMMARY_SIZE_MARGIN) as u64,
-        }
-    }
-
-    /// Evicts summaries that rank after `rank` until `bytes` more fit, if that can be done at all.
-    fn make_room(&mut self, worker: NodeId, bytes: u64, rank: usize, ranks: &Ranks) -> bool {
-        let (view, share) = (&self.workers.views[&worker], self.disk_share(worker));
-        let replays = self.workers.assignments_at(worker).filter_map(|one| one.replay.as_ref());
-        let coming = replays.map(|replay| self.expected_bytes(replay.span, share).min(share));
-        let held = view.inventory.values().map(|(_, file)| file.bytes).chain(coming);
-        let mut excess =
-            held.fold(bytes, u64::saturating_add).saturating_sub(view.capacity.summary_bytes);
-        if excess == 0 {
-            return true;
-        }
-        let rank_of = |span: Span, file| {
-            let rank = ranks.get(&span.start).filter(|_| self.tiling.summary(span) == Some(file));
-            rank.map_or(usize::MAX, |rank| if rank.is_usable_now { 0 } else { rank.place })
-        };
-        let files = view.inventory.values().map(|&(span, file)| (rank_of(span, file), span, file));
-        let mut victims: Vec<_> = files.filter(|victim| victim.0 > rank).collect();
-        victims.sort_by_key(|victim| std::cmp::Reverse(victim.0));
-        let is_enough = victims.iter().map(|victim| victim.2.bytes).sum::<u64>() >= excess;
-        for (rank, span, file) in victims {
-            if excess == 0 || (!is_enough && rank != usize::MAX && bytes <= share) {
-                break;
-            }
-            excess = excess.saturating_sub(file.bytes);
-            self.evict(span, file);
-        }
-        excess == 0
-    }
-
-    /// A worker offers less room when a planner with a better claim needs it. The summaries that are
-    /// needed last then go, wanted or not. A replay may pass its share a little, which is let be; a link's by less.
-    fn yield_room(&mut self, worker: NodeId, ranks: &Ranks, context: &Context) {
-        let view = &self.workers.views[&worker];
-        let has_query = self.jobs.values().any(|job| job.class != Class::Background);
-        let slack = self.disk_share(worker) / if has_query { 2 } else { 4 };
-        let room = view.capacity.summary_bytes.saturating_add(slack);
-        let mut held =
-            view.inventory.values().map(|(_, file)| file.bytes).fold(0, u64::saturating_add);
-        if held <= room {
-            return;
-        }
-        let place = |span: Span| ranks.get(&span.start).map_or(usize::MAX, |rank| rank.place);
-        // One that is needed next stays, unless it alone passes the room and could be made again in parts.
-        let may_go = |&(span, file): &(Span, Stored)| {
-            place(span) > 0
-                || (file.bytes > room && span.len() > 2 * self.shortest_epoch(span, context))
-        };
-        let mut victims: Vec<_> = view.inventory.values().copied().filter(may_go).collect();
-        victims.sort_by_key(|victim| place(victim.0));
-        while let Some((span, file)) = victims.pop().filter(|_| held > room) {
-            held = held.saturating_sub(file.bytes);
-            self.evict(span, file);
-        }
-    }
-
-    pub(super) fn evict(&mut self, span: Span, file: Stored) {
-        if self.tiling.summary(span) == Some(file) {
-            self.tiling.remove(span);
-        }
-        self.workers.delete(&Blob::Stored(file));
-        let room_bytes = self.workers.views[&file.node].capacity.summary_bytes;
-        self.note(span, Event::Evicted { room_bytes, worker: file.node, span });
     }
 }
 

@@ -37,7 +37,7 @@ impl Planner {
             // It answers orders from before it was lost, and leaves out what was forgotten then.
             return;
         }
-        self.must_place |= std::mem::replace(&mut view.capacity, capacity) != capacity;
+        self.must_place |= view.set_capacity(capacity, context.now);
         view.jobs = jobs.into_iter().collect();
         view.rejected.retain(|id| tasks.iter().any(|task| task.id == *id));
         let is_deleting = |id: &_| view.deletions.contains_key(id);
@@ -85,7 +85,7 @@ impl Planner {
         }
         let replays = tasks.iter().filter_map(|task| task.replay);
         let first_attempts = replays.filter(|replay| !self.was_stolen(replay.unsealed()));
-        let mut paces: Vec<f64> = first_attempts.filter_map(|replay| replay.pace).collect();
+        let paces: Vec<f64> = first_attempts.filter_map(|replay| replay.pace).collect();
         let is_foreign = |task: &TaskReport| {
             task.outcome.is_none()
                 && !capacity.is_sick
@@ -100,11 +100,7 @@ impl Planner {
                 self.fail_job(id, Failure::Superseded, false);
             }
         }
-        paces.sort_by(f64::total_cmp);
-        let view = self.workers.view(from);
-        if paces.len() >= view.replays_max.max(1) {
-            (view.pace, view.replays_max) = (Some(paces[(paces.len() - 1) / 2]), paces.len());
-        }
+        self.workers.view(from).note_paces(paces);
     }
 
     /// Counts on nothing that the worker has or does.
@@ -113,6 +109,9 @@ impl Planner {
         if view.state == State::Live {
             let reason = reason.to_owned();
             self.note(Span::new(0, u64::MAX), Event::WorkerLost { worker, reason });
+            for job in self.jobs.values_mut() {
+                job.dataflow.count_loss(worker, &mut self.workers);
+            }
         }
         self.workers.views[&worker].tasks.clone().into_iter().for_each(|id| self.lose_task(id));
         for span in self.tiling.retain_summaries(worker, |_| false) {

@@ -13,6 +13,7 @@ use crate::{
     Blob, BlobId, Event, JobId, Member, NodeId, Phase, Stored, Task, TaskId, Work,
     message::{Body, Capacity, JobOrder, Orders, ReplayReport, Scope, TaskOrder, TaskReport},
     peer::Context,
+    tuning::CONFIRMATION_LASTS,
     units::Tick,
 };
 
@@ -57,6 +58,10 @@ pub(super) struct View {
     pub(super) inventory: BTreeMap<BlobId, (Span, Stored)>,
     /// Each with the sequence number of the first orders that named it.
     pub(super) deletions: BTreeMap<BlobId, Option<u64>>,
+    /// The planner evicts nothing that it wants there before this, having lately stood in line.
+    pub(super) awaits_room_until: Tick,
+    /// See [`Orders::coming_bytes`].
+    pub(super) coming_bytes: Option<u64>,
     pub(super) must_send: bool,
 }
 
@@ -279,6 +284,7 @@ impl Workers {
                 tasks: is_told_of_tasks.then(|| tasks.collect()),
                 deletions: view.deletions.keys().copied().collect(),
                 inventory_seen: view.inventory_version,
+                coming_bytes: view.coming_bytes,
             };
             let sequence = context.send(worker, Body::Orders(orders));
             view.deletions.values_mut().for_each(|sent| _ = sent.get_or_insert(sequence));
@@ -300,6 +306,25 @@ impl Workers {
             let view = &self.views[&assignment.worker];
             assert!(view.state == State::Live && view.tasks.contains(id), "{id:?} has no worker");
         }
+    }
+}
+
+impl View {
+    /// Takes those of its replays that are first attempts.
+    pub(super) fn note_paces(&mut self, mut paces: Vec<f64>) {
+        paces.sort_by(f64::total_cmp);
+        if paces.len() >= self.replays_max.max(1) {
+            (self.pace, self.replays_max) = (Some(paces[(paces.len() - 1) / 2]), paces.len());
+        }
+    }
+
+    /// Returns whether it has changed.
+    pub(super) fn set_capacity(&mut self, capacity: Capacity, now: Tick) -> bool {
+        if self.capacity.room.bytes_in_line.is_some() && capacity.room.bytes_in_line.is_none() {
+            // The other workers are about to offer more room too.
+            self.awaits_room_until = now.after(CONFIRMATION_LASTS);
+        }
+        std::mem::replace(&mut self.capacity, capacity) != capacity
     }
 }
 

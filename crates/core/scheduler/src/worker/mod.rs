@@ -6,6 +6,7 @@ mod entry;
 mod floor;
 mod health;
 mod pool;
+mod room;
 mod summaries;
 
 use std::{
@@ -15,7 +16,6 @@ use std::{
 };
 
 use contrail_machine::InstructionCount;
-use contrail_query::Policy;
 
 use self::{
     admission::{Gate, Read},
@@ -28,12 +28,10 @@ use self::{
 };
 use crate::{
     Admission, BlobId, Class, Effect, Failure, Job, JobId, Limits, NodeId, Output, Position,
-    Series, Stored, Task, TaskError, TaskId, Work,
-    message::{Body, Capacity, JobOrder, Orders, Report, Scope, TaskOrder},
+    Series, Task, TaskError, TaskId, Work,
+    message::{Body, Capacity, JobOrder, Orders, Report, Room, Scope, TaskOrder},
     peer::Context,
-    tuning::{
-        GUARANTEED_ROOM_DIVISOR, LOOKUPS_PER_CORE, ORPHAN_LASTS, SUSPECT_AFTER, WINDOW_RESETS_AFTER,
-    },
+    tuning::{LOOKUPS_PER_CORE, ORPHAN_LASTS, SUSPECT_AFTER, WINDOW_RESETS_AFTER},
     units::Tick,
 };
 
@@ -85,6 +83,8 @@ struct Session {
     /// Other planners' replays that have stood in for one that it ordered.
     offered: BTreeSet<TaskId>,
     inventory_seen: u64,
+    /// See [`Orders::coming_bytes`].
+    coming_bytes: Option<u64>,
     /// The summaries that it has given up. Another planner of the series may still need them.
     evicted: BTreeSet<BlobId>,
     must_report: bool,
@@ -96,6 +96,7 @@ struct Claim {
     job: Arc<Job>,
     class: Class,
     tier: (Class, u32),
+    tier_on_disk: (Class, u32),
     is_cold: bool,
     is_admitted: bool,
     arrival: Arrival,
@@ -156,6 +157,7 @@ impl Worker {
         }
         (session.heard_at, session.last_orders) = (context.now, sequence);
         (session.inventory_seen, session.must_report) = (orders.inventory_seen, true);
+        session.coming_bytes = orders.coming_bytes;
         let is_over = |id: &JobId, _: &mut Claim| orders.jobs.iter().all(|order| order.id != *id);
         for (job, claim) in Vec::from_iter(session.jobs.extract_if(.., is_over)) {
             self.end_job(job, &claim, context);
@@ -284,7 +286,7 @@ impl Worker {
         let due = self.sessions.iter().filter(|(_, session)| session.must_report);
         for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.session(id).must_report = false;
-            let report = self.report(id);
+            let report = self.report(id, context.now);
             context.send(id.0, Body::Report(report));
         }
     }
@@ -338,6 +340,7 @@ impl Worker {
         if let Some(claim) = self.session(session).jobs.get_mut(&id) {
             let has_sunk = claim.class == Class::Lookup && class != Class::Lookup;
             (claim.class, claim.tier, claim.is_cold) = (class, tier, is_cold);
+            claim.tier_on_disk = room::tier_on_disk(claim.tier_on_disk, (class, tier.1));
             claim.is_admitted |= admission == Admission::Granted;
             if let Some(read) = Read::of(id, &claim.job, context).filter(|_| has_sunk) {
                 self.gates[Class::Lookup as usize].note_cost(read, true);
@@ -347,7 +350,16 @@ impl Worker {
             let earlier = self.sessions.values().find_map(|other| other.jobs.get(&id));
             let (arrival, turn) =
                 earlier.map_or(((ticket, id), ticket), |one| (one.arrival, one.turn));
-            let mut claim = Claim { job, class, tier, is_cold, is_admitted: true, arrival, turn };
+            let mut claim = Claim {
+                job,
+                class,
+                tier,
+                tier_on_disk: (class, tier.1),
+                is_cold,
+                is_admitted: true,
+                arrival,
+                turn,
+            };
             claim.is_admitted = admission == Admission::Granted || self.admits(id, &claim, context);
             self.session(session).jobs.insert(id, claim);
         }
@@ -428,7 +440,7 @@ impl Worker {
         self.has_changed = true;
     }
 
-    fn report(&self, id: SessionId) -> Report {
+    fn report(&self, id: SessionId, now: Tick) -> Report {
         let (session, scope) = (&self.sessions[&id], id.1);
         let tasks = self.tasks.iter().filter_map(|(&id, entry)| match session.tasks.get(&id) {
             Some(order) => Some(entry.report(id, order.outputs_seen)),
@@ -438,7 +450,7 @@ impl Worker {
                 (is_live && is_shared).then(|| entry.report(id, 0))
             }
         });
-        let (inventory, summary_bytes) = match scope {
+        let (inventory, room) = match scope {
             Scope::Series(series) => {
                 let version = self.summaries.version(series);
                 let kept = self
@@ -447,18 +459,17 @@ impl Worker {
                     .filter(|(_, file)| !session.evicted.contains(&file.id));
                 (
                     (version != session.inventory_seen).then(|| (version, kept.collect())),
-                    self.room_for(id, series),
+                    self.room_for(id, series, now),
                 )
             }
-            Scope::Job(_) => (None, 0),
+            Scope::Job(_) => (None, Room::default()),
         };
         let cores = self.limits.cores;
         let cold = session.jobs.values().filter(|claim| claim.is_cold).map(|claim| claim.class);
         let capacity = Capacity {
             cores,
             idle_cores: self.idle_cores(cold.min().unwrap_or(Class::Background), cores),
-            summary_bytes,
-            summary_bytes_per_core: self.summaries.room_bytes / u64::from(cores),
+            room,
             task_memory_bytes: self.pool.task_bytes_max(),
             reaches_store: self.reaches_store,
             is_sick: self.health.is_sick(),
@@ -484,37 +495,6 @@ impl Worker {
             same_query.any(|(_, other)| other.job.attempt > claim.job.attempt)
         };
         session.jobs.iter().filter(is_superseded).map(|(id, _)| *id).collect()
-    }
-
-    /// The disk goes by the same order as the cores, but every planner is sure of a part.
-    fn room_for(&self, id: SessionId, series: Series) -> u64 {
-        let rank = |id: SessionId| {
-            // A cheap question must not put all the summaries of its series first, least of all under `index`.
-            let is_index = matches!(id.1, Scope::Series(series) if series.policy == Policy::Index);
-            let best = if is_index { Class::Bulk } else { Class::Interactive };
-            let claims = self.sessions[&id].jobs.values();
-            let claims = claims.map(|claim| (claim.class.max(best), claim.tier.1, claim.arrival));
-            (claims.len() == 0, claims.min(), id)
-        };
-        let (own, mut room) = (&self.sessions[&id], self.summaries.room_bytes);
-        let guaranteed = room / (GUARANTEED_ROOM_DIVISOR * self.series_in_use().len() as u64);
-        let mut others: Vec<_> = self.sessions.keys().map(|&other| rank(other)).collect();
-        others.sort();
-        // After a fault one series can have several planners, and its files must count only once.
-        let mut counted = BTreeSet::new();
-        for other_rank @ (.., other_id) in others.into_iter().filter(|other| other.2 != id) {
-            let Scope::Series(other_series) = other_id.1 else { continue };
-            let is_theirs = |file: &Stored| {
-                !self.sessions[&other_id].evicted.contains(&file.id)
-                    && (!self.summaries.contains(series, file.id) || own.evicted.contains(&file.id))
-                    && counted.insert(file.id)
-            };
-            let files = self.summaries.of(other_series).map(|(_, file)| file);
-            let held: u64 = files.filter(is_theirs).map(|file| file.bytes).sum();
-            let is_ahead = other_rank < rank(id);
-            room = room.saturating_sub(if is_ahead { held } else { held.min(guaranteed) });
-        }
-        room.max(guaranteed)
     }
 
     /// Deletes the files whose planner has dropped their job, or is silent while another has their query.

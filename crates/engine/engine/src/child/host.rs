@@ -11,7 +11,7 @@ use contrail_executor::{is_resident, map};
 use contrail_graph::{Objects, Read};
 use contrail_passes::Threads;
 use contrail_scheduler::{
-    Failure, Helpers, Host, InTurn, LinkOutcome, OutputKind, Stored, TaskError, bundle,
+    Failure, Helpers, Host, InTurn, LinkOutcome, OutputKind, Saved, Stored, TaskError, bundle,
     tuning::RESERVATION_MIN,
 };
 use contrail_summary::Summary;
@@ -120,16 +120,23 @@ impl Host for TaskHost<'_> {
     }
 
     fn emit(&self, kind: OutputKind, bytes: &[u8]) -> io::Result<()> {
-        let inline_bytes_max = match kind {
-            OutputKind::Result => INLINE_RESULT_BYTES_MAX,
-            OutputKind::Note => usize::MAX,
-            OutputKind::Carried { .. } | OutputKind::Text => INLINE_OTHER_BYTES_MAX,
-        };
-        if bytes.len() <= inline_bytes_max {
+        if bytes.len() <= self.inline_bytes_max(kind) {
             self.front.tell(&FromExecutor::Inline(kind), bytes);
             return Ok(());
         }
         self.write_file(Content::Other(kind), |file| file.write_all(bytes)).map(drop)
+    }
+
+    fn emit_saved(&self, kind: OutputKind, saved: Saved) {
+        self.front.tell(&FromExecutor::Saved(kind, saved), &[]);
+    }
+
+    fn inline_bytes_max(&self, kind: OutputKind) -> usize {
+        match kind {
+            OutputKind::Result => INLINE_RESULT_BYTES_MAX,
+            OutputKind::Note => usize::MAX,
+            OutputKind::Carried { .. } | OutputKind::Text => INLINE_OTHER_BYTES_MAX,
+        }
     }
 
     fn objects(&self) -> &dyn Objects {

@@ -184,6 +184,7 @@ impl Cluster {
                     Blob::Stored(file) | Blob::Item(file, _) => {
                         self.fetch(node, *file, Duration::ZERO)
                     }
+                    Blob::Saved(..) => panic!("limit: text is saved"),
                 };
                 self.schedule(wait, node, Event::Fetched(job, parts[0].clone(), text));
             }

@@ -519,6 +519,7 @@ fn decision_name(event: &contrail_scheduler::Event) -> &'static str {
         Evicted { .. } => "summaries evicted",
         Preempted { .. } => "tasks preempted",
         WorkerLost { .. } => "workers lost",
+        LinkSaves => "links that saved their results",
         PassEnded { .. } => "passes that ended early",
         Reclassified { .. } => "jobs demoted",
         _ => "other decisions",

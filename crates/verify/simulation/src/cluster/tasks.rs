@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use contrail_machine::InstructionCount;
 use contrail_scheduler::{
-    BlobId, DueOutputs, Failure, Grant, NodeId, OutputKind, Position, Stored, TaskError, TaskId,
-    tuning::PROBE_LASTS,
+    Blob, BlobId, DueOutputs, Failure, Grant, NodeId, OutputKind, Position, Stored, TaskError,
+    TaskId, tuning::PROBE_LASTS,
 };
 use rand::{Rng, seq::IndexedRandom};
 
@@ -35,7 +35,7 @@ pub(super) enum State {
     /// With its copies of other nodes' files.
     Computing(BTreeMap<(NodeId, BlobId), Bytes>),
     /// It emits these one at a time, and can be suspended or killed in between.
-    Emitting(VecDeque<(OutputKind, Bytes)>),
+    Emitting(VecDeque<(OutputKind, Blob)>),
     Ending(Result<(), TaskError>),
     /// It is about to fill its reservation, or has and waits for more.
     Outgrowing,
@@ -210,11 +210,11 @@ impl Cluster {
             }
             State::Computing(copies) => self.compute(id, &grant, &copies),
             State::Emitting(mut rest) => match rest.pop_front() {
-                Some((kind, bytes)) => {
+                Some((kind, blob)) => {
                     if matches!(kind, OutputKind::Text) {
                         next = self.pace.write;
                     }
-                    outputs.push(self.node(id).disk.write(kind, bytes));
+                    outputs.push(self.node(id).disk.write(kind, blob));
                     State::Emitting(rest)
                 }
                 None => State::Ending(Ok(())),

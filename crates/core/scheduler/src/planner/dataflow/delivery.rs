@@ -43,6 +43,7 @@ impl Dataflow {
             (self.delivery.section_offset, self.delivery.taken_bytes) = (offset, 0);
             match target {
                 Target::Final(_) => self.delivery.finals += 1,
+                Target::Copies => unreachable!("it is no section"),
                 Target::Stage(_, span) | Target::Shard(_, span, _) => {
                     let index = self.cells_in(span).start;
                     self.cells[index].is_delivered = true;

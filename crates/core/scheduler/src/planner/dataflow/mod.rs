@@ -8,6 +8,7 @@
 mod delivery;
 mod outcomes;
 mod planning;
+mod saving;
 mod shards;
 mod speculation;
 
@@ -49,6 +50,9 @@ pub(super) struct Dataflow {
     pub(super) wants: Vec<(Span, Direction)>,
     delivery: Delivery,
     speculation: speculation::Speculation,
+    saving: saving::Saving,
+    /// The files that each task is copying to the store.
+    copies: BTreeMap<TaskId, Vec<Stored>>,
     /// For each stage and then for the final steps, what is known of the memory that a task needs.
     appetites: Vec<Appetite>,
     /// For the work of a stage at a cut and a shard, or a final step: its failures, and how often a
@@ -85,6 +89,8 @@ enum Target {
     /// One shard of a sharded stage's batch.
     Shard(usize, Span, usize),
     Final(usize),
+    /// None: it copies files to the store.
+    Copies,
 }
 
 impl Dataflow {
@@ -111,6 +117,8 @@ impl Dataflow {
             wants: Vec::new(),
             delivery: Delivery::default(),
             speculation: Default::default(),
+            saving: Default::default(),
+            copies: BTreeMap::new(),
             appetites: vec![Appetite::default(); stages.len() + 1],
             failures: BTreeMap::new(),
         }
@@ -231,6 +239,7 @@ impl Dataflow {
 
     fn slots_of(&mut self, target: Target) -> Vec<&mut Slot> {
         match target {
+            Target::Copies => Vec::new(),
             Target::Final(index) => vec![&mut self.finals[index]],
             Target::Shard(stage, span, shard) => vec![&mut self.batch(stage, span).shards[shard]],
             Target::Stage(stage, span) => {
@@ -248,6 +257,7 @@ impl Dataflow {
     /// Erases whatever an unfinished task has put in its slots.
     pub(super) fn forget_task(&mut self, task: TaskId, workers: &mut Workers) {
         let target = self.tasks.remove(&task).expect("it is this job's");
+        self.copies.remove(&task);
         for slot in self.slots_of(target) {
             std::mem::take(slot).blobs.iter().for_each(|blob| workers.delete(blob));
         }

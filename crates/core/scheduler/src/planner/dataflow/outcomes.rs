@@ -30,6 +30,10 @@ impl Dataflow {
         workers: &mut Workers,
     ) -> Result<(), Failure> {
         let target = self.tasks.remove(&task).expect("it is this job's");
+        if let Target::Copies = target {
+            self.take_copies(task, outputs);
+            return Ok(());
+        }
         let carried = outputs.pop_if(|output| matches!(output, Output::Carried { .. }));
         let kind = self.stages.get(self.column(target)).copied();
         let mut slots = self.slots_of(target);
@@ -86,6 +90,7 @@ impl Dataflow {
                 self.speculation.pause();
                 return Ok(());
             }
+            _ if matches!(target, Target::Copies) => return Ok(()),
             TaskError::Preempted | TaskError::Unreachable(_) => return Ok(()),
             TaskError::OutOfMemory if !self.appetites[column].learn(memory, workers) => {
                 return Ok(());
@@ -104,6 +109,7 @@ impl Dataflow {
             Target::Stage(stage, span) => (self.stages[stage].direction().entry(span).0, 0),
             Target::Shard(_, span, shard) => (span.start.0, shard),
             Target::Final(index) => (0, index),
+            Target::Copies => (0, 0),
         };
         let (attempts, missing_files) = self.failures.entry((column, cut, index)).or_default();
         match error {

@@ -66,6 +66,7 @@ impl Dataflow {
     ) {
         let needs = self.refresh(tiling, workers);
         self.skip_empty_sections();
+        self.start_copies(workers, context);
         let unread_max = context.limits.unread_text_bytes.saturating_mul(workers.cores(context));
         let may_write_ahead = self.unread_bytes() < unread_max;
         let (done, mut busy) = (self.stages_where(Dataflow::is_done), BTreeSet::new());
@@ -276,7 +277,8 @@ impl Dataflow {
         let is_urgent = kind.is_serial()
             || kind.feeds_scan()
             || kind == Stage::Rows && self.is_next_section(first);
-        let home_now = self.home(first, stage).map(|node| (node, kind == Stage::WriteSegment));
+        let home_now =
+            self.home(first, stage).map(|node| (node, self.saves() || kind == Stage::WriteSegment));
         if !is_urgent && busy.contains(&home_now) {
             return;
         }
@@ -288,6 +290,8 @@ impl Dataflow {
         let mut epochs = vec![self.input(first, stage)];
         // Short epochs share a task, while that leaves each core several. Text belongs to one cell.
         let instructions_max = match kind {
+            // Else a lost epoch would have the chain cross finished ones again, whose summaries may be gone.
+            Stage::MarkTransfers if self.saves() => 0,
             _ if kind.is_serial() => u64::MAX,
             Stage::Launch(_)
             | Stage::Prune
@@ -307,7 +311,7 @@ impl Dataflow {
             }
             epochs.push(self.input(index, stage));
         }
-        let work = Work::Epochs { stage: kind, epochs, carried };
+        let work = Work::Epochs { stage: kind, epochs, carried, saves: self.saves() };
         let span = work.span().expect("it has an epoch");
         let rank = match kind {
             _ if kind.is_serial() => 0,
@@ -420,7 +424,7 @@ impl Dataflow {
         (worker, rank): (NodeId, u64),
         workers: &mut Workers,
         context: &mut Context,
-    ) {
+    ) -> TaskId {
         let mut memory_bytes_min = self.appetites[self.column(target)].bytes_min;
         if let Work::Inspect { .. } = work {
             let guest_bytes = self.job.layout.guest_bytes.saturating_add(RESERVATION_MIN);
@@ -433,13 +437,14 @@ impl Dataflow {
         for slot in self.slots_of(target) {
             *slot = Slot { task: Some(id), ..Slot::default() };
         }
+        id
     }
 
     /// The target's stage, or one past the last for a final step.
     pub(super) fn column(&self, target: Target) -> usize {
         match target {
             Target::Stage(stage, _) | Target::Shard(stage, ..) => stage,
-            Target::Final(_) => self.stages.len(),
+            Target::Final(_) | Target::Copies => self.stages.len(),
         }
     }
 }

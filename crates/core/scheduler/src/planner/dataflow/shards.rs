@@ -72,7 +72,8 @@ impl Dataflow {
             for shard in 0..self.job.shards() {
                 let Some(work) = self.shard_work(stage, index, shard) else { continue };
                 let Work::Epochs { carried, .. } = &work else { unreachable!("it is a scan") };
-                let home = carried.as_ref().and_then(Blob::stored).map(|file| (file.node, false));
+                let home =
+                    carried.as_ref().and_then(Blob::stored).map(|file| (file.node, self.saves()));
                 let Some(worker) = self.choose_worker((stage, home), true, workers, context) else {
                     return;
                 };
@@ -214,6 +215,6 @@ impl Dataflow {
             EpochInput { span: cell.span, summary: None, blobs }
         };
         let epochs = (0..cells.len()).map(epoch).collect();
-        Some(Work::Epochs { stage: kind, epochs, carried: Some(carried) })
+        Some(Work::Epochs { stage: kind, epochs, carried: Some(carried), saves: self.saves() })
     }
 }

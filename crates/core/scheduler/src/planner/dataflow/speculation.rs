@@ -136,7 +136,12 @@ impl Dataflow {
                 let [first, last] = [step, end - 1].map(|step| self.cells[index(step)].span);
                 let span =
                     Span { start: first.start.min(last.start), end: first.end.max(last.end) };
-                let work = Work::Epochs { stage: kind, epochs, carried: Some(guess.clone()) };
+                let work = Work::Epochs {
+                    stage: kind,
+                    epochs,
+                    carried: Some(guess.clone()),
+                    saves: false,
+                };
                 let place = (worker, kind.direction().rank(span));
                 self.start(Target::Stage(stage, span), work, place, workers, context);
             }

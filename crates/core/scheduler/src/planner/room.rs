@@ -1,0 +1,190 @@
+//! Keeps a series' summaries within the room that each worker offers.
+//!
+//! To make room, the summary that is needed last is evicted, but never for an epoch that is needed later
+//! still. So a run whose summaries do not fit is replayed just ahead of the pass, with no mode of its own.
+//! A planner that stands in line for a worker's room evicts nothing that it wants, and waits instead.
+
+use std::collections::BTreeMap;
+
+use contrail_machine::{InstructionCount, Span};
+
+use super::{JobPhase, Planner};
+use crate::{
+    Blob, Class, Event, JobId, NodeId, Stored,
+    peer::Context,
+    tuning::{ROOM_AWAITED, STARVED_AFTER, SUMMARY_SIZE_MARGIN},
+};
+
+/// For each wanted summary, by its start.
+pub(super) type Ranks = BTreeMap<InstructionCount, Rank>;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Rank {
+    /// Its place in the list, or zero if it is the first that some job needs.
+    pub(super) place: usize,
+    /// A job can use it without waiting for any replay, so it is not evicted for one.
+    pub(super) is_usable_now: bool,
+}
+
+/// The place of a summary that no job wants.
+pub(super) const UNWANTED: usize = usize::MAX;
+
+impl Planner {
+    /// Works out, for the next orders, what each worker should keep from later planners.
+    pub(super) fn claim_room(&mut self, context: &Context) {
+        let jobs = self.jobs.values().filter(|job| job.phase == JobPhase::Running);
+        // Jobs that wait for their readers end at no pace that another should wait for.
+        let moving = jobs.filter(|job| context.now.since(job.read_at) < STARVED_AFTER);
+        let unsealed = moving.map(|job| job.unsealed).max().filter(|_| self.has_summaries());
+        let replays = self.workers.assignments.values().filter_map(|one| one.replay.as_ref());
+        let placed: u64 = replays.map(|replay| replay.span.len()).sum();
+        // What has no worker yet may all go to one.
+        let unplaced_bytes = unsealed.map(|unsealed| match unsealed.saturating_sub(placed) {
+            0 => 0,
+            unplaced => self.expected_bytes(Span::new(0, unplaced), u64::MAX),
+        });
+        let due = self.workers.live().filter(|(_, view)| view.must_send);
+        for worker in Vec::from_iter(due.map(|(worker, _)| worker)) {
+            let under_way = self.bytes_under_way(worker, self.disk_share(worker));
+            let coming_bytes = unplaced_bytes.map(|bytes| bytes.saturating_add(under_way));
+            self.workers.view(worker).coming_bytes = coming_bytes;
+        }
+    }
+
+    /// If the job waits there for earlier planners: the room that it may fill meanwhile, and one replay's share.
+    pub(super) fn room_in_line(
+        &self,
+        worker: NodeId,
+        job: JobId,
+        context: &Context,
+    ) -> Option<[u64; 2]> {
+        let capacity = self.workers.views[&worker].capacity;
+        let is_patient = context.now.since(self.jobs[&job].added_at) < ROOM_AWAITED;
+        let bytes = capacity.room.bytes_in_line.filter(|_| is_patient)?;
+        let share = match self.sealed[1] {
+            0 => bytes / u64::from(capacity.cores.max(1)),
+            // Room will come, so the epochs are as long as they would be then.
+            _ => capacity.room.bytes_per_core,
+        };
+        Some([bytes, share.max(1)])
+    }
+
+    /// If all of `wanted` fit the disks beside what is wanted there: the workers that have room for the first.
+    /// Then it is better to wait for a core on one of those than to evict anything.
+    pub(super) fn workers_with_room(
+        &self,
+        mut wanted: impl Iterator<Item = Span>,
+        ranks: &Ranks,
+        context: &Context,
+    ) -> Option<Vec<NodeId>> {
+        let first = self.expected_bytes(wanted.next()?, u64::MAX);
+        let all = wanted.map(|span| self.expected_bytes(span, 0)).fold(first, u64::saturating_add);
+        let free_at = |worker: NodeId| {
+            let view = &self.workers.views[&worker];
+            let kept = view.inventory.values().filter(|(span, _)| ranks.contains_key(&span.start));
+            let taken = kept.map(|(_, file)| file.bytes);
+            let taken = taken.chain([self.bytes_under_way(worker, self.disk_share(worker))]);
+            (worker, taken.fold(view.capacity.room.bytes, u64::saturating_sub))
+        };
+        let usable = self.workers.usable(self.replay_appetite, context.now);
+        let roomy = Vec::from_iter(usable.into_iter().map(free_at).filter(|one| one.1 >= first));
+        let fits = roomy.iter().map(|one| one.1).fold(0, u64::saturating_add) >= all;
+        (fits && self.sealed[1] > 0).then(|| roomy.into_iter().map(|one| one.0).collect())
+    }
+
+    /// What one replay may write. A planner that has little room uses fewer cores, and not shorter
+    /// epochs, but only once it knows how much room they take.
+    pub(super) fn disk_share(&self, worker: NodeId) -> u64 {
+        let capacity = self.workers.views[&worker].capacity;
+        let cores = u64::from(capacity.cores.max(1));
+        let replays = match self.sealed[1] {
+            0 => cores,
+            _ => capacity.room.bytes / capacity.room.bytes_per_core.max(1),
+        };
+        (capacity.room.bytes / replays.clamp(1, cores)).max(1)
+    }
+
+    /// Before anything is sealed, a replay is only known to stop at its `share` of the disk.
+    pub(super) fn expected_bytes(&self, span: Span, share: u64) -> u64 {
+        let [bytes, instructions] = self.sealed.map(|sum| sum as f64);
+        match self.sealed[1] {
+            0 => share,
+            _ => (bytes / instructions * span.len() as f64 * SUMMARY_SIZE_MARGIN) as u64,
+        }
+    }
+
+    /// Evicts summaries that rank after `rank` until `bytes` more fit, if that can be done at all.
+    pub(super) fn make_room(
+        &mut self,
+        (worker, [room_bytes, share]): (NodeId, [u64; 2]),
+        bytes: u64,
+        rank: usize,
+        ranks: &Ranks,
+    ) -> bool {
+        let view = &self.workers.views[&worker];
+        let held = view.inventory.values().map(|(_, file)| file.bytes);
+        let all = held.chain([self.bytes_under_way(worker, share)]);
+        let mut excess = all.fold(bytes, u64::saturating_add).saturating_sub(room_bytes);
+        if excess == 0 {
+            return true;
+        }
+        let rank_of = |span: Span, file| {
+            let rank = ranks.get(&span.start).filter(|_| self.tiling.summary(span) == Some(file));
+            rank.map_or(UNWANTED, |rank| if rank.is_usable_now { 0 } else { rank.place })
+        };
+        let files = view.inventory.values().map(|&(span, file)| (rank_of(span, file), span, file));
+        let mut victims: Vec<_> = files.filter(|victim| victim.0 > rank).collect();
+        victims.sort_by_key(|victim| std::cmp::Reverse(victim.0));
+        let is_enough = victims.iter().map(|victim| victim.2.bytes).sum::<u64>() >= excess;
+        for (rank, span, file) in victims {
+            if excess == 0 || (!is_enough && rank != UNWANTED && bytes <= share) {
+                break;
+            }
+            excess = excess.saturating_sub(file.bytes);
+            self.evict(span, file);
+        }
+        excess == 0
+    }
+
+    /// A worker offers less room when a planner with a better claim needs it. The summaries that are
+    /// needed last then go, wanted or not. A replay may pass its share a little, which is let be; a link's by less.
+    pub(super) fn yield_room(&mut self, worker: NodeId, ranks: &Ranks, context: &Context) {
+        let view = &self.workers.views[&worker];
+        let has_query = self.jobs.values().any(|job| job.class != Class::Background);
+        let slack = self.disk_share(worker) / if has_query { 2 } else { 4 };
+        let room = view.capacity.room.bytes.saturating_add(slack);
+        let mut held =
+            view.inventory.values().map(|(_, file)| file.bytes).fold(0, u64::saturating_add);
+        if held <= room {
+            return;
+        }
+        let place = |span: Span| ranks.get(&span.start).map_or(UNWANTED, |rank| rank.place);
+        // One that is needed next stays, unless it alone passes the room and could be made again in parts.
+        let may_go = |&(span, file): &(Span, Stored)| {
+            place(span) > 0
+                || (file.bytes > room && span.len() > 2 * self.shortest_epoch(span, context))
+        };
+        let mut victims: Vec<_> = view.inventory.values().copied().filter(may_go).collect();
+        victims.sort_by_key(|victim| place(victim.0));
+        while let Some((span, file)) = victims.pop().filter(|_| held > room) {
+            held = held.saturating_sub(file.bytes);
+            self.evict(span, file);
+        }
+    }
+
+    pub(super) fn evict(&mut self, span: Span, file: Stored) {
+        if self.tiling.summary(span) == Some(file) {
+            self.tiling.remove(span);
+        }
+        self.workers.delete(&Blob::Stored(file));
+        let room_bytes = self.workers.views[&file.node].capacity.room.bytes;
+        self.note(span, Event::Evicted { room_bytes, worker: file.node, span });
+    }
+
+    /// What the worker's replays are expected to seal.
+    fn bytes_under_way(&self, worker: NodeId, share: u64) -> u64 {
+        let replays = self.workers.assignments_at(worker).filter_map(|one| one.replay.as_ref());
+        let coming = replays.map(|replay| self.expected_bytes(replay.span, share).min(share));
+        coming.fold(0, u64::saturating_add)
+    }
+}
