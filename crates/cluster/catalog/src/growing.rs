@@ -4,13 +4,15 @@
 //! run. An earlier one is made again from its [`Prefix`](contrail_recording::Prefix).
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use contrail_etcd::{GetOptions, TxnOp};
-use contrail_recording::{Chunk, Lineage, RecordingId};
+use contrail_recording::{Chunk, Lineage, Prefix, RecordingId};
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 
 use crate::state::{Folder, Seen, Stage, encode, growth_key, length_key, put, unpinned};
 use crate::uploading::Contents;
@@ -38,11 +40,14 @@ impl Catalog {
         own: &Seen<Folder>,
         contents: &Contents,
     ) -> Result<Option<Entry>, Error> {
-        let new_chunks = new_chunks(upload, &own.value, contents).await?;
+        let new_chunks = self.new_chunks(upload, &own.value, contents).await?;
         if self.count_lengths(upload).await? >= LENGTHS_MAX {
             return Err(Error::BadManifest(format!("a run has at most {LENGTHS_MAX} lengths")));
         }
         self.check_writable(upload).await?;
+        if contents.manifest.prefix().is_some_and(|prefix| prefix.has_tail()) {
+            self.store.put(&upload.tails_notice(), Bytes::new().into()).await?;
+        }
         self.check_chunks(upload, &new_chunks).await?;
         if own.value.stage.is_open() {
             self.store.put(&upload.label(), encode(&own.value.label).into()).await?;
@@ -59,6 +64,49 @@ impl Catalog {
         Ok(entry)
     }
 
+    /// The chunks that `contents` adds to the folder's newest length, or an error if it does not
+    /// continue that length. So every length that was acknowledged can be made from every later one.
+    pub(crate) async fn new_chunks(
+        &self,
+        upload: UploadId,
+        folder: &Folder,
+        contents: &Contents,
+    ) -> Result<Vec<Chunk>, Error> {
+        let mut chunks = contents.chunks.clone();
+        let Some(newest) = &folder.newest else { return Ok(chunks) };
+        let refusal = || Error::NoContinuation { upload, newest: newest.id };
+        let is_longer = match contents.manifest.prefix() {
+            Some(_) => contents.manifest.facts().instructions > newest.facts.instructions,
+            None => contents.manifest.facts().instructions >= newest.facts.instructions,
+        };
+        let prefix = newest.prefix.as_ref().filter(|_| is_longer).ok_or_else(refusal)?;
+        if !self.continues(upload, contents, newest.id, prefix).await? {
+            return Err(refusal());
+        }
+        let earlier = contents.manifest.truncated(prefix).ok_or_else(refusal)?;
+        let old = Contents::parse(earlier.into()).await?.chunks;
+        chunks.retain(|chunk| old.binary_search(chunk).is_err());
+        Ok(chunks)
+    }
+
+    async fn continues(
+        &self,
+        upload: UploadId,
+        contents: &Contents,
+        earlier: RecordingId,
+        prefix: &Prefix,
+    ) -> Result<bool, Error> {
+        let store = Arc::new(PrefixStore::new(self.store.clone(), upload.folder()));
+        contents.manifest.continues(earlier, prefix, store).await.map_err(|error| {
+            object_store::Error::Generic { store: "catalog", source: error.into() }.into()
+        })
+    }
+
+    /// Whether an earlier length may need chunks that the folder's last manifest does not name.
+    pub(crate) async fn has_tails(&self, folder: UploadId) -> Result<bool, Error> {
+        Ok(self.size(&folder.tails_notice()).await?.is_some())
+    }
+
     /// `contents` must be known to continue the folder's newest length.
     pub(crate) async fn other_manifests(
         &self,
@@ -72,8 +120,10 @@ impl Catalog {
             let Some(id) = id.filter(|id| *id != contents.id) else { continue };
             let is_continued = folder.ends_at(id) || {
                 let length = self.read_json::<Length>(&upload.length(id)).await?;
-                let prefix = length.and_then(|length| length.prefix);
-                prefix.is_some_and(|prefix| contents.manifest.continues(id, &prefix))
+                match length.and_then(|length| length.prefix) {
+                    Some(prefix) => self.continues(upload, contents, id, &prefix).await?,
+                    None => false,
+                }
             };
             match is_continued {
                 true => others.continued.push(path),
@@ -101,7 +151,7 @@ impl Catalog {
         Ok(found.and_then(|found| serde_json::from_slice(found.value()).ok()))
     }
 
-    /// Enters the lineage of `contents`, which [`new_chunks`] has found to continue the folder.
+    /// Enters the lineage of `contents`, which [`Catalog::new_chunks`] has found to continue the folder.
     ///
     /// Each length is stored before it looks for a fork, so of two that continue a run differently
     /// at least one sees the other, and begins a run of its own. That holds whatever etcd forgets.
@@ -255,29 +305,4 @@ fn enter_length(folder: UploadId, length: &Length) -> [TxnOp; 2] {
 
 pub(crate) fn lineage_key(folder: UploadId, id: RecordingId) -> String {
     format!("{}{id}", growth_key(folder))
-}
-
-/// The chunks that `contents` adds to the folder's newest length, or an error if it does not
-/// continue that length. So every length that was acknowledged can be made from every later one.
-pub(crate) async fn new_chunks(
-    upload: UploadId,
-    folder: &Folder,
-    contents: &Contents,
-) -> Result<Vec<Chunk>, Error> {
-    let mut chunks = contents.chunks.clone();
-    let Some(newest) = &folder.newest else { return Ok(chunks) };
-    let prefix =
-        newest.prefix.as_ref().filter(|prefix| contents.manifest.continues(newest.id, prefix));
-    let is_longer = match contents.manifest.prefix() {
-        Some(_) => contents.manifest.facts().instructions > newest.facts.instructions,
-        None => contents.manifest.facts().instructions >= newest.facts.instructions,
-    };
-    let Some(earlier) =
-        prefix.filter(|_| is_longer).and_then(|prefix| contents.manifest.truncated(prefix))
-    else {
-        return Err(Error::NoContinuation { upload, newest: newest.id });
-    };
-    let old = Contents::parse(earlier.into()).await?.chunks;
-    chunks.retain(|chunk| old.binary_search(chunk).is_err());
-    Ok(chunks)
 }

@@ -5,6 +5,7 @@
 //! recordings/UPLOAD/label.json               its owner and first name, for a rebuild
 //! recordings/UPLOAD/growing/COUNT-RECORDING  the newest manifest of a run that has not ended
 //! recordings/UPLOAD/lengths/RECORDING        how to make an earlier manifest from a later one
+//! recordings/UPLOAD/has-tails                notice that some chunks belong to an earlier length alone
 //! labels/UPLOAD/VERSION                      its label, from the time that it is saved
 //! labels/UPLOAD/renewed-NUMBER               that its age has begun again
 //! labels/UPLOAD/doomed-..., spared-...       notice that a tombstone may follow, and votes on that
@@ -65,6 +66,10 @@ impl UploadId {
 
     pub(crate) fn length(self, id: RecordingId) -> Path {
         format!("{FOLDERS}/{self}/lengths/{id}").into()
+    }
+
+    pub(crate) fn tails_notice(self) -> Path {
+        format!("{FOLDERS}/{self}/has-tails").into()
     }
 
     pub(crate) fn label(self) -> Path {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use moka::future::Cache;
 use tokio::time::timeout;
 
-use crate::growing::new_chunks;
 use crate::state::{Folder, Seen, Stage};
 use crate::uploading::Contents;
 use crate::verdicts::Extent;
@@ -80,7 +79,7 @@ impl Catalog {
             else {
                 return Ok(None);
             };
-            let new_chunks = new_chunks(name, &folder.value, &contents).await?;
+            let new_chunks = self.new_chunks(name, &folder.value, &contents).await?;
             // An uploaded copy of a run that was cut short cannot grow, and nor can one that ended.
             if is_final && folder.value.recording != Some(contents.id) {
                 self.change([folder.unchanged()], [folder.holding(contents.id)]).await?;

@@ -197,8 +197,9 @@ impl Catalog {
             if folder.label.owner != owner || folder.stage == Stage::Doomed {
                 continue;
             }
+            let has_tails = folder.has_grown && self.has_tails(name).await?;
             bytes += match &folder.newest {
-                Some(newest) if folder.recording == Some(newest.id) => {
+                Some(newest) if folder.recording == Some(newest.id) && !has_tails => {
                     newest.stored_bytes.max(newest.chunks * OBJECT_BYTES_MIN)
                 }
                 _ => {

@@ -9,7 +9,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use tokio::sync::Semaphore;
 
-use crate::growing::{OtherManifests, new_chunks};
+use crate::growing::OtherManifests;
 use crate::quota::weight;
 use crate::space::Purpose;
 use crate::state::{Folder, Seen, Stage, absent, encode, length_key, name_key, put};
@@ -217,7 +217,7 @@ impl Catalog {
                     self.grow(upload, &own, contents).await?
                 }
                 None => {
-                    new_chunks(upload, &own.value, contents).await?;
+                    self.new_chunks(upload, &own.value, contents).await?;
                     self.change([own.unchanged()], [own.holding(contents.id)]).await?;
                     None
                 }
@@ -394,8 +394,8 @@ impl Catalog {
         outcome
     }
 
-    /// Sees that the folder holds the whole recording and nothing else, and then completes it with
-    /// its manifest.
+    /// Sees that the folder holds the whole recording and nothing that no length needs, and then
+    /// completes it with its manifest.
     async fn seal(
         &self,
         name: UploadId,
@@ -405,7 +405,7 @@ impl Catalog {
         self.check_writable(name).await?;
         let unnamed = self.check_listed(name, contents).await?;
         self.check_chunks(name, &contents.chunks).await?;
-        if !others.has_fork {
+        if !others.has_fork && !unnamed.is_empty() && !self.has_tails(name).await? {
             self.remove_unnamed(name, contents, unnamed).await?;
         }
         self.store.put(&name.manifest(), contents.bytes.clone().into()).await?;

@@ -370,21 +370,14 @@ fn damaged(place: &str, problem: &str) -> Error {
 }
 
 fn through_store(error: Error) -> object_store::Error {
-    match error.code() {
-        Some(ErrorCode::Unauthenticated) => object_store::Error::Unauthenticated {
-            path: "the cluster".into(),
-            source: error.into(),
-        },
-        _ => object_store::Error::Generic { store: "cluster", source: error.into() },
-    }
+    object_store::Error::Generic { store: "cluster", source: error.into() }
 }
 
 /// Gets back an error of ours that has passed through a store.
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Error {
         match error {
-            object_store::Error::Generic { source, .. }
-            | object_store::Error::Unauthenticated { source, .. } => {
+            object_store::Error::Generic { source, .. } => {
                 source.downcast().map_or_else(|other| Error::Files(other.to_string()), |ours| *ours)
             }
             object_store::Error::NotFound { path, source } => {

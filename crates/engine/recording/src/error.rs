@@ -40,6 +40,11 @@ pub enum Error {
     Traffic(Arc<TrafficError>),
     #[error("the {what} takes more than the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: u64 },
+    #[error(
+        "its manifest is full, so the guest was stopped. The run is saved up to there; start a new \
+         recording"
+    )]
+    Full,
     #[error("the recording ends before {0}")]
     PastEnd(String),
     #[error("the host has no memory or threads to spare: {0}")]
@@ -56,7 +61,7 @@ impl Error {
 
     /// Whether the fault lies with what the user named: a program, traffic or a recording.
     pub fn is_bad_input(&self) -> bool {
-        !matches!(self, Error::Store { .. } | Error::Host(_) | Error::Cancelled)
+        !matches!(self, Error::Store { .. } | Error::Host(_) | Error::Cancelled | Error::Full)
     }
 
     pub(crate) fn store(action: impl Into<String>, cause: impl ToString) -> Error {

@@ -7,6 +7,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::{
     Error, Recording, Side,
     index::{Block, BlockDecoder, Summary},
+    stream::Piece,
     terms::{Sweep, within_budget},
 };
 
@@ -196,7 +197,13 @@ impl Extent {
 
 /// Hold this while a block is read by a request that has no memory of its own for it.
 pub(crate) async fn reserve_for(block: Block) -> Option<SemaphorePermit<'static>> {
-    let bytes = (block.piece.chunk.size + u64::from(block.piece.len)).min(PLANNING_BYTES_MAX);
+    reserve(&[block.piece]).await
+}
+
+/// The same for chunks that are read together.
+pub(crate) async fn reserve(pieces: &[Piece]) -> Option<SemaphorePermit<'static>> {
+    let bytes = pieces.iter().map(|piece| piece.chunk.size + u64::from(piece.len));
+    let bytes = bytes.sum::<u64>().min(PLANNING_BYTES_MAX);
     match bytes > LARGE_BLOCK_BYTES {
         true => PLANNING_BYTES.acquire_many(bytes as u32).await.ok(),
         false => None,

@@ -19,6 +19,7 @@ use crate::{
     record,
     storage::Storage,
     stream::{Piece, Stream},
+    tail::OpenChunks,
     uploader::Uploader,
 };
 
@@ -81,7 +82,7 @@ impl Forger {
             (Uploader::new(self.storage(), None), IndexWriter::default());
         events.iter().for_each(|event| index.write(event, &mut uploader).unwrap());
         self.contents.outputs.index =
-            Block::from_draft(&index.draft(&mut uploader).unwrap()).unwrap();
+            Block::from_draft(&index.draft(OpenChunks::End, &mut uploader).unwrap()).unwrap();
     }
 
     fn input_summary(&mut self) -> &mut Summary {
@@ -344,7 +345,7 @@ fn a_length_that_adds_anything_before_the_end_of_the_last_does_not_continue_it()
         let earlier = parse(&earlier);
         let prefix = earlier.prefix().unwrap();
         assert_eq!(RecordingId::of(&longer.truncated(&prefix).unwrap()), earlier.id());
-        longer.continues(earlier.id(), &prefix)
+        longer.continues_lists(earlier.id(), &prefix)
     };
     fn empty() -> Log {
         Log { index: Arc::new([]), bytes: Vec::new().into() }
@@ -353,4 +354,52 @@ fn a_length_that_adds_anything_before_the_end_of_the_last_does_not_continue_it()
     assert!(!continues(|earlier| earlier.outputs = empty()));
     assert!(!continues(|earlier| _ = earlier.checkpoints.pop()));
     assert!(!continues(|earlier| earlier.inputs = empty()));
+}
+
+/// The same goes for the chunks that take the place of a length's last ones.
+#[test]
+fn a_length_that_changes_the_tail_of_the_last_does_not_continue_it() {
+    const MESSAGES_SAVED: usize = 98;
+    /// Just before the `recv` of the next message.
+    const END: InstructionCount = InstructionCount(14 * MESSAGES_SAVED as u64 + 5);
+    let continues = |forge: fn(&mut Forger)| {
+        let mut forger = Forger::new(&echo());
+        let mut earlier = forger.contents.clone();
+        for (side, log) in
+            [(Side::Inputs, &mut earlier.inputs), (Side::Outputs, &mut earlier.outputs)]
+        {
+            let (mut uploader, mut index) =
+                (Uploader::new(forger.storage(), None), IndexWriter::default());
+            for event in forger.original.events(side, &Selector::everything()).take(MESSAGES_SAVED)
+            {
+                index.write(&event.unwrap(), &mut uploader).unwrap();
+            }
+            let blocks = index.draft(OpenChunks::Copy, &mut uploader).unwrap();
+            log.index = Block::from_draft(&blocks).unwrap();
+            let shorten = |bytes: &mut Vec<u8>| bytes.truncate(5 * MESSAGES_SAVED);
+            log.bytes = vec![forger.edit_piece(log.bytes.pieces()[0], shorten)].into();
+        }
+        (earlier.end, earlier.instructions) = (End::Fault(Fault::CutShort), END);
+        earlier.checkpoints.retain(|checkpoint| checkpoint.instructions < END);
+        let listed = earlier.checkpoints.last().unwrap().end as usize;
+        let states = forger.edit_piece(earlier.states.pieces()[0], |bytes| bytes.truncate(listed));
+        earlier.states = vec![states].into();
+        let earlier = Manifest::parse(&earlier.encode()).unwrap();
+
+        forge(&mut forger);
+        let later = Manifest::parse(&forger.contents.encode()).unwrap();
+        block_on(later.continues(earlier.id(), &earlier.prefix().unwrap(), forger.store)).unwrap()
+    };
+    assert!(continues(|_| ()));
+    assert!(!continues(
+        |forger| forger.edit_stream(|all| &mut all.inputs.bytes, |bytes| bytes[0] ^= 1)
+    ));
+    assert!(!continues(
+        |forger| forger.edit_stream(|all| &mut all.outputs.bytes, |bytes| bytes[0] ^= 1)
+    ));
+    assert!(!continues(|forger| forger.edit_stream(|all| &mut all.states, |bytes| bytes[0] ^= 1)));
+    assert!(!continues(|forger| forger.edit_outputs(|events| events[9].channel = Channel(77))));
+    assert!(!continues(|forger| {
+        forger.edit_outputs(|events| events[MESSAGES_SAVED].instruction.0 = END.0 - 1);
+    }));
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error,
     stream::Piece,
+    tail::OpenChunks,
     uploader::{Ticket, Uploader},
 };
 
@@ -31,7 +32,7 @@ pub enum Side {
     Outputs,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Block {
     pub(crate) piece: Piece,
     pub(crate) summary: Summary,
@@ -177,23 +178,38 @@ impl IndexWriter {
 
     /// Ends the block being filled.
     fn cut(&mut self, uploader: &mut Uploader) -> Result<(), Error> {
-        let Some(summary) = self.summary.take() else { return Ok(()) };
-        let mut content: Vec<u8> =
-            self.columns.iter().flat_map(|column| (column.len() as u32).to_le_bytes()).collect();
-        for column in &mut self.columns {
-            content.append(column);
-        }
-        self.blocks.push((uploader.upload(content.into())?, summary));
+        let Some((ticket, summary)) = self.upload_open_block(uploader)? else { return Ok(()) };
+        uploader.count_chunk_in_manifest();
+        uploader.count_in_manifest(&summary);
+        self.blocks.push((ticket, summary));
+        self.columns.iter_mut().for_each(Vec::clear);
+        self.summary = None;
         Ok(())
     }
 
-    /// Ends the block being filled, and names every block so far.
+    fn upload_open_block(
+        &self,
+        uploader: &mut Uploader,
+    ) -> Result<Option<(Ticket, Summary)>, Error> {
+        let Some(summary) = self.summary else { return Ok(None) };
+        let mut content: Vec<u8> =
+            self.columns.iter().flat_map(|column| (column.len() as u32).to_le_bytes()).collect();
+        for column in &self.columns {
+            content.extend_from_slice(column);
+        }
+        Ok(Some((uploader.upload(content.into())?, summary)))
+    }
+
+    /// Names blocks that hold every event so far.
     pub(crate) fn draft(
         &mut self,
+        open_chunks: OpenChunks,
         uploader: &mut Uploader,
     ) -> Result<Vec<(Ticket, Summary)>, Error> {
-        self.cut(uploader)?;
-        Ok(self.blocks.clone())
+        if open_chunks == OpenChunks::End {
+            self.cut(uploader)?;
+        }
+        Ok(self.blocks.iter().cloned().chain(self.upload_open_block(uploader)?).collect())
     }
 }
 

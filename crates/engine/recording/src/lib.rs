@@ -28,6 +28,7 @@ mod search;
 mod state_hash;
 mod storage;
 mod stream;
+mod tail;
 mod terms;
 mod time_span;
 mod traffic;

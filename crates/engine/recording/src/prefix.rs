@@ -1,16 +1,22 @@
 //! The earlier lengths of a run that is recorded continuously.
 //!
 //! Such a run's manifests differ only in a few fields, and in how far each of their lists goes. So a
-//! store need keep only the newest manifest, and a few dozen bytes for each earlier one.
+//! store need keep only the newest manifest, and a few dozen bytes for each earlier one. A length
+//! that ends between two checkpoints also needs its [`Tail`].
+
+use std::sync::Arc;
 
 use contrail_machine::{End, Fault, InstructionCount};
+use object_store::ObjectStore;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Manifest, RecordingId,
+    Error, Manifest, RecordingId,
     manifest::{Contents, Log},
     state_hash::StateHash,
+    storage::Storage,
     stream::Stream,
+    tail::Tail,
 };
 
 /// What it takes to make a manifest that is cut short again, from any later one of the same run.
@@ -26,6 +32,28 @@ pub struct Prefix {
     checkpoints: usize,
     /// For each side, how many blocks its index has, and how many chunks its bytes.
     logs: [[usize; 2]; 2],
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    tail: Option<Box<Tail>>,
+}
+
+impl Prefix {
+    /// Whether the length may name chunks that later ones do not.
+    pub fn has_tail(&self) -> bool {
+        self.tail.is_some()
+    }
+
+    /// What `contents` has in the places of this length's last entries.
+    fn tail_in(&self, contents: &Contents) -> Tail {
+        fn last_of<T: Copy>(list: &[T], count: usize) -> Option<T> {
+            list.get(count.checked_sub(1)?).copied()
+        }
+        let logs = [(&contents.inputs, self.logs[0]), (&contents.outputs, self.logs[1])];
+        Tail {
+            states: last_of(contents.states.pieces(), self.state_chunks),
+            blocks: logs.map(|(log, [blocks, _])| last_of(&log.index, blocks)),
+            bytes: logs.map(|(log, [_, chunks])| last_of(log.bytes.pieces(), chunks)),
+        }
+    }
 }
 
 impl Manifest {
@@ -41,19 +69,42 @@ impl Manifest {
             state_chunks: contents.states.pieces().len(),
             checkpoints: contents.checkpoints.len(),
             logs: [&contents.inputs, &contents.outputs].map(counts),
+            tail: Tail::of(contents).map(Box::new),
         })
     }
 
     /// Whether this manifest has all of the length `id`, and adds nothing before that length's end.
     /// If so, no part of that length replays differently in this one, even if this one is forged.
-    pub fn continues(&self, id: RecordingId, prefix: &Prefix) -> bool {
+    ///
+    /// If the length has a tail, some chunks of both are read from `store`. The only error is that
+    /// it fails.
+    pub async fn continues(
+        &self,
+        id: RecordingId,
+        prefix: &Prefix,
+        store: Arc<dyn ObjectStore>,
+    ) -> Result<bool, Error> {
+        if !self.continues_lists(id, prefix) {
+            return Ok(false);
+        }
+        let Some(tail) = &prefix.tail else { return Ok(true) };
+        let (later, storage) = (prefix.tail_in(&self.contents), Storage::new(store));
+        match tail.is_continued_by(&later, prefix.instructions, &storage).await {
+            Err(error) if error.is_bad_input() => Ok(false),
+            outcome => outcome,
+        }
+    }
+
+    /// All of [`continues`](Self::continues) that takes no chunk.
+    pub(crate) fn continues_lists(&self, id: RecordingId, prefix: &Prefix) -> bool {
         let Contents { checkpoints, inputs, outputs, .. } = &self.contents;
         let first_new_event = |(log, [blocks, _]): (&Log, [usize; 2])| {
             log.index.get(blocks).map(|block| InstructionCount(block.summary.instructions.first))
         };
         let events = [inputs, outputs].into_iter().zip(prefix.logs).filter_map(first_new_event);
         let checkpoint = checkpoints.get(prefix.checkpoints).map(|new| new.instructions);
-        events.chain(checkpoint).all(|moment| moment >= prefix.instructions)
+        let end = Some(self.contents.instructions);
+        events.chain(checkpoint).chain(end).all(|moment| moment >= prefix.instructions)
             && self.truncated(prefix).is_some_and(|earlier| RecordingId::of(&earlier) == id)
     }
 
@@ -61,9 +112,13 @@ impl Manifest {
     /// its hash can tell whether it does.
     pub fn truncated(&self, prefix: &Prefix) -> Option<Vec<u8>> {
         let contents = &self.contents;
-        let stream = |stream: &Stream, count| Some(stream.pieces().get(..count)?.to_vec().into());
-        let log = |log: &Log, [blocks, chunks]: [usize; 2]| {
-            Some(Log { index: log.index.get(..blocks)?.into(), bytes: stream(&log.bytes, chunks)? })
+        let tail = prefix.tail.as_deref().cloned().unwrap_or_default();
+        let stream =
+            |stream: &Stream, count, last| Some(shortened(stream.pieces(), count, last)?.into());
+        let log = |log: &Log, side: usize| {
+            let [blocks, chunks] = prefix.logs[side];
+            let index = shortened(&log.index, blocks, tail.blocks[side])?.into();
+            Some(Log { index, bytes: stream(&log.bytes, chunks, tail.bytes[side])? })
         };
         let earlier = Contents {
             instructions: prefix.instructions,
@@ -72,11 +127,20 @@ impl Manifest {
             output_sha256: prefix.output_sha256,
             pages: prefix.pages,
             program: contents.program.clone(),
-            states: stream(&contents.states, prefix.state_chunks)?,
+            states: stream(&contents.states, prefix.state_chunks, tail.states)?,
             checkpoints: contents.checkpoints.get(..prefix.checkpoints)?.to_vec(),
-            inputs: log(&contents.inputs, prefix.logs[0])?,
-            outputs: log(&contents.outputs, prefix.logs[1])?,
+            inputs: log(&contents.inputs, 0)?,
+            outputs: log(&contents.outputs, 1)?,
         };
         Some(earlier.encode_as(self.version))
     }
+}
+
+/// The first `count` entries of `list`, with `last` in place of the last of those if it is given.
+fn shortened<T: Copy>(list: &[T], count: usize, last: Option<T>) -> Option<Vec<T>> {
+    let mut entries = list.get(..count)?.to_vec();
+    if let Some(last) = last {
+        *entries.last_mut()? = last;
+    }
+    Some(entries)
 }

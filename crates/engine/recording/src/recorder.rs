@@ -5,6 +5,8 @@
 
 mod cadence;
 mod draft;
+#[cfg(test)]
+mod tests;
 mod world;
 
 use std::{
@@ -24,17 +26,21 @@ use crate::{
     Error, Manifest, Message, Messages, Recording, Traffic,
     checkpoint::CheckpointWriter,
     elf::ElfFile,
-    manifest::{MAX_INSTRUCTIONS, MAX_PROGRAM_BYTES},
+    manifest::{MAX_INSTRUCTIONS, MAX_MANIFEST_BYTES, MAX_PROGRAM_BYTES},
     storage::Storage,
     stream::StreamWriter,
+    tail::OpenChunks,
     uploader::Uploader,
 };
-use cadence::{Schedule, saves_at, slowdown};
+use cadence::{DEFAULT_SPAN, MAX_EXACT_SAVES, Schedule, saves_at, silence_slowdown, slowdown};
 use draft::{Committer, Draft, output_hasher, refuse_to_overwrite};
 use world::{Interruption, LiveWorld};
 
 /// How often the recorder reports progress, and looks for a failed upload.
 const SLICE_INSTRUCTIONS: u64 = 1 << 24;
+/// A manifest keeps this free for its header, and for what a run can add before it is stopped: an
+/// event and a checkpoint of 2 GiB each take 21 KB.
+const MANIFEST_RESERVE_BYTES: u64 = 64 << 10;
 
 /// Hears from a continuous recorder, on threads other than the guest's.
 pub type Listener = Box<dyn Fn(Notice<'_>) + Send + Sync>;
@@ -61,6 +67,13 @@ pub struct Progress {
     pub stored_bytes: u64,
 }
 
+/// What a continuous recorder reaches only after days.
+#[derive(Clone, Copy)]
+struct Limits {
+    manifest_bytes: u64,
+    exact_saves: usize,
+}
+
 struct Recorder<'a> {
     /// It is dropped first, since it needs the world's uploader for its last draft.
     committer: Committer,
@@ -70,11 +83,21 @@ struct Recorder<'a> {
     checkpoints: CheckpointWriter,
     schedule: Schedule,
     output_hasher: mpsc::SyncSender<HashWork>,
-    is_continuous: bool,
+    /// Set if it is continuous.
+    limits: Option<Limits>,
+    /// Where the last length ends.
+    saved: InstructionCount,
+    /// How many lengths were saved because the guest was kept waiting.
+    silences: usize,
     /// Set if the host's clock decides on checkpoints, and not the run's.
     host_span: Option<Duration>,
-    /// Set if waiting this long for traffic brings a checkpoint too.
+    /// Set if waiting this long for traffic brings a save.
     waiting_span: Option<Duration>,
+}
+
+impl Limits {
+    const DEFAULT: Limits =
+        Limits { manifest_bytes: MAX_MANIFEST_BYTES, exact_saves: MAX_EXACT_SAVES };
 }
 
 impl Options {
@@ -100,13 +123,15 @@ pub fn record(
 }
 
 /// Like [`record`], but each checkpoint also stores a manifest of the run so far, which says that it
-/// is cut short. So a failure leaves the last of those.
+/// is cut short. So a failure leaves the last of those. If the traffic is flawed or the manifest is
+/// full, the run is saved up to there before the error is returned.
 ///
-/// A store that fails is tried again for twenty minutes, and the guest runs on until 1 GiB waits for
-/// it. If it refuses the token, those minutes begin only once the guest waits.
+/// If the store fails, the guest runs on until 1 GiB waits for it. The store is tried again until
+/// twenty minutes after that, or after the end of the run.
 ///
 /// With live traffic, a span of time is measured by the host's clock, so that a guest that has
-/// fallen idle is saved too. With piped traffic, a span also ends once the guest has waited that long.
+/// fallen idle is saved too. With piped traffic, the run is also saved once the guest has waited for
+/// a span. That takes no checkpoint, and changes no later manifest.
 pub fn record_continuously(
     store: Arc<dyn ObjectStore>,
     elf: &[u8],
@@ -115,7 +140,7 @@ pub fn record_continuously(
     progress: &mut dyn FnMut(Progress) -> ControlFlow<()>,
     listener: Listener,
 ) -> Result<Recording, Error> {
-    record_with(store, elf, traffic, options, progress, Some(listener))
+    record_with(store, elf, traffic, options, progress, Some((listener, Limits::DEFAULT)))
 }
 
 fn record_with(
@@ -124,7 +149,7 @@ fn record_with(
     traffic: &mut dyn Traffic,
     options: &Options,
     progress: &mut dyn FnMut(Progress) -> ControlFlow<()>,
-    listener: Option<Listener>,
+    continuous: Option<(Listener, Limits)>,
 ) -> Result<Recording, Error> {
     if elf.len() as u64 > MAX_PROGRAM_BYTES {
         return Err(Error::TooLarge { what: "ELF file", limit: MAX_PROGRAM_BYTES });
@@ -133,16 +158,20 @@ fn record_with(
     let storage = Storage::new(store);
     refuse_to_overwrite(&storage)?;
 
-    let is_continuous = listener.is_some();
+    let (listener, limits) = continuous.unzip();
+    let is_continuous = limits.is_some();
     let (cadence, host_span, waiting_span) = match options.cadence {
         Cadence::Time { span, max_instructions, .. }
             if is_continuous && traffic.real_time().is_some() =>
         {
-            (Options::checkpoint_every(max_instructions).cadence, Some(span), None)
+            (Options::checkpoint_every(max_instructions).cadence, Some(span), Some(span))
         }
         // Its messages carry their own times, which stand still during a silence.
         Cadence::Time { span, .. } if is_continuous && traffic.can_fall_silent() => {
             (options.cadence, None, Some(span))
+        }
+        Cadence::Instructions(_) if is_continuous && traffic.can_fall_silent() => {
+            (options.cadence, None, Some(DEFAULT_SPAN))
         }
         cadence => (cadence, None, None),
     };
@@ -154,12 +183,15 @@ fn record_with(
             traffic,
             uploader,
             StreamWriter::with_listener(output_hasher.clone()),
+            limits.map_or(u64::MAX, |limits| limits.manifest_bytes - MANIFEST_RESERVE_BYTES),
         ),
         program: StreamWriter::default(),
         checkpoints: CheckpointWriter::new(program.clone())?,
         schedule: Schedule::new(cadence),
         output_hasher,
-        is_continuous,
+        limits,
+        saved: InstructionCount(0),
+        silences: 0,
         host_span,
         waiting_span,
     };
@@ -168,13 +200,12 @@ fn record_with(
     recorder.program.cut(&mut recorder.world.uploader)?;
     let end = recorder.run(progress)?;
     // A pipe may stay open for good, so the end of the run must not wait for the end of the traffic.
-    let saves_first = is_continuous && recorder.world.traffic.can_fall_silent();
-    if !saves_first {
+    if !is_continuous {
         recorder.world.traffic.finish()?;
     }
-    let last = recorder.draft(end)?;
+    let last = recorder.draft(end, OpenChunks::End)?;
     let manifest = recorder.committer.finish(last)?;
-    if saves_first {
+    if is_continuous {
         recorder.world.traffic.finish()?;
     }
 
@@ -198,20 +229,35 @@ impl Recorder<'_> {
         let native = Native::of(self.machine.program());
         let mut slice_end = InstructionCount(SLICE_INSTRUCTIONS);
         self.set_timer();
+        self.renew_patience();
         loop {
             let until = slice_end.min(self.schedule.latest());
             let outcome =
                 self.machine.run(until, &mut self.world, &mut native.plain(&mut self.schedule));
-            let was_kept_waiting = match outcome {
-                Ok(Some(end)) => return Ok(end),
-                Ok(None) | Err(Interruption::CheckpointDue) => false,
-                Err(Interruption::KeptWaiting) => true,
-                Err(Interruption::Failed(error)) => return Err(error),
+            let outcome = match outcome {
+                Ok(None) => self.world.check_room().map(|()| None),
+                outcome => outcome,
             };
+            match outcome {
+                Ok(Some(end)) => return Ok(end),
+                Ok(None) | Err(Interruption::CheckpointDue) => {}
+                Err(Interruption::KeptWaiting) => {
+                    self.silences += 1;
+                    self.save()?;
+                    continue;
+                }
+                Err(Interruption::Stopped(error)) if self.limits.is_some() => {
+                    self.save()?;
+                    return self.committer.close().and(Err(error));
+                }
+                Err(Interruption::Stopped(error) | Interruption::Failed(error)) => {
+                    return Err(error);
+                }
+            }
             let instructions = self.machine.cpu.instructions;
             let is_overdue =
                 self.world.next_checkpoint.is_some_and(|(_, due)| Instant::now() >= due);
-            if was_kept_waiting || is_overdue || self.schedule.is_due(instructions) {
+            if is_overdue || self.schedule.is_due(instructions) {
                 self.take_checkpoint()?;
             }
             if instructions == slice_end {
@@ -239,9 +285,25 @@ impl Recorder<'_> {
         self.checkpoints.write(&mut self.machine, &mut self.world.uploader)?;
         self.schedule.taken(self.machine.cpu.instructions, self.checkpoints.count());
         self.set_timer();
-        if self.is_continuous && saves_at(self.checkpoints.count()) {
-            let draft = self.draft(End::Fault(Fault::CutShort))?;
+        let count = self.checkpoints.count();
+        if self.limits.is_some_and(|limits| saves_at(count, limits.exact_saves)) {
+            self.save()?;
+        }
+        Ok(())
+    }
+
+    /// Has the run so far stored as a length, unless it is that already.
+    fn save(&mut self) -> Result<(), Error> {
+        let instructions = self.machine.cpu.instructions;
+        if self.saved < instructions {
+            let open_chunks = match self.checkpoints.last() == instructions {
+                true => OpenChunks::End,
+                false => OpenChunks::Copy,
+            };
+            let draft = self.draft(End::Fault(Fault::CutShort), open_chunks)?;
             self.committer.submit(draft);
+            self.saved = instructions;
+            self.renew_patience();
         }
         Ok(())
     }
@@ -251,25 +313,31 @@ impl Recorder<'_> {
         let span = self.host_span.map(|span| span.saturating_mul(slowdown));
         let due = span.and_then(|span| Instant::now().checked_add(span));
         self.world.next_checkpoint = due.map(|due| (self.checkpoints.last(), due));
+    }
+
+    fn renew_patience(&mut self) {
+        let slowdown = silence_slowdown(self.silences);
         self.world.patience =
-            self.waiting_span.map(|span| (self.checkpoints.last(), span.saturating_mul(slowdown)));
+            self.waiting_span.map(|span| (self.saved, span.saturating_mul(slowdown)));
     }
 
     /// Sends all that is buffered on its way.
-    fn draft(&mut self, end: End) -> Result<Draft, Error> {
-        let LiveWorld { uploader, inputs, outputs, .. } = &mut self.world;
-        let (inputs, outputs) = (inputs.draft(uploader)?, outputs.draft(uploader)?);
+    fn draft(&mut self, end: End, open_chunks: OpenChunks) -> Result<Draft, Error> {
+        let LiveWorld { uploader, inputs, outputs: sent, .. } = &mut self.world;
+        let inputs = inputs.draft(open_chunks, uploader)?;
+        let outputs = sent.draft(open_chunks, uploader)?;
         let (checkpoints, states, final_state) =
-            self.checkpoints.draft(&mut self.machine, uploader)?;
+            self.checkpoints.draft(&self.machine, open_chunks, uploader)?;
         let (reply, output_sha256) = mpsc::channel();
-        self.output_hasher.send(HashWork::Report(reply)).expect("the hasher outlives its senders");
+        let report = HashWork::Report(sent.pending_bytes().to_vec(), reply);
+        self.output_hasher.send(report).expect("the hasher outlives its senders");
         Ok(Draft {
             instructions: self.machine.cpu.instructions,
             end,
             final_state,
             output_sha256,
             pages: self.machine.memory.used_pages().len() as u32,
-            program: self.program.draft(uploader)?,
+            program: self.program.draft(open_chunks, uploader)?,
             states,
             checkpoints,
             inputs,

@@ -11,7 +11,7 @@ use twox_hash::XxHash3_128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StateHash(pub(crate) [u8; 16]);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct StateHasher {
     pages: FxHashMap<Page, u128>,
     sum: u128,
@@ -53,6 +53,15 @@ impl StateHasher {
         let state =
             postcard::to_stdvec(&(cpu, self.sum.to_le_bytes())).expect("numbers always encode");
         StateHash(XxHash3_128::oneshot(&state).to_le_bytes())
+    }
+
+    /// Like [`catch_up`](Self::catch_up), but the pages still count as changed afterwards.
+    pub(crate) fn preview(&self, machine: &Machine) -> StateHash {
+        let mut hasher = self.clone();
+        for &page in machine.memory.changed_pages() {
+            hasher.update(page, &machine.memory);
+        }
+        hasher.hash(&machine.cpu)
     }
 
     pub(crate) fn catch_up(&mut self, machine: &mut Machine) -> StateHash {

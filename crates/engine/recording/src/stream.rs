@@ -14,6 +14,7 @@ use crate::{
     chunk::MAX_CONTENT_BYTES,
     recorder::HashWork,
     storage::{Onlooker, Prefetcher, Storage},
+    tail::OpenChunks,
     unpacking::{Meeting, Unpacker},
     uploader::{Ticket, Uploader},
 };
@@ -133,9 +134,9 @@ impl StreamWriter {
         self.len
     }
 
-    /// How many bytes are in the chunk being filled.
-    pub(crate) fn pending(&self) -> usize {
-        self.pending.len()
+    /// What the chunk being filled holds.
+    pub(crate) fn pending(&self) -> &[u8] {
+        &self.pending
     }
 
     #[inline]
@@ -162,14 +163,25 @@ impl StreamWriter {
                     .expect("the listener outlives the writer");
             }
             self.tickets.push(uploader.upload(content)?);
+            uploader.count_chunk_in_manifest();
         }
         Ok(())
     }
 
-    /// Ends the chunk being filled, and names every chunk so far.
-    pub(crate) fn draft(&mut self, uploader: &mut Uploader) -> Result<Vec<Ticket>, Error> {
-        self.cut(uploader)?;
-        Ok(self.tickets.clone())
+    /// Names chunks that hold the whole stream so far.
+    pub(crate) fn draft(
+        &mut self,
+        open_chunks: OpenChunks,
+        uploader: &mut Uploader,
+    ) -> Result<Vec<Ticket>, Error> {
+        if open_chunks == OpenChunks::End {
+            self.cut(uploader)?;
+        }
+        let mut tickets = self.tickets.clone();
+        if !self.pending.is_empty() {
+            tickets.push(uploader.upload(Bytes::copy_from_slice(&self.pending))?);
+        }
+        Ok(tickets)
     }
 }
 

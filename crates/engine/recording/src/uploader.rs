@@ -17,6 +17,7 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use object_store::ObjectStoreExt;
+use serde::Serialize;
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
@@ -35,9 +36,12 @@ const MAX_PACKING_THREADS: usize = 8;
 const MAX_BACKLOG_BYTES: usize = 1 << 30;
 /// Small chunks count as this, so that their number is bounded too.
 const MIN_BACKLOG_CHUNK_BYTES: usize = 16 << 10;
-/// Longer than a cluster takes to rebuild a lost catalog by itself.
+/// Counted from when the recorder can do nothing more without the store. It is longer than a cluster
+/// takes to rebuild a lost catalog by itself.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20 * 60);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// What a manifest needs to name a chunk: its hash, and two lengths of under 2^28.
+const MAX_PIECE_BYTES: u64 = 32 + 4 + 4;
 
 pub(crate) struct Uploader {
     writer: Arc<Writer>,
@@ -45,6 +49,8 @@ pub(crate) struct Uploader {
     /// Every chunk that may not be stored yet.
     unsettled: VecDeque<Ticket>,
     buffers: Buffers,
+    /// The most that the entries of the manifest's lists take so far.
+    listed_bytes: u64,
 }
 
 /// What the tasks of one recorder share.
@@ -85,6 +91,7 @@ impl Uploader {
             under_way: Arc::new(Semaphore::new(MAX_CHUNKS_UNDER_WAY)),
             unsettled: VecDeque::new(),
             buffers: Buffers::default(),
+            listed_bytes: 0,
         }
     }
 
@@ -94,6 +101,19 @@ impl Uploader {
 
     pub(crate) fn stored_bytes(&self) -> u64 {
         self.writer.stored_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn listed_bytes(&self) -> u64 {
+        self.listed_bytes
+    }
+
+    pub(crate) fn count_chunk_in_manifest(&mut self) {
+        self.listed_bytes += MAX_PIECE_BYTES;
+    }
+
+    pub(crate) fn count_in_manifest(&mut self, entry: &impl Serialize) {
+        self.listed_bytes +=
+            postcard::to_stdvec(entry).expect("numbers always encode").len() as u64;
     }
 
     /// Takes what `buffer` holds, and leaves an empty buffer in its place.
@@ -154,9 +174,8 @@ impl Writer {
             }
             let written = self.storage.store.put(&name.as_str().into(), bytes.clone().into()).await;
             let Err(cause) = written else { return Ok(()) };
-            // A new token comes from a person, who may be hours away.
-            let needs_token = matches!(cause, object_store::Error::Unauthenticated { .. });
-            if needs_token && !self.is_waited_for() {
+            // Giving up ends the guest and loses the backlog, and the remedy may be hours away.
+            if !self.is_waited_for() {
                 began = Instant::now();
             }
             let error = Error::store(format!("write {name}"), cause);
@@ -218,11 +237,11 @@ mod tests {
     use crate::WholeObjects;
 
     #[derive(Debug)]
-    struct Refusing;
+    struct Refusing(fn(String) -> object_store::Error);
 
     impl fmt::Display for Refusing {
         fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-            formatter.write_str("a store that refuses the token")
+            formatter.write_str("a store that refuses every write")
         }
     }
 
@@ -233,14 +252,26 @@ mod tests {
         }
 
         async fn write(&self, path: &Path, _: Bytes) -> object_store::Result<()> {
-            let (path, source) = (path.to_string(), "the token has expired".into());
-            Err(object_store::Error::Unauthenticated { path, source })
+            Err(self.0(path.to_string()))
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_refused_token_is_waited_out_while_the_guest_can_run() {
-        let uploader = Uploader::new(&Storage::new(Refusing.into_store()), Some(Box::new(|_| {})));
+        let expired =
+            |path| object_store::Error::Unauthenticated { path, source: "expired".into() };
+        is_waited_out_while_the_guest_can_run(Refusing(expired)).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_is_a_store_that_is_away_for_hours() {
+        let away =
+            |path: String| object_store::Error::Generic { store: "away", source: path.into() };
+        is_waited_out_while_the_guest_can_run(Refusing(away)).await;
+    }
+
+    async fn is_waited_out_while_the_guest_can_run(store: Refusing) {
+        let uploader = Uploader::new(&Storage::new(store.into_store()), Some(Box::new(|_| {})));
         let mut put = std::pin::pin!(uploader.writer().put("chunk".into(), Bytes::new()));
         assert!(tokio::time::timeout(10 * GIVE_UP_AFTER, &mut put).await.is_err());
         uploader.writer().note_end_of_run();

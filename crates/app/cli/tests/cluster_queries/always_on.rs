@@ -4,6 +4,8 @@ use std::process::Stdio;
 
 use contrail_launcher::testing::TestCluster;
 use contrail_launcher::{Role, host_names};
+use contrail_machine::{Channel, Time};
+use contrail_recording::{Message, TrafficWriter};
 use contrail_settings::{ClientSettings, NodeSettings, Secret};
 use contrail_testkit::echo_elf;
 use serde_json::Value;
@@ -269,4 +271,56 @@ async fn a_recorder_takes_up_a_new_list_of_nodes() {
     hand_over(1);
     recorder.talk(1).await;
     recorder.is_saved(&site, "day").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_pipe_gives_the_id_of_a_file_and_each_of_its_lengths_stays_exact() {
+    const MESSAGES: u64 = 4;
+    let (site, folder) = (Site::start(1).await, tempfile::tempdir().unwrap());
+    let here = folder.path().display();
+    let traffic_of = |count| {
+        let mut traffic = TrafficWriter::new(Vec::new()).unwrap();
+        for number in 0..count {
+            let bytes = vec![number as u8; ECHO_MESSAGE_BYTES as usize];
+            traffic.write(&Message { time: Time(1), channel: Channel(1), bytes }).unwrap();
+        }
+        traffic.finish().unwrap()
+    };
+    std::fs::write(folder.path().join("traffic"), traffic_of(MESSAGES)).unwrap();
+    std::fs::write(folder.path().join("echo.elf"), echo_elf(ECHO_MESSAGE_BYTES as u32)).unwrap();
+    let record = format!("record {here}/echo.elf --continuous --checkpoint-every 100ms --traffic");
+    let mut recorder = Command::new(PROGRAM)
+        .args(format!("{record} - --upload piped").split(' '))
+        .env("CONTRAIL_CLUSTER", site.cluster.client_file())
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+
+    let (mut pipe, mut written, mut lengths) = (recorder.stdin.take().unwrap(), 0, Vec::new());
+    let is_exact = async |id: &str, messages| {
+        let query = site.client.submit(id, &Default::default()).await.unwrap().id;
+        assert_answer(&site.client, &query, &echo(messages).1).await;
+    };
+    for messages in 1..=MESSAGES {
+        let traffic = traffic_of(messages);
+        pipe.write_all(&traffic[std::mem::replace(&mut written, traffic.len())..]).await.unwrap();
+        let holds_all = async || {
+            let info = site.run("info piped --json", "").await.stdout;
+            serde_json::from_slice(&info).is_ok_and(|info: Value| info["outputs"] == messages)
+        };
+        eventually("the run so far is saved", holds_all).await;
+        let id = info(&site, "piped").await["id"].as_str().unwrap().to_owned();
+        is_exact(&id, messages).await;
+        lengths.push(id);
+    }
+    drop(pipe);
+    let whole = within_limit("the recorder", recorder.wait_with_output()).await.unwrap().stdout;
+    let from_a_file = site.ok(&format!("{record} {here}/traffic --upload file"), "").await;
+    assert_eq!(String::from_utf8(whole).unwrap(), from_a_file);
+    for (messages, id) in (1..).zip(&lengths) {
+        site.ok(&format!("replay {id}"), "").await;
+        is_exact(id, messages).await;
+    }
 }

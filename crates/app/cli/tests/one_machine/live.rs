@@ -162,7 +162,8 @@ fn a_piped_run_is_saved_while_its_pipe_is_silent() {
     let folder = built("int main(void) {}", &[(1, 7, "ping"), (1, 7, "pong")]);
     folder.write("shop.elf", contrail_testkit::echo_elf(8));
     let facts = |rec| folder.json(&format!("contrail info {rec} --json"))["output_sha256"].take();
-    folder.ok(&format!("{RECORD} plain"));
+    let id = |rec: &str| folder.json(&format!("contrail info {rec} --json"))["id"].take();
+    folder.ok(&format!("{RECORD} plain && {RECORD} file --continuous --checkpoint-every 50ms"));
     for cut in CUTS {
         folder.ok(&format!(
             r#"saved() {{ contrail info {cut} --json 2>/dev/null | grep '"outputs": *1,' >/dev/null; }}
@@ -173,6 +174,7 @@ fn a_piped_run_is_saved_while_its_pipe_is_silent() {
             }} | contrail record shop.elf --traffic - --continuous --checkpoint-every 50ms --out {cut}"#
         ));
         assert_eq!(facts(cut.to_string()), facts("plain".into()));
+        assert_eq!(id(&cut.to_string()), id("file"));
     }
 }
 
@@ -190,4 +192,19 @@ fn a_piped_run_that_crashes_is_saved_while_its_pipe_stays_open() {
             until saved; do [ $SECONDS -lt 300 ] || exit 9; sleep 0.05; done
         }} | contrail record shop.elf --traffic - --continuous --checkpoint-every 1e9 --out piped"#
     ));
+}
+
+#[test]
+fn a_pipe_that_closes_within_a_message_leaves_the_run_up_to_there() {
+    let folder = built("int main(void) {}", &[(1, 7, "ping"), (1, 7, "pong")]);
+    folder.write("shop.elf", contrail_testkit::echo_elf(8));
+    // Within the second message's header, and within its bytes.
+    for cut in [36, 46] {
+        let record = format!("contrail record shop.elf --traffic - --continuous --out {cut}");
+        let complaints = ["Saved the first", "message 1", "is cut short"];
+        folder.fails(&format!("head -c {cut} traffic.bin | {record}"), 2, &complaints);
+        let facts = folder.json(&format!("contrail info {cut} --json"));
+        assert!(facts["outputs"] == 1 && facts["end"] == "cut_short", "{facts}");
+        folder.ok(&format!("contrail replay {cut}"));
+    }
 }

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use contrail_catalog::{Catalog, Entry, Error, Label, LabelChange, UploadId, User};
 use contrail_etcd::{Compare, CompareOp, Credentials, DeleteOptions, Etcd, KeyValue, Txn, TxnOp};
 use contrail_launcher::testing::TestCluster;
-use contrail_machine::{Channel, Time};
+use contrail_machine::{Channel, Cpu, Received, Time};
 use contrail_recording::{
     ChunkHash, MANIFEST_NAME, Manifest, Message, Messages, Options, Recording, RecordingId,
-    TrafficReader, record_continuously,
+    Traffic, TrafficError, TrafficReader, record_continuously,
 };
 use contrail_settings::Durability;
 use contrail_testkit::{Guest, conformance, echo_elf, padded_echo_elf};
@@ -35,6 +35,23 @@ pub(crate) struct Sample {
     pub(crate) id: RecordingId,
     pub(crate) manifest: Bytes,
     pub(crate) chunks: Vec<(ChunkHash, Bytes)>,
+}
+
+/// It outlasts the recorder's patience before every message.
+struct SlowPipe<'a>(Messages<'a>);
+
+impl Traffic for SlowPipe<'_> {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        self.0.receive(cpu, capacity)
+    }
+
+    fn can_fall_silent(&self) -> bool {
+        true
+    }
+
+    fn wait_until(&mut self, _: std::time::Instant) -> bool {
+        false
+    }
 }
 
 pub(crate) fn user(name: &str) -> User {
@@ -178,6 +195,28 @@ impl Sample {
             &echo_elf(8),
             &mut Messages::new(messages),
             &Options::checkpoint_every(INSTRUCTIONS_PER_MESSAGE),
+            &mut |_| ControlFlow::Continue(()),
+            Box::new(move |_| sender.send(()).unwrap()),
+        )
+        .unwrap();
+        lengths.push(Sample::of(&store));
+        lengths
+    }
+
+    /// The same for a run that has no checkpoint, and is saved in the silence before each message.
+    pub(crate) fn lengths_with_tails(fillers: &[u8]) -> Vec<Sample> {
+        let (store, (sender, saves)) = (Arc::new(InMemory::new()), std::sync::mpsc::channel());
+        let mut lengths = Vec::new();
+        let messages = (0..=fillers.len()).filter_map(|number| {
+            saves.recv().unwrap();
+            lengths.push(Sample::of(&store));
+            Some(Message { time: Time(1), channel: Channel(1), bytes: vec![*fillers.get(number)?] })
+        });
+        record_continuously(
+            store.clone(),
+            &echo_elf(8),
+            &mut SlowPipe(Messages::new(messages)),
+            &Options::default(),
             &mut |_| ControlFlow::Continue(()),
             Box::new(move |_| sender.send(()).unwrap()),
         )

@@ -14,8 +14,38 @@ async fn begin(catalog: &Catalog) -> UploadId {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_acknowledged_length_reads_back_even_after_the_loss_of_the_catalog() {
+    read_back_after_each_loss_of_the_catalog(&Sample::lengths(0, 5)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_every_length_that_was_saved_between_checkpoints() {
+    read_back_after_each_loss_of_the_catalog(&Sample::lengths_with_tails(&[1, 2, 3, 4])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tail_is_continued_only_by_its_own_run_and_is_deleted_with_it() {
     let fixture = Fixture::start().await;
-    let (catalog, lengths) = (&fixture.catalog, Sample::lengths(0, 5));
+    let [lengths, others] =
+        [[1, 2, 3], [1, 9, 3]].map(|fillers| Sample::lengths_with_tails(&fillers));
+    let (catalog, upload) = (&fixture.catalog, begin(&fixture.catalog).await);
+    lengths[2].send(catalog, upload).await.unwrap();
+    for wrong in [&lengths[1], &others[3], &others[4]] {
+        assert!(matches!(wrong.send(catalog, upload).await, Err(Error::NoContinuation { .. })));
+    }
+    lengths[4].send(catalog, upload).await.unwrap();
+    let run_of = async |length: &Sample| catalog.lineage(length.id).await.unwrap().unwrap().run;
+    assert_eq!(run_of(&lengths[2]).await, run_of(&lengths[4]).await);
+
+    lengths[4].upload(catalog).await.unwrap();
+    lengths[2].assert_whole(catalog).await;
+    catalog.delete(lengths[4].id, None, &user("ada")).await.unwrap();
+    catalog.clean(9).await.unwrap();
+    assert_eq!(fixture.objects().await, []);
+}
+
+async fn read_back_after_each_loss_of_the_catalog(lengths: &[Sample]) {
+    let fixture = Fixture::start().await;
+    let catalog = &fixture.catalog;
     let (upload, mut backup) = (begin(catalog).await, Vec::new());
     for (place, length) in lengths.iter().enumerate() {
         let older = std::mem::replace(&mut backup, fixture.back_up().await);

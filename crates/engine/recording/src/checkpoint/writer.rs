@@ -12,6 +12,7 @@ use crate::{
     Error,
     state_hash::{StateHash, StateHasher},
     stream::StreamWriter,
+    tail::OpenChunks,
     uploader::{Ticket, Uploader},
 };
 
@@ -76,27 +77,30 @@ impl CheckpointWriter {
             write_key(memory, &mut self.stream, uploader)?;
             self.chain_allowance = chain_allowance(self.stream.len() - start);
         }
-        if self.stream.pending() >= MIN_CHUNK_BYTES {
+        if self.stream.pending().len() >= MIN_CHUNK_BYTES {
             self.stream.cut(uploader)?;
         }
-        self.checkpoints.push(Checkpoint {
+        let checkpoint = Checkpoint {
             instructions: machine.cpu.instructions,
             input_position: machine.cpu.input_position,
             state: self.hasher.hash(&machine.cpu),
             is_key,
             end: self.stream.len(),
-        });
+        };
+        uploader.count_in_manifest(&checkpoint);
+        self.checkpoints.push(checkpoint);
         Ok(())
     }
 
-    /// The checkpoints so far, their stream, and the hash of the machine's state. The machine must
-    /// be at the last checkpoint, or at the end of its run.
+    /// The checkpoints so far, their stream, and the hash of the machine's state.
     pub(crate) fn draft(
         &mut self,
-        machine: &mut Machine,
+        machine: &Machine,
+        open_chunks: OpenChunks,
         uploader: &mut Uploader,
     ) -> Result<(Vec<Checkpoint>, Vec<Ticket>, StateHash), Error> {
-        Ok((self.checkpoints.clone(), self.stream.draft(uploader)?, self.hasher.catch_up(machine)))
+        let stream = self.stream.draft(open_chunks, uploader)?;
+        Ok((self.checkpoints.clone(), stream, self.hasher.preview(machine)))
     }
 }
 

@@ -6,6 +6,8 @@ use contrail_machine::{Address, Event, InstructionCount, Observer, RANDOM_CHANNE
 
 use crate::manifest::MAX_CHECKPOINT_GAP;
 
+pub(super) const DEFAULT_SPAN: Duration = Duration::from_secs(30);
+
 /// Up to this many checkpoints are taken exactly as asked.
 const MAX_EXACT_CHECKPOINTS: usize = 100_000;
 /// Beyond that, the least gap between two doubles after each this many, so that no cadence can
@@ -14,11 +16,20 @@ const CHECKPOINTS_PER_DOUBLING: usize = 4096;
 
 /// A continuous recorder saves the run at each of this many checkpoints: eleven days of them at the
 /// default cadence. Each save adds about 350 bytes to the manifest, so later ones thin out.
-const MAX_EXACT_SAVES: usize = 1 << 15;
+pub(super) const MAX_EXACT_SAVES: usize = 1 << 15;
+/// It also saves the run in this many silences. Beyond that, the wait doubles after each this many, so
+/// that no traffic can make more lengths than a catalog takes.
+const MAX_PROMPT_SILENCES: usize = 1 << 15;
+const SILENCES_PER_DOUBLING: usize = 1024;
 
 /// Whether a continuous recorder saves the run at the checkpoint that makes `count` in all.
-pub(super) fn saves_at(count: usize) -> bool {
-    count.is_multiple_of(count.div_ceil(MAX_EXACT_SAVES).next_power_of_two())
+pub(super) fn saves_at(count: usize, max_exact_saves: usize) -> bool {
+    count.is_multiple_of(count.div_ceil(max_exact_saves).next_power_of_two())
+}
+
+/// By how much the wait for a save is stretched, after saves in `count` silences.
+pub(super) fn silence_slowdown(count: usize) -> u32 {
+    1 << count.saturating_sub(MAX_PROMPT_SILENCES).div_ceil(SILENCES_PER_DOUBLING).min(31)
 }
 
 /// By how much a span of the host's time is stretched after `count` checkpoints.
@@ -62,7 +73,7 @@ impl Cadence {
 
 impl Default for Cadence {
     fn default() -> Cadence {
-        Cadence::time(Duration::from_secs(30))
+        Cadence::time(DEFAULT_SPAN)
     }
 }
 

@@ -45,8 +45,8 @@ pub(super) struct LogDraft {
 #[derive(Debug)]
 pub(crate) enum HashWork {
     Add(Bytes),
-    /// Asks for the hash of all that was added before.
-    Report(mpsc::Sender<[u8; 32]>),
+    /// Asks for the hash of all that was added before, and then of these bytes, which are not added.
+    Report(Vec<u8>, mpsc::Sender<[u8; 32]>),
 }
 
 /// A thread that stores manifests, one at a time. A draft that it has not begun is replaced by the
@@ -71,8 +71,10 @@ pub(super) fn output_hasher() -> Result<mpsc::SyncSender<HashWork>, Error> {
         for work in work {
             match work {
                 HashWork::Add(bytes) => hasher.update(bytes),
-                // A draft that was replaced no longer wants its hash.
-                HashWork::Report(reply) => _ = reply.send(hasher.clone().finalize().into()),
+                HashWork::Report(rest, reply) => {
+                    // A draft that was replaced no longer wants its hash.
+                    _ = reply.send(hasher.clone().chain_update(rest).finalize().into());
+                }
             }
         }
     };
@@ -112,7 +114,8 @@ impl Committer {
         Ok(self.close()?.expect("the last draft was stored"))
     }
 
-    fn close(&mut self) -> Result<Option<Manifest>, Error> {
+    /// Returns once every draft is stored, and gives the last.
+    pub(super) fn close(&mut self) -> Result<Option<Manifest>, Error> {
         self.writer.note_end_of_run();
         self.post(|mailbox| mailbox.is_closed = true);
         self.thread.take().map_or(Ok(None), |thread| thread.join().expect("it does not panic"))

@@ -8,7 +8,9 @@ use contrail_machine::{
 };
 
 use super::draft::LogDraft;
-use crate::{Error, Traffic, index::IndexWriter, stream::StreamWriter, uploader::Uploader};
+use crate::{
+    Error, Traffic, index::IndexWriter, stream::StreamWriter, tail::OpenChunks, uploader::Uploader,
+};
 
 /// Why a call was not answered.
 pub(super) enum Interruption {
@@ -17,6 +19,9 @@ pub(super) enum Interruption {
     CheckpointDue,
     /// Likewise, since the traffic has kept the guest waiting for too long.
     KeptWaiting,
+    /// The machine is as it was before the call, and can go no further: the traffic is flawed, or the
+    /// manifest is full.
+    Stopped(Error),
 }
 
 pub(super) struct LiveWorld<'a> {
@@ -28,9 +33,11 @@ pub(super) struct LiveWorld<'a> {
     /// If set, a guest that has run past this checkpoint is interrupted at its first `recv` from
     /// this time on, or in the one in which it is then waiting.
     pub(super) next_checkpoint: Option<(InstructionCount, Instant)>,
-    /// If set, a guest that has run past this checkpoint is interrupted once its waits in `recv` add
-    /// up to this. So traffic that never keeps it waiting gives the same run on any machine.
+    /// If set, a guest that has run past this save is interrupted once its waits in `recv` add up
+    /// to this.
     pub(super) patience: Option<(InstructionCount, Duration)>,
+    /// The guest is stopped once the manifest's lists take more.
+    max_listed_bytes: u64,
     random: SplitMix64,
     /// Holds a clock reading or random bytes.
     buffer: Vec<u8>,
@@ -50,6 +57,7 @@ impl<'a> LiveWorld<'a> {
         traffic: &'a mut dyn Traffic,
         uploader: Uploader,
         output_bytes: StreamWriter,
+        max_listed_bytes: u64,
     ) -> LiveWorld<'a> {
         LiveWorld {
             traffic,
@@ -59,8 +67,16 @@ impl<'a> LiveWorld<'a> {
             now: Time(0),
             next_checkpoint: None,
             patience: None,
+            max_listed_bytes,
             random: SplitMix64::default(),
             buffer: Vec::new(),
+        }
+    }
+
+    pub(super) fn check_room(&self) -> Result<(), Interruption> {
+        match self.uploader.listed_bytes() > self.max_listed_bytes {
+            true => Err(Interruption::Stopped(Error::Full)),
+            false => Ok(()),
         }
     }
 
@@ -87,6 +103,7 @@ impl World for LiveWorld<'_> {
         call: InputCall,
         capacity: u32,
     ) -> Result<Received<'_>, Interruption> {
+        self.check_room()?;
         self.buffer.clear();
         let (bytes, channel) = match call {
             InputCall::Recv => {
@@ -99,8 +116,8 @@ impl World for LiveWorld<'_> {
                 if !self.await_traffic(cpu) {
                     return Err(Interruption::KeptWaiting);
                 }
-                let Some(received) = self.traffic.receive(cpu, capacity).map_err(Error::from)?
-                else {
+                let flawed = |error| Interruption::Stopped(Error::from(error));
+                let Some(received) = self.traffic.receive(cpu, capacity).map_err(flawed)? else {
                     return Ok(Received { bytes: &[], channel: Channel(0), time: self.now });
                 };
                 self.now = received.time;
@@ -129,6 +146,7 @@ impl World for LiveWorld<'_> {
     }
 
     fn output(&mut self, cpu: &Cpu, channel: Channel, bytes: &[u8]) -> Result<Time, Interruption> {
+        self.check_room()?;
         self.now = self.traffic.real_time().unwrap_or(self.now);
         self.traffic.send(channel, bytes);
         let event = Event {
@@ -151,8 +169,18 @@ impl From<Error> for Interruption {
 }
 
 impl LogWriter {
-    pub(super) fn draft(&mut self, uploader: &mut Uploader) -> Result<LogDraft, Error> {
-        Ok(LogDraft { index: self.index.draft(uploader)?, bytes: self.bytes.draft(uploader)? })
+    pub(super) fn draft(
+        &mut self,
+        open_chunks: OpenChunks,
+        uploader: &mut Uploader,
+    ) -> Result<LogDraft, Error> {
+        let index = self.index.draft(open_chunks, uploader)?;
+        Ok(LogDraft { index, bytes: self.bytes.draft(open_chunks, uploader)? })
+    }
+
+    /// Those that are in no ended chunk yet.
+    pub(super) fn pending_bytes(&self) -> &[u8] {
+        self.bytes.pending()
     }
 
     fn write(&mut self, event: &Event, bytes: &[u8], uploader: &mut Uploader) -> Result<(), Error> {

@@ -120,7 +120,7 @@ impl<T: Traffic> Traffic for Pipe<T> {
 }
 
 #[test]
-fn a_pipe_changes_the_id_only_if_its_waits_add_up_to_a_span() {
+fn no_wait_for_a_pipe_changes_the_id() {
     let span = Duration::from_millis(20);
     let cadence = Cadence::Time { span, min_instructions: 1, max_instructions: 1 << 30 };
     let id_of = |traffic: &mut dyn Traffic| {
@@ -133,5 +133,56 @@ fn a_pipe_changes_the_id_only_if_its_waits_add_up_to_a_span() {
     let messages = || Messages::new((0..100).map(|_| message(1, 1, b"ping".to_vec())));
     let from_a_file = id_of(&mut messages());
     assert_eq!(id_of(&mut Pipe { messages: messages(), is_slow: false }), from_a_file);
-    assert_ne!(id_of(&mut Pipe { messages: messages(), is_slow: true }), from_a_file);
+    assert_eq!(id_of(&mut Pipe { messages: messages(), is_slow: true }), from_a_file);
+}
+
+#[test]
+fn every_length_that_is_saved_in_a_silence_replays_and_is_continued_by_all_later_ones() {
+    let mut tails = 0;
+    for seed in 0..40 {
+        let guest = Guest::random(seed, 5000);
+        let file = || TrafficReader::new(&guest.traffic[..]).unwrap();
+        let from_a_file =
+            record(Arc::new(InMemory::new()), &guest.elf, &mut file(), 700, Box::new(|_| {}));
+
+        let (store, (sender, saves)) = (Arc::new(InMemory::new()), mpsc::channel());
+        let source = store.clone();
+        let keep = move |_: Notice<'_>| {
+            sender.send(block_on(Recording::open(Arc::new(source.fork()))).unwrap()).unwrap();
+        };
+        let traffic = &mut Halting(file());
+        let whole = record(store.clone(), &guest.elf, traffic, 700, Box::new(keep)).unwrap();
+        assert_eq!(whole.id(), from_a_file.unwrap().id());
+
+        let lengths = Vec::from_iter(saves.try_iter());
+        for (place, length) in lengths.iter().enumerate() {
+            verify(length).unwrap();
+            let Some(prefix) = length.manifest().prefix() else { continue };
+            tails += u32::from(prefix.has_tail());
+            for later in &lengths[place + 1..] {
+                let continues = later.manifest().continues(length.id(), &prefix, store.clone());
+                assert!(block_on(continues).unwrap(), "seed {seed}, length {place}");
+            }
+        }
+    }
+    assert_ne!(tails, 0);
+}
+
+/// A pipe that outlasts the recorder's patience before every message.
+struct Halting<T>(T);
+
+impl<T: Traffic> Traffic for Halting<T> {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        // Lengths that fall due while another is being stored are saved as one.
+        thread::sleep(Duration::from_millis(1));
+        self.0.receive(cpu, capacity)
+    }
+
+    fn can_fall_silent(&self) -> bool {
+        true
+    }
+
+    fn wait_until(&mut self, _: Instant) -> bool {
+        false
+    }
 }

@@ -1,0 +1,80 @@
+//! The limits that a continuous recorder reaches only after days, made small.
+
+use contrail_machine::{Channel, Cpu, Received};
+use contrail_testkit::echo_elf;
+use futures::executor::block_on;
+
+use super::*;
+use crate::{Ending, TrafficError};
+
+fn ping() -> Message {
+    Message { time: Time(1), channel: Channel(1), bytes: "ping".into() }
+}
+
+/// Live traffic that is silent after each message until the recorder has saved the reply.
+struct Live {
+    messages: Messages<'static>,
+    replies: u64,
+    /// How many outputs each length has.
+    saves: mpsc::Receiver<u64>,
+    saved: u64,
+}
+
+impl Traffic for Live {
+    fn receive(&mut self, cpu: &Cpu, capacity: u32) -> Result<Option<Received<'_>>, TrafficError> {
+        while self.saved < self.replies {
+            let save = self.saves.recv_timeout(Duration::from_secs(300));
+            self.saved = save.expect("an idle guest is saved");
+        }
+        self.messages.receive(cpu, capacity)
+    }
+
+    fn wait_until(&mut self, deadline: Instant) -> bool {
+        std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+        false
+    }
+
+    fn send(&mut self, _: Channel, _: &[u8]) {
+        self.replies += 1;
+    }
+
+    fn real_time(&mut self) -> Option<Time> {
+        Some(Time(0))
+    }
+}
+
+#[test]
+fn a_live_guest_that_falls_idle_is_saved_though_saves_have_thinned_out() {
+    let (sender, saves) = mpsc::channel();
+    let listener: Listener = Box::new(move |notice| {
+        if let Notice::Saved(manifest) = notice {
+            sender.send(manifest.facts().outputs).unwrap();
+        }
+    });
+    let mut traffic =
+        Live { messages: Messages::new(vec![ping(); 9]), replies: 0, saves, saved: 0 };
+    let options = Options { cadence: Cadence::time(Duration::from_millis(1)) };
+    let continuous = Some((listener, Limits { exact_saves: 2, ..Limits::DEFAULT }));
+    let (store, go_on) = (Arc::new(InMemory::new()), &mut |_| ControlFlow::Continue(()));
+    let whole = record_with(store, &echo_elf(8), &mut traffic, &options, go_on, continuous);
+    assert_eq!(whole.unwrap().facts().outputs, 9);
+}
+
+#[test]
+fn a_run_whose_manifest_is_full_is_stopped_with_all_of_it_saved() {
+    let limits = Limits { manifest_bytes: MANIFEST_RESERVE_BYTES + 20_000, exact_saves: 16 };
+    let (store, mut given) = (Arc::new(InMemory::new()), 0);
+    let mut traffic = Messages::new(std::iter::repeat_n(ping(), 9999).inspect(|_| given += 1));
+    let (options, go_on) = (Options::checkpoint_every(45), &mut |_| ControlFlow::Continue(()));
+    let continuous = Some((Box::new(|_: Notice<'_>| {}) as Listener, limits));
+    let outcome =
+        record_with(store.clone(), &echo_elf(8), &mut traffic, &options, go_on, continuous);
+    drop(traffic);
+    assert!(matches!(outcome, Err(Error::Full)), "{outcome:?}");
+
+    let saved = block_on(Recording::open(store)).unwrap();
+    assert_eq!((saved.facts().inputs, saved.facts().end), (given, Ending::CutShort));
+    saved.verify(std::num::NonZero::<usize>::MIN, &|_| ()).unwrap();
+    let manifest_bytes = saved.contents().encode().len();
+    assert!((17_000..21_000).contains(&manifest_bytes), "it has {manifest_bytes} bytes");
+}
