@@ -1,21 +1,13 @@
 // The questions about branches that follow from one event.
 
 import { useQuery } from "@tanstack/react-query";
-import { api, body, type Excerpt } from "../api/client";
+import { api, body, type Excerpt, type Schemas } from "../api/client";
 import { aboutBranches, BRANCH_INSTRUCTIONS_MAX, type Policy, type Term } from "../api/question";
 import { useAsk } from "./Asking";
+import { Problem } from "./Notice";
 
 /** How far back to look for decisions, if no request came before. */
 const INSTRUCTIONS_WITHOUT_REQUEST = 1n << 20n;
-
-export function useReply(id: string, number: string) {
-  const params = { path: { id, number } };
-  return useQuery({
-    queryKey: ["reply", params],
-    queryFn: ({ signal }) =>
-      body(api.GET("/v1/recordings/{id}/replies/{number}", { params, signal })),
-  });
-}
 
 /** The decisions from a request up to some instruction. */
 export function decisionsUpTo(last: string, request: Excerpt | null | undefined, policy: Policy) {
@@ -25,20 +17,44 @@ export function decisionsUpTo(last: string, request: Excerpt | null | undefined,
 
 type Props = { id: string; number: string; policy: Policy };
 
-/** It covers every input that can be the request. If it cannot, it says what it covers instead. */
+/** Where the decisions for a reply begin, and whether that leaves out an input that can be its request. */
+function startOf({ reply, request, candidates, last_input, cut_short }: Schemas["RequestOfReply"]) {
+  const first = candidates?.first ?? request;
+  const distance = first ? BigInt(reply.instruction) - BigInt(first.instruction) : 0n;
+  const isPartial = cut_short || (!!candidates && distance >= BRANCH_INSTRUCTIONS_MAX);
+  const start = isPartial ? last_input : first;
+  return { start, isPartial, since: start ? `since input ${start.number}` : "just before it" };
+}
+
+/**
+ * It covers every input that can be the request. Finding those may take a replay, so that waits for a
+ * click. If it cannot cover them, it says what it can, and waits for another.
+ */
 export function WhyButton({ id, number, policy }: Props) {
-  const [ask, pair] = [useAsk(), useReply(id, number).data];
-  const first = pair?.candidates?.first ?? pair?.request;
-  const distance = pair && first ? BigInt(pair.reply.instruction) - BigInt(first.instruction) : 0n;
-  const isPartial = pair?.cut_short || (pair?.candidates && distance >= BRANCH_INSTRUCTIONS_MAX);
-  const start = isPartial ? pair?.last_input : first;
-  const since = start ? `since input ${start.number}` : "just before it";
-  const title = isPartial ? `Decisions for output ${number}, ${since}` : `Why output ${number}?`;
-  const submit = () => pair && ask(id, decisionsUpTo(pair.reply.instruction, start, policy), title);
+  const [ask, params] = [useAsk(), { path: { id, number } }];
+  const search = useQuery({
+    queryKey: ["reply", params],
+    queryFn: ({ signal }) =>
+      body(api.GET("/v1/recordings/{id}/replies/{number}", { params, signal })),
+    enabled: false,
+  });
+  const known = search.data && startOf(search.data);
+  const submit = async () => {
+    const pair = search.data ?? (await search.refetch()).data;
+    if (!pair) return;
+    const { start, isPartial, since } = startOf(pair);
+    const title = isPartial ? `Decisions for output ${number}, ${since}` : `Why output ${number}?`;
+    if (known || !isPartial) ask(id, decisionsUpTo(pair.reply.instruction, start, policy), title);
+  };
   return (
-    <button type="button" disabled={!pair} onClick={submit}>
-      {isPartial ? `Its request is not known. Show the decisions ${since}` : "Why this reply?"}
-    </button>
+    <>
+      <button type="button" disabled={search.isFetching} onClick={submit}>
+        {known?.isPartial
+          ? `Its request is not known. Show the decisions ${known.since}`
+          : "Why this reply?"}
+      </button>
+      {search.error && <Problem thrown={search.error} />}
+    </>
   );
 }
 

@@ -11,7 +11,7 @@ import { describe, type Offsets, offsetsIn, selectionKeys, shown } from "../byte
 import { useKeys } from "../keys";
 import { useAsk } from "../parts/Asking";
 import { POLICY_HINTS, PolicyChoice } from "../parts/Choice";
-import { ComparedButton, useReply, WhyButton } from "../parts/Next";
+import { ComparedButton, WhyButton } from "../parts/Next";
 import { Awaiting } from "../parts/Notice";
 import { counted, digits } from "../words";
 import { sideIn, termIn } from "./filter";
@@ -149,6 +149,11 @@ function Opened({ id, event, policy }: { id: string; event: Excerpt; policy: Pol
 }
 
 function RequestOf({ id, number }: { id: string; number: string }) {
-  const request = useReply(id, number).data?.last_input;
+  const params = { path: { id, number }, query: { last_only: true } };
+  const request = useQuery({
+    queryKey: ["reply", params],
+    queryFn: ({ signal }) =>
+      body(api.GET("/v1/recordings/{id}/replies/{number}", { params, signal })),
+  }).data?.last_input;
   return request && <InReplyTo recording={id} request={request} />;
 }

@@ -7,12 +7,14 @@
 //!
 //! Where the outputs come to outnumber the inputs, replies are sent in parts. There all the outputs
 //! between two inputs may be one reply, and so take only one away.
+//!
+//! Parts can also leave exactly the events of whole replies. `put_aside.rs` looks for those.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 
 use contrail_api::{Big, Candidates, RequestOfReply};
-use contrail_machine::{Channel, Event, EventNumber, InstructionCount, RANDOM_CHANNEL};
+use contrail_machine::{Channel, Event, InstructionCount, RANDOM_CHANNEL};
 use contrail_query::{Grain, Range};
 use contrail_recording::{Error, Outline, Recording, Side};
 
@@ -94,18 +96,20 @@ pub fn request_of(recording: &Recording, reply: Event, reach: Reach) -> Result<R
     })
 }
 
-pub fn reply(recording: &Recording, number: EventNumber) -> Result<Option<RequestOfReply>, Error> {
-    let Some(reply) = recording.event(Side::Outputs, number)? else { return Ok(None) };
-    let request = request_of(recording, reply, Reach::VIEW)?;
+pub fn describe_reply(
+    recording: &Recording,
+    reply: Event,
+    request: Request,
+) -> Result<RequestOfReply, Error> {
     let last = request.last().map(|input| excerpt::listed(recording, Side::Inputs, &input));
     let last_input = last.transpose()?;
-    Ok(Some(RequestOfReply {
+    Ok(RequestOfReply {
         reply: excerpt::listed(recording, Side::Outputs, &reply)?,
         request: last_input.clone().filter(|_| matches!(request, Request::One(_))),
         candidates: request.candidates(recording)?,
         last_input,
         cut_short: matches!(request, Request::CutShort { .. }),
-    }))
+    })
 }
 
 /// The last event before `moment` on any of `channels`, however long before.
@@ -323,6 +327,8 @@ impl Tally {
 
 #[cfg(test)]
 mod tests {
+    use contrail_machine::EventNumber;
+
     use super::*;
     use crate::testing::echo;
 

@@ -71,6 +71,14 @@ pub struct BitField {
     pub value: String,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ReplyRequest {
+    /// Find only `last_input`, which takes no replay. The answer is then `cut_short`.
+    pub last_only: Option<bool>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RequestOfReply {
     pub reply: Excerpt,
@@ -85,7 +93,8 @@ pub struct RequestOfReply {
     pub cut_short: bool,
 }
 
-/// The inputs that can be a reply's request: all since its channel last had none unanswered.
+/// The inputs that can be a reply's request: all since its channel last had none unanswered, or since
+/// the guest put some of the reply aside.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Candidates {
     pub count: Big,

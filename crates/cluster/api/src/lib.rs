@@ -21,7 +21,7 @@ pub use error::{ApiError, ErrorCode};
 pub use explanations::{Code, Explanation, ExplanationRequest, Place, Repeats, Step, StepKind};
 pub use investigation::{
     AnswerEvents, AnswerEventsRequest, BitField, Candidates, Crash, DecisionLine, Decisions,
-    EventGroup, Frame, Grouping, Operand, Order, RequestOfReply, Suspect, Variable,
+    EventGroup, Frame, Grouping, Operand, Order, ReplyRequest, RequestOfReply, Suspect, Variable,
     VariableRequest,
 };
 pub use number::Big;

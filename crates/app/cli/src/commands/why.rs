@@ -5,7 +5,7 @@ use contrail_api::{Candidates, Decisions};
 use contrail_machine::Event;
 use contrail_query::{Observed, Policy, Range, Term};
 use contrail_recording::{Recording, Side};
-use contrail_views::{Reach, Request, last_message, request_of};
+use contrail_views::{Request, last_message};
 use indicatif::HumanCount;
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
     listing::{Entry, Filter, Style},
     local::Local,
     output,
+    sandbox::Sandbox,
     target::Target,
     values,
     words::counted,
@@ -66,7 +67,10 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let request = match (request, instructions, reply) {
         (Some(number), ..) => Request::One(event(&recording, Side::Inputs, number)?),
         (None, Some(_), _) => Request::Absent,
-        (None, None, Some(reply)) => request_of(&recording, reply, Reach::WHOLE_RUN)?,
+        (None, None, Some(reply)) => {
+            let sandbox = Sandbox { recording: &recording, resources: &local.resources };
+            sandbox.request_of(reply).await?
+        }
         (None, None, None) => last_message(&recording)?.map_or(Request::Absent, Request::One),
     };
     let first = match instructions {

@@ -139,7 +139,80 @@ fn a_reply_in_parts_does_not_answer_the_request_that_waits() {
 fn a_reply_whose_parts_take_turns_with_requests_is_traced_to_its_own() {
     let folder = judge(&[(9, "L5"), (7, "Q7!"), (7, "Q7+"), (7, "!")]);
     let found = why(&folder, "rec --output 2");
+    assert!(blames_the_limit(&found), "it starts too late: {found}");
+}
+
+/// Gets the messages of the test above. `keep` stores verdict `v`, and `send` sends number `sent`.
+fn judge_that(keep: &str, send: &str) -> Folder {
+    let source = format!(
+        r#"#include <contrail.h>
+        volatile char limit;
+        char bytes[9], out[2], *pointers[9];
+        int main(void) {{
+            static char in[4];
+            static unsigned queued, sent;
+            for (struct contrail_message got; (got = contrail_recv(in, 4)).length;) {{
+                if (in[0] == 'L') limit = in[1];
+                if (in[0] == 'Q') {{
+                    if (in[1] < limit) {{ enum {{ v = 1 }}; {keep}; }}
+                    else {{ enum {{ v = 2 }}; __asm__ volatile(""); {keep}; }}
+                    queued++;
+                }}
+                for (unsigned at = 0; at < got.length; at++) {{
+                    if (in[at] == '!') {{ {send}; sent++; }}
+                    if (in[at] == '+') contrail_send("\n", 1, 7);
+                }}
+            }}
+        }}"#
+    );
+    let folder = built(&source, &[(1, 9, "L5"), (2, 7, "Q7!"), (3, 7, "Q7+"), (4, 7, "!")]);
+    folder.ok(&format!("{RECORD} rec"));
+    folder
+}
+
+#[test]
+fn so_is_one_that_was_put_aside_as_bytes_or_as_an_address() {
+    for (keep, send) in [
+        ("bytes[queued] = \"-yn\"[v]", "contrail_send(bytes + sent, 1, 7)"),
+        ("bytes[queued] = v", "out[0] = bytes[sent], out[1] = ';', contrail_send(out, 2, 7)"),
+        ("pointers[queued] = v == 1 ? \"y\" : \"n\"", "contrail_send(pointers[sent], 1, 7)"),
+    ] {
+        let found = why(&judge_that(keep, send), "rec --output 2");
+        assert!(blames_the_limit(&found), "{keep}: {found}");
+        let Value::Object(candidates) = &found["candidates"] else { panic!("{found}") };
+        assert!(candidates["first"]["number"] == "2" && candidates["count"] == "2", "{found}");
+    }
+}
+
+/// The same run is that of a server on which `Q` sets a flag, and `!` is a request to read it.
+#[test]
+fn so_is_one_of_which_only_a_flag_was_put_aside() {
+    let send = r#"if (bytes[sent] == 1) contrail_send("y", 1, 7); else contrail_send("no", 2, 7)"#;
+    let found = why(&judge_that("bytes[queued] = v", send), "rec --output 2");
     contrail_testkit::open_bug("W9", "it starts too late", || {
         assert!(blames_the_limit(&found), "it starts too late: {found}");
     });
+}
+
+#[test]
+fn what_every_reply_of_a_connection_uses_makes_no_candidate() {
+    let source = r#"#include <contrail.h>
+        #include <stdlib.h>
+        struct { unsigned channel; char *out; } volatile connection;
+        int main(void) {
+            static char in[1];
+            for (struct contrail_message got; (got = contrail_recv(in, 1)).length;) {
+                if (!connection.out) {
+                    connection.channel = got.channel, connection.out = malloc(2);
+                    connection.out[1] = ';';
+                }
+                connection.out[0] = in[0];
+                contrail_send(connection.out, 2, connection.channel);
+            }
+        }"#;
+    let folder = built(source, &[(1, 7, "a"), (2, 7, "b"), (3, 7, "c")]);
+    folder.ok(&format!("{RECORD} rec"));
+    for number in ["1", "2"] {
+        assert_eq!(why(&folder, &format!("rec --output {number}"))["request"]["number"], number);
+    }
 }

@@ -5,21 +5,24 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use contrail_api::{
-    AnswerEvents, AnswerEventsRequest, ApiError, Big, Crash, Decisions, ErrorCode, RequestOfReply,
-    Variable, VariableRequest,
+    AnswerEvents, AnswerEventsRequest, ApiError, Big, Crash, Decisions, ErrorCode, ReplyRequest,
+    RequestOfReply, Variable, VariableRequest,
 };
-use contrail_machine::{EventNumber, Time};
+use contrail_machine::{Event, EventNumber, Time};
 use contrail_query::{Grain, Observed};
-use contrail_recording::Side;
-use contrail_views::{DecisionReader, Ends, Reach, Sifting, Stop};
+use contrail_recording::{Recording, Side};
+use contrail_views::{DecisionReader, Ends, PutAsideSearch, Reach, Request, Sifting, Stop};
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path, malformed};
 use super::recordings::parse;
 use super::views::{Reading, Turn, searched_text, side_of};
 use super::{Shared, SharedRoutes};
-use crate::inspections::{DecisionSites, FindCrash, LookUpCode, ReadVariable, inspect_once};
-use crate::service::unreadable;
+use crate::inspections::{
+    DecisionSites, FindCrash, FindPutAside, LookUpCode, ReadVariable, inspect_once,
+};
+use crate::interest::Interest;
+use crate::service::{Service, unreadable};
 
 /// For events, groups, suspects and lines.
 const LISTED_MAX: usize = 50;
@@ -67,25 +70,48 @@ async fn variable(
     variable.map(Json).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))
 }
 
-/// An output, and the inputs that it can answer.
+/// An output, and the inputs that it can answer. It may replay one epoch.
 #[utoipa::path(get, path = "/v1/recordings/{id}/replies/{number}", tag = "views",
-    params(("id" = String, Path), ("number" = Big, Path)),
+    params(("id" = String, Path), ("number" = Big, Path), ReplyRequest),
     responses((status = OK, body = RequestOfReply), (status = "default", body = ApiError)))]
 async fn request_of_reply(
     State(service): Shared,
     caller: Caller,
     Path((id, number)): Path<(String, u64)>,
+    Parameters(ReplyRequest { last_only }): Parameters<ReplyRequest>,
 ) -> Result<Json<RequestOfReply>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
     let recording = turn.open(&*service, &id).await?;
+    let (inspector, interest) = (service.clone(), turn.interest.clone());
     turn.make(&*service, recording.id(), move || {
         let missing =
             || ApiError::new(ErrorCode::UnknownEvent, format!("there is no output {number}"));
-        contrail_views::reply(&recording, EventNumber(number))
-            .map_err(unreadable)?
-            .ok_or_else(missing)
+        let reply = recording.event(Side::Outputs, EventNumber(number)).map_err(unreadable)?;
+        let reply = reply.ok_or_else(missing)?;
+        let request = if last_only == Some(true) {
+            let counted = contrail_views::request_of(&recording, reply, Reach::VIEW);
+            Request::CutShort { last: counted.map_err(unreadable)?.last() }
+        } else {
+            find_request(&*inspector, &recording, reply, &interest)?
+        };
+        contrail_views::describe_reply(&recording, reply, request).map_err(unreadable)
     })
     .await
+}
+
+/// Blocks, and may need an executor.
+fn find_request(
+    service: &dyn Service,
+    recording: &Recording,
+    reply: Event,
+    interest: &Interest,
+) -> Result<Request, ApiError> {
+    let counted = contrail_views::request_of(recording, reply, Reach::VIEW).map_err(unreadable)?;
+    let Some(search) = PutAsideSearch::new(recording, reply, counted).map_err(unreadable)? else {
+        return Ok(counted);
+    };
+    let put_aside = interest.block_on(inspect_once(service, recording, FindPutAside(search)))??;
+    counted.including(put_aside, recording).map_err(unreadable)
 }
 
 /// The inputs or the outputs of an answer, searched, sorted and grouped.
@@ -134,15 +160,15 @@ async fn answer_decisions(
     else {
         return Err(malformed("this query is not about `branches` at the grain of events"));
     };
-    let mut sites = DecisionSites::find(&*service, &reading.recording, span).await?;
     let (inspector, interest) = (service.clone(), turn.interest.clone());
     turn.make(&*service, reading.recording.id(), move || {
         let mut reader =
             DecisionReader::new(&reading.recording, span, LISTED_MAX).map_err(unreadable)?;
         if let Some(reply) = reader.reply() {
-            let request = contrail_views::request_of(&reading.recording, reply, Reach::VIEW);
-            reader.consider(request.map_err(unreadable)?);
+            reader.consider(find_request(&*inspector, &reading.recording, reply, &interest)?);
         }
+        let mut sites =
+            interest.block_on(DecisionSites::find(&*inspector, &reading.recording, span))??;
         let mut wants_more = Ok(true);
         let stop = reading.feed(&mut |line: &str| {
             wants_more = reader.add_line(line, |moment| sites.pc_at(moment, &interest));
