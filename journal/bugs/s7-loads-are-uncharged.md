@@ -2,15 +2,18 @@
 
 **How it showed.** On a node of 4 GiB, 80 queries about recordings with large programs took the front to 6.5 GiB. So did 126 chunks of one byte, sent to a saved recording with a large manifest.
 
-**Cause.** Each load had the whole pool as its limit, and any number ran at once. `put_chunk` read and parsed the manifest for each chunk.
+**Cause.** Each load had the whole pool as its limit, and any number ran at once. A recording that had left the cache but was in use counted nowhere. `put_chunk` read and parsed the manifest for each chunk.
 
-**Fix.** `Shelf::open` loads eight recordings at a time, each within an eighth of the pool, and a heavier one again by itself. The loading thread holds the turn, so a dropped request frees nothing early.
-`put_chunk` uses the shared list of a recording's chunks.
+**Fix.** One ledger (`cluster/catalog/src/shelf/ledger.rs`) counts recordings that are being loaded, in use or kept. Whoever opens one pays before the load, and until the last clone is dropped.
+A user holds no more than stays free, and the pool has room for two of the heaviest. A new query or view that finds no room is `busy`. An accepted one waits.
 
-**Tests.** In `cluster/catalog/tests/catalog/memory.rs`: `only_a_few_recordings_are_loaded_at_once_and_heavy_ones_still_open` (24 before), and
-`stray_chunks_for_a_saved_recording_share_one_reading_of_its_manifest` (20 readings before).
+Nothing waits while it holds a recording's room, so nothing deadlocks. A worker's task opens no recording in the front at all: it gets a store of the chunks that the manifest names, and its executor loads the program
+within the task's reservation. A large answer or an on-demand read no longer keeps its recording open between look-ups. `put_chunk` uses the shared list of a recording's chunks.
 
-**Cost.** A heavy recording is read twice when it is opened.
+**Tests.** In `cluster/catalog/tests/catalog/memory.rs`: `recordings_that_are_in_use_stay_within_the_memory_for_open_ones` (it failed before), `a_user_whose_share_is_full_holds_up_no_other_and_no_task_and_then_has_a_turn`,
+`only_a_few_recordings_are_loaded_at_once_and_heavy_ones_still_open` (24 before), and `stray_chunks_for_a_saved_recording_share_one_reading_of_its_manifest` (20 readings before).
 
-**Still open.** A recording that has left the cache but is in use counts nowhere: `recordings_that_are_in_use_stay_within_the_memory_for_open_ones` is expected to fail. Refusing to open one more is
-no fix by itself, since a worker must open whatever an accepted query needs. The charge has to be made at admission, to the user who asks.
+**Cost.** A heavy recording is read up to three times when it is opened, and one user loads three recordings at a time. The heaviest that a node opens is 1/128 of its memory, where it was 1/64; it is still at least 128 MiB.
+
+**Attempts that failed.** Limiting only the loads left the recordings in use uncounted. Refusing to open one more would have failed the tasks of accepted queries, and letting those wait would have let one endless query
+on a heavy recording stop every other on its workers.

@@ -27,7 +27,7 @@ pub use crate::cursor::{Cursor, RowsThrough, last_sink_in};
 pub use crate::json::JsonRows;
 pub use crate::part_store::PartStore;
 pub use crate::reader::{PartMemory, Reader, Reservation};
-pub use crate::writer::{SpareParts, UNCHARGED_BYTES_MAX, Writer};
+pub use crate::writer::{COPIES_BYTES_MAX, SpareParts, UNCHARGED_BYTES_MAX, Writer};
 
 /// Up to this size, an answer lies inside its index.
 pub const INLINE_BYTES_MAX: usize = 32 << 10;

@@ -237,3 +237,25 @@ proptest! {
         prop_assert!(lines == rows.into_iter().map(line).collect::<String>().as_bytes());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn writers_share_the_memory_for_compressed_copies() {
+    const WRITERS: u64 = 4;
+    let (spare, part) = (SpareParts::new(1 << 40), vec![b'1'; PART_BYTES]);
+    let copies_of = async |writers, parts| {
+        let (part_store, mut stalled) = (stalled_folder(), Vec::new());
+        for _ in 0..writers {
+            let mut writer = Writer::new(part_store.clone(), spare.clone());
+            for _ in 0..=parts {
+                writer.append(&part).await.unwrap();
+            }
+            stalled.push(writer);
+        }
+        // The clock moves only once nothing is being compressed.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        part_store.packed_bytes()
+    };
+    let copies = copies_of(WRITERS, 8).await / copies_of(1, 1).await;
+    let unpaid_bytes = (copies - WRITERS) * PART_BYTES as u64 / 2;
+    assert!(copies > WRITERS && unpaid_bytes <= crate::COPIES_BYTES_MAX, "{copies} copies");
+}

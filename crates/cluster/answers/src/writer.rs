@@ -25,13 +25,20 @@ const CHARGE_BYTES: u64 = 3 * PART_BYTES as u64;
 /// The writers that hold the memory may be waiting for workers that this writer's job holds.
 const MEMORY_WAIT_MAX: Duration = Duration::from_secs(30);
 const PUTS_AT_ONCE: usize = 8;
+/// For the compressed copies of the parts that a node's writers put beyond one each.
+pub const COPIES_BYTES_MAX: u64 = 32 << 20;
+/// Rows have only digits and a few separators, so they shrink at least by half.
+const COPY_BYTES: usize = PART_BYTES / 2;
 /// A sink and its tab.
 const ROW_HEAD_BYTES_MAX: usize = 21;
 
 /// Memory that a node's writers borrow, to hold more than one full part each. Then neither a slow
 /// store nor a slow reader delays an answer of some hundred megabytes. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct SpareParts(Arc<Semaphore>);
+pub struct SpareParts {
+    parts: Arc<Semaphore>,
+    copies: Arc<Semaphore>,
+}
 
 /// Dropping it frees the text in memory, even under a stalled reader. Readers then go on from the
 /// store if the answer was stored, and fail otherwise.
@@ -42,6 +49,8 @@ pub struct Writer {
     /// One for each held part, in the same order.
     puts: VecDeque<AbortOnDropHandle<Result<(), Error>>>,
     put_slots: Arc<Semaphore>,
+    /// For the one compressed copy that the charge covers.
+    own_copy: Arc<Semaphore>,
     /// `None` stands for no limit, or for one that has been paid.
     memory: Option<Arc<dyn PartMemory>>,
     charge: Option<Reservation>,
@@ -59,13 +68,15 @@ pub struct Writer {
 
 impl SpareParts {
     pub fn new(bytes: u64) -> SpareParts {
-        SpareParts(Arc::new(Semaphore::new(bytes as usize / PART_BYTES)))
+        let counts = [bytes as usize / PART_BYTES, COPIES_BYTES_MAX as usize / COPY_BYTES];
+        let [parts, copies] = counts.map(Semaphore::new).map(Arc::new);
+        SpareParts { parts, copies }
     }
 
     /// A writer takes at most half of what the others have left, so an endless one starves nobody.
     fn lend(&self, borrowed: usize) -> Option<OwnedSemaphorePermit> {
-        let is_fair = borrowed < self.0.available_permits();
-        is_fair.then(|| self.0.clone().try_acquire_owned().ok())?
+        let is_fair = borrowed < self.parts.available_permits();
+        is_fair.then(|| self.parts.clone().try_acquire_owned().ok())?
     }
 }
 
@@ -76,6 +87,7 @@ impl Writer {
             text: watch::Sender::default(),
             puts: VecDeque::new(),
             put_slots: Arc::new(Semaphore::new(PUTS_AT_ONCE)),
+            own_copy: Arc::new(Semaphore::new(1)),
             memory: None,
             charge: None,
             spare,
@@ -215,8 +227,14 @@ impl Writer {
             let part = Bytes::from(std::mem::take(&mut index.tail).into_boxed_slice());
             let put = self.part_store.clone().put(index.hashes.len(), hash.into(), part.clone());
             let slot = self.put_slots.clone().acquire_owned();
-            self.puts.push_back(AbortOnDropHandle::new(tokio::spawn(async {
+            let [own, spare] = [&self.own_copy, &self.spare.copies].map(Arc::clone);
+            self.puts.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
                 let _slot = slot.await;
+                let _copy = tokio::select! {
+                    biased;
+                    own = own.acquire() => own,
+                    spare = spare.acquire() => spare,
+                };
                 put.await
             })));
             index.hashes.push(hash.into());

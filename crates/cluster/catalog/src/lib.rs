@@ -59,6 +59,7 @@ mod reading;
 mod reconciling;
 mod retention;
 mod shared_read;
+mod shelf;
 mod space;
 mod state;
 mod uploading;
@@ -81,15 +82,17 @@ pub use crate::error::Error;
 pub use crate::labels::LabelChange;
 pub use crate::quota::Quota;
 use crate::reading::ChunkNames;
-pub use crate::reading::Shelf;
 use crate::reconciling::Confirmed;
 pub use crate::retention::heartbeat_period;
 use crate::shared_read::SharedRead;
+pub use crate::shelf::Shelf;
 use crate::space::SpaceTracker;
 use crate::state::{AllFolders, lengths_key, pins_key};
 pub use crate::state::{Entry, Label, Length, UploadId};
 pub use crate::uploading::User;
 
+/// What a node keeps of the names of chunks: for its clients, and for its tasks.
+pub const CHUNK_NAMES_BYTES: u64 = 2 * reading::CHUNK_NAMES_BYTES_MAX;
 /// How often a change is tried when others keep changing the same keys.
 const ATTEMPTS_MAX: usize = 8;
 

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use contrail_engine::{
-    BlobId, Config, DiskCache, EDITION, Engine, Launcher, Library, Member, NodeId, Transport, Trust,
+    Admission, Asker, BlobId, Config, DiskCache, EDITION, Engine, Launcher, Library, Member,
+    NodeId, Objects, Transport, Trust,
 };
 use contrail_peers::{Dialer, Links, PeerId, Roster};
-use contrail_recording::{Lineage, Recording, RecordingId};
+use contrail_recording::{Error, Lineage, Recording, RecordingId};
 use contrail_settings::NodeSettings;
 
 use object_store::ObjectStore;
@@ -71,8 +72,16 @@ pub(crate) fn avoid_the_dead(engine: &Engine, roster: &Roster) {
 
 #[async_trait::async_trait]
 impl Library for Recordings {
-    async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
-        self.health.consulting_catalog(self.shelf.open(id)).await
+    async fn open(&self, id: RecordingId, asker: Asker) -> Result<Recording, Error> {
+        let shelf = self.shelf.for_user(asker.user.0);
+        match asker.admission {
+            Admission::Ask => self.health.consulting_catalog(shelf.open(id)).await,
+            Admission::Granted => self.health.consulting_catalog(shelf.open_in_turn(id)).await,
+        }
+    }
+
+    async fn objects(&self, id: RecordingId) -> Result<Objects, Error> {
+        self.health.consulting_catalog(self.shelf.objects(id)).await.map(Objects::All)
     }
 
     async fn lineage(&self, id: RecordingId) -> Option<Lineage> {

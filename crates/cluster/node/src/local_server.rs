@@ -202,22 +202,22 @@ impl Service for LocalService {
     }
 
     async fn describe(&self, _: &Token, id: RecordingId) -> Result<SavedRecording, ApiError> {
-        self.open(id).await.map(|_| self.entry.clone())
+        self.check_exists(id).await.map(|()| self.entry.clone())
     }
 
     async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError> {
-        self.open(id).await.map(drop)
+        (id == self.recording.id()).then_some(()).ok_or_else(|| {
+            let reason = format!("this server has only {}, and not {id}", self.entry.name);
+            ApiError::new(ErrorCode::UnknownRecording, reason)
+        })
     }
 
     async fn has_every_claim(&self, _: &str, id: RecordingId) -> Result<bool, ApiError> {
         self.check_exists(id).await.map(|()| true)
     }
 
-    async fn open(&self, id: RecordingId) -> Result<Recording, ApiError> {
-        (id == self.recording.id()).then(|| self.recording.clone()).ok_or_else(|| {
-            let reason = format!("this server has only {}, and not {id}", self.entry.name);
-            ApiError::new(ErrorCode::UnknownRecording, reason)
-        })
+    async fn open(&self, _: &str, id: RecordingId) -> Result<Recording, ApiError> {
+        self.check_exists(id).await.map(|()| self.recording.clone())
     }
 
     async fn submit(
@@ -228,7 +228,7 @@ impl Service for LocalService {
         query: Query,
         cold: bool,
     ) -> Result<QueryStatus, ApiError> {
-        self.open(recording).await?;
+        self.check_exists(recording).await?;
         self.queries.submit(key, recording, query, cold).await
     }
 

@@ -1,11 +1,14 @@
 //! How a node divides its `memory`. Every pool of the front process is sized here, and the engine
 //! gets what is left, so that all of them can be full at once.
 
+use contrail_catalog::Shelf;
+
+use crate::http::CONNECTIONS_BYTES_MAX;
 use crate::queries::COORDINATED_MAX;
 
 const MIB: u64 = 1 << 20;
-/// Above this part of its memory, in eighths, a node would have too little left to replay with.
-const FRONT_EIGHTHS_MAX: u64 = 3;
+/// With less than this, or than five eighths of its memory, a node would have too little to replay with.
+const ENGINE_BYTES_LEAST: u64 = 1536 * MIB;
 
 /// How many views are made at once.
 pub(crate) const VIEWS: u64 = 4;
@@ -15,7 +18,10 @@ pub(crate) const VIEWS: u64 = 4;
 pub(crate) struct MemoryPlan {
     /// Chunks need only last while neighbouring epochs start. The disk serves later readers.
     pub(crate) chunks: u64,
+    /// Those being loaded, in use, and kept.
     pub(crate) open_recordings: u64,
+    /// The node's copy of the catalog.
+    pub(crate) catalog: u64,
     /// What each large answer needs on its way to the store.
     pub(crate) answer_writers: u64,
     /// Finished answers that wait a little for their reader.
@@ -36,10 +42,11 @@ impl MemoryPlan {
     pub(crate) fn of(memory: u64) -> MemoryPlan {
         let part = |divisor: u64, least_mib: u64| (memory / divisor).max(least_mib * MIB);
         MemoryPlan {
-            chunks: part(40, 0),
-            open_recordings: part(64, 128),
+            chunks: part(64, 0),
+            open_recordings: Shelf::memory_for(part(128, 128)),
+            catalog: part(512, 64),
             answer_writers: part(64, 120),
-            lingering_answers: part(256, 16),
+            lingering_answers: part(512, 16),
             // One answer may borrow half, which carries 32 MiB past a stalled store.
             written_parts: part(64, 96),
             requests: part(128, 128),
@@ -48,26 +55,29 @@ impl MemoryPlan {
             audit_entries: 64 * MIB,
             streams: part(16, 64).min(512 * MIB),
             read_parts: part(128, 64),
-            long_rows: part(64, 64),
+            long_rows: part(128, 64),
             memory,
         }
     }
 
     /// For the engine and its executors.
     pub(crate) fn engine(&self) -> u64 {
-        self.memory - self.front().min(self.memory / 8 * FRONT_EIGHTHS_MAX)
+        let left = self.memory.saturating_sub(self.front() + CONNECTIONS_BYTES_MAX);
+        left.max(ENGINE_BYTES_LEAST.min(self.memory / 8 * 5))
     }
 
     /// By how much a node passes its memory if every pool is full. Only a small one does.
     pub(crate) fn excess(&self) -> u64 {
-        self.front() + self.engine() - self.memory
+        self.front() + CONNECTIONS_BYTES_MAX + self.engine() - self.memory
     }
 
+    /// All pools, but not what connections hold before any pool has paid for it.
     pub(crate) fn front(&self) -> u64 {
         // With no `..`, a new pool cannot be left out.
         let MemoryPlan {
             chunks,
             open_recordings,
+            catalog,
             answer_writers,
             lingering_answers,
             written_parts,
@@ -80,12 +90,14 @@ impl MemoryPlan {
             memory: _,
         } = *self;
         let fixed = contrail_recording::PLANNING_BYTES_MAX
+            + contrail_catalog::CHUNK_NAMES_BYTES
+            + contrail_answers::COPIES_BYTES_MAX
             + VIEWS * contrail_views::VIEW_BYTES_MAX
             + contrail_peers::QUEUED_BYTES_MAX as u64;
         let server = requests + bodies + audit_entries + streams + read_parts + long_rows;
         let beginnings = (COORDINATED_MAX * contrail_answers::UNCHARGED_BYTES_MAX) as u64;
         let answers = beginnings + answer_writers + written_parts + lingering_answers;
-        chunks + open_recordings + answers + server + fixed
+        chunks + open_recordings + catalog + answers + server + fixed
     }
 }
 

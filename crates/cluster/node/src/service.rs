@@ -38,7 +38,8 @@ pub(crate) trait Service: Send + Sync {
     async fn describe(&self, token: &Token, id: RecordingId) -> Result<SavedRecording, ApiError>;
     async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError>;
     async fn has_every_claim(&self, user: &str, id: RecordingId) -> Result<bool, ApiError>;
-    async fn open(&self, id: RecordingId) -> Result<Recording, ApiError>;
+    /// It counts against `user` until it is dropped.
+    async fn open(&self, user: &str, id: RecordingId) -> Result<Recording, ApiError>;
 
     /// For the graphs and the inspections of recordings that have been [described](Service::describe).
     fn engine(&self) -> &Engine;
@@ -159,10 +160,11 @@ impl Service for Node {
         Ok(claims.iter().all(|claim| claim.label.owner == user))
     }
 
-    async fn open(&self, id: RecordingId) -> Result<Recording, ApiError> {
+    async fn open(&self, user: &str, id: RecordingId) -> Result<Recording, ApiError> {
         // The shelf alone would still give a recording that has been deleted.
         self.check_exists(id).await?;
-        unless_deleted(self, id, self.storage.shelf.open(id).await.map_err(unreadable)).await
+        let shelf = self.storage.shelf.for_user(self.engine.for_user(user).user().0);
+        unless_deleted(self, id, shelf.open(id).await.map_err(unreadable)).await
     }
 
     async fn submit(
@@ -281,6 +283,9 @@ pub(crate) async fn unless_deleted<T>(
 }
 
 pub(crate) fn unreadable(error: contrail_recording::Error) -> ApiError {
+    if let contrail_recording::Error::NoRoom = error {
+        return ApiError::busy(error, 1);
+    }
     let code = if error.is_bad_input() { ErrorCode::BadRecording } else { ErrorCode::Unavailable };
     ApiError::new(code, error)
 }

@@ -9,7 +9,7 @@ use contrail_query::{Observed, Policy, Query};
 use contrail_recording::{Lineage, Recording, RecordingId, Side};
 use contrail_scheduler::{Extent, Failure, Job, Layout, Method, Series};
 
-use crate::{Config, Source, driver::Driver, failure, graphs::Lookup};
+use crate::{Asker, Config, Source, driver::Driver, failure, graphs::Lookup};
 
 /// The ways to answer one query.
 #[derive(Debug)]
@@ -49,17 +49,17 @@ impl Prepared {
     /// `None` if the answer is known to be empty.
     pub(crate) async fn query(
         driver: &Driver,
-        id: RecordingId,
+        subject: (RecordingId, Asker),
         query: Query,
         source: Source,
     ) -> Result<Option<Prepared>, Failure> {
-        Prepared::for_cores(driver, id, query, source, driver.cores_for_query()).await
+        Prepared::for_cores(driver, subject, query, source, driver.cores_for_query()).await
     }
 
     /// The same, with a read of the graph cut for so many cores.
     pub(crate) async fn for_cores(
         driver: &Driver,
-        id: RecordingId,
+        (id, asker): (RecordingId, Asker),
         mut query: Query,
         source: Source,
         cores: u32,
@@ -68,7 +68,7 @@ impl Prepared {
             return Err(Failure::OverBudget(format!("it has more than {TERMS_MAX} terms")));
         }
         let (recording, lineage) =
-            tokio::join!(driver.library.open(id), driver.library.lineage(id));
+            tokio::join!(driver.library.open(id, asker), driver.library.lineage(id));
         let (recording, mut series) =
             (recording.map_err(failure)?, series(id, lineage, query.policy));
         let has_outputs = query.observed == Observed::Outputs;
@@ -130,8 +130,12 @@ impl Prepared {
     }
 }
 
-pub(crate) async fn link(driver: &Driver, id: RecordingId, policy: Policy) -> Result<Job, Failure> {
-    let recording = driver.library.open(id).await.map_err(failure)?;
+pub(crate) async fn link(
+    driver: &Driver,
+    (id, asker): (RecordingId, Asker),
+    policy: Policy,
+) -> Result<Job, Failure> {
+    let recording = driver.library.open(id, asker).await.map_err(failure)?;
     let series = series(id, driver.library.lineage(id).await, policy);
     let budget = recording.manifest().stored_bytes().saturating_mul(LINK_BUDGET_PER_RECORDED_BYTE);
     Ok(Job::link(series, layout(&recording, &driver.config), budget.max(LINK_BUDGET_MIN)))
@@ -154,11 +158,11 @@ pub(crate) async fn inspect(
 /// `None` if the recording is no length of a growing run, or adds too little to the one before.
 pub(crate) async fn follow(
     driver: &Driver,
-    id: RecordingId,
+    (id, asker): (RecordingId, Asker),
     policy: Policy,
 ) -> Result<Option<Job>, Failure> {
     let Some(lineage) = driver.library.lineage(id).await else { return Ok(None) };
-    let recording = driver.library.open(id).await.map_err(failure)?;
+    let recording = driver.library.open(id, asker).await.map_err(failure)?;
     let layout = layout(&recording, &driver.config);
     let stride = driver.config.epoch_instructions.unwrap_or(FOLLOW_STRIDE).max(1);
     let start = InstructionCount(lineage.previous.0 / stride * stride);

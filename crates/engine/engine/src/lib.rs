@@ -43,9 +43,9 @@ use contrail_query::{Policy, Query};
 use contrail_recording::{Lineage, Recording, RecordingId};
 pub use contrail_scheduler::{
     Admission, BlobId, Class, EpochView, Failure, Leg, Load, Member, NodeId, Preference, Progress,
-    QueryId,
+    QueryId, UserId,
 };
-use contrail_scheduler::{Message, Method, UserId};
+use contrail_scheduler::{Message, Method};
 use object_store::ObjectStore;
 
 pub use crate::{
@@ -94,9 +94,35 @@ pub enum Source {
     Replay,
 }
 
+/// For whom a recording is opened.
+#[derive(Clone, Copy, Debug)]
+pub struct Asker {
+    pub user: UserId,
+    /// Work that has been accepted waits for room, where other work is refused.
+    pub admission: Admission,
+}
+
+#[derive(Clone, Debug)]
+pub enum Objects {
+    /// Those that its manifest names.
+    Of(Recording),
+    /// A store that has no others.
+    All(Arc<dyn ObjectStore>),
+}
+
 #[async_trait]
 pub trait Library: Send + Sync {
-    async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error>;
+    /// It may count against `asker` until it is dropped, so hold it briefly.
+    async fn open(
+        &self,
+        id: RecordingId,
+        asker: Asker,
+    ) -> Result<Recording, contrail_recording::Error>;
+    /// What a task's executor may read of the recording.
+    async fn objects(&self, id: RecordingId) -> Result<Objects, contrail_recording::Error> {
+        let asker = Asker { user: UserId::default(), admission: Admission::Granted };
+        self.open(id, asker).await.map(Objects::Of)
+    }
     /// `None` unless the recording is known to be a length of a growing run.
     async fn lineage(&self, id: RecordingId) -> Option<Lineage>;
     /// Where the recording's linked graphs are kept. `None` if it has no such place.
@@ -155,6 +181,14 @@ impl Engine {
         Engine(self.0.clone(), UserId(protocol::hash(name.as_bytes()) as u64))
     }
 
+    pub fn user(&self) -> UserId {
+        self.1
+    }
+
+    fn asker(&self, admission: Admission) -> Asker {
+        Asker { user: self.1, admission }
+    }
+
     /// Starts a new query. Returns once it has been admitted.
     pub async fn admit(
         &self,
@@ -163,7 +197,9 @@ impl Engine {
         query: Query,
         source: Source,
     ) -> Result<Run, Failure> {
-        let prepared = Prepared::query(&self.0, recording, query, source).await?;
+        let prepared =
+            Prepared::query(&self.0, (recording, self.asker(Admission::Ask)), query, source)
+                .await?;
         Run::start(self, (id, 0), prepared, Admission::Ask).admitted().await
     }
 
@@ -180,7 +216,13 @@ impl Engine {
     ) -> Result<Run, Failure> {
         let all = self.0.cores_for_query();
         let cores = (f64::from(all) * fraction * RANGE_CORES_FACTOR).ceil() as u32;
-        let prepared = Prepared::for_cores(&self.0, recording, query, source, cores.min(all));
+        let prepared = Prepared::for_cores(
+            &self.0,
+            (recording, self.asker(admission)),
+            query,
+            source,
+            cores.min(all),
+        );
         Run::start(self, (id, 0), prepared.await?, admission).admitted().await
     }
 
@@ -191,7 +233,13 @@ impl Engine {
         recording: RecordingId,
         query: Query,
     ) -> Result<Run, Failure> {
-        let mut prepared = Prepared::query(&self.0, recording, query, Source::Replay).await?;
+        let mut prepared = Prepared::query(
+            &self.0,
+            (recording, self.asker(Admission::Ask)),
+            query,
+            Source::Replay,
+        )
+        .await?;
         prepared.iter_mut().for_each(|prepared| prepared.own_passes.method = Method::Trail);
         Run::start(self, (id, 0), prepared, Admission::Ask).admitted().await
     }
@@ -206,7 +254,9 @@ impl Engine {
         query: Query,
         source: Source,
     ) -> Result<Run, Failure> {
-        let prepared = Prepared::query(&self.0, recording, query, source).await?;
+        let prepared =
+            Prepared::query(&self.0, (recording, self.asker(Admission::Granted)), query, source)
+                .await?;
         Ok(Run::start(self, (id, attempt), prepared, Admission::Granted))
     }
 
@@ -261,7 +311,10 @@ impl Engine {
     /// Replays what a length adds to its growing run, so that queries on the run find the summaries.
     /// It may be refused as busy.
     pub async fn follow(&self, id: RecordingId, policy: Policy) -> Result<(), Failure> {
-        let Some(job) = jobs::follow(&self.0, id, policy).await? else { return Ok(()) };
+        let Some(job) = jobs::follow(&self.0, (id, self.asker(Admission::Ask)), policy).await?
+        else {
+            return Ok(());
+        };
         let run = Run::of_job(self, QueryId(rand::random()), job, Admission::Ask);
         run.admitted().await?.next().await.map(drop)
     }
@@ -284,7 +337,7 @@ impl Engine {
         policy: Policy,
         admission: Admission,
     ) -> Result<Run, Failure> {
-        let job = jobs::link(&self.0, recording, policy).await?;
+        let job = jobs::link(&self.0, (recording, self.asker(admission)), policy).await?;
         if !self.needs_link(recording, policy).await? {
             return Ok(Run::idle(self, id));
         }
@@ -296,8 +349,9 @@ impl Engine {
         self.0.graphs.delete((id, policy)).await
     }
 
+    /// For accepted work. It waits for room, and counts against the user until it is dropped.
     pub async fn open(&self, id: RecordingId) -> Result<Recording, Failure> {
-        self.0.library.open(id).await.map_err(failure)
+        self.0.library.open(id, self.asker(Admission::Granted)).await.map_err(failure)
     }
 
     /// The members that [`Engine::set_members`] must include, for such a query to run.
@@ -369,7 +423,11 @@ impl Engine {
 /// What it means to a job that its recording cannot be read.
 pub fn failure(error: contrail_recording::Error) -> Failure {
     let reason = with_causes(&error);
-    if error.is_transient() { Failure::Unavailable(reason) } else { Failure::Recording(reason) }
+    match error {
+        contrail_recording::Error::NoRoom => Failure::Busy,
+        _ if error.is_transient() => Failure::Unavailable(reason),
+        _ => Failure::Recording(reason),
+    }
 }
 
 fn with_causes(error: &dyn std::error::Error) -> String {
@@ -389,7 +447,11 @@ struct Local {
 
 #[async_trait]
 impl Library for Local {
-    async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
+    async fn open(
+        &self,
+        id: RecordingId,
+        _: Asker,
+    ) -> Result<Recording, contrail_recording::Error> {
         let is_known = id == self.recording.id();
         is_known.then(|| self.recording.clone()).ok_or(contrail_recording::Error::Missing)
     }

@@ -15,7 +15,7 @@ use futures::TryStreamExt;
 use tokio::{sync::Notify, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Engine, Source, driver::Driver, jobs::Prepared, lock, protocol::hash, trace};
+use crate::{Asker, Engine, Source, driver::Driver, jobs::Prepared, lock, protocol::hash, trace};
 
 /// Dropping it cancels the work and releases the workers.
 #[derive(Debug)]
@@ -221,7 +221,8 @@ impl Run {
         let query = prepared.own_passes.query.clone();
         let policy = query.policy;
         driver.graphs.close(damaged.0, policy).await;
-        let again = Prepared::query(&driver, id, query, Source::GraphIfLinked).await?;
+        let asker = Asker { user: self.user, admission: Admission::Granted };
+        let again = Prepared::query(&driver, (id, asker), query, Source::GraphIfLinked).await?;
         let is_new = |again: &Prepared| again.graph().is_some_and(|graph| graph != damaged);
         prepared.linked = again.filter(is_new).and_then(|again| again.linked);
         if prepared.linked.is_none() {

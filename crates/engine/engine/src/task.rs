@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use contrail_executor::{Executor, Exit};
 use contrail_machine::{InstructionCount, Span};
-use contrail_recording::{InBulk, Recording, RecordingId};
+use contrail_recording::{InBulk, REQUESTS_TO_A_STORE, RecordingId};
 use contrail_scheduler::{
     Blob, BlobId, DueOutputs, Failure, Grant, Output, OutputKind, Phase, Position, Stored, TICK,
     TaskError, Work,
@@ -27,6 +27,7 @@ use object_store::GetOptions;
 use tokio::{sync::mpsc, time::timeout};
 
 use crate::{
+    Objects,
     allowance::Allowance,
     calls::{Calls, Cost},
     driver::Driver,
@@ -61,7 +62,7 @@ struct Session {
     grant: Grant,
     executor: Executor,
     nonce: u128,
-    recording: Option<Recording>,
+    recording: Option<Objects>,
     inputs: Inputs,
     created: TaskFiles,
     due: DueOutputs,
@@ -240,7 +241,11 @@ impl Session {
         mut controls: impl Stream<Item = Control> + Unpin,
     ) -> Option<Result<(), TaskError>> {
         let Grant { job, task, memory_bytes, threads, .. } = self.grant.clone();
-        let requests_at_once = self.recording.as_ref().map_or(0, Recording::requests_at_once);
+        let requests_at_once = match &self.recording {
+            Some(Objects::Of(recording)) => recording.requests_at_once(),
+            Some(Objects::All(_)) => REQUESTS_TO_A_STORE,
+            None => 0,
+        };
         let (nonce, exposes_summaries) = (self.nonce, self.driver.files.exposes_summaries());
         let order =
             Order { nonce, job, task, memory_bytes, threads, requests_at_once, exposes_summaries };
@@ -559,14 +564,14 @@ impl Session {
 async fn gather_inputs(
     driver: &Arc<Driver>,
     grant: &Grant,
-) -> Result<(Option<Recording>, Inputs), TaskError> {
+) -> Result<(Option<Objects>, Inputs), TaskError> {
     let recording = match grant.task.work {
         Work::Replay { recording, .. } => Some(recording),
         Work::Inspect { .. } => Some(grant.job.layout.recording),
         _ => None,
     };
     if let Some(recording) = recording {
-        let recording = driver.library.open(RecordingId(recording)).await;
+        let recording = driver.library.objects(RecordingId(recording)).await;
         return Ok((Some(recording.map_err(failure)?), Inputs::default()));
     }
     let (mut local, mut files, mut items) = (HashSet::new(), Vec::new(), Vec::new());
@@ -613,20 +618,21 @@ async fn copy(driver: Arc<Driver>, file: Stored) -> Result<((u64, u64), Temporar
 }
 
 async fn read_recording(
-    recording: Option<Recording>,
+    recording: Option<Objects>,
     name: &str,
     in_bulk: bool,
 ) -> Result<Option<Bytes>, String> {
-    let recording = recording.ok_or("this task may not read the recording")?;
-    // A node's cache of chunks is shared by all recordings, and gives whatever is asked of it.
-    if !recording.manifest().names(name) {
-        return Ok(None);
-    }
+    let store = match recording.ok_or("this task may not read the recording")? {
+        // Its store may have the chunks of other recordings too.
+        Objects::Of(recording) if !recording.manifest().names(name) => return Ok(None),
+        Objects::Of(recording) => recording.store(),
+        Objects::All(store) => store,
+    };
     let mut options = GetOptions::default();
     if in_bulk {
         options.extensions.insert(InBulk);
     }
-    match recording.store().get_opts(&name.into(), options).await {
+    match store.get_opts(&name.into(), options).await {
         Ok(object) if object.meta.size > OBJECT_BYTES_MAX => Ok(None),
         Ok(object) => object.bytes().await.map(Some).map_err(|error| with_causes(&error)),
         Err(object_store::Error::NotFound { .. }) => Ok(None),

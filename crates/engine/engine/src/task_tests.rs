@@ -272,7 +272,11 @@ struct TwoRecordings([Recording; 2]);
 
 #[async_trait::async_trait]
 impl Library for TwoRecordings {
-    async fn open(&self, id: RecordingId) -> Result<Recording, contrail_recording::Error> {
+    async fn open(
+        &self,
+        id: RecordingId,
+        _: crate::Asker,
+    ) -> Result<Recording, contrail_recording::Error> {
         Ok(self.0.iter().find(|recording| recording.id() == id).unwrap().clone())
     }
 

@@ -49,6 +49,8 @@ pub enum Error {
     PastEnd(String),
     #[error("the host has no memory or threads to spare: {0}")]
     Host(Arc<io::Error>),
+    #[error("recordings that are in use fill this user's share of the node's `memory`")]
+    NoRoom,
     #[error("the recording was cancelled")]
     Cancelled,
 }
@@ -61,7 +63,10 @@ impl Error {
 
     /// Whether the fault lies with what the user named: a program, traffic or a recording.
     pub fn is_bad_input(&self) -> bool {
-        !matches!(self, Error::Store { .. } | Error::Host(_) | Error::Cancelled | Error::Full)
+        !matches!(
+            self,
+            Error::Store { .. } | Error::Host(_) | Error::NoRoom | Error::Cancelled | Error::Full
+        )
     }
 
     pub(crate) fn store(action: impl Into<String>, cause: impl ToString) -> Error {

@@ -1,6 +1,6 @@
 //! An open recording.
 
-use std::{ops::Range, path::Path, sync::Arc};
+use std::{fmt::Debug, ops::Range, path::Path, sync::Arc};
 
 use contrail_jit::Native;
 use contrail_machine::{End, InstructionCount, LoadError, PAGE_SIZE, Program};
@@ -20,6 +20,8 @@ use crate::{
 const BOOKKEEPING_BYTES_PER_PAGE: u64 = 128;
 /// The table of page states and a decompressor.
 const FIXED_REPLAY_BYTES: u64 = 1 << 20;
+/// A manifest's lists are larger in memory, and each is copied once as it is parsed.
+const PARSING_BYTES_PER_STORED_BYTE: u64 = 4;
 
 /// Cheap to clone. It holds the manifest and the program, and fetches all else when asked.
 #[derive(Clone, Debug)]
@@ -47,17 +49,7 @@ impl Recording {
     /// Like [`open`](Self::open), but a recording whose [`memory_bytes`](Self::memory_bytes) would
     /// pass `limit` is refused, before its program takes that much.
     pub async fn open_within(store: Arc<dyn ObjectStore>, limit: u64) -> Result<Recording, Error> {
-        Recording::open_holding(store, limit, ()).await
-    }
-
-    /// Like [`open_within`](Self::open_within), and drops `permit` once the loading has ended. That
-    /// may be after the caller has gone, since a thread cannot be stopped.
-    pub async fn open_holding(
-        store: Arc<dyn ObjectStore>,
-        limit: u64,
-        permit: impl Send + 'static,
-    ) -> Result<Recording, Error> {
-        Recording::open_in(Storage::new(store), limit, permit).await
+        Recording::open_in(Storage::new(store), limit).await
     }
 
     /// For a process that reaches the recording through another one's [`store`](Self::store), and is
@@ -68,13 +60,19 @@ impl Recording {
     ) -> Result<Recording, Error> {
         let mut storage = Storage::new(store);
         storage.requests_at_once = requests_at_once.max(1);
-        block_on(Recording::open_in(storage, u64::MAX, ()))
+        block_on(Recording::open_in(storage, u64::MAX))
     }
 
     /// For work that nobody may want any more. Once `stop` is cancelled, whatever needs a further
     /// chunk fails as [`Error::Cancelled`]. Earlier clones are not affected.
     pub fn until(mut self, stop: CancellationToken) -> Recording {
         self.storage.stop = Some(stop);
+        self
+    }
+
+    /// `payment` is dropped with the last later clone, and the last reader that came from one.
+    pub fn holding(mut self, payment: Arc<dyn Debug + Send + Sync>) -> Recording {
+        self.storage.payment = Some(payment);
         self
     }
 
@@ -89,24 +87,18 @@ impl Recording {
     }
 
     pub fn open_folder(path: &Path) -> Result<Recording, Error> {
-        block_on(Recording::open_in(Storage::folder(path)?, u64::MAX, ()))
+        block_on(Recording::open_in(Storage::folder(path)?, u64::MAX))
     }
 
-    async fn open_in(
-        storage: Storage,
-        limit: u64,
-        permit: impl Send + 'static,
-    ) -> Result<Recording, Error> {
+    async fn open_in(storage: Storage, limit: u64) -> Result<Recording, Error> {
         let stored = storage.fetch_manifest().join().await?.ok_or(Error::Missing)?;
         let reader = storage.clone();
-        let load = move || (Recording::load(reader, &stored, limit), drop(permit)).0;
-        storage.compute(load).join().await
+        storage.compute(move || Recording::load(reader, &stored, limit)).join().await
     }
 
     fn load(storage: Storage, stored_manifest: &[u8], limit: u64) -> Result<Recording, Error> {
         let too_large = || Error::TooLarge { what: "recording's program, in memory,", limit };
-        // Parsing only makes it larger.
-        if stored_manifest.len() as u64 > limit {
+        if stored_manifest.len() as u64 * PARSING_BYTES_PER_STORED_BYTE > limit {
             return Err(too_large());
         }
         let manifest = Manifest::parse(stored_manifest)?;

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{Chunk, Error, MANIFEST_NAME, MAX_MANIFEST_BYTES};
 
 /// A loaded store takes up to 0.3 s to answer, in which a restore would use about this many chunks.
-const REQUESTS_TO_A_STORE: usize = 32;
+pub const REQUESTS_TO_A_STORE: usize = 32;
 /// A folder answers at once, so more would only take memory.
 const REQUESTS_TO_A_FOLDER: usize = 6;
 
@@ -43,6 +43,7 @@ pub(crate) struct Storage {
     pub(crate) requests_at_once: usize,
     /// Once this is cancelled, no further chunk is fetched.
     pub(crate) stop: Option<CancellationToken>,
+    pub(crate) payment: Option<Arc<dyn fmt::Debug + Send + Sync>>,
 }
 
 /// Work on the runtime, which is abandoned when this is dropped.
@@ -87,7 +88,7 @@ impl Storage {
             .ok()
             .filter(|runtime| runtime.runtime_flavor() == RuntimeFlavor::MultiThread);
         let runtime = current.unwrap_or_else(|| SPARE_RUNTIME.handle().clone());
-        Storage { store, runtime, requests_at_once: REQUESTS_TO_A_STORE, stop: None }
+        Storage { store, runtime, requests_at_once: REQUESTS_TO_A_STORE, stop: None, payment: None }
     }
 
     pub(crate) fn folder(path: &Path) -> Result<Storage, Error> {

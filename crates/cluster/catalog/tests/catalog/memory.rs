@@ -4,13 +4,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use contrail_catalog::{Catalog, Error, Quota, Shelf};
-use contrail_recording::{ChunkHash, MANIFEST_NAME};
+use contrail_recording::{ChunkHash, MANIFEST_NAME, Recording};
 use contrail_store::ChunkCache;
 use contrail_testkit::open_bug;
 use futures::StreamExt;
 use futures::future::join_all;
-use object_store::ObjectStore;
 use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tempfile::TempDir;
 
 use crate::fixture::{Fixture, Sample, user};
@@ -69,22 +69,58 @@ async fn only_a_few_recordings_are_loaded_at_once_and_heavy_ones_still_open() {
     assert!(begun <= 8, "{begun} were being loaded at once");
 }
 
-#[test]
-fn recordings_that_are_in_use_stay_within_the_memory_for_open_ones() {
+#[tokio::test(flavor = "multi_thread")]
+async fn recordings_that_are_in_use_stay_within_the_memory_for_open_ones() {
     const MEMORY_BYTES: u64 = 16 << 20;
-    let test = async {
-        let Fixture { catalog, .. } = &Fixture::start().await;
-        let (shelf, _folder) = shelf(catalog, MEMORY_BYTES);
-        let mut in_use = Vec::new();
-        for sample in upload_programs(catalog, 16, 1 << 20).await {
-            in_use.extend(shelf.open(sample.id).await);
-        }
-        let bytes: u64 = in_use.iter().map(|recording| recording.memory_bytes()).sum();
-        assert!(bytes <= MEMORY_BYTES, "recordings in use take {bytes} bytes");
-    };
-    open_bug("S7", "recordings in use take", || {
-        tokio::runtime::Runtime::new().unwrap().block_on(test)
-    });
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let (shelf, _folder) = shelf(catalog, MEMORY_BYTES);
+    let mut in_use = Vec::new();
+    for sample in upload_programs(catalog, 16, 1 << 20).await {
+        in_use.extend(shelf.open(sample.id).await);
+    }
+    let bytes: u64 = in_use.iter().map(|recording| recording.memory_bytes()).sum();
+    assert!(bytes <= MEMORY_BYTES, "recordings in use take {bytes} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_whose_share_is_full_holds_up_no_other_and_no_task_and_then_has_a_turn() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let samples = upload_programs(catalog, 3, 1 << 20).await;
+    let [first, second, third] = [0, 1, 2].map(|index| samples[index].id);
+    let weight = shelf(catalog, 1 << 30).0.open(first).await.unwrap().memory_bytes();
+    let (shelf, _folder) = shelf(catalog, Shelf::memory_for(weight + 4096));
+    let [eve, bob] = [1, 2].map(|user| shelf.for_user(user));
+
+    let held = [eve.open(first).await.unwrap(), eve.open(first).await.unwrap()];
+    assert!(matches!(eve.open(second).await, Err(contrail_recording::Error::NoRoom)));
+    let bobs = bob.open(third).await.unwrap();
+    // What another has opened costs her as much, or she could keep it once he has left.
+    assert!(matches!(eve.open(third).await, Err(contrail_recording::Error::NoRoom)));
+
+    let objects = shelf.objects(second).await.unwrap();
+    let task = move || Sample::replay(&Recording::open_blocking(objects, 1)?);
+    tokio::task::spawn_blocking(task).await.unwrap().unwrap();
+
+    let mut accepted = std::pin::pin!(eve.open_in_turn(second));
+    assert!(tokio::time::timeout(Duration::from_secs(3), &mut accepted).await.is_err());
+    drop((held, bobs));
+    assert_eq!(accepted.await.unwrap().id(), second);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_gets_no_chunk_of_another_recording_from_the_cache() {
+    let Fixture { catalog, .. } = &Fixture::start().await;
+    let samples = upload_programs(catalog, 2, 1 << 10).await;
+    let folder = tempfile::tempdir().unwrap();
+    let chunks = ChunkCache::open(folder.path().into(), 0, 16 << 20);
+    let shelf = Shelf::new(catalog.clone(), chunks, 1, 16 << 20);
+    let (hash, _) = samples[0].chunks.iter().find(|it| !samples[1].chunks.contains(it)).unwrap();
+    let read = async |id, name: String| shelf.objects(id).await.unwrap().get(&name.into()).await;
+    read(samples[0].id, hash.name()).await.unwrap();
+    for name in [hash.name(), ChunkHash(samples[0].id.0).name(), format!("other/{hash}")] {
+        let outcome = read(samples[1].id, name).await;
+        assert!(matches!(outcome, Err(object_store::Error::NotFound { .. })), "{outcome:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

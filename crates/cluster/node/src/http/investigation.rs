@@ -15,7 +15,6 @@ use contrail_views::{DecisionReader, Ends, PutAsideSearch, Reach, Request, Sifti
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path, malformed};
-use super::recordings::parse;
 use super::views::{Reading, Turn, searched_text, side_of};
 use super::{Shared, SharedRoutes};
 use crate::inspections::{
@@ -46,8 +45,8 @@ async fn crash(
     caller: Caller,
     Path(id): Path<String>,
 ) -> Result<Json<Crash>, ApiError> {
-    let _turn = Turn::wait(&*service, caller).await?;
-    let recording = service.open(parse("recording ID", &id)?).await?;
+    let turn = Turn::wait(&*service, caller).await?;
+    let recording = turn.open(&*service, &id).await?;
     let crash = inspect_once(&*service, &recording, FindCrash).await?.0;
     let no_fault = || ApiError::new(ErrorCode::UnknownEvent, "the run did not end in a fault");
     crash.map(Json).ok_or_else(no_fault)
@@ -63,8 +62,8 @@ async fn variable(
     Path(id): Path<String>,
     Parameters(VariableRequest { name, time }): Parameters<VariableRequest>,
 ) -> Result<Json<Variable>, ApiError> {
-    let _turn = Turn::wait(&*service, caller).await?;
-    let recording = service.open(parse("recording ID", &id)?).await?;
+    let turn = Turn::wait(&*service, caller).await?;
+    let recording = turn.open(&*service, &id).await?;
     let inspection = ReadVariable { name, time: time.map(|time| Time(time.0)) };
     let variable = inspect_once(&*service, &recording, inspection).await?.0;
     variable.map(Json).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))

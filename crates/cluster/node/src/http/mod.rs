@@ -23,7 +23,7 @@ use axum::http::{Method, header};
 use axum::routing::get;
 use axum::{Router, middleware};
 use contrail_api::{ApiError, ErrorCode, EventSide, Grouping, Note, Order, QueryState};
-pub(crate) use server::serve;
+pub(crate) use server::{CONNECTIONS_BYTES_MAX, serve};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::Request;
-use axum::http::StatusCode;
+use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::Response;
 use axum::{BoxError, Router};
 use contrail_api::ApiError;
@@ -27,16 +27,33 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use super::delivery;
-use crate::quota::{FairPool, Permit};
+use crate::quota::{CONNECTIONS, FairPool, Permit};
 
 /// What all strangers together may have: this many connections,
 const STRANGERS_MAX: usize = 256;
-/// each with this many requests under way.
+/// each with this many requests under way, by their [`weight`],
 const STRANGER_REQUESTS_MAX: usize = 64;
-/// How much is read from a stranger, and from a user while a body waits to be paid for.
-const UNPAID_BYTES_MAX: usize = 128 << 10;
+/// and this much read from it.
+const STRANGER_BYTES_MAX: usize = 64 << 10;
+/// How much is read from a user while a body waits to be paid for.
+const UNPAID_BYTES_MAX: usize = 32 << 10;
 /// On users' connections, from their arrival to their last byte, with a valid token or without.
 const OPEN_REQUESTS_MAX: u64 = 16_384;
+/// What a request with a usual head takes, beside any slot that it has in the pool of requests.
+const OPEN_REQUEST_BYTES: usize = 4 << 10;
+/// What a header takes in memory beside its text.
+const BYTES_PER_HEADER: usize = 128;
+/// For what TLS has not sent yet, and for what HTTP/1.1 has read.
+const BUFFER_BYTES_MAX: usize = 32 << 10;
+/// Those two buffers, TLS's for reading, and HTTP/2's frames and tables of headers.
+const CONNECTION_BYTES: usize = 4 * BUFFER_BYTES_MAX;
+/// What all connections together can hold that no pool of memory has paid for.
+pub(crate) const CONNECTIONS_BYTES_MAX: u64 = {
+    let requests = STRANGER_REQUESTS_MAX * OPEN_REQUEST_BYTES;
+    (STRANGERS_MAX * (CONNECTION_BYTES + STRANGER_BYTES_MAX + requests)) as u64
+        + CONNECTIONS * (CONNECTION_BYTES + UNPAID_BYTES_MAX) as u64
+        + OPEN_REQUESTS_MAX * OPEN_REQUEST_BYTES as u64
+};
 const STREAMS_PER_CONNECTION_MAX: u32 = 1024;
 /// Ends the long requests of a client that has vanished.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
@@ -130,7 +147,9 @@ async fn converse(
     let connection = socket.connection.clone();
     match acceptor {
         Some(acceptor) => {
-            speak_http(acceptor.accept(socket).await?, connection, router, client_timeout).await
+            let stream =
+                acceptor.accept_with(socket, |tls| tls.set_buffer_limit(Some(BUFFER_BYTES_MAX)));
+            speak_http(stream.await?, connection, router, client_timeout).await
         }
         None => speak_http(socket, connection, router, client_timeout).await,
     }
@@ -143,7 +162,11 @@ async fn speak_http(
     client_timeout: Duration,
 ) -> Result<(), BoxError> {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(client_timeout);
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(client_timeout)
+        .max_buf_size(BUFFER_BYTES_MAX);
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -214,7 +237,7 @@ impl Connection {
         router: Router,
         mut request: Request<MeteredBody>,
     ) -> Result<Response, BoxError> {
-        let place = self.take_place()?;
+        let place = self.take_place(weight(&request))?;
         request.extensions_mut().insert(self.clone());
         let response = router.oneshot(request).await?;
         // A client that is told to ask another node may know only a load balancer, which can give
@@ -225,12 +248,14 @@ impl Connection {
         Ok(delivery::hold_until_sent(response, place).0)
     }
 
-    fn take_place(&self) -> Result<Box<dyn Send + Sync>, BoxError> {
+    fn take_place(&self, weight: u32) -> Result<Box<dyn Send + Sync>, BoxError> {
         Ok(match &self.state.lock().unwrap().client {
             Client::Stranger { .. } => {
-                Box::new(self.stranger_requests.clone().try_acquire_owned()?)
+                Box::new(self.stranger_requests.clone().try_acquire_many_owned(weight)?)
             }
-            Client::User { name, .. } => Box::new(self.open_requests.try_take(name, 1)?),
+            Client::User { name, .. } => {
+                Box::new(self.open_requests.try_take(name, weight.into())?)
+            }
         })
     }
 
@@ -249,6 +274,26 @@ impl Connection {
                     return;
                 }
             }
+        }
+    }
+}
+
+/// As how many requests this one counts. HTTP/2 can repeat a long header in one byte, so what has
+/// been read from a connection does not bound its requests' heads.
+fn weight<B>(request: &Request<B>) -> u32 {
+    let header = |(name, value): (&HeaderName, &HeaderValue)| {
+        BYTES_PER_HEADER + name.as_str().len() + value.len()
+    };
+    let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let bytes = target + request.headers().iter().map(header).sum::<usize>();
+    (bytes + OPEN_REQUEST_BYTES / 2).div_ceil(OPEN_REQUEST_BYTES) as u32
+}
+
+impl ConnectionState {
+    fn has_read_enough(&self) -> bool {
+        match self.client {
+            Client::Stranger { .. } => self.unpaid_bytes > STRANGER_BYTES_MAX,
+            Client::User { .. } => self.unpaid_bytes > UNPAID_BYTES_MAX,
         }
     }
 }
@@ -302,7 +347,7 @@ impl AsyncRead for MeteredSocket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.connection.paused_reader.register(context.waker());
-        if self.connection.state.lock().unwrap().unpaid_bytes > UNPAID_BYTES_MAX {
+        if self.connection.state.lock().unwrap().has_read_enough() {
             return Poll::Pending;
         }
         let filled = buffer.filled().len();

@@ -243,7 +243,7 @@ impl Turn {
         service: &dyn Service,
         id: &str,
     ) -> Result<Recording, ApiError> {
-        Ok(self.interest.limit(service.open(parse("recording ID", id)?).await?))
+        Ok(self.interest.limit(service.open(&self.token.user, parse("recording ID", id)?).await?))
     }
 
     /// If the client goes away, the thread keeps the turn until its next read or wait, which fails.

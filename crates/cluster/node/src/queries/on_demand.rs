@@ -23,7 +23,7 @@ use super::coordinator::explain;
 use super::record::{Record, new_id};
 use super::sinks::{Sinks, count};
 use super::submit::busy;
-use crate::service::{PieceSource, unreadable};
+use crate::service::PieceSource;
 use crate::stored::unavailable;
 
 /// A reader that names no last sink may want only a screenful.
@@ -113,8 +113,8 @@ impl Computation {
     ) -> Result<(), ApiError> {
         let sinks = self.record.sinks(&self.engine).await.map_err(explain)?;
         let through = self.through.map_or(u64::MAX, |sink| sink.0);
-        let (first, last) = (self.next_event(&sinks), sinks.event_of(through));
-        let (first, last) = tokio::try_join!(first, last).map_err(unreadable)?;
+        let (first, last) = (self.next_event(&sinks), sinks.event_of(&self.engine, through));
+        let (first, last) = tokio::try_join!(first, last).map_err(explain)?;
         let (mut rest, mut take_share, mut _held) = (Range { first, last }, Some(take_share), None);
         let mut events = match self.through {
             Some(_) => f64::INFINITY,
@@ -135,8 +135,7 @@ impl Computation {
                     events = if reads_graph { count(slice) * growth } else { f64::INFINITY };
                 }
                 None => {
-                    rest.first =
-                        self.next_event(&sinks).await.map_err(unreadable)?.max(slice.first);
+                    rest.first = self.next_event(&sinks).await.map_err(explain)?.max(slice.first);
                     events = (rest.first - slice.first) as f64 / 2.0;
                 }
             }
@@ -145,8 +144,13 @@ impl Computation {
     }
 
     /// The first that may have a row which the reader lacks.
-    async fn next_event(&self, sinks: &Sinks) -> Result<u64, contrail_recording::Error> {
-        sinks.event_of(self.cursor.last_sink().map_or(0, |sink| sink.saturating_add(1))).await
+    async fn next_event(&self, sinks: &Sinks) -> Result<u64, Failure> {
+        sinks
+            .event_of(
+                &self.engine,
+                self.cursor.last_sink().map_or(0, |sink| sink.saturating_add(1)),
+            )
+            .await
     }
 
     async fn admit(

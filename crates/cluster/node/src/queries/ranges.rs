@@ -26,7 +26,7 @@ impl Queries {
         if let Some(saved) = self.query_store.division(id).await? {
             return Ok(saved);
         }
-        let division = match record.sinks(&self.parts.engine).await {
+        let division = match record.sinks(&self.parts.engine.for_user(&record.user)).await {
             Ok(sinks) => sinks.division(),
             Err(failure) if has_recording().await? => return Err(explain(failure)),
             // The query may have ended since it was read.

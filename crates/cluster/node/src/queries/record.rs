@@ -131,8 +131,9 @@ impl Record {
         }
     }
 
+    /// On the account of the engine's user.
     pub(super) async fn sinks(&self, engine: &Engine) -> Result<Sinks, Failure> {
-        let found = Sinks::find(engine.open(self.recording).await?, self.query.clone()).await;
+        let found = Sinks::find(&engine.open(self.recording).await?, self.query.clone()).await;
         found.map_err(contrail_engine::failure)
     }
 

@@ -4,15 +4,17 @@
 //! the rows of those events, whichever way it is answered.
 
 use contrail_api::SinkRange;
+use contrail_engine::{Engine, Failure};
 use contrail_machine::{InstructionCount, Position};
 use contrail_query::{Grain, Observed, Query, Range, Selector, Term};
-use contrail_recording::{Error, Recording, Side, identities};
+use contrail_recording::{Error, Recording, RecordingId, Side, identities};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Sinks {
-    recording: Recording,
+    /// A read may last for hours, so the recording is opened only for each look-up.
+    recording: RecordingId,
     query: Query,
     /// `None` if the query cannot be divided: its sinks are not outputs, or it has none.
     hull: Option<Hull>,
@@ -31,7 +33,7 @@ struct Hull {
 pub(crate) struct Division(pub(super) Option<Range>);
 
 impl Sinks {
-    pub(crate) async fn find(recording: Recording, query: Query) -> Result<Sinks, Error> {
+    pub(crate) async fn find(recording: &Recording, query: Query) -> Result<Sinks, Error> {
         let mut hull = None;
         if query.observed == Observed::Outputs
             && let Some(extent) = recording.extent(Side::Outputs, &query.sinks).await?
@@ -46,7 +48,7 @@ impl Sinks {
                 sinks: Range { first: low.first, last: high.last },
             });
         }
-        Ok(Sinks { recording, query, hull })
+        Ok(Sinks { recording: recording.id(), query, hull })
     }
 
     /// A query that cannot be divided counts as one event.
@@ -55,14 +57,15 @@ impl Sinks {
     }
 
     /// The one of [`Sinks::events`] that holds `sink`, or else is nearest to it.
-    pub(super) async fn event_of(&self, sink: u64) -> Result<u64, Error> {
+    pub(super) async fn event_of(&self, engine: &Engine, sink: u64) -> Result<u64, Failure> {
         let Some(Hull { events, sinks }) = self.hull else { return Ok(0) };
-        let (recording, sink) = (self.recording.clone(), sink.clamp(sinks.first, sinks.last));
+        let sink = sink.clamp(sinks.first, sinks.last);
         if self.query.grain == Grain::Event {
             return Ok(sink);
         }
+        let recording = engine.open(self.recording).await?;
         let found = spawn_blocking(move || recording.event_at(Side::Outputs, Position(sink))).await;
-        let found = found.expect("a look-up does not panic")?;
+        let found = found.expect("a look-up does not panic").map_err(contrail_engine::failure)?;
         Ok(found.map_or(events.last, |event| event.number.0))
     }
 

@@ -44,6 +44,7 @@ pub(super) async fn write_answer(
     writer: &mut Writer,
     (bytes_max, mut room): (u64, Option<AnswerRoom<'_>>),
 ) -> Result<AnswerSummary, WriteError> {
+    let engine = &engine.for_user(&record.user);
     let (mut beginning, mut last_sink) = (Size::default(), 0);
     let (mut sinks, mut sampled, mut is_sampling) = (None, None, false);
     let mut sample = std::pin::pin!(Fuse::terminated());
@@ -108,7 +109,6 @@ async fn take_sample(
     let most = (SAMPLE_TERMS_MAX / record.query.sinks.terms.len().max(1)).clamp(1, STRIPES_MAX);
     let (query, fraction) = sinks.within(&stripes(sinks.events(), most as u64, fraction));
     let (recording, source) = (record.recording, record.source());
-    let engine = engine.for_user(&record.user);
     let run = engine.admit_range(new_id(), recording, (query, 1.0), source, Admission::Granted);
     let (mut run, mut size) = (run.await.ok()?, Size::default());
     while size.bytes <= bytes_max

@@ -80,7 +80,7 @@ impl Run {
 
 #[async_trait]
 impl Library for Run {
-    async fn open(&self, id: RecordingId) -> Result<Recording, Error> {
+    async fn open(&self, id: RecordingId, _: contrail_engine::Asker) -> Result<Recording, Error> {
         Ok(self.find(id).0.clone())
     }
 

@@ -1,14 +1,13 @@
 use axum::Extension;
 use axum::extract::Path;
 use axum::routing::{get, put};
-use contrail_testkit::open_bug;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::timeout;
 
 use super::*;
 use crate::memory::MemoryPlan;
-use crate::quota::{CONNECTIONS, Quotas};
+use crate::quota::Quotas;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -34,12 +33,22 @@ async fn connect(url: &str, user: &str) -> reqwest::Client {
 
 #[test]
 fn the_plan_has_room_for_what_connections_hold_unpaid() {
-    open_bug("S15", "connections can hold", || {
-        let unpaid = CONNECTIONS * UNPAID_BYTES_MAX as u64;
-        let memory = 4 << 30;
-        let left = memory - MemoryPlan::of(memory).front() - MemoryPlan::of(memory).engine();
-        assert!(unpaid <= left, "connections can hold {unpaid} bytes, and the plan leaves {left}");
-    });
+    let unpaid = CONNECTIONS * UNPAID_BYTES_MAX as u64;
+    let memory = 4 << 30;
+    let left = memory - MemoryPlan::of(memory).front() - MemoryPlan::of(memory).engine();
+    assert!(unpaid <= left, "connections can hold {unpaid} bytes, and the plan leaves {left}");
+}
+
+#[tokio::test]
+async fn requests_with_long_heads_count_as_several() {
+    let url = start(Router::new().route("/", get(std::future::pending::<()>))).await;
+    let (mut stuck, long) = (FuturesUnordered::new(), "x".repeat(15_000));
+    for _ in 0..3 {
+        let client = connect(&url, "eve").await;
+        stuck.extend((0..1000).map(|_| client.get(&url).header("long", &long).send()));
+    }
+    let first = timeout(PATIENCE, stuck.next()).await.expect("all were taken");
+    first.unwrap().unwrap_err();
 }
 
 #[tokio::test]
