@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::mem::replace;
+use std::str::FromStr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use zstd::zstd_safe::CParameter;
 
 use crate::{Error, PART_BYTES};
 
+const ANSWERS: &str = "answers";
 const TRACE_BYTES_MAX: usize = 16 << 20;
 const TRACE_NAME: &str = "trace";
 /// How often a part of a promised answer is offered to a full store.
@@ -32,7 +34,14 @@ pub struct PartStore {
 impl PartStore {
     pub fn new(store: Arc<dyn ObjectStore>, query: impl std::fmt::Display) -> PartStore {
         let (reserve, packed_bytes) = Default::default();
-        PartStore { store, path: format!("answers/{query}").into(), reserve, packed_bytes }
+        PartStore { store, path: format!("{ANSWERS}/{query}").into(), reserve, packed_bytes }
+    }
+
+    /// The queries that have a part or a trace in `store`.
+    pub async fn queries_in<Id: FromStr>(store: &dyn ObjectStore) -> Result<Vec<Id>, Error> {
+        let listing = store.list_with_delimiter(Some(&ANSWERS.into())).await;
+        let folders = listing.map_err(|error| Error::Store(error.to_string()))?.common_prefixes;
+        Ok(folders.iter().filter_map(|folder| folder.filename()?.parse().ok()).collect())
     }
 
     /// What the parts that this and its clones have put take in the store, those under way included.

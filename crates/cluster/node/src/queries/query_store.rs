@@ -16,6 +16,7 @@
 //! | `answer-sizes/USER/ID-trace` | until a query with a large trace expires | likewise |
 //! | `marks/ID` | while it needs a coordinator, once it has run for a while | its furthest [`Advance`] |
 //! | `leftovers/ID` | from an end with no stored answer until its parts are deleted | nothing |
+//! | `strays/ID` | while the store has parts of a query that etcd has lost | nothing; the revision orders expiry |
 //! | `divisions/ID` | from when its ranges are first asked for, until it expires | its [`Division`] |
 //!
 //! Each change is one transaction that compares revisions, so a late or repeated copy of it does
@@ -51,6 +52,7 @@ const LARGE: &str = "/contrail/large/";
 const ANSWER_SIZES: &str = "/contrail/answer-sizes/";
 const MARKS: &str = "/contrail/marks/";
 const LEFTOVERS: &str = "/contrail/leftovers/";
+const STRAYS: &str = "/contrail/strays/";
 const DIVISIONS: &str = "/contrail/divisions/";
 
 /// A query of more bytes than this, as JSON, counts against `large_queries_per_user`.
@@ -65,6 +67,8 @@ pub(crate) const PAGE_MEMORY_BYTES: u64 = 24 << 20;
 /// How many ended queries one round of expiry compares.
 const ENDED_READ_MAX: i64 = 100_000;
 const LEFTOVERS_READ_MAX: i64 = 10_000;
+/// etcd allows 128 operations in a transaction.
+const STRAYS_PER_WRITE: usize = 128;
 
 #[derive(Clone)]
 pub(super) struct QueryStore {
@@ -493,6 +497,32 @@ impl QueryStore {
 
     pub(super) async fn forget_leftovers(&self, id: QueryId) -> Result<(), ApiError> {
         self.txn(Txn::new().and_then([TxnOp::delete(key(LEFTOVERS, id), None)])).await.map(drop)
+    }
+
+    /// Notes those of `stored` that are no saved query, and were not noted before.
+    pub(super) async fn note_strays(&self, stored: Vec<QueryId>) -> Result<(), ApiError> {
+        let keys = || Some(GetOptions::new().with_prefix().with_keys_only());
+        let gets = [QUERIES, STRAYS].map(|prefix| TxnOp::get(prefix, keys()));
+        let entries = found::<2>(&self.txn(Txn::new().and_then(gets)).await?);
+        let known: HashSet<QueryId> = entries.iter().flatten().flat_map(id_in).collect();
+        let puts = stored.into_iter().filter(|id| !known.contains(id));
+        let puts = Vec::from_iter(puts.map(|id| TxnOp::put(key(STRAYS, id), "", None)));
+        for batch in puts.chunks(STRAYS_PER_WRITE) {
+            self.txn(Txn::new().and_then(batch)).await?;
+        }
+        Ok(())
+    }
+
+    /// Some that were noted before the revision `horizon`.
+    pub(super) async fn expired_strays(&self, horizon: i64) -> Result<Vec<QueryId>, ApiError> {
+        let oldest = (GetOptions::new().with_prefix().with_limit(LEFTOVERS_READ_MAX))
+            .with_sort(SortTarget::Mod, SortOrder::Ascend);
+        let response = self.etcd.range(STRAYS, oldest).await.map_err(unavailable)?;
+        response.kvs().iter().filter(|entry| entry.mod_revision() < horizon).map(id_in).collect()
+    }
+
+    pub(super) async fn forget_stray(&self, id: QueryId) -> Result<(), ApiError> {
+        self.txn(Txn::new().and_then([TxnOp::delete(key(STRAYS, id), None)])).await.map(drop)
     }
 
     pub(super) async fn division(&self, id: QueryId) -> Result<Option<Division>, ApiError> {

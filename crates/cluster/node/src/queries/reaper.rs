@@ -1,5 +1,5 @@
 //! Looking after the queries that nobody is waiting for: adopting orphans, deleting the parts of
-//! answers that were given up, and expiry.
+//! answers that were given up or whose queries etcd has lost, and expiry.
 //!
 //! The few members with the lowest IDs do this, so its cost does not grow with the cluster. They
 //! poll, which needs no trust in a watch, and they need no election, since each step is fenced.
@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use contrail_answers::PartStore;
 use contrail_api::{ApiError, ErrorCode};
 use contrail_engine::QueryId;
 use futures::{StreamExt, stream};
@@ -26,6 +27,8 @@ const EXPIRY_INTERVAL_MAX: Duration = Duration::from_secs(30);
 const EXPIRIES_AT_ONCE: usize = 16;
 /// Leftovers are deleted in the round after the one that finds them, when their coordinator has stopped.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// Looking for strays lists the store, which is too dear to do much more often.
+const STRAY_INTERVAL_MAX: Duration = Duration::from_secs(600);
 
 impl Queries {
     /// Never returns.
@@ -43,6 +46,7 @@ impl Queries {
         };
         let retention = Duration::from_secs(self.parts.limits.query_retention_seconds);
         let mut calendar = Calendar::new(self.etcd.clone(), retention);
+        let stray_interval = calendar.step_length().clamp(SWEEP_INTERVAL, STRAY_INTERVAL_MAX);
         let expire = async {
             loop {
                 sleep(calendar.step_length().min(EXPIRY_INTERVAL_MAX)).await;
@@ -64,7 +68,17 @@ impl Queries {
                 }
             }
         };
-        tokio::join!(adopt, expire, sweep);
+        let find_strays = async {
+            loop {
+                sleep(stray_interval).await;
+                if is_among(1)
+                    && let Err(error) = self.find_strays().await
+                {
+                    tracing::warn!(%error, "cannot look for answers whose queries are lost");
+                }
+            }
+        };
+        tokio::join!(adopt, expire, sweep, find_strays);
     }
 
     async fn adopt_orphans(self: &Arc<Self>) -> Result<(), ApiError> {
@@ -85,7 +99,25 @@ impl Queries {
         let kept = self.parts.limits.queries_kept;
         let expired = self.query_store.expired(horizon, kept).await?;
         for_each(expired, EXPIRIES_AT_ONCE, "expire", |id| self.forget(id)).await;
+        let strays = self.query_store.expired_strays(horizon).await?;
+        for_each(strays, EXPIRIES_AT_ONCE, "expire", |id| self.delete_stray(id)).await;
         Ok(())
+    }
+
+    /// A stray is kept for a whole retention, since a later backup may yet bring its query back.
+    async fn find_strays(&self) -> Result<(), ApiError> {
+        let stored = PartStore::queries_in(&*self.parts.catalog.answer_store()).await;
+        self.query_store.note_strays(stored.map_err(unavailable)?).await
+    }
+
+    async fn delete_stray(&self, id: QueryId) -> Result<(), ApiError> {
+        match self.query_store.read(id).await {
+            Err(error) if error.code == ErrorCode::UnknownQuery => {
+                self.part_store(id).delete().await.map_err(unavailable)?;
+            }
+            outcome => drop(outcome?),
+        }
+        self.query_store.forget_stray(id).await
     }
 
     /// The parts go first: if we stop halfway, the entries are there for the next round to find.
