@@ -20,5 +20,4 @@ Chunks of a few bytes took the store's space without making their user large.
 The engine of a 4 GiB node has 1.7 GiB, where it had 2.5. So that large nodes keep what they had, their cache of chunks in memory is 1/64 of it and not 1/40, and they have half as much for a view's long rows
 and for answers that linger. Over HTTP/1.1 a request's head has at most 32 KiB.
 
-**Still open.** Nothing limits a user's tombstones, which now cost the cleaner's time and the store's space but no memory: `the_tombstones_that_a_user_leaves_are_limited` is expected to fail. They have no owner,
-a rebuild needs them, and a limit would have to refuse uploads for good.
+See also [tombstones](s15-tombstones.md).

@@ -18,10 +18,10 @@ impl Catalog {
         Ok(true)
     }
 
-    /// Like [`Catalog::bury`], but waits until the folder is empty.
+    /// Like [`Catalog::bury`], but waits until the folder is empty, unless queries still need it.
     pub(crate) async fn sweep(&self, name: UploadId) -> Result<(), Error> {
         match self.put_tombstone(name).await? {
-            true => self.empty(name).await,
+            true => self.empty(name).await.map(drop),
             false => Ok(()),
         }
     }
@@ -55,17 +55,19 @@ impl Catalog {
         self.restore(name).await.map(drop)
     }
 
-    /// Only for a folder that has its tombstone. A write that lands later makes a stray of it.
-    pub(crate) async fn empty(&self, name: UploadId) -> Result<(), Error> {
-        let Some(folder) = self.doomed(name).await? else { return Ok(()) };
-        if !self.remove_lengths(name).await? {
-            return Ok(());
+    /// Only for a folder that has its tombstone. A write that lands later makes a stray of it. False
+    /// if queries still need the folder.
+    pub(crate) async fn empty(&self, name: UploadId) -> Result<bool, Error> {
+        let Some(folder) = self.doomed(name).await? else { return Ok(true) };
+        self.remove_lengths(name).await?;
+        if !self.release_kept(name).await? {
+            return Ok(false);
         }
         self.remove_under(&name.folder()).await?;
         self.remove_under(&name.later_labels()).await?;
         if let Some(newest) = &folder.value.newest {
             self.remove_derived_if_deleted(newest.id).await?;
         }
-        self.change([folder.unchanged()], [folder.remove()]).await.map(drop)
+        self.change([folder.unchanged()], [folder.remove()]).await.map(|_| true)
     }
 }

@@ -155,7 +155,7 @@ impl Catalog {
     ) -> Result<bool, Error> {
         assert!(folder.value.stage.is_open());
         Ok(self.manifests_in(name).await?.is_empty()
-            && self.change([folder.unchanged()], [folder.at(Stage::Doomed)]).await?)
+            && self.change([folder.unchanged()], folder.doom(name)).await?)
     }
 }
 

@@ -1,16 +1,26 @@
 //! Giving up claims.
+//!
+//! No query loses its recording, and no user can end another's query or hold up another's deletion. So
+//! the last claim on a recording is not removed under a query that its remover could cancel. Under any
+//! other, the claim goes at once, and its folder is *kept* for those queries alone until they have ended.
 
-use contrail_etcd::Compare;
+use std::time::Duration;
+
+use contrail_etcd::{Compare, KeyValue, PutOptions, TxnOp};
 use contrail_recording::RecordingId;
 use object_store::{ObjectStoreExt, PutPayload};
 
-use crate::state::{Folder, Seen, Stage, length_key, pins_key, present, unpinned};
+use crate::state::{
+    Folder, KEPT, Seen, Stage, deletion_key, kept_key, length_key, pins_key, present, unpinned,
+};
 use crate::{ATTEMPTS_MAX, Catalog, Choice, Entry, Error, UploadId, User, layout};
 
+/// Far longer than any client goes on repeating a request.
+const DELETION_REMEMBERED_FOR: Duration = Duration::from_secs(86_400);
+
 impl Catalog {
-    /// Removes one claim, with all its lengths. The last claim on a recording is not removed while a
-    /// query runs. Once this returns, no rebuild brings the claim back. Its chunks are removed in the
-    /// background.
+    /// Removes one claim, with all its lengths. Once this returns, no query begins on it and no rebuild
+    /// brings it back. Its chunks are removed in the background.
     ///
     /// A store that takes no writes changes nothing. If it fails just after the catalog has changed,
     /// the deletion is completed by a repeat or by the cleaner.
@@ -36,7 +46,10 @@ impl Catalog {
             if let Some(folder) = folder.filter(|folder| folder.value.stage != Stage::Doomed) {
                 let entry = folder.value.entry(name).ok_or(Error::Contended)?;
                 choice.check_version(&entry.label)?;
-                if !self.withdraw(&entry, &folder).await? {
+                let conditions = self.prepare_removal(&entry, &folder, Some(user)).await?;
+                let mut changes = folder.doom(name);
+                changes.push(self.note_deletion(id, user).await?);
+                if !self.change(conditions, changes).await? {
                     continue;
                 }
             }
@@ -45,6 +58,27 @@ impl Catalog {
             }
         }
         Err(Error::Contended)
+    }
+
+    /// Whether a deletion that finds no claim may be the repeat of one that worked.
+    pub async fn may_have_deleted(
+        &self,
+        id: RecordingId,
+        choice: &Choice,
+        user: &User,
+    ) -> Result<bool, Error> {
+        if self.etcd.get(&deletion_key(id, &user.name)).await?.is_some() {
+            return Ok(true);
+        }
+        match choice.claim {
+            Some(name) => self.has_tombstone(name).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn note_deletion(&self, id: RecordingId, user: &User) -> Result<TxnOp, Error> {
+        let lease = PutOptions::new().with_lease(self.etcd.grant(DELETION_REMEMBERED_FOR).await?.0);
+        Ok(TxnOp::put(deletion_key(id, &user.name), "", Some(lease)))
     }
 
     /// Enters a claim again if etcd has lost it, or this length of it.
@@ -57,43 +91,70 @@ impl Catalog {
         Ok(())
     }
 
-    /// Takes a claim out of the catalog. False if it has changed since it was read, or the store
-    /// knows more of it.
-    pub(crate) async fn withdraw(
+    /// The conditions under which a claim may be doomed, by `remover` or else for its age. They fail
+    /// if it has changed since it was read, or the store knows more of it.
+    pub(crate) async fn prepare_removal(
         &self,
         entry: &Entry,
         folder: &Seen<Folder>,
-    ) -> Result<bool, Error> {
+        remover: Option<&User>,
+    ) -> Result<Vec<Compare>, Error> {
         self.reconcile(entry.folder).await?;
         if entry.label.is_held {
             return Err(Error::Held(entry.label.name.clone()));
         }
         if folder.value.has_grown {
             for &id in self.lengths_in(entry.folder).await?.intersection(&self.pinned().await?) {
-                self.spares_queries(id, entry.folder).await?;
+                self.spares_queries(id, entry.folder, remover).await?;
             }
         }
-        let spares_queries = self.spares_queries(entry.length.id, entry.folder).await?;
+        let mut conditions = vec![folder.unchanged()];
+        conditions.extend(self.spares_queries(entry.length.id, entry.folder, remover).await?);
         self.store.put(&layout::WRITE_PROBE.into(), PutPayload::new()).await?;
-        self.change([folder.unchanged(), spares_queries], folder.doom(entry.folder)).await
+        Ok(conditions)
     }
 
-    /// A condition under which no query on the recording needs `folder`, or an error if one needs it
-    /// now. Each folder gives up a length only under such a condition, so the last one stays.
-    pub(crate) async fn spares_queries(
+    /// A condition under which no query on the recording needs `folder`. If some need it now, this is
+    /// an error, or `None` if `remover` can cancel none of them.
+    async fn spares_queries(
         &self,
         id: RecordingId,
         folder: UploadId,
-    ) -> Result<Compare, Error> {
+        remover: Option<&User>,
+    ) -> Result<Option<Compare>, Error> {
         let claims = self.claims(id).await?;
         if let Some((other, _)) = claims.iter().find(|(entry, _)| entry.folder != folder) {
-            return Ok(present(&length_key(id, other.folder)));
+            return Ok(Some(present(&length_key(id, other.folder))));
         }
-        if let Some(pin) = self.etcd.list(&pins_key(id)).await?.first() {
+        let is_in_the_way = |pin: &&KeyValue| {
+            remover.is_none_or(|user| {
+                user.administrator || pin.value().is_empty() || pin.value() == user.name.as_bytes()
+            })
+        };
+        let pins = self.etcd.list(&pins_key(id)).await?;
+        if let Some(pin) = pins.iter().find(is_in_the_way) {
             let query = String::from_utf8_lossy(&pin.key()[pins_key(id).len()..]).into_owned();
             return Err(Error::InUse { recording: id, query });
         }
-        Ok(unpinned(id))
+        Ok(pins.is_empty().then(|| unpinned(id)))
+    }
+
+    /// Gives up what a doomed folder has kept for queries. False if some query still needs it.
+    pub(crate) async fn release_kept(&self, folder: UploadId) -> Result<bool, Error> {
+        let (suffix, mut is_done) = (format!("/{folder}"), true);
+        let recording = |kept: &KeyValue| {
+            kept.key_str().ok()?.strip_prefix(KEPT)?.strip_suffix(&suffix)?.parse().ok()
+        };
+        for id in Vec::from_iter(self.etcd.list(KEPT).await?.iter().filter_map(recording)) {
+            is_done &= match self.spares_queries(id, folder, None).await {
+                Err(Error::InUse { .. }) => false,
+                condition => {
+                    let release = TxnOp::delete(kept_key(id, folder), None);
+                    self.change(Vec::from_iter(condition?), [release]).await?
+                }
+            };
+        }
+        Ok(is_done)
     }
 
     /// Completes the user's earlier tries at a deletion, and says whether this was one of them.

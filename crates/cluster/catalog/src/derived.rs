@@ -1,13 +1,15 @@
 //! Derived objects: caches, such as linked graphs, that nodes compute from a recording.
 
+use std::collections::BinaryHeap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use contrail_recording::RecordingId;
 use contrail_settings::Fullness;
 use futures::TryStreamExt;
+use object_store::ObjectStore;
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore};
 
 use crate::space::{Admitting, Purpose};
 use crate::state::{EVICTOR_KEY, RECLAIMING_KEY};
@@ -16,6 +18,8 @@ use crate::{Catalog, Error, Space, layout};
 /// Eviction goes this far below the ratio at which it begins.
 const EVICTION_MARGIN: f64 = 0.05;
 const EVICTION_PERIOD: Duration = Duration::from_secs(5);
+/// Bounds the memory of one look to a few MiB. The next look goes on if these were too few.
+const EVICTIONS_AT_ONCE: usize = 16_384;
 /// Ceph's gateways free the space of a large object this long after its deletion.
 const RECLAIMING_TIME: Duration = Duration::from_secs(45);
 
@@ -31,23 +35,34 @@ impl Catalog {
     /// just looked. True while the space of any that were removed may not show in the reports.
     pub(crate) async fn evict_derived(&self, space: Space) -> Result<bool, Error> {
         if self.take_turn(EVICTOR_KEY, EVICTION_PERIOD).await? {
-            let listing = self.store.list(Some(&layout::DERIVED.into()));
-            let mut objects: Vec<ObjectMeta> = listing.try_collect().await?;
-            objects.sort_by_key(|object| object.last_modified);
+            let mut objects = self.oldest_derived().await?;
             let target = Fullness::NoCaches.begins_at() - EVICTION_MARGIN;
             let mut excess = (space.used_ratio - target) * space.capacity_bytes as f64;
-            objects.retain(|object| {
+            objects.retain(|(_, size, _)| {
                 let is_evicted = excess > 0.0;
-                excess -= object.size as f64;
+                excess -= *size as f64;
                 is_evicted
             });
             if !objects.is_empty() {
                 tracing::info!(objects = objects.len(), "evicting caches from a nearly full store");
                 self.take_turn(RECLAIMING_KEY, RECLAIMING_TIME).await?;
-                self.remove(objects.into_iter().map(|object| object.location).collect()).await?;
+                self.remove(objects.into_iter().map(|(_, _, path)| path).collect()).await?;
             }
         }
         Ok(self.etcd.get(RECLAIMING_KEY).await?.is_some())
+    }
+
+    /// The time, size and path of each, the oldest first.
+    async fn oldest_derived(&self) -> Result<Vec<(SystemTime, u64, Path)>, Error> {
+        let mut listing = self.store.list(Some(&layout::DERIVED.into()));
+        let mut oldest = BinaryHeap::new();
+        while let Some(object) = listing.try_next().await? {
+            oldest.push((object.last_modified.into(), object.size, object.location));
+            if oldest.len() > EVICTIONS_AT_ONCE {
+                oldest.pop();
+            }
+        }
+        Ok(oldest.into_sorted_vec())
     }
 
     /// Removes the derived objects of every recording that is not in the catalog.
@@ -62,7 +77,7 @@ impl Catalog {
     }
 
     pub(crate) async fn remove_derived_if_deleted(&self, id: RecordingId) -> Result<(), Error> {
-        if self.folders_of(id).await?.is_empty() {
+        if self.folders_for_queries(id).await?.is_empty() {
             self.remove_under(&layout::derived(id)).await?;
         }
         Ok(())

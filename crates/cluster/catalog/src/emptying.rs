@@ -2,8 +2,12 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use crate::{Catalog, UploadId};
+use crate::{Catalog, Error, UploadId};
+
+/// How often a folder that is kept for queries looks whether they have ended.
+const KEPT_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The folders that have a task on this node, and whether each was asked for since its pass began.
 #[derive(Clone, Debug, Default)]
@@ -18,11 +22,18 @@ impl Catalog {
         let catalog = self.clone();
         tokio::spawn(async move {
             while catalog.emptying.begin_pass(name) {
-                if let Err(error) = catalog.empty(name).await {
+                if let Err(error) = catalog.empty_after_queries(name).await {
                     tracing::warn!(%error, upload = %name, "leaving a folder to the cleaner");
                 }
             }
         });
+    }
+
+    async fn empty_after_queries(&self, name: UploadId) -> Result<(), Error> {
+        while !self.empty(name).await? {
+            tokio::time::sleep(KEPT_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 }
 

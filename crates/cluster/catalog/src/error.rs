@@ -46,10 +46,7 @@ pub enum Error {
     Changed(String),
     #[error("{left} of the {total} stored chunks are still to be checked; send the manifest again")]
     Checking { left: usize, total: usize },
-    #[error(
-        "recording {recording} is in use by query {query}; wait for it to end, or cancel it, which \
-         the recording's owner may do too"
-    )]
+    #[error("recording {recording} is in use by query {query}; wait for it to end, or cancel it")]
     InUse { recording: RecordingId, query: String },
     #[error("{0} is held; release it first")]
     Held(String),
@@ -61,12 +58,19 @@ pub enum Error {
     TooManyUploads(usize),
     #[error("{0}; delete some, or ask an administrator")]
     OverQuota(String),
+    #[error(
+        "{user} has made {limit} uploads, the deleted ones included, which is all that \
+         `recordings_per_user` allows; ask an administrator"
+    )]
+    TooManyTombstones { user: String, limit: u64 },
     #[error("nothing can be saved, because {0}")]
     NotDurable(String),
     #[error("{0}")]
     Full(String),
     #[error("the store is nearly full, and is dropping caches to make room; try again")]
     Reclaiming,
+    #[error("the store cannot say now who may read this recording; try again")]
+    Unconfirmed,
     #[error("the catalog kept changing under this request; try again")]
     Contended,
     #[error("{key} is unreadable: {problem}")]

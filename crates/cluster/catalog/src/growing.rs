@@ -14,14 +14,16 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 
-use crate::state::{Folder, Seen, Stage, encode, growth_key, length_key, put, unpinned};
+use crate::state::{
+    Folder, Seen, Stage, encode, growth_key, kept_key, length_key, present, put, unpinned,
+};
 use crate::uploading::Contents;
 use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, Length, UploadId};
 
 /// More than any recorder saves.
 const LENGTHS_MAX: u64 = 1 << 17;
-/// etcd allows 128 operations in a transaction, and a length has two keys.
-const LENGTHS_AT_ONCE: usize = 60;
+/// etcd allows 128 operations in a transaction, and a length has up to three keys.
+const LENGTHS_AT_ONCE: usize = 40;
 
 /// The other manifests of a growing run that the store has, beside a new one.
 #[derive(Default)]
@@ -263,30 +265,41 @@ impl Catalog {
         Err(Error::Contended)
     }
 
-    /// Takes the lengths of a doomed folder out of the catalog. False if some are left, because a
-    /// query began on one just as the folder was doomed.
-    pub(crate) async fn remove_lengths(&self, folder: UploadId) -> Result<bool, Error> {
-        let ids = Vec::from_iter(self.lengths_in(folder).await?);
-        let pinned = if ids.is_empty() { HashSet::new() } else { self.pinned().await? };
-        let mut is_done = true;
-        for batch in ids.chunks(LENGTHS_AT_ONCE) {
-            let (mut conditions, mut changes) = (Vec::new(), Vec::new());
-            for &id in batch {
-                let condition = match pinned.contains(&id) {
-                    true => self.spares_queries(id, folder).await,
-                    false => Ok(unpinned(id)),
-                };
-                if let Err(Error::InUse { .. }) = condition {
-                    is_done = false;
-                    continue;
-                }
-                conditions.push(condition?);
-                changes.push(TxnOp::delete(length_key(id, folder), None));
-                changes.push(TxnOp::delete(lineage_key(folder, id), None));
+    /// Takes the lengths of a doomed folder out of the catalog, and keeps those on which queries run.
+    pub(crate) async fn remove_lengths(&self, folder: UploadId) -> Result<(), Error> {
+        for _ in 0..ATTEMPTS_MAX {
+            let ids = Vec::from_iter(self.lengths_in(folder).await?);
+            let pinned = if ids.is_empty() { HashSet::new() } else { self.pinned().await? };
+            let mut is_done = true;
+            for batch in ids.chunks(LENGTHS_AT_ONCE) {
+                is_done &= self.remove_batch(folder, batch, &pinned).await?;
             }
-            is_done &= self.change(conditions, changes).await?;
+            if is_done {
+                return Ok(());
+            }
         }
-        Ok(is_done)
+        Err(Error::Contended)
+    }
+
+    /// False if a query has begun on one of these lengths, or another node has removed one.
+    async fn remove_batch(
+        &self,
+        folder: UploadId,
+        batch: &[RecordingId],
+        pinned: &HashSet<RecordingId>,
+    ) -> Result<bool, Error> {
+        let (mut conditions, mut changes) = (Vec::new(), Vec::new());
+        for &id in batch {
+            if !pinned.contains(&id) {
+                conditions.push(unpinned(id));
+            } else if let Some(length) = self.length_in(folder, id).await? {
+                conditions.push(present(&length_key(id, folder)));
+                changes.push(put(kept_key(id, folder), &length));
+            }
+            changes.push(TxnOp::delete(length_key(id, folder), None));
+            changes.push(TxnOp::delete(lineage_key(folder, id), None));
+        }
+        self.change(conditions, changes).await
     }
 }
 

@@ -116,9 +116,9 @@ pub fn exists(recording: RecordingId) -> Compare {
     Compare::version(lengths_key(recording), CompareOp::Greater, 0).with_prefix()
 }
 
-/// For the same transaction: the last claim on the recording cannot be deleted until [`unpin`].
-pub fn pin(recording: RecordingId, query: impl Display) -> TxnOp {
-    TxnOp::put(format!("{}{query}", pins_key(recording)), "", None)
+/// For the same transaction: the recording stays readable for the query until [`unpin`].
+pub fn pin(recording: RecordingId, query: impl Display, user: &str) -> TxnOp {
+    TxnOp::put(format!("{}{query}", pins_key(recording)), user, None)
 }
 
 /// For the transaction that ends a query.

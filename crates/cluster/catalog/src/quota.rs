@@ -5,7 +5,7 @@
 
 use contrail_settings::Limits;
 
-use crate::state::{Folder, ListedFolder, Stage, encode};
+use crate::state::{Folder, ListedFolder, Stage, encode, tombstones_key};
 use crate::uploading::Contents;
 use crate::{Catalog, Error, Label, UploadId, User};
 
@@ -14,6 +14,8 @@ const LABEL_BYTES_PER_RECORDING: usize = 1 << 10;
 const COPIES_PER_USER_MAX: usize = 16;
 /// Runs that were given the same first inputs have those lengths in common, and are no copies.
 const RUNS_THROUGH_ONE_LENGTH_MAX: usize = 256;
+/// Every upload leaves a tombstone in the end, which stays for good.
+const TOMBSTONES_PER_RECORDING: u64 = 16;
 
 /// What each user who is no administrator may have.
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +72,22 @@ impl Catalog {
             }
         }
         if is_length { self.check_room_for_length(user, upload).await } else { Ok(()) }
+    }
+
+    /// For a new upload. `own` is all the user's folders. Deleting one is never refused, so each
+    /// counts for the tombstone that it will leave.
+    pub(crate) async fn check_room_for_tombstone(
+        &self,
+        user: &User,
+        own: &[ListedFolder],
+    ) -> Result<(), Error> {
+        let counter = self.etcd.get(&tombstones_key(&user.name)).await?;
+        let count = counter.map_or(0, |counter| counter.version() as u64) + own.len() as u64;
+        let limit = self.quota.recordings.saturating_mul(TOMBSTONES_PER_RECORDING);
+        if user.administrator || count < limit {
+            return Ok(());
+        }
+        Err(Error::TooManyTombstones { user: user.name.clone(), limit })
     }
 
     /// Those that are not doomed.

@@ -23,6 +23,13 @@ pub(crate) struct ChunkNames {
     loads: Arc<Semaphore>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Reader {
+    Client,
+    /// It has the folder in which it last found something.
+    Worker(Option<UploadId>),
+}
+
 pub(crate) enum Found {
     Sound(UploadId, Bytes),
     /// No folder has a sound copy.
@@ -49,22 +56,23 @@ impl Catalog {
     }
 
     async fn read_checked(&self, id: RecordingId, hash: ChunkHash) -> Result<Bytes, Error> {
-        match self.find(id, None, hash).await? {
+        match self.find(id, Reader::Client, hash).await? {
             Found::Sound(_, bytes) => Ok(bytes),
             Found::Damaged(_) => Err(Error::Damaged { recording: id, object: hash }),
         }
     }
 
     /// Reads the manifest or a chunk from any folder that has a sound copy. It asks etcd only if
-    /// `guess` has not.
+    /// a worker's last folder has not.
     pub(crate) async fn find(
         &self,
         id: RecordingId,
-        guess: Option<UploadId>,
+        reader: Reader,
         hash: ChunkHash,
     ) -> Result<Found, Error> {
         let is_manifest = hash.0 == id.0;
-        if let Some(folder) = guess.filter(|_| !is_manifest)
+        if let Reader::Worker(Some(folder)) = reader
+            && !is_manifest
             && let Some(bytes) = self.read(&folder.chunk(hash)).await?
             && ChunkHash::of(&bytes) == hash
         {
@@ -72,7 +80,10 @@ impl Catalog {
         }
         let (mut tried, mut damaged) = (Vec::new(), None);
         loop {
-            let folders = self.folders_of(id).await?;
+            let folders = match reader {
+                Reader::Client => self.folders_of(id).await?,
+                Reader::Worker(_) => self.folders_for_queries(id).await?,
+            };
             if folders.is_empty() {
                 return Err(Error::UnknownRecording(id));
             }

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, lazy};
 use moka::future::Cache;
 use tokio::time::timeout;
 
@@ -16,13 +18,18 @@ use crate::{ATTEMPTS_MAX, Catalog, Entry, Error, UploadId};
 
 /// How long a node goes by one look at the store.
 const CONFIRMED_FOR: Duration = Duration::from_secs(5);
-/// A store that is away must not keep readers from their queries.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 const CONFIRMED_MAX: u64 = 16_384;
 
-/// The version that each claim had when this node last reconciled it for a reader, unless it was gone.
+/// This node's latest look at each claim on behalf of a reader, which may still be under way.
 #[derive(Clone, Debug)]
-pub(crate) struct Confirmed(Cache<UploadId, Option<u64>>);
+pub(crate) struct Confirmed(Cache<UploadId, Shared<BoxFuture<'static, Confirmation>>>);
+
+#[derive(Clone, Copy, Debug)]
+enum Confirmation {
+    Version(u64),
+    Gone,
+    Failed,
+}
 
 impl Confirmed {
     pub(crate) fn new() -> Confirmed {
@@ -32,21 +39,32 @@ impl Confirmed {
 
 impl Catalog {
     /// Whether the store has shown that a claim was changed or deleted since `entry`. Then etcd knows
-    /// that too by now. If the store is slow this is false, and etcd learns it a little later.
-    pub async fn is_outdated(&self, entry: &Entry) -> bool {
-        let (catalog, name) = (self.clone(), entry.folder);
-        let confirm = async {
-            let reconciling = tokio::spawn(async move { catalog.reconcile(name).await });
-            match timeout(CONFIRMATION_TIMEOUT, reconciling).await {
-                Ok(Ok(Ok(folder))) => folder.map(|folder| folder.value.label.version),
-                _ => Some(entry.label.version),
+    /// that too by now. It is an error if the store does not answer within `patience`.
+    pub async fn is_outdated(&self, entry: &Entry, patience: Duration) -> Result<bool, Error> {
+        let begin = lazy(|_| {
+            let look = tokio::spawn(self.clone().confirm(entry.folder));
+            look.map(|outcome| outcome.unwrap_or(Confirmation::Failed)).boxed().shared()
+        });
+        match timeout(patience, self.confirmed.0.get_with(entry.folder, begin).await).await {
+            Ok(Confirmation::Version(newest)) => Ok(newest > entry.label.version),
+            Ok(Confirmation::Gone) => Ok(true),
+            Ok(Confirmation::Failed) => {
+                self.confirmed.0.invalidate(&entry.folder).await;
+                Err(Error::Unconfirmed)
             }
-        };
-        self.confirmed
-            .0
-            .get_with(name, confirm)
-            .await
-            .is_none_or(|newest| newest > entry.label.version)
+            Err(_) => Err(Error::Unconfirmed),
+        }
+    }
+
+    async fn confirm(self, name: UploadId) -> Confirmation {
+        match self.reconcile(name).await {
+            Ok(Some(folder)) => Confirmation::Version(folder.value.label.version),
+            Ok(None) => Confirmation::Gone,
+            Err(error) => {
+                tracing::debug!(%error, upload = %name, "cannot confirm a claim's readers");
+                Confirmation::Failed
+            }
+        }
     }
 
     /// The folder once etcd has its tombstone, its newest label and its newest renewal. `None` if it is doomed or unknown.

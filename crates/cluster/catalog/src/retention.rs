@@ -109,19 +109,17 @@ impl Catalog {
             {
                 continue;
             }
-            // A length that only the store knows changes the folder, which is then not withdrawn.
+            // A length that only the store knows changes the folder, which is then not doomed.
             if let Err(error) = self.restore(name).await {
                 tracing::warn!(%error, upload = %name, "sparing a claim that cannot be restored");
                 continue;
             }
-            match self.withdraw(&entry, &folder).await {
-                Ok(true) => {
-                    if self.bury(name).await? {
-                        tracing::info!(recording = %entry.length.id, name = entry.label.name, "expired");
-                    }
-                }
-                Ok(false) | Err(Error::Held(_) | Error::InUse { .. }) => {}
-                Err(error) => return Err(error),
+            let conditions = match self.prepare_removal(&entry, &folder, None).await {
+                Err(Error::Held(_) | Error::InUse { .. }) => continue,
+                conditions => conditions?,
+            };
+            if self.change(conditions, folder.doom(name)).await? && self.bury(name).await? {
+                tracing::info!(recording = %entry.length.id, name = entry.label.name, "expired");
             }
         }
         Ok(())

@@ -23,8 +23,14 @@ const LENGTHS: &str = "/contrail/catalog/lengths/";
 const GROWTH: &str = "/contrail/catalog/growth/";
 /// `NAME`: the upload that has it.
 const NAMES: &str = "/contrail/catalog/names/";
-/// `RECORDING/QUERY`: nothing.
+/// `RECORDING/QUERY`: the query's user, or nothing if version 0.1.0 saved it.
 const PINS: &str = "/contrail/catalog/pins/";
+/// `RECORDING/UPLOAD`: a [`Length`] of a doomed folder, for as long as queries that began earlier need it.
+pub(crate) const KEPT: &str = "/contrail/catalog/kept/";
+/// `RECORDING/USER`: nothing, for a while after that user has deleted a claim by that ID.
+const DELETIONS: &str = "/contrail/catalog/deletions/";
+/// `USER`: nothing. The key's version counts the user's folders that were doomed.
+const TOMBSTONES: &str = "/contrail/catalog/tombstones/";
 /// `UPLOAD/FOLDER`: how far the folder's chunks have been hashed for that upload, under a lease.
 const CHECKS: &str = "/contrail/catalog/checks/";
 pub(crate) const CLEANER_KEY: &str = "/contrail/catalog/cleaner";
@@ -138,13 +144,18 @@ impl Catalog {
         &self,
         id: RecordingId,
     ) -> Result<Vec<(UploadId, Length)>, Error> {
-        let mut found = self.etcd.list(&lengths_key(id)).await?;
-        found.sort_by_key(KeyValue::create_revision);
-        let named = |found: &KeyValue| {
-            let name = found.key_str().ok()?.rsplit('/').next()?.parse().ok()?;
-            Some(Seen::decode(found).map(|length| (name, length.value)))
-        };
-        found.iter().filter_map(named).collect()
+        lengths_by_folder(self.etcd.list(&lengths_key(id)).await?)
+    }
+
+    /// The same for a query that is running, which may also read what was deleted since it began.
+    pub(crate) async fn folders_for_queries(
+        &self,
+        id: RecordingId,
+    ) -> Result<Vec<(UploadId, Length)>, Error> {
+        let all = || Some(GetOptions::new().with_prefix());
+        let gets = [lengths_key(id), format!("{KEPT}{id}/")].map(|key| TxnOp::get(key, all()));
+        let response = self.etcd.txn(Txn::new().and_then(gets)).await?;
+        lengths_by_folder(contrail_etcd::reads(&response).into_iter().flatten().collect())
     }
 
     /// Every claim on a recording, the oldest first.
@@ -282,10 +293,13 @@ impl Seen<Folder> {
 
     /// Dooms the folder, and takes its claim out of the catalog if it has one.
     pub(crate) fn doom(&self, name: UploadId) -> Vec<TxnOp> {
-        let mut changes = vec![self.at(Stage::Doomed)];
-        if let Some(entry) = self.value.entry(name) {
-            changes.push(TxnOp::delete(length_key(entry.length.id, name), None));
-            changes.push(TxnOp::delete(name_key(&entry.label.name), None));
+        let count = TxnOp::put(tombstones_key(&self.value.label.owner), "", None);
+        let mut changes = vec![self.at(Stage::Doomed), count];
+        if let Some(Entry { label, length, .. }) = self.value.entry(name) {
+            let keep = put(kept_key(length.id, name), &length);
+            changes.push(TxnOp::txn(Txn::new().when([unpinned(length.id)]).or_else([keep])));
+            changes.push(TxnOp::delete(length_key(length.id, name), None));
+            changes.push(TxnOp::delete(name_key(&label.name), None));
         }
         changes
     }
@@ -331,12 +345,34 @@ impl Stage {
     }
 }
 
+/// The first to be written comes first.
+fn lengths_by_folder(mut found: Vec<KeyValue>) -> Result<Vec<(UploadId, Length)>, Error> {
+    found.sort_by_key(KeyValue::create_revision);
+    let named = |found: &KeyValue| {
+        let name = found.key_str().ok()?.rsplit('/').next()?.parse().ok()?;
+        Some(Seen::decode(found).map(|length| (name, length.value)))
+    };
+    found.iter().filter_map(named).collect()
+}
+
 pub(crate) fn lengths_key(id: RecordingId) -> String {
     format!("{LENGTHS}{id}/")
 }
 
 pub(crate) fn length_key(id: RecordingId, folder: UploadId) -> String {
     format!("{LENGTHS}{id}/{folder}")
+}
+
+pub(crate) fn kept_key(id: RecordingId, folder: UploadId) -> String {
+    format!("{KEPT}{id}/{folder}")
+}
+
+pub(crate) fn deletion_key(id: RecordingId, user: &str) -> String {
+    format!("{DELETIONS}{id}/{user}")
+}
+
+pub(crate) fn tombstones_key(user: &str) -> String {
+    format!("{TOMBSTONES}{user}")
 }
 
 pub(crate) fn growth_key(folder: UploadId) -> String {

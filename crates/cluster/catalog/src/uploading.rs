@@ -75,6 +75,7 @@ impl Catalog {
             return Err(Error::TooManyUploads(open.len()));
         }
         self.check_weight(user, &own, weight(&label))?;
+        self.check_room_for_tombstone(user, &own).await?;
         let upload = UploadId::random();
         self.register(upload, &Folder::new(recording, label)).await?;
         Ok(upload)

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use contrail_api::{ApiError, ErrorCode, QueryStatus, SavedRecording, Token};
 use contrail_catalog::{Entry, UploadId};
@@ -21,6 +21,11 @@ const READERS_MAX: usize = 64;
 const READER_BYTES_MAX: usize = 200;
 /// How long a node trusts that a token may read a recording, and so how long a change can take.
 const TRUST_FOR: Duration = Duration::from_secs(2);
+/// How long a reader's new request waits for the store to confirm a claim's readers. It outlasts the
+/// loss of a gateway.
+pub(crate) const FIRST_CHECK_PATIENCE: Duration = Duration::from_secs(10);
+/// The same for a request that is open. Waiting longer would delay the next look at etcd.
+pub(crate) const RECHECK_PATIENCE: Duration = Duration::from_millis(500);
 const REMEMBERED_MAX: u64 = 16_384;
 /// The claims are read again whenever one turns out to be outdated.
 const CLAIM_READS_MAX: usize = 4;
@@ -43,8 +48,9 @@ pub(crate) struct Origin {
 
 pub(crate) struct AccessControl {
     default_readers: Vec<String>,
-    /// By the token's ID. A refusal is never remembered, so a new reader gets in at once.
-    granted: Cache<(String, RecordingId), ()>,
+    /// When each check began that let a token in, by the token's ID. A refusal is never remembered,
+    /// so a new reader gets in at once.
+    granted: Cache<(String, RecordingId), Instant>,
     /// The folders that hold a recording, which for a length are those of its run.
     folders: Cache<RecordingId, Arc<[UploadId]>>,
     queries: Cache<QueryId, Origin>,
@@ -105,14 +111,16 @@ impl Node {
         &self,
         token: &Token,
         subject: Subject,
+        patience: Duration,
     ) -> Result<(), ApiError> {
         let recording = self.recording_of(subject).await?;
         let key = (token.id.clone(), recording);
-        if token.administrator || self.access.granted.contains_key(&key) {
+        let (began, granted) = (Instant::now(), self.access.granted.get(&key).await);
+        if token.administrator || granted.is_some_and(|since| since.elapsed() < TRUST_FOR) {
             return Ok(());
         }
-        match (self.claim_for(token, recording).await, subject) {
-            (Ok(_), _) => self.access.granted.insert(key, ()).await,
+        match (self.claim_for(token, recording, patience).await, subject) {
+            (Ok(_), _) => self.access.granted.insert(key, began).await,
             (Err(error), Subject::Query(id)) if error.code == ErrorCode::UnknownRecording => {
                 if self.origin(id).await?.user != token.user {
                     let reason =
@@ -130,6 +138,7 @@ impl Node {
         &self,
         token: &Token,
         id: RecordingId,
+        patience: Duration,
     ) -> Result<SavedRecording, ApiError> {
         let catalog = &self.storage.catalog;
         'reading: for _ in 0..CLAIM_READS_MAX {
@@ -140,7 +149,7 @@ impl Node {
                 }
                 // An etcd that was rolled back may name a reader who has been removed.
                 let is_mere_reader = !token.administrator && claim.owner != token.user;
-                if is_mere_reader && catalog.is_outdated(&entry).await {
+                if is_mere_reader && catalog.is_outdated(&entry, patience).await.map_err(refusal)? {
                     continue 'reading;
                 }
                 return Ok(claim);

@@ -7,6 +7,7 @@
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::Request;
@@ -183,7 +184,7 @@ impl Service for LocalService {
         Ok(Vec::new())
     }
 
-    async fn authorize(&self, _: &Token, _: Subject) -> Result<(), ApiError> {
+    async fn authorize(&self, _: &Token, _: Subject, _: Duration) -> Result<(), ApiError> {
         Ok(())
     }
 

@@ -1,6 +1,8 @@
 //! What the routes for people need of a server. A node gives it from its cluster, and
 //! [`LocalServer`](crate::LocalServer) from one machine, so the web page cannot tell them apart.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use contrail_api::{
     ApiError, ClusterView, EpochList, ErrorCode, LoadPage, QueryFilter, QueryPage, QueryStatus,
@@ -14,7 +16,7 @@ use contrail_settings::Secret;
 use futures::future::OptionFuture;
 
 use crate::Node;
-use crate::access::{Origin, Subject};
+use crate::access::{FIRST_CHECK_PATIENCE, Origin, Subject};
 use crate::audit::{AuditLog, CLAIMS_MAX};
 use crate::health::HealthCondition;
 use crate::http::recordings::refusal;
@@ -29,8 +31,14 @@ pub(crate) trait Service: Send + Sync {
     async fn recording_of(&self, subject: Subject) -> Result<RecordingId, ApiError>;
     /// For the audit log: those on the subject's recording.
     async fn claims_holding(&self, subject: Subject) -> Result<Vec<String>, ApiError>;
-    /// Unless a method takes a token, its caller must have asked this first.
-    async fn authorize(&self, token: &Token, subject: Subject) -> Result<(), ApiError>;
+    /// Unless a method takes a token, its caller must have asked this first. It waits for the store
+    /// no longer than `patience`.
+    async fn authorize(
+        &self,
+        token: &Token,
+        subject: Subject,
+        patience: Duration,
+    ) -> Result<(), ApiError>;
     async fn cluster(&self) -> Result<ClusterView, ApiError>;
     async fn load(&self, after: Option<String>) -> Result<LoadPage, ApiError>;
 
@@ -127,8 +135,13 @@ impl Service for Node {
         Ok(self.claims_about(subject).await?.iter().map(ToString::to_string).collect())
     }
 
-    async fn authorize(&self, token: &Token, subject: Subject) -> Result<(), ApiError> {
-        self.check_access(token, subject).await
+    async fn authorize(
+        &self,
+        token: &Token,
+        subject: Subject,
+        patience: Duration,
+    ) -> Result<(), ApiError> {
+        self.check_access(token, subject, patience).await
     }
 
     async fn cluster(&self) -> Result<ClusterView, ApiError> {
@@ -148,7 +161,7 @@ impl Service for Node {
     }
 
     async fn describe(&self, token: &Token, id: RecordingId) -> Result<SavedRecording, ApiError> {
-        self.claim_for(token, id).await
+        self.claim_for(token, id, FIRST_CHECK_PATIENCE).await
     }
 
     async fn check_exists(&self, id: RecordingId) -> Result<(), ApiError> {
@@ -177,7 +190,8 @@ impl Service for Node {
     ) -> Result<QueryStatus, ApiError> {
         let submission = async {
             // A repeat is answered even if its recording has been deleted since.
-            let allowed = self.check_access(token, Subject::Recording(recording)).await;
+            let allowed =
+                self.check_access(token, Subject::Recording(recording), FIRST_CHECK_PATIENCE).await;
             if let Err(refusal) = allowed {
                 let is_gone = refusal.code == ErrorCode::UnknownRecording;
                 let repeat =
@@ -245,13 +259,7 @@ impl Service for Node {
     }
 
     async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError> {
-        // A reader's query must not keep the owner from deleting the recording.
-        let recording = self.recording_of(Subject::Query(id)).await?;
-        let owns_recording = match self.has_every_claim(&token.user, recording).await {
-            Err(error) if error.code == ErrorCode::UnknownRecording => false,
-            outcome => outcome?,
-        };
-        self.queries.cancel(id, token, owns_recording).await
+        self.queries.cancel(id, token).await
     }
 
     async fn division(&self, id: QueryId) -> Result<Division, ApiError> {

@@ -3,13 +3,14 @@
 use contrail_api::{AuditEntry, ClaimChoice, ErrorCode, NewToken};
 use contrail_client::{Client, Method};
 use contrail_etcd::{Credentials, Etcd, Txn, TxnOp};
+use contrail_launcher::testing::TestCluster;
 use contrail_recording::RecordingId;
 use object_store::memory::InMemory;
 use reqwest::StatusCode;
 use serde_json::{Value, json};
 
 use crate::api::{code, get};
-use crate::harness::{Site, assert_answer, echo, ended, eventually};
+use crate::harness::{GATEWAYS, Site, assert_answer, echo, ended, eventually};
 use crate::strangers::trusting;
 
 const NAME: &str = "a-confidential-name";
@@ -53,6 +54,29 @@ async fn only_its_readers_reach_a_recording() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removed_reader_stays_out_when_etcd_is_rolled_back() {
     let scene = Scene::start().await;
+    let bob = remove_a_reader_and_roll_back(&scene).await;
+    eventually("he is refused", async || bob.recording(scene.recording).await.is_err()).await;
+    assert_eq!(code(bob.recording(scene.recording).await), ErrorCode::Forbidden);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn he_does_so_even_while_the_store_is_away() {
+    let scene = Scene::start().await;
+    let (site, bob) = (&scene.site, remove_a_reader_and_roll_back(&scene).await);
+    let url = format!("{}/v1/recordings/{}", site.settings_for(1).nodes[0], scene.recording);
+    let secret = site.token_for("bob").await.secret;
+    site.on(GATEWAYS, TestCluster::pause);
+    let response = trusting(site).build().unwrap().get(url).bearer_auth(secret).send().await;
+    let owners = scene.ann.recording(scene.recording).await;
+    site.on(GATEWAYS, TestCluster::resume);
+    assert_eq!(response.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(owners.unwrap().name, NAME);
+    let is_refused = async || code(bob.recording(scene.recording).await) == ErrorCode::Forbidden;
+    eventually("he is refused", is_refused).await;
+}
+
+/// Gives the reader's client.
+async fn remove_a_reader_and_roll_back(scene: &Scene) -> Client {
     let etcd = connect_to_etcd(&scene.site).await;
     let write = async |key: &[u8], value: &[u8]| {
         etcd.txn(Txn::new().and_then([TxnOp::put(key, value, None)])).await.unwrap();
@@ -64,10 +88,7 @@ async fn a_removed_reader_stays_out_when_etcd_is_rolled_back() {
     let shared = etcd.get(&format!("/contrail/catalog/uploads/{claim}")).await.unwrap().unwrap();
     scene.share(&[]).await;
     write(shared.key(), shared.value()).await;
-
-    let bob = scene.user("bob", &[]).await;
-    eventually("he is refused", async || bob.recording(scene.recording).await.is_err()).await;
-    assert_eq!(code(bob.recording(scene.recording).await), ErrorCode::Forbidden);
+    scene.user("bob", &[]).await
 }
 
 async fn connect_to_etcd(site: &Site) -> Etcd {
@@ -113,10 +134,7 @@ async fn an_outsider_is_refused_on_every_route(scene: &Scene) {
             let response = response.send().await.unwrap();
             let (status, text) = (response.status(), response.text().await.unwrap());
             assert!(!text.contains(NAME), "{route}: {text}");
-            if route == "DELETE /v1/recordings/{id}" {
-                // It may be the repeat of a deletion that worked.
-                assert!(status == StatusCode::NOT_FOUND && !text.contains("ann"), "{text}");
-            } else if status != StatusCode::FORBIDDEN {
+            if status != StatusCode::FORBIDDEN {
                 assert!(
                     !text.contains(&recording) && !text.contains(&scene.query),
                     "{route}: {text}"

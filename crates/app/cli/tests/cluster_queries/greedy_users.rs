@@ -118,6 +118,24 @@ async fn a_repeated_deletion_is_not_forbidden() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_outsiders_deletion_is_forbidden_but_no_repeat_by_a_former_owner() {
+    let site = Site::with_settings(1, |settings| settings.access.default_readers.clear()).await;
+    let (ann, bob, eve) =
+        (user(&site, "ann").await, user(&site, "bob").await, user(&site, "eve").await);
+    let run = echo_of_noise(1, 3);
+    let id = upload(&ann, &run, "hers").await.unwrap();
+    upload(&bob, &run, "his").await.unwrap();
+    let paths = ["", "?name=hers", "?claim=1"].map(|query| format!("/v1/recordings/{id}{query}"));
+    delete(&ann, &paths[0]).await.unwrap();
+    eventually("her copy is gone", async || delete(&ann, &paths[0]).await.is_err()).await;
+    for path in &paths {
+        assert_eq!(code(delete(&ann, path).await), ErrorCode::UnknownRecording, "{path}");
+        assert_eq!(code(delete(&eve, path).await), ErrorCode::Forbidden, "{path}");
+    }
+    assert_answers(&bob, id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_late_deletion_takes_no_new_upload() {
     let site = Site::start(1).await;
     let (ann, run) = (user(&site, "ann").await, echo_of_noise(1, 3));
@@ -139,15 +157,17 @@ async fn delete(client: &Client, path: &str) -> Result<(), Error> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_owner_can_cancel_the_query_that_keeps_her_from_deleting() {
+async fn an_owner_cannot_cancel_the_query_of_a_reader() {
     let site = Site::start(1).await;
     let (ann, eve, bob) =
         (user(&site, "ann").await, user(&site, "eve").await, user(&site, "bob").await);
     let id = upload(&ann, &echo_of_noise(1, 3), "day").await.unwrap();
     let query = eve.submit(&id.to_string(), &Default::default()).await.unwrap().id;
-    assert_eq!(code(bob.cancel(&query).await), ErrorCode::Forbidden);
-    ann.cancel(&query).await.unwrap();
-    eventually("it is deleted", async || ann.delete_recording(id).await.is_ok()).await;
+    for other in [&bob, &ann] {
+        assert_eq!(code(other.cancel(&query).await), ErrorCode::Forbidden);
+    }
+    ann.delete_recording(id).await.unwrap();
+    assert_eq!(ended(&eve, &query).await.state, QueryState::Done);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,7 @@
 //! Which answers the store keeps, and for how long.
 
+use std::time::Instant;
+
 use contrail_api::{ErrorCode, QueryState};
 use contrail_launcher::testing::TestCluster;
 use contrail_machine::{Channel, Time};
@@ -8,6 +10,7 @@ use contrail_recording::{Message, Messages};
 use contrail_settings::{Limits, NodeSettings, SPACE_REPORTS_PREFIX};
 use contrail_store::Gateways;
 use futures::TryStreamExt;
+use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::json;
 use tokio::task::block_in_place;
@@ -112,6 +115,48 @@ async fn an_answer_whose_end_was_sent_is_stored_though_the_store_fills_up() {
     assert_eq!(code(deletion), ErrorCode::RecordingInUse);
     bench.report_space(ROOMY);
     bench.assert_outlives_recording(&id, &recording).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn anothers_query_keeps_no_owner_from_deleting_and_still_gets_its_answer() {
+    let mut bench = Bench::start(Limits::default()).await;
+    let (recording, reader) = (bench.site.record_echo(ECHOES).await, bench.site.client.clone());
+    let (id, copy) = (recording.parse().unwrap(), InMemory::new());
+    let ann = bench.site.through_as(0, &bench.site.token_for("ann").await.secret);
+    reader.download(id, &copy, &|_, _| ()).await.unwrap();
+    ann.upload(&copy, "hers", &|_, _| ()).await.unwrap();
+    reader.delete_recording(id).await.unwrap();
+    let query = bench.promise_answer(&recording, NO_WRITES).await;
+
+    ann.delete_recording(id).await.unwrap();
+    let another = reader.submit(&recording, &echo(1).0).await;
+    assert_eq!(code(another), ErrorCode::UnknownRecording);
+    reader.download(id, &InMemory::new(), &|_, _| ()).await.unwrap_err();
+    // The query begins again, with nothing but what the store has kept for it.
+    bench.settings.data.push("empty");
+    bench.restart().await;
+    assert_answer(&reader, &query, &echo(ECHOES).1).await;
+    bench.report_space(ROOMY);
+    let store = Gateways::connect(&bench.settings.store).unwrap();
+    let is_empty =
+        async || store.list(Some(&"recordings".into())).try_next().await.unwrap().is_none();
+    eventually("the recording leaves the store", is_empty).await;
+    bench.restart().await;
+    assert_answer(&reader, &query, &echo(ECHOES).1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_answer_of_a_query_that_etcd_has_lost_expires_too() {
+    const RETENTION_SECONDS: u64 = 3;
+    let limits = Limits { query_retention_seconds: RETENTION_SECONDS, ..Limits::default() };
+    let bench = Bench::start(limits).await;
+    let id =
+        bench.site.client.submit(&bench.site.record_echo(1).await, &echo(1).0).await.unwrap().id;
+    let lost = format!("{}{}", &id[..id.len() - 1], if id.ends_with('0') { 1 } else { 0 });
+    let (store, stored_at) = (Gateways::connect(&bench.settings.store).unwrap(), Instant::now());
+    store.put(&format!("answers/{lost}/000000").into(), "rows".into()).await.unwrap();
+    eventually("it is removed", async || bench.parts_of(&lost).await == 0).await;
+    assert!(stored_at.elapsed().as_secs() >= RETENTION_SECONDS);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,7 +12,7 @@ use object_store::Extensions;
 use object_store::path::Path;
 use tokio::sync::Semaphore;
 
-use crate::reading::{ChunkNames, Found};
+use crate::reading::{ChunkNames, Found, Reader};
 use crate::uploading::Contents;
 use crate::{Catalog, Error, UploadId};
 
@@ -115,7 +115,7 @@ impl WholeObjects for Cached {
         let fetch = || async {
             has_fetched.store(true, Ordering::Relaxed);
             let _turn = line.acquire().await.expect("the lines are never closed");
-            match catalog.find(self.id, folders.get(&self.id).await, hash).await? {
+            match catalog.find(self.id, Reader::Worker(folders.get(&self.id).await), hash).await? {
                 Found::Sound(found_in, bytes) => {
                     folders.insert(self.id, found_in).await;
                     Ok(bytes)

@@ -1,8 +1,9 @@
 //! Several claims on one recording, and their names.
 
-use contrail_catalog::{Catalog, Error, User, pin};
-use contrail_etcd::Txn;
+use contrail_catalog::{Catalog, Error, Shelf, User, exists, pin, unpin};
+use contrail_etcd::{Txn, TxnOp};
 use contrail_recording::ChunkHash;
+use contrail_store::ChunkCache;
 use object_store::ObjectStoreExt;
 
 use crate::fixture::{Fixture, Sample, assert_renewed, user};
@@ -25,7 +26,7 @@ async fn a_recording_goes_with_its_last_claim_and_no_rebuild_revives_another() {
     }
     let (backup, graph) = (fixture.back_up().await, "graph".into());
     catalog.derived_store(&sample.id).put(&graph, "edges".into()).await.unwrap();
-    fixture.etcd.txn(Txn::new().and_then([pin(sample.id, "q1")])).await.unwrap();
+    fixture.etcd.txn(Txn::new().and_then([pin(sample.id, "q1", "ada")])).await.unwrap();
 
     catalog.delete(sample.id, Some("a2"), &user("ada")).await.unwrap();
     assert_eq!(names(catalog).await, ["a1", "a3", "b", "r"]);
@@ -110,4 +111,34 @@ async fn a_deletion_changes_nothing_or_is_completed() {
         assert_eq!((names(catalog).await, fixture.objects().await), (vec![], vec![]));
         sample.upload(catalog).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_run_is_kept_for_the_running_queries_of_others_and_for_nobody_else() {
+    let fixture = Fixture::start().await;
+    let (catalog, lengths, ada) = (&fixture.catalog, Sample::lengths(0, 3), user("ada"));
+    let apply =
+        async |change: TxnOp| fixture.etcd.txn(Txn::new().and_then([change])).await.unwrap();
+    let upload = lengths[0].begin_run(catalog).await;
+    lengths[1].send(catalog, upload).await.unwrap();
+    let queried = &lengths[..2];
+    for length in queried {
+        apply(pin(length.id, "q", "eve")).await;
+    }
+    catalog.delete(lengths[1].id, None, &ada).await.unwrap();
+    assert_eq!(catalog.list().await.unwrap(), []);
+
+    let cache = tempfile::tempdir().unwrap();
+    for length in queried {
+        assert_eq!(catalog.clean(0).await.unwrap().problems, [""; 0]);
+        let may_be_queried = fixture.etcd.txn(Txn::new().when([exists(length.id)])).await.unwrap();
+        assert!(!may_be_queried.succeeded());
+        assert!(matches!(catalog.read_manifest(length.id).await, Err(Error::UnknownRecording(_))));
+        let chunks = ChunkCache::open(cache.path().into(), 0, 0);
+        let opened = Shelf::new(catalog.clone(), chunks, 1, 128 << 20).open(length.id).await;
+        tokio::task::spawn_blocking(|| Sample::replay(&opened.unwrap())).await.unwrap().unwrap();
+        apply(unpin(length.id, "q")).await;
+    }
+    catalog.clean(0).await.unwrap();
+    assert_eq!(fixture.objects().await, []);
 }

@@ -128,10 +128,10 @@ async fn a_run_is_deleted_with_all_its_lengths_but_not_under_a_query_on_any() {
     lengths[1].claim(catalog, "bob", "copy").await.unwrap();
     let apply =
         async |change: TxnOp| fixture.etcd.txn(Txn::new().and_then([change])).await.unwrap();
-    apply(pin(lengths[0].id, "q")).await;
+    apply(pin(lengths[0].id, "q", "ada")).await;
     assert!(matches!(catalog.delete(lengths[68].id, None, &ada).await, Err(Error::InUse { .. })));
     apply(unpin(lengths[0].id, "q")).await;
-    apply(pin(lengths[1].id, "bob's")).await;
+    apply(pin(lengths[1].id, "bob's", "bob")).await;
 
     catalog.delete(lengths[5].id, None, &ada).await.unwrap();
     for (place, length) in lengths.iter().enumerate() {
@@ -182,7 +182,7 @@ async fn a_recording_expires_unless_it_is_held_in_use_or_growing_and_not_by_a_ju
     }
     let hold = LabelChange { is_held: Some(true), ..LabelChange::default() };
     catalog.change_label(held.id, None, &user("ada"), &hold).await.unwrap();
-    fixture.etcd.txn(Txn::new().and_then([pin(queried.id, "q")])).await.unwrap();
+    fixture.etcd.txn(Txn::new().and_then([pin(queried.id, "q", "ada")])).await.unwrap();
     let upload = begin(catalog).await;
 
     // Far more than the retention passes on the host's clock before each round.

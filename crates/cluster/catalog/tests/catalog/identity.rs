@@ -122,7 +122,7 @@ async fn relabelling_one_claim_does_not_keep_another_from_being_deleted() {
     let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
     sample.claim(catalog, "ada", "hers").await.unwrap();
     sample.claim(catalog, "eve", "other").await.unwrap();
-    fixture.etcd.txn(Txn::new().and_then([pin(sample.id, "q")])).await.unwrap();
+    fixture.etcd.txn(Txn::new().and_then([pin(sample.id, "q", "ada")])).await.unwrap();
 
     // Eve changes her label at every step of the deletion.
     let mut deletion = std::pin::pin!(catalog.delete(sample.id, None, &ada));

@@ -102,7 +102,7 @@ async fn nothing_is_saved_unless_three_copies_are_attested() {
 async fn only_its_owner_deletes_a_recording_and_only_while_no_query_runs() {
     let fixture = Fixture::start().await;
     let (catalog, sample, ada) = (&fixture.catalog, Sample::new(1), user("ada"));
-    let submit = || Txn::new().when([exists(sample.id)]).and_then([pin(sample.id, "q1")]);
+    let submit = || Txn::new().when([exists(sample.id)]).and_then([pin(sample.id, "q1", "ada")]);
     sample.upload(catalog).await.unwrap();
     assert!(matches!(
         catalog.delete(sample.id, None, &user("eve")).await,

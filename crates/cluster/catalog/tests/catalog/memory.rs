@@ -6,7 +6,6 @@ use std::time::Duration;
 use contrail_catalog::{Catalog, Error, Quota, Shelf};
 use contrail_recording::{ChunkHash, MANIFEST_NAME, Recording};
 use contrail_store::ChunkCache;
-use contrail_testkit::open_bug;
 use futures::StreamExt;
 use futures::future::join_all;
 use object_store::path::Path;
@@ -142,23 +141,20 @@ async fn an_upload_with_very_many_chunks_is_resumed_and_saved_without_holding_al
     assert_eq!(fixture.objects().await.iter().filter(is_chunk).count(), sample.chunks.len());
 }
 
-#[test]
-fn the_tombstones_that_a_user_leaves_are_limited() {
-    let test = async {
-        let Fixture { catalog, store, .. } = &Fixture::start().await;
-        let catalog = &catalog.clone().with_quota(Quota { recordings: 1, lengths: 1 });
-        let sample = Sample::new(1);
-        for _ in 0..20 {
-            if sample.upload(catalog).await.is_ok() {
-                catalog.delete(sample.id, None, &user("ada")).await.unwrap();
-            }
+#[tokio::test(flavor = "multi_thread")]
+async fn the_tombstones_that_a_user_leaves_are_limited() {
+    let Fixture { catalog, store, .. } = &Fixture::start().await;
+    let catalog = &catalog.clone().with_quota(Quota { recordings: 1, lengths: 1 });
+    let sample = Sample::new(1);
+    for _ in 0..20 {
+        if sample.upload(catalog).await.is_ok() {
+            catalog.delete(sample.id, None, &user("ada")).await.unwrap();
         }
-        let tombstones = store.list(Some(&"deleted".into())).count().await;
-        assert!(tombstones < 20, "a user with a quota of one left {tombstones} tombstones");
-    };
-    open_bug("S15", "a user with a quota of one left", || {
-        tokio::runtime::Runtime::new().unwrap().block_on(test)
-    });
+    }
+    let tombstones = store.list(Some(&"deleted".into())).count().await;
+    assert!(tombstones < 20, "a user with a quota of one left {tombstones} tombstones");
+    assert!(matches!(sample.upload(catalog).await, Err(Error::TooManyTombstones { .. })));
+    sample.claim(catalog, "bob", "run").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

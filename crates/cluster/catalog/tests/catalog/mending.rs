@@ -100,3 +100,21 @@ async fn reads_pass_over_a_damaged_copy_to_a_sound_one() {
     damage(&fixture, folder, "manifest").await;
     sample.assert_whole(catalog).await;
 }
+
+/// A recorder has no copy to mend it from, and a refusal would lose all that it records from then on.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_grows_past_a_damaged_chunk_which_is_never_served_and_can_be_mended_later() {
+    let Fixture { catalog, store, .. } = &Fixture::start().await;
+    let lengths = Sample::lengths(0, 2);
+    let upload = lengths[0].begin_run(catalog).await;
+    lengths[1].send_chunks(catalog, upload).await;
+    let is_shared = |chunk: &&(_, _)| lengths[1].chunks.contains(chunk);
+    let (hash, chunk) = lengths[0].chunks.iter().find(is_shared).unwrap();
+    let path = format!("recordings/{upload}/{}", hash.name()).into();
+    store.put(&path, vec![0; chunk.len()].into()).await.unwrap();
+
+    lengths[1].finish(catalog, upload).await.unwrap();
+    assert!(matches!(catalog.read_chunk(lengths[1].id, *hash).await, Err(Error::Damaged { .. })));
+    lengths[0].upload(catalog).await.unwrap();
+    lengths[1].assert_whole(catalog).await;
+}

@@ -81,3 +81,23 @@ async fn tiny_chunks_make_a_large_user_by_what_they_take_of_the_store() {
     assert!(matches!(sample.claim(catalog, "eve", "more").await, Err(Error::Full(_))));
     sample.claim(catalog, "bob", "run").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_eviction_holds_only_so_many_names_and_takes_the_oldest() {
+    const OBJECTS: usize = 40_000;
+    let fixture = Fixture::start().await;
+    let derived = fixture.catalog.derived_store(&Sample::new(1).id);
+    // The oldest is listed last, and the newest first.
+    for numbers in [OBJECTS - 1..OBJECTS, 1..OBJECTS - 1, 0..1] {
+        for number in numbers {
+            derived.put(&format!("{number:05}").into(), "x".into()).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    report(&fixture, 80).await;
+    fixture.catalog.answer_store().put(&"small".into(), "x".into()).await.unwrap();
+    let left = derived.list(None).map_ok(|object| object.location.to_string());
+    let left: Vec<String> = left.try_collect().await.unwrap();
+    assert!((OBJECTS / 2..OBJECTS).contains(&left.len()), "{} are left", left.len());
+    assert!(left[0] == "00000" && !left.contains(&(OBJECTS - 1).to_string()));
+}

@@ -20,7 +20,7 @@ use super::queries::parse_id;
 use super::recordings::parse;
 use super::server::Connection;
 use super::{Shared, delivery};
-use crate::access::Subject;
+use crate::access::{FIRST_CHECK_PATIENCE, RECHECK_PATIENCE, Subject};
 use crate::quota::Permit;
 use crate::service::Service;
 use crate::stored::unavailable;
@@ -100,7 +100,7 @@ pub(super) async fn admit(
             entry.note.name(&*service, subject).await?;
         }
         if let Some(subject) = guarded {
-            service.authorize(&token, subject).await?;
+            service.authorize(&token, subject, FIRST_CHECK_PATIENCE).await?;
         }
         let response = next.run(request).await;
         allowance.reserve(response.body().size_hint().lower()).await.map(|()| response)
@@ -155,7 +155,9 @@ async fn until_withdrawn(
         connection.note_activity();
         sleep(RIGHTS_CHECK_INTERVAL).await;
         let outcome = match (service.authenticate(&secret).await, subject) {
-            (Ok(token), Some(subject)) => service.authorize(&token, subject).await,
+            (Ok(token), Some(subject)) => {
+                service.authorize(&token, subject, RECHECK_PATIENCE).await
+            }
             (outcome, _) => outcome.map(drop),
         };
         if let Err(refusal) = outcome

@@ -22,7 +22,7 @@ use super::audit::AuditNote;
 use super::extract::{Administrator, Caller, JsonBody, Parameters, Path, RawBody, malformed};
 use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
-use crate::access::{Subject, check_readers};
+use crate::access::{FIRST_CHECK_PATIENCE, RECHECK_PATIENCE, Subject, check_readers};
 
 /// A hash, its text, and that text in the response.
 const RECEIVED_CHUNK_BYTES: u64 = 256;
@@ -189,8 +189,8 @@ async fn describe_recording(
     Ok(Json(service.describe(&token, parse("recording ID", &id)?).await?))
 }
 
-/// Gives up one claim on a recording, which goes with its last claim. That one is kept while a query on
-/// the recording runs.
+/// Gives up one claim on a recording, which goes with its last claim. That is refused while a query runs
+/// on it that the caller could cancel. The queries of others run to their end.
 #[utoipa::path(delete, path = "/v1/recordings/{id}", tag = "recordings",
     params(("id" = String, Path), ClaimChoice),
     responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
@@ -208,22 +208,26 @@ async fn delete_recording(
         && let Ok(query) = query.parse()
         && node.queries.status(query).await.is_ok_and(|status| status.state != QueryState::Running)
     {
-        outcome = node.storage.catalog.delete(recording, choice, &user).await;
+        outcome = node.storage.catalog.delete(recording, choice.clone(), &user).await;
     }
-    // These name an owner, whom only a reader may learn.
-    match &outcome {
-        Err(Error::NotOwner(_)) => node.check_access(&token, Subject::Recording(recording)).await?,
-        // This may be the repeat of a deletion that worked, so it is not forbidden.
-        Err(error @ Error::NoClaim(_)) => {
-            let other = node.claim_for(&token, recording).await.map_or(String::new(), |claim| {
-                format!(
-                    "; an administrator can reach {}'s by its name, {}",
-                    claim.owner, claim.name
-                )
-            });
-            return Err(ApiError::new(ErrorCode::UnknownRecording, format!("{error}{other}")));
+    let is_for_readers_only = match &outcome {
+        Err(Error::NotOwner(_)) => true,
+        Err(Error::NoClaim(_) | Error::UnknownRecording(_)) => {
+            let catalog = &node.storage.catalog;
+            !catalog.may_have_deleted(recording, &choice, &user).await.map_err(refusal)?
         }
-        _ => {}
+        _ => false,
+    };
+    if is_for_readers_only {
+        node.check_access(&token, Subject::Recording(recording), FIRST_CHECK_PATIENCE).await?;
+    }
+    // This may be the repeat of a deletion that worked, so it is not forbidden.
+    if let Err(error @ Error::NoClaim(_)) = &outcome {
+        let claim = node.claim_for(&token, recording, RECHECK_PATIENCE).await;
+        let other = claim.map_or(String::new(), |claim| {
+            format!("; an administrator can reach {}'s by its name, {}", claim.owner, claim.name)
+        });
+        return Err(ApiError::new(ErrorCode::UnknownRecording, format!("{error}{other}")));
     }
     outcome.map_err(refusal)?;
     tracing::info!(recording = id, user = user.name, "deleted a recording");
@@ -302,7 +306,9 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         | Error::ForeignChunk { .. }
         | Error::Damaged { .. } => ErrorCode::BadRecording,
         Error::Incomplete { .. } => ErrorCode::IncompleteUpload,
-        Error::Full(_) | Error::OverQuota(_) => ErrorCode::StoreFull,
+        Error::Full(_) | Error::OverQuota(_) | Error::TooManyTombstones { .. } => {
+            ErrorCode::StoreFull
+        }
         Error::NotOwner(_) | Error::NoClaim(_) => ErrorCode::Forbidden,
         Error::InUse { .. } | Error::Held(_) => ErrorCode::RecordingInUse,
         Error::NameTaken(_) => ErrorCode::NameTaken,
@@ -314,6 +320,7 @@ pub(crate) fn refusal(error: Error) -> ApiError {
         Error::TooManyUploads(_) => ErrorCode::Busy,
         Error::NotDurable(_)
         | Error::Reclaiming
+        | Error::Unconfirmed
         | Error::Contended
         | Error::Etcd(_)
         | Error::Store(_) => ErrorCode::Unavailable,

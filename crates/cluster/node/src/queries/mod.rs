@@ -153,20 +153,12 @@ impl Queries {
         Ok(Origin { recording, user, claims })
     }
 
-    pub(crate) async fn cancel(
-        &self,
-        id: QueryId,
-        token: &Token,
-        owns_recording: bool,
-    ) -> Result<QueryStatus, ApiError> {
+    pub(crate) async fn cancel(&self, id: QueryId, token: &Token) -> Result<QueryStatus, ApiError> {
         for _ in 0..CONFLICTS_MAX {
             let (snapshot, progress) = self.look(id).await?;
             let record = snapshot.record.clone();
-            if record.user != token.user && !token.administrator && !owns_recording {
-                let refusal = format!(
-                    "only {}, the recording's only owner or an administrator may cancel it",
-                    record.user
-                );
+            if record.user != token.user && !token.administrator {
+                let refusal = format!("only {} or an administrator may cancel it", record.user);
                 return Err(ApiError::new(ErrorCode::Forbidden, refusal));
             }
             if record.ending.is_some() {

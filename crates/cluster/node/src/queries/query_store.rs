@@ -609,7 +609,8 @@ fn start(id: QueryId, record: &Record) -> Vec<TxnOp> {
         TxnOp::put(key(&running_prefix(&record.user), id), encode(&record.share), None),
         TxnOp::delete(key(ended_prefix(record), id), None),
     ];
-    changes.extend((!record.is_link()).then(|| contrail_catalog::pin(record.recording, id)));
+    let pin = || contrail_catalog::pin(record.recording, id, &record.user);
+    changes.extend((!record.is_link()).then(pin));
     changes
 }
 
