@@ -228,7 +228,8 @@ impl Coordinator {
             drop(writer);
         };
         // Side by side, so that a slow store neither loses the trace nor keeps the answer in memory.
-        tokio::join!(linger, leave.run_until_cancelled(queries.save_trace(id, &record, &attempt)));
+        let trace = queries.door.let_write(queries.save_trace(id, &record, &attempt));
+        tokio::join!(linger, leave.run_until_cancelled(trace));
     }
 
     async fn produce(&self, run: Option<Run>, writer: &mut Writer) -> Result<Stop, Stop> {
@@ -366,12 +367,12 @@ impl Coordinator {
         outcome: Result<AnswerSummary, ApiError>,
         stored: Option<&StoredAnswer>,
     ) -> bool {
-        let Queries { query_store, metrics, .. } = &*self.queries;
+        let Queries { query_store, metrics, door, .. } = &*self.queries;
         let progress = self.attempt.progress();
         let mut record = self.record().ended(outcome.clone(), Some(progress.clone()));
         record.committed_digest.take_if(|_| stored.is_some());
         let is_saved = loop {
-            match query_store.finish(&self.claim, &record, stored).await {
+            match door.let_write(query_store.finish(&self.claim, &record, stored)).await {
                 Ok(is_saved) => break is_saved,
                 Err(error) if self.claim.lease.confirmed_within(DOUBT_AFTER * 4) => {
                     tracing::warn!(%error, "cannot save the query's end yet");

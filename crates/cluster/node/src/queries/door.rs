@@ -7,21 +7,35 @@
 //! refused, it is short only for that user.
 //!
 //! Whoever has fewest queries inside goes in next, and whoever has most here is refused first.
+//!
+//! A quick query costs etcd and the store as much when it ends as when it is saved. Those last writes
+//! never wait here, but they count. So the slower they are, the fewer new queries get in beside them.
 
 use std::cmp::Reverse;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, timeout};
 
 const PLACES: usize = 8;
-const LONG_QUEUE: usize = 56;
-const SHORT_QUEUE: usize = 4;
+/// For new queries and the last writes of accepted ones together.
+const WRITERS_MAX: usize = 12;
+/// Inside and waiting. Fifty at once are promised, and each more lengthens the wait of a burst's last.
+const BURST_MAX: usize = 52;
+/// Just enough for a modest user to take the next place from a greedy one.
+const SHORT_QUEUE: usize = 1;
 const OVERLOAD_ENDS_AFTER: Duration = Duration::from_secs(1);
+/// For the repeats of saved queries that find no other place. They are never refused, and only read.
+const REPEAT_PLACES: usize = 4;
+/// Work that is slow, as when a recording must be opened, keeps others waiting this long.
+const PLACE_HELD_MAX: Duration = Duration::from_millis(500);
 
-#[derive(Debug, Default)]
-pub(super) struct Door(Mutex<State>);
+#[derive(Debug)]
+pub(super) struct Door {
+    state: Mutex<State>,
+    repeats: Semaphore,
+}
 
 /// A place inside, or in the queue, until this is dropped.
 #[derive(Debug)]
@@ -35,6 +49,8 @@ struct State {
     inside: Vec<Arrival>,
     /// The oldest first. Dropping a sender refuses its query.
     queue: Vec<(Arrival, oneshot::Sender<()>)>,
+    /// The numbers of the accepted queries' writes that are under way.
+    last_writes: Vec<u64>,
     arrivals: u64,
     /// The last two users who were refused, and when, the latest first.
     refused: Vec<(String, Instant)>,
@@ -46,28 +62,61 @@ struct Arrival {
     user: String,
 }
 
+impl Default for Door {
+    fn default() -> Door {
+        Door { state: Mutex::default(), repeats: Semaphore::new(REPEAT_PLACES) }
+    }
+}
+
 impl Door {
     /// `None` if the query is refused.
     pub(super) async fn enter(&self, user: &str) -> Option<Place<'_>> {
         let (admit, admitted) = oneshot::channel();
-        let place = Place { door: self, number: self.0.lock().unwrap().arrive(user, admit) };
+        let place = Place { door: self, number: self.state.lock().unwrap().arrive(user, admit) };
         admitted.await.ok().map(|()| place)
     }
+
+    /// Does the submission of a query that was refused a place, but is saved already.
+    pub(super) async fn let_repeat<T>(&self, submission: impl Future<Output = T>) -> T {
+        holding(self.repeats.acquire().await, submission).await
+    }
+
+    /// Does one of an accepted query's last writes, at once.
+    pub(super) async fn let_write<T>(&self, write: impl Future<Output = T>) -> T {
+        let number = {
+            let mut state = self.state.lock().unwrap();
+            let number = state.next_number();
+            state.last_writes.push(number);
+            number
+        };
+        holding(Place { door: self, number }, write).await
+    }
+}
+
+/// Gives the place back when the work ends, or has had it for too long.
+pub(super) async fn holding<T>(place: impl Sized, work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(work);
+    if let Ok(outcome) = timeout(PLACE_HELD_MAX, &mut work).await {
+        return outcome;
+    }
+    drop(place);
+    work.await
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let mut state = self.door.0.lock().unwrap();
+        let mut state = self.door.state.lock().unwrap();
         state.inside.retain(|arrival| arrival.number != self.number);
         state.queue.retain(|(arrival, _)| arrival.number != self.number);
+        state.last_writes.retain(|number| *number != self.number);
         state.fill_places();
     }
 }
 
 impl State {
     fn arrive(&mut self, user: &str, admit: oneshot::Sender<()>) -> u64 {
-        self.arrivals += 1;
-        self.queue.push((Arrival { number: self.arrivals, user: user.into() }, admit));
+        let number = self.next_number();
+        self.queue.push((Arrival { number, user: user.into() }, admit));
         self.fill_places();
         self.refused.retain(|(_, at)| at.elapsed() < OVERLOAD_ENDS_AFTER);
         while let Some(place) = self.excess() {
@@ -76,25 +125,32 @@ impl State {
             self.refused.insert(0, (user, Instant::now()));
             self.refused.truncate(2);
         }
+        number
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.arrivals += 1;
         self.arrivals
     }
 
     /// The place in the queue of an arrival that must be refused.
     fn excess(&self) -> Option<usize> {
-        let length_max = match self.refused.as_slice() {
+        let held = |user: &str| self.inside_of(user) + self.waiting_of(user);
+        let all = self.inside.len() + self.queue.len();
+        let is_full = match self.refused.as_slice() {
             [(user, _)] if self.waiting_of(user) > SHORT_QUEUE => {
                 return self.queue.iter().rposition(|(arrival, _)| arrival.user == *user);
             }
-            [] | [_] => LONG_QUEUE,
-            _ => SHORT_QUEUE,
+            [] => all > BURST_MAX,
+            [(user, _)] => all - held(user) > BURST_MAX,
+            _ => self.queue.len() > SHORT_QUEUE,
         };
-        let held = |user: &str| self.inside_of(user) + self.waiting_of(user);
-        (self.queue.len() > length_max)
-            .then(|| self.first_by(|arrival| Reverse((held(&arrival.user), arrival.number))))
+        is_full.then(|| self.first_by(|arrival| Reverse((held(&arrival.user), arrival.number))))
     }
 
     fn fill_places(&mut self) {
-        while self.inside.len() < PLACES && !self.queue.is_empty() {
+        let places = PLACES.min(WRITERS_MAX.saturating_sub(self.last_writes.len()));
+        while self.inside.len() < places && !self.queue.is_empty() {
             let place = self.first_by(|arrival| self.inside_of(&arrival.user));
             let (arrival, admit) = self.queue.remove(place);
             self.inside.push(arrival);
@@ -119,6 +175,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
+    use std::future::{pending, ready};
     use std::task::Poll;
 
     use futures::FutureExt;
@@ -185,5 +242,51 @@ mod tests {
         flood.append(&mut arrive(&door, "eve", 100));
         assert_eq!(tally(&mut burst), [0, 50, 0]);
         assert_eq!(tally(&mut flood)[..2], [PLACES, SHORT_QUEUE]);
+    }
+
+    /// Work that has begun, and ends only when it is dropped.
+    fn under_way<'a>(work: impl Future<Output = ()> + Send + 'a) -> BoxFuture<'a, ()> {
+        let mut work = unconstrained(work).boxed();
+        assert!((&mut work).now_or_never().is_none());
+        work
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_queries_wait_for_the_last_writes_of_accepted_ones_and_never_the_reverse() {
+        let door = Door::default();
+        let write = |_| under_way(door.let_write(pending()));
+        let mut writes = Vec::from_iter((0..WRITERS_MAX).map(write));
+        let mut visits = arrive(&door, "ann", 20);
+        assert_eq!(tally(&mut visits), [0, 20, 0]);
+        assert_eq!(door.let_write(ready("saved")).now_or_never(), Some("saved"));
+        writes.pop();
+        assert_eq!(tally(&mut visits), [1, 19, 0]);
+
+        // A store that is out of reach must not keep everybody out.
+        tokio::time::sleep(PLACE_HELD_MAX).await;
+        writes.iter_mut().for_each(|write| assert!(write.now_or_never().is_none()));
+        assert_eq!(tally(&mut visits), [PLACES, 20 - PLACES, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_repeats_gets_in_a_few_at_a_time() {
+        let door = Door::default();
+        let repeat = |_| under_way(door.let_repeat(pending()));
+        let mut flood = Vec::from_iter((0..REPEAT_PLACES).map(repeat));
+        let mut last = door.let_repeat(ready("found")).boxed();
+        assert_eq!((&mut last).now_or_never(), None);
+        flood.pop();
+        assert_eq!(last.now_or_never(), Some("found"));
+    }
+
+    /// By Little's law the wait is the number here, divided by the rate at which queries are saved.
+    #[tokio::test(start_paused = true)]
+    async fn under_a_lasting_overload_hardly_any_query_waits_for_a_place() {
+        let door = Door::default();
+        let users = Vec::from_iter((0..100).map(|user| format!("user-{user}")));
+        let mut visits =
+            Vec::from_iter(users.iter().map(|user| maybe_done(door.enter(user).boxed())));
+        tally(&mut visits);
+        assert_eq!(tally(&mut visits)[..2], [PLACES, 1]);
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use contrail_api::ApiError;
 use contrail_etcd::{Etcd, Lease};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::stored::unavailable;
 
@@ -20,16 +21,21 @@ const SPARE_KEPT_FOR: Duration = Duration::from_secs(60);
 pub(super) struct Leases {
     etcd: Etcd,
     spare: Arc<Mutex<Option<Lease>>>,
+    /// Held while a spare is on its way. A second would replace the first, so that a load of new
+    /// queries would cost etcd twice the leases, and half of those outside the door.
+    asking: Arc<Semaphore>,
 }
 
 impl Leases {
     pub(super) fn new(etcd: Etcd) -> Leases {
-        Leases { etcd, spare: Arc::default() }
+        Leases { etcd, spare: Arc::default(), asking: Arc::new(Semaphore::new(1)) }
     }
 
     pub(super) async fn take(&self) -> Result<Lease, ApiError> {
         let spare = self.spare.lock().unwrap().take();
-        tokio::spawn(keep_spare(self.etcd.clone(), self.spare.clone()));
+        if let Ok(asking) = self.asking.clone().try_acquire_owned() {
+            tokio::spawn(keep_spare(self.etcd.clone(), self.spare.clone(), asking));
+        }
         match spare.filter(|lease| lease.confirmed_within(LEASE_LIFE / 2)) {
             Some(lease) => Ok(lease),
             None => Lease::hold(&self.etcd, LEASE_LIFE).await.map_err(unavailable),
@@ -37,10 +43,11 @@ impl Leases {
     }
 }
 
-async fn keep_spare(etcd: Etcd, spare: Arc<Mutex<Option<Lease>>>) {
+async fn keep_spare(etcd: Etcd, spare: Arc<Mutex<Option<Lease>>>, asking: OwnedSemaphorePermit) {
     let Ok(lease) = Lease::hold(&etcd, LEASE_LIFE).await else { return };
     let id = lease.id();
     *spare.lock().unwrap() = Some(lease);
+    drop(asking);
     tokio::time::sleep(SPARE_KEPT_FOR).await;
     spare.lock().unwrap().take_if(|lease| lease.id() == id);
 }

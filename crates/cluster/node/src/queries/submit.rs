@@ -8,10 +8,10 @@ use contrail_engine::{Failure, QueryId};
 use contrail_query::Query;
 use contrail_recording::RecordingId;
 use contrail_settings::Limits;
-use tokio::time::timeout;
 use tracing::Instrument;
 
 use super::coordinator::{Start, explain};
+use super::door::holding;
 use super::query_store::{Claim, LargeQueries, Preconditions, SMALL_QUERY_BYTES, idempotency_key};
 use super::record::{Record, Share, new_id};
 use super::{CONFLICTS_MAX, Queries, contended};
@@ -23,8 +23,6 @@ use crate::stored::unavailable;
 pub(crate) const COORDINATED_MAX: usize = 128;
 /// How long an admission may wait on a store that is out of reach, before the client tries elsewhere.
 const STORE_TIMEOUT: Duration = Duration::from_millis(500);
-/// A submission that is slow, as when its recording must be opened, keeps others waiting this long.
-const PLACE_HELD_MAX: Duration = Duration::from_millis(500);
 /// Spread at random, so that those refused together do not return together.
 const RETRY_AFTER_SECONDS: std::ops::RangeInclusive<u32> = 1..=3;
 /// With the default of 200 each, their records take under 1 GiB of etcd's 8.
@@ -40,16 +38,11 @@ impl Queries {
         key: &[u8],
         submission: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<T, ApiError> {
-        let place = self.door.enter(user).await;
-        if place.is_none() {
-            self.refuse_unless_saved(user, key).await?;
+        if let Some(place) = self.door.enter(user).await {
+            return holding(place, submission).await;
         }
-        let mut submission = std::pin::pin!(submission);
-        if let Ok(outcome) = timeout(PLACE_HELD_MAX, &mut submission).await {
-            return outcome;
-        }
-        drop(place);
-        submission.await
+        self.refuse_unless_saved(user, key).await?;
+        self.door.let_repeat(submission).await
     }
 
     /// For a query that this node has no room for. A repeat of a saved one is never busy.
