@@ -105,3 +105,15 @@ fn a_node_costs_no_more_among_sixty_four_than_among_eight() {
     assert_eq!([figures("cold: answered")[1], figures("follow-ups: answered")[1]], [4.0; 2]);
     assert!(printed.contains("0 a cold query's; 0 unchecked; 0 wrong"), "{printed}");
 }
+
+#[test]
+fn light_clients_overload_a_cluster_and_the_oracle_checks_every_answer() {
+    let (printed, outcome) = bench(
+        "overload tiny,reads --instructions 1e8 --seconds 1 --rounds 1 \
+         --cores-per-node 6 --seed 1",
+    );
+    outcome.unwrap();
+    assert!(printed.contains("0 a cold query's; 0 unchecked; 0 wrong"), "{printed}");
+    assert!(printed.contains("tiny answers, overload / full"), "{printed}");
+    assert!(printed.contains("reads p90 from the send, burst / full"), "{printed}");
+}

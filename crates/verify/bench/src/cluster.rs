@@ -48,6 +48,9 @@ pub(crate) struct Shape {
     pub(crate) has_namespaces: bool,
     #[arg(skip)]
     pub(crate) links_on_upload: bool,
+    /// Whether every user may read each recording.
+    #[arg(skip)]
+    pub(crate) is_open_to_all: bool,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -119,6 +122,7 @@ impl Shape {
             self.storage_size.map(|size| format!("--storage-size={}MiB", size.0 >> 20)),
             self.has_namespaces.then(|| "--namespaces".into()),
             self.links_on_upload.then(|| format!("--link-on-upload={DATA}")),
+            self.is_open_to_all.then(|| "--default-reader=everyone".into()),
         ];
         local.call("up").args(options.iter().flatten()).text().await?;
         Cluster::connect(program, local.folder.join("client.toml"), Some(local)).await
@@ -353,6 +357,22 @@ impl Local {
 
     pub(crate) async fn start(&self, process: &Process) -> Result<()> {
         Ok(self.call("start").arg(&process.name).text().await.map(drop)?)
+    }
+
+    /// Starts the whole cluster again, with other values for these keys of the nodes' `cluster.toml`.
+    pub(crate) async fn restart_with(&self, settings: &[(&str, String)]) -> Result<()> {
+        let nodes = self.with_role("node").await?;
+        self.call("down").text().await?;
+        for node in nodes {
+            let file = self.folder.join("hosts").join(node.name).join("cluster.toml");
+            let mut lines = Vec::from_iter(fs::read_to_string(&file)?.lines().map(String::from));
+            for (key, value) in settings {
+                let line = lines.iter_mut().find(|line| line.starts_with(&format!("{key} = ")));
+                *line.with_context(|| format!("no `{key}` is set"))? = format!("{key} = {value}");
+            }
+            fs::write(file, lines.join("\n"))?;
+        }
+        Ok(self.call("up").text().await.map(drop)?)
     }
 
     /// Each node comes back with an empty disk, which is a `tmpfs` if `disk_size` is given.

@@ -99,8 +99,21 @@ impl Bench {
         guests: &[&'static Guest],
     ) -> Result<Vec<Arc<Recording>>> {
         let seeds: Vec<u32> = guests.iter().map(|_| self.random.random()).collect();
-        try_join_all(guests.iter().zip(seeds).map(|(guest, seed)| self.record(guest, seed, None)))
-            .await
+        let record = |(&guest, seed)| self.record(guest, self.instructions, seed, None);
+        try_join_all(guests.iter().zip(seeds).map(record)).await
+    }
+
+    /// So many runs of the routing server, each of this length and with so many checkpoints.
+    pub(crate) async fn generate_routing(
+        &mut self,
+        count: usize,
+        instructions: u64,
+        checkpoints: u64,
+    ) -> Result<Vec<Arc<Recording>>> {
+        let seeds: Vec<u32> = (0..count).map(|_| self.random.random()).collect();
+        let option = format!("--checkpoint-every={}", instructions / checkpoints);
+        let record = |seed| self.record(Guest::ROUTING, instructions, seed, Some(&option));
+        try_join_all(seeds.into_iter().map(record)).await
     }
 
     /// Also returns the traffic file that repeats the run.
@@ -109,7 +122,8 @@ impl Bench {
         guest: &'static Guest,
     ) -> Result<(Arc<Recording>, PathBuf)> {
         let seed = self.random.random();
-        let recording = self.record(guest, seed, Some("--traffic-out=traffic")).await?;
+        let recording =
+            self.record(guest, self.instructions, seed, Some("--traffic-out=traffic")).await?;
         let traffic = recording.file("traffic").context("a generated recording has a folder")?;
         Ok((recording, traffic))
     }
@@ -117,18 +131,18 @@ impl Bench {
     async fn record(
         &self,
         guest: &'static Guest,
+        instructions: u64,
         seed: u32,
         option: Option<&str>,
     ) -> Result<Arc<Recording>> {
-        let name = format!("{}-{:e}-{seed}", guest.name, self.instructions);
+        let name = format!("{}-{instructions:e}-{seed}", guest.name);
         let kept = self.keep.as_ref().map(|keep| keep.join(&name));
         let (path, removal) = match kept {
             Some(kept) if kept.exists() => (kept, None),
             kept => {
                 eprintln!("generating {name}");
                 let folder = tempfile::tempdir_in(self.keep.as_ref().unwrap_or(&self.scratch))?;
-                let size =
-                    [format!("--instructions={}", self.instructions), format!("--seed={seed}")];
+                let size = [format!("--instructions={instructions}"), format!("--seed={seed}")];
                 let call = self.reference.call(["generate", guest.name]).args(size);
                 let call = call.args(["--out=rec", "--incidents=incidents"]).args(option);
                 call.with(|command| command.current_dir(folder.path())).text().await?;

@@ -101,6 +101,7 @@ async fn measure(bench: &mut Bench, options: &Options, nodes: usize) -> Result<F
         storage_size: None,
         has_namespaces: false,
         links_on_upload: false,
+        is_open_to_all: false,
     };
     let cluster = shape.start(bench, &bench.measured).await?;
     let series = (nodes / options.cores_per_query).clamp(1, options.queries);

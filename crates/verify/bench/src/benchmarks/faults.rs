@@ -48,6 +48,7 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
         storage_size: None,
         has_namespaces: true,
         links_on_upload: false,
+        is_open_to_all: false,
     };
     let cluster = shape.start(bench, &bench.measured).await?;
     let follow_up = fresh_question(bench, &cluster).await?;

@@ -122,7 +122,7 @@ pub(super) async fn run(bench: &mut Bench, options: &Options) -> Result<()> {
 }
 
 /// Uploads the recordings, and returns so many questions of the mix about them.
-pub(super) async fn prepare(
+async fn prepare(
     bench: &mut Bench,
     cluster: &Cluster,
     recordings: &[Arc<Recording>],
@@ -137,7 +137,7 @@ pub(super) async fn prepare(
 }
 
 /// Links each recording for each policy that the questions use.
-pub(super) async fn link_for(cluster: &Cluster, questions: &[Question]) {
+async fn link_for(cluster: &Cluster, questions: &[Question]) {
     let mut done = std::collections::BTreeSet::new();
     for question in questions {
         if done.insert((&question.recording.facts.id, question.policy())) {

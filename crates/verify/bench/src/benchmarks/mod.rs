@@ -35,7 +35,7 @@ pub(crate) enum Benchmark {
     Questions(questions::Options),
     /// Linked narrow queries beside each guest as a neighbour, on nodes with small disks. Needs root
     Isolation(isolation::Options),
-    /// The waits of accepted queries at three times the full load
+    /// The waits of accepted queries at three times the full load, in a burst, and beside greedy users
     Overload(overload::Options),
     /// What each kind of fault adds to a wait. Needs root
     Faults(faults::Options),
@@ -54,7 +54,8 @@ impl Benchmark {
             | Benchmark::Growing(_)
             | Benchmark::Questions(_)
             | Benchmark::Rivals(_) => 1e11,
-            Benchmark::Mix(_) | Benchmark::Isolation(_) | Benchmark::Overload(_) => 1e10,
+            Benchmark::Mix(_) | Benchmark::Isolation(_) => 1e10,
+            Benchmark::Overload(_) => overload::INSTRUCTIONS,
             Benchmark::Wide(_) => 5e9,
             Benchmark::Faults(_) => 3e8,
             Benchmark::Crowd(_) => 2e7,
