@@ -365,12 +365,12 @@ impl Local {
         self.call("down").text().await?;
         for node in nodes {
             let file = self.folder.join("hosts").join(node.name).join("cluster.toml");
-            let mut lines = Vec::from_iter(fs::read_to_string(&file)?.lines().map(String::from));
-            for (key, value) in settings {
-                let line = lines.iter_mut().find(|line| line.starts_with(&format!("{key} = ")));
-                *line.with_context(|| format!("no `{key}` is set"))? = format!("{key} = {value}");
-            }
-            fs::write(file, lines.join("\n"))?;
+            let changed = |line: &str| {
+                let is_set = |(key, _): &&(&str, _)| line.starts_with(&format!("{key} = "));
+                let setting = settings.iter().find(is_set);
+                setting.map_or(format!("{line}\n"), |(key, value)| format!("{key} = {value}\n"))
+            };
+            fs::write(&file, fs::read_to_string(&file)?.lines().map(changed).collect::<String>())?;
         }
         Ok(self.call("up").text().await.map(drop)?)
     }

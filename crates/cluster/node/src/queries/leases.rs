@@ -51,3 +51,20 @@ async fn keep_spare(etcd: Etcd, spare: Arc<Mutex<Option<Lease>>>, asking: OwnedS
     tokio::time::sleep(SPARE_KEPT_FOR).await;
     spare.lock().unwrap().take_if(|lease| lease.id() == id);
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn many_new_queries_at_once_ask_for_one_spare() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoints = [format!("http://{}", silent.local_addr().unwrap())];
+        let leases = Leases::new(Etcd::connect(&endpoints, None).await.unwrap());
+        (0..20).for_each(|_| assert!(leases.take().now_or_never().is_none()));
+        let asking_for_spares = Arc::strong_count(&leases.spare) - 1;
+        assert_eq!(asking_for_spares, 1);
+    }
+}
