@@ -103,6 +103,8 @@ pub struct Catalog {
     store: Arc<dyn ObjectStore>,
     durability: Durability,
     quota: Quota,
+    /// How many recordings all users together may have.
+    capacity: u64,
     space: Arc<SpaceTracker>,
     all_folders: Arc<SharedRead<AllFolders>>,
     chunk_names: ChunkNames,
@@ -135,6 +137,7 @@ impl Catalog {
             store,
             durability,
             quota,
+            capacity: Limits::default().recordings_per_cluster,
             space,
             all_folders: Arc::new(SharedRead::new()),
             chunk_names,
@@ -146,6 +149,10 @@ impl Catalog {
 
     pub fn with_quota(self, quota: Quota) -> Catalog {
         Catalog { quota, ..self }
+    }
+
+    pub fn with_capacity(self, recordings: u64) -> Catalog {
+        Catalog { capacity: recordings, ..self }
     }
 
     /// Sets how long one request hashes stored chunks, before it ends as [`Error::Checking`].

@@ -42,7 +42,7 @@ impl Catalog {
     ) -> Result<(), Error> {
         match weight(new).saturating_sub(weight(old)) {
             0 => Ok(()),
-            added => self.check_weight(user, &self.folders_of_user(user).await?, added),
+            added => self.check_weight(user, &self.live_folders().await?, added),
         }
     }
 
@@ -91,12 +91,10 @@ impl Catalog {
     }
 
     /// Those that are not doomed.
-    pub(crate) async fn folders_of_user(&self, user: &User) -> Result<Vec<ListedFolder>, Error> {
-        let mut own = self.folders().await?;
-        own.retain(|(_, folder)| {
-            folder.value.stage != Stage::Doomed && folder.value.label.owner == user.name
-        });
-        Ok(own)
+    pub(crate) async fn live_folders(&self) -> Result<Vec<ListedFolder>, Error> {
+        let mut folders = self.folders().await?;
+        folders.retain(|(_, folder)| folder.value.stage != Stage::Doomed);
+        Ok(folders)
     }
 
     /// Counting them all reads the whole catalog, so a run does that only at every so many of its
@@ -107,8 +105,8 @@ impl Catalog {
             return Ok(());
         }
         let mut lengths = 0;
-        for (name, folder) in self.folders_of_user(user).await? {
-            if folder.value.has_grown {
+        for (name, folder) in self.live_folders().await? {
+            if folder.value.has_grown && folder.value.label.owner == user.name {
                 lengths += self.count_lengths(name).await?;
             }
         }
@@ -121,20 +119,37 @@ impl Catalog {
         Ok(())
     }
 
-    /// `own` is all the user's folders, and `added` is a [`weight`].
+    /// `added` is a [`weight`]. Every node keeps a copy of the catalog, so that has a limit too, of
+    /// which no user gets more than stays free.
     pub(crate) fn check_weight(
         &self,
         user: &User,
-        own: &[ListedFolder],
+        live_folders: &[ListedFolder],
         added: u64,
     ) -> Result<(), Error> {
-        let held: u64 = own.iter().map(|(_, folder)| weight(&folder.value.label)).sum();
-        if user.administrator || held + added <= self.quota.recordings {
+        if user.administrator {
             return Ok(());
         }
+        let (mut held, mut of_all) = (0, 0);
+        for (_, folder) in live_folders {
+            let weight = weight(&folder.value.label);
+            held += if folder.value.label.owner == user.name { weight } else { 0 };
+            of_all += weight;
+        }
+        let stays_free = self.capacity.checked_sub(of_all + added);
+        let limit = if held + added > self.quota.recordings {
+            format!("`recordings_per_user` is {}", self.quota.recordings)
+        } else if stays_free.is_none_or(|free| held > 0 && held + added > free) {
+            format!(
+                "those of all users as {of_all}, of `recordings_per_cluster` = {}",
+                self.capacity
+            )
+        } else {
+            return Ok(());
+        };
         Err(Error::OverQuota(format!(
-            "the recordings of {} count as {held}, and `recordings_per_user` is {}",
-            user.name, self.quota.recordings
+            "the recordings of {} count as {held}, and {limit}",
+            user.name
         )))
     }
 }

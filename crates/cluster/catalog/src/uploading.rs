@@ -60,7 +60,9 @@ impl Catalog {
         {
             return Ok(entry.folder);
         }
-        let own = self.folders_of_user(user).await?;
+        let folders = self.live_folders().await?;
+        let mut own = folders.clone();
+        own.retain(|(_, folder)| folder.value.label.owner == user.name);
         let open = Vec::from_iter(own.iter().filter(|(_, folder)| folder.value.stage.is_open()));
         let resumes = |folder: &Folder| {
             recording.is_some()
@@ -74,7 +76,7 @@ impl Catalog {
         if open.len() >= OPEN_UPLOADS_PER_USER_MAX {
             return Err(Error::TooManyUploads(open.len()));
         }
-        self.check_weight(user, &own, weight(&label))?;
+        self.check_weight(user, &folders, weight(&label))?;
         self.check_room_for_tombstone(user, &own).await?;
         let upload = UploadId::random();
         self.register(upload, &Folder::new(recording, label)).await?;

@@ -220,6 +220,11 @@ fn may_read(token: &Token, claim: &SavedRecording) -> bool {
     token.administrator || claim.owner == token.user || claim.readers.iter().any(names_token)
 }
 
+/// Whether `new` may let in somebody whom `old` does not.
+pub(crate) fn adds_readers(old: &[String], new: &[String]) -> bool {
+    !old.iter().any(|reader| reader == EVERYONE) && new.iter().any(|reader| !old.contains(reader))
+}
+
 pub(crate) fn check_readers(readers: &[String]) -> Result<(), ApiError> {
     let is_valid = |reader: &String| match reader.split_once(':') {
         Some(("user" | "group", name)) => {

@@ -37,7 +37,7 @@ pub(crate) fn start(
 ) -> anyhow::Result<Engine> {
     let config = Config {
         cores: settings.cores,
-        memory_bytes: MemoryPlan::of(settings.memory.as_u64()).engine(),
+        memory_bytes: MemoryPlan::of_node(settings).engine(),
         cache: Some(settings.data.join("summaries")),
         cache_bytes: settings.summary_cache.as_u64(),
         graph_cache_bytes: settings.graph_cache.as_u64(),

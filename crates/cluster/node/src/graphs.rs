@@ -7,7 +7,7 @@ use std::time::Duration;
 use contrail_api::{
     ApiError, ErrorCode, Graph, GraphList, GraphState, QueryState, QueryStatus, Token,
 };
-use contrail_engine::{Failure, GraphState as Stored};
+use contrail_engine::GraphState as Stored;
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use futures::future::{OptionFuture, join_all, try_join_all};
@@ -53,34 +53,35 @@ pub(crate) async fn link_uploaded(node: Arc<Node>, token: Token, id: RecordingId
 async fn follow_and_link(node: &Node, token: &Token, id: RecordingId) {
     let Ok(lineage) = node.storage.catalog.lineage(id).await else { return };
     if lineage.is_some() {
-        join_all(node.link_on_upload.iter().map(|&policy| follow(node, id, policy))).await;
+        let follow = |&policy| {
+            let attempt = move || node.queries.follow_run(token, id, policy);
+            repeat_while_busy(node, token, FOLLOW_ATTEMPTS_MAX, attempt)
+        };
+        join_all(node.link_on_upload.iter().map(follow)).await;
     }
     if lineage.is_some_and(|lineage| lineage.milestone.id != id) {
         return;
     }
-    let is_worth_repeating =
-        |error: ApiError| matches!(error.code, ErrorCode::Busy | ErrorCode::Unavailable);
     for &policy in &node.link_on_upload {
-        while node.queries.link(token, id, policy).await.is_err_and(is_worth_repeating) {
-            sleep(BUSY_PAUSE).await;
-            if node.tokens.stops_work(&token.id).await == Ok(true) {
-                return;
-            }
-        }
+        let attempt = || node.queries.link_upload(token, id, policy);
+        repeat_while_busy(node, token, usize::MAX, attempt).await;
     }
 }
 
-/// If this fails, the first query that needs the length's new part replays it.
-async fn follow(node: &Node, id: RecordingId, policy: Policy) {
-    for _ in 0..FOLLOW_ATTEMPTS_MAX {
-        if node.queries.find_workers(id, policy).await.is_ok() {
-            match node.engine.follow(id, policy).await {
-                Ok(()) => return,
-                Err(Failure::Busy | Failure::Unavailable(_)) => {}
-                Err(failure) => {
-                    return tracing::info!(recording = %id, %policy, %failure, "cannot follow a run");
-                }
-            }
+/// If this gives up, the first query that needs the work does it.
+async fn repeat_while_busy<F: Future<Output = Result<(), ApiError>>>(
+    node: &Node,
+    token: &Token,
+    attempts_max: usize,
+    attempt: impl Fn() -> F,
+) {
+    for _ in 0..attempts_max {
+        if node.tokens.stops_work(&token.id).await == Ok(true) {
+            return;
+        }
+        let Err(error) = attempt().await else { return };
+        if !matches!(error.code, ErrorCode::Busy | ErrorCode::Unavailable) {
+            return tracing::info!(user = token.user, %error, "cannot follow or link an upload");
         }
         sleep(BUSY_PAUSE).await;
     }

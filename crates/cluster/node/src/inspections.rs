@@ -147,13 +147,18 @@ impl Observer for DecisionLog {
 }
 
 impl DecisionSites {
+    /// Returns once the replay has reached the span.
     pub(crate) async fn find(
         service: &dyn Service,
+        user: &str,
         recording: &Recording,
         span: Span,
     ) -> Result<DecisionSites, ApiError> {
-        let batches = inspect(service, recording, ListDecisions(span)).await?;
-        Ok(DecisionSites { batches, batch: Vec::new().into_iter().peekable() })
+        let is_empty = ListDecisions(span).batches(recording) == 0;
+        let mut batches = inspect(service, user, recording, ListDecisions(span)).await?;
+        let first = if is_empty { Ok(Vec::new()) } else { batches.expect_next().await };
+        let first = unless_deleted(service, recording.id(), first.map_err(refusal)).await?;
+        Ok(DecisionSites { batches, batch: first.into_iter().peekable() })
     }
 
     /// Blocks. Moments must come in ascending order.
@@ -177,21 +182,28 @@ impl DecisionSites {
 /// For an inspection with one finding.
 pub(crate) async fn inspect_once<I: Inspection + Sync>(
     service: &dyn Service,
+    user: &str,
     recording: &Recording,
     inspection: I,
 ) -> Result<I::Finding, ApiError> {
-    let finding = inspect(service, recording, inspection).await?.expect_next().await;
+    let finding = inspect(service, user, recording, inspection).await?.expect_next().await;
     unless_deleted(service, recording.id(), finding.map_err(refusal)).await
 }
 
 async fn inspect<I: Inspection + Sync>(
     service: &dyn Service,
+    user: &str,
     recording: &Recording,
     inspection: I,
 ) -> Result<Findings<I>, ApiError> {
     service.find_workers(recording.id(), POLICY).await?;
     let inspections = [inspection];
-    service.engine().inspect(recording, POLICY, &inspections, Admission::Ask).await.map_err(refusal)
+    service
+        .engine()
+        .for_user(user)
+        .inspect(recording, POLICY, &inspections, Admission::Ask)
+        .await
+        .map_err(refusal)
 }
 
 fn refusal(failure: Failure) -> ApiError {

@@ -132,7 +132,7 @@ impl Node {
         launcher: Launcher,
         leave: &CancellationToken,
     ) -> anyhow::Result<Node> {
-        let memory = MemoryPlan::of(settings.memory.as_u64());
+        let memory = MemoryPlan::of_node(settings);
         if memory.excess() > 0 {
             let excess_mib = memory.excess() >> 20;
             tracing::warn!(

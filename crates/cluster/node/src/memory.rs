@@ -2,6 +2,7 @@
 //! gets what is left, so that all of them can be full at once.
 
 use contrail_catalog::Shelf;
+use contrail_settings::{Limits, NodeSettings};
 
 use crate::http::CONNECTIONS_BYTES_MAX;
 use crate::queries::COORDINATED_MAX;
@@ -9,6 +10,8 @@ use crate::queries::COORDINATED_MAX;
 const MIB: u64 = 1 << 20;
 /// With less than this, or than five eighths of its memory, a node would have too little to replay with.
 const ENGINE_BYTES_LEAST: u64 = 1536 * MIB;
+/// For a KiB of a claim's label: as etcd sends it, and decoded.
+const BYTES_PER_CLAIM: u64 = 4 << 10;
 
 /// How many views are made at once.
 pub(crate) const VIEWS: u64 = 4;
@@ -21,7 +24,7 @@ pub(crate) struct MemoryPlan {
     /// Those being loaded, in use, and kept.
     pub(crate) open_recordings: u64,
     /// The node's copy of the catalog.
-    pub(crate) catalog: u64,
+    catalog: u64,
     /// What each large answer needs on its way to the store.
     pub(crate) answer_writers: u64,
     /// Finished answers that wait a little for their reader.
@@ -39,12 +42,19 @@ pub(crate) struct MemoryPlan {
 }
 
 impl MemoryPlan {
+    pub(crate) fn of_node(settings: &NodeSettings) -> MemoryPlan {
+        let catalog = settings.limits.recordings_per_cluster.saturating_mul(BYTES_PER_CLAIM);
+        let memory = settings.memory.as_u64();
+        MemoryPlan { catalog: catalog.min(memory), ..MemoryPlan::of(memory) }
+    }
+
+    /// With the default limits.
     pub(crate) fn of(memory: u64) -> MemoryPlan {
         let part = |divisor: u64, least_mib: u64| (memory / divisor).max(least_mib * MIB);
         MemoryPlan {
             chunks: part(64, 0),
             open_recordings: Shelf::memory_for(part(128, 128)),
-            catalog: part(512, 64),
+            catalog: Limits::default().recordings_per_cluster * BYTES_PER_CLAIM,
             answer_writers: part(64, 120),
             lingering_answers: part(512, 16),
             // One answer may borrow half, which carries 32 MiB past a stalled store.
@@ -113,5 +123,15 @@ mod tests {
             assert!(gib < 24 || plan.engine() > memory / 6 * 5, "{plan:?}");
         }
         assert!(MemoryPlan::of(1 << 30).excess() > 0);
+    }
+
+    #[test]
+    fn the_plan_has_room_for_the_manifests_that_requests_parse() {
+        contrail_testkit::open_bug("S155", "parsed manifests can take", || {
+            let plan = MemoryPlan::of(4 << 30);
+            let left = plan.memory - plan.front() - CONNECTIONS_BYTES_MAX - plan.engine();
+            let parsed = 4 * plan.bodies;
+            assert!(parsed <= left, "parsed manifests can take {parsed} bytes, of {left}");
+        });
     }
 }

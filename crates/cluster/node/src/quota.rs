@@ -21,6 +21,8 @@ const MIB: u64 = 1 << 20;
 pub(crate) const CONNECTIONS: u64 = 2048;
 /// An explanation is not a saved query, and so counts in no share of a user's but this.
 const EXPLANATIONS: u64 = 4;
+/// Views that are waiting for an executor. Its task has the memory that they need.
+const INSPECTIONS: u64 = 8;
 /// Each list copies all the claims that its user may read.
 const LISTS: u64 = 4;
 /// What a request is reckoned to need while it is handled, which is the size of a large query.
@@ -44,6 +46,7 @@ pub(crate) struct Quotas {
     pub(crate) connections: FairPool,
     pub(crate) requests: FairPool,
     pub(crate) views: FairPool,
+    pub(crate) inspections: FairPool,
     pub(crate) explanations: FairPool,
     /// Of recordings.
     pub(crate) lists: FairPool,
@@ -106,6 +109,7 @@ impl Quotas {
             connections: FairPool::new("connections", CONNECTIONS),
             requests: FairPool::new("requests", memory.requests / REQUEST_BYTES),
             views: FairPool::new("views", VIEWS),
+            inspections: FairPool::new("views that replay", INSPECTIONS),
             explanations: FairPool::new("explanations", EXPLANATIONS),
             lists: FairPool::new("lists", LISTS),
             bodies: FairPool::new("transfers", memory.bodies),

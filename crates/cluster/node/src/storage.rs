@@ -20,8 +20,9 @@ impl Storage {
     pub(crate) fn open(settings: &NodeSettings, etcd: Etcd) -> anyhow::Result<Storage> {
         let gateways = Gateways::connect(&settings.store).context("the store's settings")?;
         let catalog = Catalog::new(etcd, Arc::new(gateways.clone()), settings.store.durability)
-            .with_quota(Quota::of(&settings.limits));
-        let memory = MemoryPlan::of(settings.memory.as_u64());
+            .with_quota(Quota::of(&settings.limits))
+            .with_capacity(settings.limits.recordings_per_cluster);
+        let memory = MemoryPlan::of_node(settings);
         let chunks = ChunkCache::open(
             settings.data.join("chunks"),
             settings.chunk_cache.as_u64(),

@@ -1,13 +1,13 @@
 //! Per-user tokens. etcd holds only their hashes.
 //!
-//! A revoked token leaves its entry behind, so that neither a late copy of the write that issued
+//! A revoked token leaves its entry behind until it has expired, so that neither a late copy of the write that issued
 //! it nor the first administrator's hash in the settings can bring it back.
 //!
 //! Each node checks tokens against its own copy of the whole table. Every write also changes one
 //! version key, and a node reads that key one call at a time. So strangers cannot load etcd, however
 //! many tokens they try.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -33,6 +33,11 @@ const FIRST_ADMINISTRATOR: &str = "administrator";
 const DEFAULT_VALID_SECONDS: u32 = 90 * 86_400;
 /// Signing on once more ends a user's oldest session, which bounds the table.
 const SESSIONS_PER_USER_MAX: usize = 16;
+/// Beyond this many, the tokens that expired first are forgotten. Going by a count, and not by an age,
+/// keeps a clock that has jumped ahead from deleting valid ones in any but a very large table.
+const EXPIRED_KEPT_MAX: usize = 1000;
+/// By each new token.
+const FORGOTTEN_AT_ONCE: usize = 16;
 const BINDING_ATTEMPTS_MAX: usize = 4;
 
 pub(crate) struct Tokens {
@@ -99,7 +104,8 @@ impl Tokens {
     pub(crate) async fn issue(&self, request: NewToken) -> Result<IssuedToken, ApiError> {
         let NewToken { user, administrator, groups, valid_seconds } = request;
         let token = Token { user, administrator, groups, ..Token::default() };
-        self.create(token, valid_seconds.unwrap_or(DEFAULT_VALID_SECONDS).into(), Vec::new()).await
+        self.create(token, valid_seconds.unwrap_or(DEFAULT_VALID_SECONDS).into(), BTreeSet::new())
+            .await
     }
 
     pub(crate) async fn begin_session(&self, identity: Identity) -> Result<IssuedToken, ApiError> {
@@ -118,7 +124,7 @@ impl Tokens {
         sessions.truncate(sessions.len().saturating_sub(SESSIONS_PER_USER_MAX - 1));
         // etcd bounds a transaction's size. Only simultaneous sign-ons leave more than one to end.
         sessions.truncate(SESSIONS_PER_USER_MAX);
-        let ends = sessions.iter().map(|old| TxnOp::delete(key(&old.id), None)).collect();
+        let ends = sessions.into_iter().map(|old| old.id).collect();
         let token = Token { user, administrator, groups, signed_on: true, ..Token::default() };
         self.create(token, session_seconds, ends).await
     }
@@ -148,7 +154,7 @@ impl Tokens {
         &self,
         mut token: Token,
         valid_seconds: u64,
-        other_changes: Vec<TxnOp>,
+        mut forgotten: BTreeSet<String>,
     ) -> Result<IssuedToken, ApiError> {
         check_name(&token.user)?;
         let secret = Secret::generate();
@@ -156,7 +162,9 @@ impl Tokens {
             Some((unix_milliseconds() / 1000).saturating_add(valid_seconds));
         let entry = Entry::new(secret.hash(), token);
         let is_new = Compare::create_revision(key(&entry.token.id), CompareOp::Equal, 0);
-        self.write(&entry, vec![is_new], other_changes).await?;
+        forgotten.extend(long_expired(self.list().await?, unix_milliseconds() / 1000));
+        let deletions = forgotten.iter().map(|id| TxnOp::delete(key(id), None)).collect();
+        self.write(&entry, vec![is_new], deletions).await?;
         Ok(IssuedToken { token: entry.token, secret: secret.reveal().into() })
     }
 
@@ -242,6 +250,14 @@ impl Entry {
     }
 }
 
+/// The IDs of some that can go. A late copy of the write that issued one brings it back expired.
+fn long_expired(mut tokens: Vec<Token>, now_unix_seconds: u64) -> impl Iterator<Item = String> {
+    tokens.retain(|token| token.expires_unix_seconds.is_some_and(|at| at <= now_unix_seconds));
+    tokens.sort_by_key(|token| token.expires_unix_seconds);
+    tokens.truncate(tokens.len().saturating_sub(EXPIRED_KEPT_MAX).min(FORGOTTEN_AT_ONCE));
+    tokens.into_iter().map(|token| token.id)
+}
+
 fn check_name(user: &str) -> Result<(), ApiError> {
     let allowed = |letter: char| letter.is_ascii_alphanumeric() || "._-+@".contains(letter);
     if !(1..=USER_LENGTH_MAX).contains(&user.len()) || !user.chars().all(allowed) {
@@ -262,13 +278,58 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_name_stays_with_the_account_that_first_signed_on_under_it() {
+    async fn start() -> (TestCluster, Tokens) {
         let cluster = tokio::task::block_in_place(|| TestCluster::etcd(1)).unwrap();
         let settings = cluster.node_settings(0).unwrap();
         let credentials = crate::tls::read(settings.etcd_tls()).unwrap();
         let etcd = Etcd::connect(&settings.etcd.endpoints, Some(&credentials)).await.unwrap();
-        let tokens = Tokens::new(etcd, &settings.administrator_token_hash);
+        (cluster, Tokens::new(etcd, &settings.administrator_token_hash))
+    }
+
+    async fn issue(tokens: &Tokens, valid_seconds: u32) -> IssuedToken {
+        let valid_seconds = Some(valid_seconds);
+        tokens
+            .issue(NewToken { user: "ann".into(), valid_seconds, ..NewToken::default() })
+            .await
+            .unwrap()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn expired_tokens_are_forgotten_beyond_a_number_and_no_others() {
+        let (_cluster, tokens) = &start().await;
+        let [valid, revoked] = [issue(tokens, 86_400).await, issue(tokens, 86_400).await];
+        tokens.revoke(&revoked.token.id).await.unwrap();
+        let expired = (0..EXPIRED_KEPT_MAX + FORGOTTEN_AT_ONCE).map(|_| {
+            let token = Token { expires_unix_seconds: Some(1), ..Token::default() };
+            let entry = Entry::new(Secret::generate().hash(), token);
+            TxnOp::put(key(&entry.token.id), encode(&entry), None)
+        });
+        for some in Vec::from_iter(expired).chunks(100) {
+            tokens.write(&tokens.first, Vec::new(), some.into()).await.unwrap();
+        }
+        issue(tokens, 86_400).await;
+        assert_eq!(tokens.list().await.unwrap().len(), EXPIRED_KEPT_MAX + 4);
+        tokens.check(&Secret::new(valid.secret)).await.unwrap();
+        assert!(tokens.stops_work(&revoked.token.id).await.unwrap());
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn only_a_revocation_stops_the_work_of_a_token() {
+        let (_cluster, tokens) = &start().await;
+        let [expired, signed_out] = [issue(tokens, 0).await, issue(tokens, 86_400).await];
+        tokens.sign_out(&signed_out.token.id).await.unwrap();
+        for IssuedToken { token, secret } in [expired, signed_out] {
+            tokens.check(&Secret::new(secret)).await.unwrap_err();
+            assert!(!tokens.stops_work(&token.id).await.unwrap());
+            tokens.revoke(&token.id).await.unwrap();
+            tokens.sign_out(&token.id).await.unwrap();
+            assert!(tokens.stops_work(&token.id).await.unwrap());
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_name_stays_with_the_account_that_first_signed_on_under_it() {
+        let (_cluster, tokens) = &start().await;
         let sign_on = async |issuer: &str, sub: &str| {
             let identity = Identity {
                 user: "ann@example.com".into(),

@@ -136,6 +136,8 @@ pub struct Limits {
     /// How many recordings a user may have. One with many labels or readers counts once for each
     /// KiB of them. Administrators have no such limit.
     pub recordings_per_user: u64,
+    /// The same for all users together. Each node sets memory aside for its copy of so many.
+    pub recordings_per_cluster: u64,
     /// How many lengths of continuous runs a user may have. Administrators have no such limit.
     pub lengths_per_user: u64,
     /// How long a client may take to show a token, to begin a body, or to read more of a response.
@@ -171,6 +173,7 @@ impl Default for Limits {
             queries_kept: 20_000,
             large_queries_per_user: 200,
             recordings_per_user: 5000,
+            recordings_per_cluster: 16_000,
             lengths_per_user: 250_000,
             client_timeout_seconds: 30,
             stall_timeout_seconds: 20,

@@ -309,14 +309,11 @@ impl Engine {
     }
 
     /// Replays what a length adds to its growing run, so that queries on the run find the summaries.
-    /// It may be refused as busy.
-    pub async fn follow(&self, id: RecordingId, policy: Policy) -> Result<(), Failure> {
-        let Some(job) = jobs::follow(&self.0, (id, self.asker(Admission::Ask)), policy).await?
-        else {
-            return Ok(());
-        };
-        let run = Run::of_job(self, QueryId(rand::random()), job, Admission::Ask);
-        run.admitted().await?.next().await.map(drop)
+    /// Returns once that has been admitted, or `None` if there is nothing to do. The run has no text.
+    pub async fn follow(&self, id: RecordingId, policy: Policy) -> Result<Option<Run>, Failure> {
+        let subject = (id, self.asker(Admission::Ask));
+        let Some(job) = jobs::follow(&self.0, subject, policy).await? else { return Ok(None) };
+        Run::of_job(self, QueryId(rand::random()), job, Admission::Ask).admitted().await.map(Some)
     }
 
     /// Takes over a link. Its planner keeps the work for a few seconds after the last node that

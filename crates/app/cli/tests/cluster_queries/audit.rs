@@ -1,6 +1,6 @@
 //! The audit log loses no request, and cannot be made to fill the store.
 
-use contrail_api::{AuditEntry, ErrorCode};
+use contrail_api::{AuditEntry, ClaimChange, ClaimChoice, ErrorCode};
 use contrail_client::Client;
 use contrail_launcher::testing::TestCluster;
 use contrail_settings::{SPACE_REPORTS_PREFIX, SpaceReport};
@@ -53,6 +53,16 @@ async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
     site.ok(&format!("recordings share {recording} user:mallory"), "").await;
     let query = mallory.submit(&recording.to_string(), &echo(1).0).await.unwrap().id;
 
+    let own = site.record_echo(2).await.parse().unwrap();
+    let (own_copy, claim) = (InMemory::new(), ClaimChoice::default());
+    site.client.download(own, &own_copy, &|_, _| ()).await.unwrap();
+    mallory.upload(&own_copy, "own", &|_, _| ()).await.unwrap();
+    let share = async |readers: &[&str]| {
+        let readers = Vec::from_iter(readers.iter().map(|name| format!("user:{name}")));
+        mallory.set_readers(own, &claim, &readers).await
+    };
+    share(&["ann", "bob"]).await.unwrap();
+
     let is_refused = async |client: &Client, number: u32| {
         let reply = get(client, &format!("/v1/tokens?{number}{}", "\\".repeat(2040))).await;
         code(reply) == ErrorCode::StoreFull
@@ -64,6 +74,12 @@ async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
 
     get(&ann, "/v1/session").await.unwrap();
     mallory.cancel(&query).await.unwrap();
+    assert_eq!(code(share(&["ann", "cy"]).await), ErrorCode::StoreFull);
+    assert_eq!(share(&["ann"]).await.unwrap()[0].readers, ["user:ann"]);
+    for held in [true, false] {
+        let change = ClaimChange { held: Some(held), ..ClaimChange::default() };
+        assert_eq!(mallory.change_claim(own, &claim, &change).await.unwrap().held, held);
+    }
     for (client, name) in [(&ann, "anns"), (&mallory, "mallorys")] {
         client.upload(&copy, name, &|_, _| ()).await.unwrap();
         client.delete_recording(recording).await.unwrap();
@@ -76,4 +92,5 @@ async fn a_flood_of_requests_takes_only_its_users_part_of_the_store() {
     assert!(refusals.clone().any(|entry| entry.action.request == "GET /v1/tokens"));
     assert!(refusals.map(|entry| entry.action.request.len()).all(|length| length < 100));
     assert!(logged.iter().any(|entry| entry.action.request.starts_with("DELETE /v1/recordings")));
+    assert!(logged.iter().any(|entry| entry.action.detail.as_deref() == Some("readers: user:ann")));
 }

@@ -20,6 +20,7 @@ mod links;
 mod on_demand;
 mod rotation;
 mod same_answers;
+mod shares;
 mod stalls;
 mod stored_answers;
 mod strangers;

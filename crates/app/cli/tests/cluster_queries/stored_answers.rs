@@ -278,8 +278,10 @@ async fn revoking_a_token_ends_its_queries_and_no_others() {
     let stopped = site.through_as(0, &leaked.secret).submit(&recording, &query).await.unwrap().id;
     let spared = site.through_as(0, &sound.secret).submit(&recording, &query).await.unwrap().id;
     site.client.revoke_token(&leaked.token.id).await.unwrap();
-    let error = ended(&site.client, &stopped).await.error.unwrap();
-    assert!(error.code == ErrorCode::Cancelled && error.message.contains("revoked"), "{error}");
+    let status = ended(&site.client, &stopped).await;
+    assert_eq!(status.state, QueryState::Failed, "nobody asked to cancel it");
+    let error = status.error.unwrap();
+    assert!(error.code == ErrorCode::Forbidden && error.message.contains("revoked"), "{error}");
     site.on(GATEWAYS, TestCluster::resume);
     assert_answer(&site.client, &spared, &expected).await;
 }

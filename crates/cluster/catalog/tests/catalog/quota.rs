@@ -45,6 +45,19 @@ async fn a_user_has_only_so_many_recordings_and_a_long_label_counts_as_several()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_catalog_has_a_size_and_no_user_gets_more_of_it_than_stays_free() {
+    let fixture = Fixture::start().await;
+    let catalog = &fixture.catalog.clone().with_capacity(8);
+    for (name, expected) in [("ann", 4), ("bob", 2), ("cy", 1), ("di", 1), ("ed", 0)] {
+        for _ in 0..expected {
+            catalog.begin(&user(name), &named("run"), None).await.unwrap();
+        }
+        let refusal = catalog.begin(&user(name), &named("run"), None).await.unwrap_err();
+        assert!(refusal.to_string().contains("recordings_per_cluster"), "{refusal}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_user_has_only_so_many_lengths_but_loses_none_that_was_acknowledged() {
     let fixture = Fixture::start().await;
     let catalog = &fixture.catalog.clone().with_quota(Quota { recordings: 9, lengths: 3 });

@@ -65,7 +65,7 @@ impl Budgets {
                 ErrorCode::StoreFull,
                 format!(
                     "the audit log of {user} has passed its part of the store, which is {} MiB; \
-                     {user} can only upload, list, cancel and delete until an operator removes \
+                     {user} can only upload, list, label, hold, unshare, cancel and delete until an operator removes \
                      old entries or adds storage",
                     limit >> 20
                 ),

@@ -19,6 +19,8 @@ use crate::service::Service;
 
 /// They show nothing of any recording, and are asked every few seconds.
 const UNAUDITED_PATHS: [&str; 3] = ["/metrics", "/v1/cluster", "/v1/cluster/load"];
+/// Its handler lets a user who is over the budget only take rights away.
+const READERS_PATTERN: &str = "/v1/recordings/{id}/readers";
 const USUAL_METHODS: [Method; 5] =
     [Method::GET, Method::POST, Method::PUT, Method::PATCH, Method::DELETE];
 /// Stands where the client went away before its response, as in the logs of nginx.
@@ -26,7 +28,11 @@ const CLIENT_LEFT: u16 = 499;
 
 /// A request's entry, which its handler may add to. Each request carries it as an extension.
 #[derive(Clone, Debug)]
-pub(super) struct AuditNote(Arc<Mutex<AuditedAction>>);
+pub(super) struct AuditNote {
+    action: Arc<Mutex<AuditedAction>>,
+    /// The refusal for a user whose entries have passed their part of the store.
+    pub(super) over_budget: Option<ApiError>,
+}
 
 /// Records the entry when it is dropped, so that a request that is cut short has one too.
 pub(super) struct PendingEntry<'a> {
@@ -41,12 +47,12 @@ pub(super) struct PendingEntry<'a> {
 struct Excess {
     /// The method and the route's pattern.
     route: String,
-    refusal: Option<ApiError>,
+    is_served: bool,
 }
 
 impl AuditNote {
     pub(super) fn amend(&self, change: impl FnOnce(&mut AuditedAction)) {
-        change(&mut self.0.lock().unwrap());
+        change(&mut self.action.lock().unwrap());
     }
 
     pub(super) async fn name(
@@ -86,12 +92,15 @@ impl<'a> PendingEntry<'a> {
             ..AuditedAction::default()
         };
         let budget = log.filter(|_| !token.administrator).map(|log| log.check_budget(&token.user));
-        let excess = budget.and_then(Result::err).map(|refusal| Excess::of(request, refusal));
-        Ok(PendingEntry { note: AuditNote(Arc::new(action.into())), log, memory, excess })
+        let over_budget = budget.and_then(Result::err);
+        let excess = over_budget.is_some().then(|| Excess::of(request));
+        let note = AuditNote { action: Arc::new(action.into()), over_budget };
+        Ok(PendingEntry { note, log, memory, excess })
     }
 
     pub(super) fn check_budget(&self) -> Result<(), ApiError> {
-        self.excess.as_ref().and_then(|excess| excess.refusal.clone()).map_or(Ok(()), Err)
+        let is_served = self.excess.as_ref().is_none_or(|excess| excess.is_served);
+        self.note.over_budget.clone().filter(|_| !is_served).map_or(Ok(()), Err)
     }
 
     /// Call this before the response leaves.
@@ -108,7 +117,7 @@ impl<'a> PendingEntry<'a> {
 impl Drop for PendingEntry<'_> {
     fn drop(&mut self) {
         let Some(log) = self.log else { return };
-        let mut action = std::mem::take(&mut *self.note.0.lock().unwrap());
+        let mut action = std::mem::take(&mut *self.note.action.lock().unwrap());
         if let Some(excess) = self.excess.take() {
             action = excess.abridge(action);
         }
@@ -117,24 +126,30 @@ impl Drop for PendingEntry<'_> {
 }
 
 impl Excess {
-    /// The user can still save recordings, make room and stop, none of which reads a recording.
-    fn of(request: &Request, refusal: ApiError) -> Excess {
+    /// The user can still save and protect recordings, make room and stop, none of which reads one.
+    fn of(request: &Request) -> Excess {
         let (method, pattern) = (request.method(), pattern_of(request));
         let is_served = match pattern {
             "/v1/recordings" | "/v1/recordings/{id}" | "/v1/recordings/{id}/claim" => {
-                matches!(*method, Method::GET | Method::DELETE)
+                matches!(*method, Method::GET | Method::PATCH | Method::DELETE)
             }
-            "/v1/queries/{id}/cancel" => true,
+            "/v1/queries/{id}/cancel" | READERS_PATTERN => true,
             "/v1/session" => method == Method::DELETE,
             _ => pattern.starts_with("/v1/uploads"),
         };
         // A client can make up methods too.
         let method = if USUAL_METHODS.contains(method) { method.as_str() } else { "OTHER" };
-        Excess { route: format!("{method} {pattern}"), refusal: (!is_served).then_some(refusal) }
+        Excess { route: format!("{method} {pattern}"), is_served }
     }
 
+    /// What cannot be repeated without another upload is logged in full.
     fn abridge(self, action: AuditedAction) -> AuditedAction {
-        if self.route.starts_with("DELETE") && action.status == StatusCode::NO_CONTENT {
+        let has_deleted =
+            self.route.starts_with("DELETE") && action.status == StatusCode::NO_CONTENT;
+        let has_removed_readers = self.route.ends_with(READERS_PATTERN)
+            && action.status == StatusCode::OK
+            && action.detail.is_some();
+        if has_deleted || has_removed_readers {
             return AuditedAction { request: self.route, ..action };
         }
         let AuditedAction { user, token, status, .. } = action;

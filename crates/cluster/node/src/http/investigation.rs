@@ -15,13 +15,12 @@ use contrail_views::{DecisionReader, Ends, PutAsideSearch, Reach, Request, Sifti
 use utoipa_axum::routes;
 
 use super::extract::{Caller, Parameters, Path, malformed};
-use super::views::{Reading, Turn, searched_text, side_of};
+use super::views::{Inspector, Reading, Turn, searched_text, side_of};
 use super::{Shared, SharedRoutes};
 use crate::inspections::{
     DecisionSites, FindCrash, FindPutAside, LookUpCode, ReadVariable, inspect_once,
 };
-use crate::interest::Interest;
-use crate::service::{Service, unreadable};
+use crate::service::unreadable;
 
 /// For events, groups, suspects and lines.
 const LISTED_MAX: usize = 50;
@@ -45,9 +44,9 @@ async fn crash(
     caller: Caller,
     Path(id): Path<String>,
 ) -> Result<Json<Crash>, ApiError> {
-    let turn = Turn::wait(&*service, caller).await?;
+    let turn = Turn::wait_to_inspect(&*service, caller).await?;
     let recording = turn.open(&*service, &id).await?;
-    let crash = inspect_once(&*service, &recording, FindCrash).await?.0;
+    let crash = inspect_once(&*service, turn.user(), &recording, FindCrash).await?.0;
     let no_fault = || ApiError::new(ErrorCode::UnknownEvent, "the run did not end in a fault");
     crash.map(Json).ok_or_else(no_fault)
 }
@@ -62,10 +61,10 @@ async fn variable(
     Path(id): Path<String>,
     Parameters(VariableRequest { name, time }): Parameters<VariableRequest>,
 ) -> Result<Json<Variable>, ApiError> {
-    let turn = Turn::wait(&*service, caller).await?;
+    let turn = Turn::wait_to_inspect(&*service, caller).await?;
     let recording = turn.open(&*service, &id).await?;
     let inspection = ReadVariable { name, time: time.map(|time| Time(time.0)) };
-    let variable = inspect_once(&*service, &recording, inspection).await?.0;
+    let variable = inspect_once(&*service, turn.user(), &recording, inspection).await?.0;
     variable.map(Json).map_err(|reason| ApiError::new(ErrorCode::InvalidQuery, reason))
 }
 
@@ -81,7 +80,7 @@ async fn request_of_reply(
 ) -> Result<Json<RequestOfReply>, ApiError> {
     let turn = Turn::wait(&*service, caller).await?;
     let recording = turn.open(&*service, &id).await?;
-    let (inspector, interest) = (service.clone(), turn.interest.clone());
+    let inspector = turn.inspector(service.clone());
     turn.make(&*service, recording.id(), move || {
         let missing =
             || ApiError::new(ErrorCode::UnknownEvent, format!("there is no output {number}"));
@@ -91,7 +90,7 @@ async fn request_of_reply(
             let counted = contrail_views::request_of(&recording, reply, Reach::VIEW);
             Request::CutShort { last: counted.map_err(unreadable)?.last() }
         } else {
-            find_request(&*inspector, &recording, reply, &interest)?
+            find_request(&inspector, &recording, reply)?
         };
         contrail_views::describe_reply(&recording, reply, request).map_err(unreadable)
     })
@@ -100,16 +99,17 @@ async fn request_of_reply(
 
 /// Blocks, and may need an executor.
 fn find_request(
-    service: &dyn Service,
+    inspector: &Inspector,
     recording: &Recording,
     reply: Event,
-    interest: &Interest,
 ) -> Result<Request, ApiError> {
     let counted = contrail_views::request_of(recording, reply, Reach::VIEW).map_err(unreadable)?;
     let Some(search) = PutAsideSearch::new(recording, reply, counted).map_err(unreadable)? else {
         return Ok(counted);
     };
-    let put_aside = interest.block_on(inspect_once(service, recording, FindPutAside(search)))??;
+    let Inspector { service, user, .. } = inspector;
+    let put_aside =
+        inspector.wait_aside(inspect_once(&**service, user, recording, FindPutAside(search)))?;
     counted.including(put_aside, recording).map_err(unreadable)
 }
 
@@ -159,24 +159,29 @@ async fn answer_decisions(
     else {
         return Err(malformed("this query is not about `branches` at the grain of events"));
     };
-    let (inspector, interest) = (service.clone(), turn.interest.clone());
+    let inspector = turn.inspector(service.clone());
     turn.make(&*service, reading.recording.id(), move || {
         let mut reader =
             DecisionReader::new(&reading.recording, span, LISTED_MAX).map_err(unreadable)?;
         if let Some(reply) = reader.reply() {
-            reader.consider(find_request(&*inspector, &reading.recording, reply, &interest)?);
+            reader.consider(find_request(&inspector, &reading.recording, reply)?);
         }
-        let mut sites =
-            interest.block_on(DecisionSites::find(&*inspector, &reading.recording, span))??;
+        let Inspector { service, user, interest, .. } = &inspector;
+        let mut sites = inspector.wait_aside(DecisionSites::find(
+            &**service,
+            user,
+            &reading.recording,
+            span,
+        ))?;
         let mut wants_more = Ok(true);
         let stop = reading.feed(&mut |line: &str| {
-            wants_more = reader.add_line(line, |moment| sites.pc_at(moment, &interest));
+            wants_more = reader.add_line(line, |moment| sites.pc_at(moment, interest));
             wants_more == Ok(true)
         })?;
         wants_more?;
         // Its executor is given back before the next is asked for.
         drop(sites);
-        let codes = inspect_once(&*inspector, &reading.recording, LookUpCode(reader.places()));
+        let codes = inspect_once(&**service, user, &reading.recording, LookUpCode(reader.places()));
         let codes = interest.block_on(codes)??.0;
         reader.finish(codes, stop != Stop::End).map_err(unreadable)
     })

@@ -22,7 +22,7 @@ use super::audit::AuditNote;
 use super::extract::{Administrator, Caller, JsonBody, Parameters, Path, RawBody, malformed};
 use super::{Routes, Shared, SharedRoutes};
 use crate::Node;
-use crate::access::{FIRST_CHECK_PATIENCE, RECHECK_PATIENCE, Subject, check_readers};
+use crate::access::{FIRST_CHECK_PATIENCE, RECHECK_PATIENCE, Subject, adds_readers, check_readers};
 
 /// A hash, its text, and that text in the response.
 const RECEIVED_CHUNK_BYTES: u64 = 256;
@@ -247,9 +247,19 @@ async fn set_readers(
     JsonBody(Readers { readers }): JsonBody<Readers>,
 ) -> Result<Json<RecordingList>, ApiError> {
     check_readers(&readers)?;
-    audit.amend(|action| action.detail = Some(format!("readers: {}", readers.join(" "))));
-    let (id, user) = (parse("recording ID", &id)?, user(caller));
-    let entry = node.storage.catalog.set_readers(id, parse_choice(choice)?, &user, readers).await;
+    let (id, choice, user) = (parse("recording ID", &id)?, parse_choice(choice)?, user(caller));
+    let mut is_worth_logging = true;
+    if let Some(over_budget) = audit.over_budget.clone() {
+        let claim = node.storage.catalog.choose(id, &choice, &user).await.map_err(refusal)?;
+        let old = node.access.show(claim).readers;
+        if adds_readers(&old, &readers) {
+            return Err(over_budget);
+        }
+        is_worth_logging = adds_readers(&readers, &old);
+    }
+    let detail = is_worth_logging.then(|| format!("readers: {}", readers.join(" ")));
+    audit.amend(|action| action.detail = detail);
+    let entry = node.storage.catalog.set_readers(id, choice, &user, readers).await;
     Ok(Json(RecordingList { recordings: vec![node.access.show(entry.map_err(refusal)?)] }))
 }
 

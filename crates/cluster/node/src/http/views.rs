@@ -1,5 +1,8 @@
 //! Routes that show a recording and an answer a little at a time, for the web page.
 
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use contrail_answers::Cursor;
@@ -21,18 +24,29 @@ use super::queries::parse_id;
 use super::recordings::parse;
 use super::{Shared, SharedRoutes};
 use crate::interest::Interest;
-use crate::quota::{Permit, RowMemory};
+use crate::quota::{FairPool, Permit, RowMemory};
 use crate::service::{Pieces, Service, unless_deleted, unreadable};
+use crate::stored::unavailable;
 
 const SEARCHED_TEXT_BYTES_MAX: usize = 1024;
+/// An honest view reads for seconds. A forged index could keep one busy for hours.
+const WORKING_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// The right to make one view. Take it before opening the recording, so that requests which are only
 /// waiting hold none.
 pub(super) struct Turn {
-    slot: Permit,
+    slot: Arc<Mutex<Permit>>,
     token: Token,
-    pub(super) interest: Interest,
+    interest: Interest,
     request: DropGuard,
+}
+
+/// For a view whose thread needs an executor.
+pub(super) struct Inspector {
+    pub(super) service: Arc<dyn Service>,
+    pub(super) user: String,
+    pub(super) interest: Interest,
+    slot: Arc<Mutex<Permit>>,
 }
 
 /// An answer, from some row on, and what is needed to tell it in events.
@@ -227,14 +241,30 @@ impl Reading {
 }
 
 impl Turn {
-    pub(super) async fn wait(
+    pub(super) async fn wait(service: &dyn Service, caller: Caller) -> Result<Turn, ApiError> {
+        Turn::wait_in(&service.quotas().views, caller).await
+    }
+
+    /// For a view that only waits for a replay, which may take minutes. It holds up no other view meanwhile.
+    pub(super) async fn wait_to_inspect(
         service: &dyn Service,
-        Caller(token): Caller,
+        caller: Caller,
     ) -> Result<Turn, ApiError> {
-        let slot = service.quotas().views.empty_permit(&token.user);
-        slot.resize(1).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
-        let (interest, request) = Interest::new();
-        Ok(Turn { slot, token, interest, request })
+        Turn::wait_in(&service.quotas().inspections, caller).await
+    }
+
+    pub(super) fn user(&self) -> &str {
+        &self.token.user
+    }
+
+    pub(super) fn inspector(&self, service: Arc<dyn Service>) -> Inspector {
+        let (user, interest) = (self.token.user.clone(), self.interest.clone());
+        Inspector { service, user, interest, slot: self.slot.clone() }
+    }
+
+    async fn wait_in(pool: &FairPool, Caller(token): Caller) -> Result<Turn, ApiError> {
+        let (slot, (interest, request)) = (take_slot(pool, &token.user).await?, Interest::new());
+        Ok(Turn { slot: Arc::new(slot.into()), token, interest, request })
     }
 
     /// It can be read only for as long as the request lasts.
@@ -253,11 +283,40 @@ impl Turn {
         recording: RecordingId,
         view: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<Json<T>, ApiError> {
-        let Turn { slot, request: _request, .. } = self;
-        let made = tokio::task::spawn_blocking(move || (view(), drop(slot)).0).await;
+        let Turn { slot, request: _request, interest, .. } = self;
+        let made = tokio::select! {
+            made = tokio::task::spawn_blocking(move || (view(), drop(slot)).0) => made,
+            () = interest.has_worked_for(WORKING_TIME_MAX) => {
+                let seconds = WORKING_TIME_MAX.as_secs();
+                return Err(unavailable(format!("a view may read its recording for {seconds} s")));
+            }
+        };
         let made = made.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
         unless_deleted(service, recording, made).await.map(Json)
     }
+}
+
+impl Inspector {
+    /// Blocks, and lets another view have the turn meanwhile. So the caller must hold little memory.
+    pub(super) fn wait_aside<T>(
+        &self,
+        replay: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        let (quotas, user) = (self.service.quotas(), &self.user);
+        let move_to =
+            async |pool| take_slot(pool, user).await.map(|slot| *self.slot.lock().unwrap() = slot);
+        self.interest.block_on(async {
+            move_to(&quotas.inspections).await?;
+            let found = replay.await?;
+            move_to(&quotas.views).await.map(|()| found)
+        })?
+    }
+}
+
+async fn take_slot(pool: &FairPool, user: &str) -> Result<Permit, ApiError> {
+    let slot = pool.empty_permit(user);
+    slot.resize(1).await.map_err(|refusal| ApiError::busy(refusal, 1))?;
+    Ok(slot)
 }
 
 pub(super) fn searched_text(contains: Option<String>) -> Result<Vec<u8>, ApiError> {

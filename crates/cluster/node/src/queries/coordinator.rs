@@ -313,6 +313,7 @@ impl Coordinator {
     }
 
     /// Returns once the token that asked has been revoked, unless the query can only be done by then.
+    /// It fails, since `cancelled` says that somebody asked to stop this very query.
     async fn revocation(&self) -> ApiError {
         let Record { token, kind, repairing, .. } = &self.claim.record;
         loop {
@@ -321,8 +322,8 @@ impl Coordinator {
                 && self.queries.parts.tokens.stops_work(token).await == Ok(true)
                 && !(*repairing || self.record().is_owed())
             {
-                let reason = format!("the {} was cancelled, as its token was revoked", kind.name());
-                return ApiError::new(ErrorCode::Cancelled, reason);
+                let reason = format!("the {} was stopped, as its token was revoked", kind.name());
+                return ApiError::new(ErrorCode::Forbidden, reason);
             }
         }
     }

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use contrail_api::{ApiError, ErrorCode, QueryStatus, Token};
-use contrail_engine::{QueryId, Run};
+use contrail_engine::{Failure, QueryId, Run};
 use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use tokio::time::sleep;
 
 use super::Queries;
 use super::coordinator::explain;
-use super::record::Record;
+use super::record::{Record, Share};
+use super::submit::busy;
 
 /// How soon a link ends after its recording has been deleted.
 const DELETION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,6 +30,44 @@ impl Queries {
         self.link_if_needed(record.asked_with(token)).await
     }
 
+    /// Like [`Queries::link`], for a recording that has been uploaded with `token`.
+    pub(crate) async fn link_upload(
+        self: &Arc<Self>,
+        token: &Token,
+        recording: RecordingId,
+        policy: Policy,
+    ) -> Result<(), ApiError> {
+        let record = Record::link(token.user.clone(), recording, policy).asked_with(token);
+        self.link_if_needed(Record { share: Share::UNASKED, ..record }).await.map(drop)
+    }
+
+    /// Replays what a length adds to its run, as work of the user who has uploaded it.
+    pub(crate) async fn follow_run(
+        &self,
+        token: &Token,
+        length: RecordingId,
+        policy: Policy,
+    ) -> Result<(), ApiError> {
+        self.find_workers(length, policy).await?;
+        let admitted = match self.parts.engine.for_user(&token.user).follow(length, policy).await {
+            Err(Failure::Busy) => return Err(busy("the cluster is busy")),
+            admitted => admitted.map_err(explain)?,
+        };
+        let Some(mut run) = admitted else { return Ok(()) };
+        let _place = self.take_place(token, Share::UNASKED.with_size(run.share())).await?;
+        let is_unwanted = async {
+            while self.parts.tokens.stops_work(&token.id).await != Ok(true)
+                && self.query_store.recording_exists(length).await != Ok(false)
+            {
+                sleep(DELETION_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            outcome = run.next() => outcome.map(drop).map_err(explain),
+            () = is_unwanted => Ok(()),
+        }
+    }
+
     pub(crate) async fn running_link(
         &self,
         recording: RecordingId,
@@ -44,7 +83,8 @@ impl Queries {
         let Some(recording) = wanted else { return };
         let link = Record::link(query.user.clone(), recording, query.query.policy);
         let (by_administrator, token) = (query.by_administrator, query.token.clone());
-        let (queries, link) = (self.clone(), Record { by_administrator, token, ..link });
+        let (queries, link) =
+            (self.clone(), Record { by_administrator, token, share: Share::UNASKED, ..link });
         tokio::spawn(async move {
             if let Err(error) = queries.link_if_needed(link).await {
                 tracing::info!(%error, "no link follows the query");

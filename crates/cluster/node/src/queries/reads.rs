@@ -14,7 +14,7 @@ use super::{CONFLICTS_MAX, Queries, contended};
 use crate::stored::unavailable;
 
 /// Is given back when it is dropped, or else when its lease runs out.
-struct Place {
+pub(super) struct Place {
     query_store: QueryStore,
     user: String,
     lease: Lease,
@@ -42,7 +42,7 @@ impl Queries {
             if !has_workers {
                 return Err(unavailable("too few nodes run this node's edition; ask another"));
             }
-            let outcome = computation.run(|share| queries.take_place(&reader, share)).await;
+            let outcome = computation.run(|share| queries.take_place(&reader, Share(share))).await;
             // A recording that is deleted under the read looks damaged to the engine.
             if outcome.is_err() {
                 check_recording().await?;
@@ -52,12 +52,18 @@ impl Queries {
     }
 
     /// `None` for an administrator, who has no share.
-    async fn take_place(&self, reader: &Token, share: f64) -> Result<Option<Place>, ApiError> {
+    pub(super) async fn take_place(
+        &self,
+        reader: &Token,
+        share: Share,
+    ) -> Result<Option<Place>, ApiError> {
         if reader.administrator {
             return Ok(None);
         }
-        let (share, lease) =
-            (Share(share * self.parts.roster.coverage()), self.leases.take().await?);
+        let (share, lease) = (
+            share.with_size(share.size() * self.parts.roster.coverage()),
+            self.leases.take().await?,
+        );
         let (query_store, user) = (self.query_store.clone(), reader.user.clone());
         let place = Place { query_store, user, lease };
         for _ in 0..CONFLICTS_MAX {

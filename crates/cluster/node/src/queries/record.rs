@@ -57,7 +57,10 @@ pub(super) struct Record {
     pub(super) repairing: bool,
 }
 
-/// The part of the cluster's capacity that a query reserved, from 0 to 1.
+/// The part of the cluster's capacity that a job reserved, from 0 to 1.
+///
+/// A user has a second share for jobs that nobody asked for, which therefore never make that user's
+/// queries busy. Those are saved as negative, which a node of any release can read and keeps.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Share(pub(super) f64);
 
@@ -66,6 +69,22 @@ pub(super) struct Ending {
     pub(super) outcome: Result<AnswerSummary, ApiError>,
     pub(super) progress: Option<Progress>,
     pub(super) unix_milliseconds: u64,
+}
+
+impl Share {
+    pub(super) const UNASKED: Share = Share(-0.0);
+
+    pub(super) fn with_size(self, size: f64) -> Share {
+        Share(size.copysign(self.0))
+    }
+
+    pub(super) fn size(self) -> f64 {
+        self.0.abs()
+    }
+
+    pub(super) fn is_unasked(self) -> bool {
+        self.0.is_sign_negative()
+    }
 }
 
 impl Record {

@@ -137,7 +137,7 @@ impl Queries {
                 return self.repeat(earlier.ok_or_else(|| explain(failure))?, &record).await;
             }
         };
-        record.share = Share(run.share() * self.parts.roster.coverage());
+        record.share = record.share.with_size(run.share() * self.parts.roster.coverage());
         let lease = self.leases.take().await?;
         for _ in 0..CONFLICTS_MAX {
             if let Some(earlier) = self.judge(&preconditions, &record)? {
@@ -215,9 +215,10 @@ pub(super) fn repeated(
 
 /// A user's first query always fits, or a small cluster would serve nobody.
 pub(super) fn fits(limits: &Limits, running: &[Share], new: Share) -> bool {
-    let total = running.iter().map(|share| share.0).sum::<f64>() + new.0;
-    running.is_empty()
-        || running.len() < limits.queries_per_user as usize
+    let alike = || running.iter().filter(|share| share.is_unasked() == new.is_unasked());
+    let total = alike().map(|share| share.size()).sum::<f64>() + new.size();
+    alike().count() == 0
+        || alike().count() < limits.queries_per_user as usize
             && total * 100.0 <= f64::from(limits.share_per_user_percent)
 }
 
@@ -244,5 +245,15 @@ mod tests {
         assert!(!fits(&limits, &[quarter, quarter], small));
         assert!(fits(&limits, &[small, small], small));
         assert!(!fits(&limits, &[small, small, small], small));
+    }
+
+    #[test]
+    fn unasked_jobs_have_a_share_of_their_own() {
+        let limits = Limits { share_per_user_percent: 50, ..Limits::default() };
+        let (asked, unasked) = (Share(0.5), Share::UNASKED.with_size(0.5));
+        assert!(fits(&limits, &[unasked], asked) && fits(&limits, &[asked], unasked));
+        assert!(!fits(&limits, &[asked, unasked], Share::UNASKED.with_size(0.1)));
+        let saved = serde_json::from_slice::<Share>(&crate::stored::encode(&Share::UNASKED));
+        assert!(saved.unwrap().is_unasked());
     }
 }

@@ -159,7 +159,9 @@ async fn a_followed_run_is_replayed_once_and_not_by_its_queries() {
     let engine = run.start(config(2, Some(STRIDE)));
     for (length, lineage) in &run.lengths {
         let instructions = length.facts().instructions.0;
-        engine.follow(length.id(), Policy::Data).await.unwrap();
+        if let Some(mut run) = engine.follow(length.id(), Policy::Data).await.unwrap() {
+            run.next().await.unwrap();
+        }
         if lineage.previous.0 / STRIDE < instructions / STRIDE {
             assert_eq!(engine.statistics().instructions_logged, instructions);
         }

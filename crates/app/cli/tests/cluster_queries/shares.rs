@@ -1,0 +1,105 @@
+//! Work that a user causes without a query is charged too, and leaves room for what people wait for.
+
+use std::ops::ControlFlow;
+
+use contrail_api::{GraphState, LoadPage, NewUpload};
+use contrail_client::{Client, Method};
+use contrail_engine::Launcher;
+use contrail_launcher::testing::TestCluster;
+use contrail_machine::{Channel, Time};
+use contrail_query::{Policy, Query, Range, Selector, Term};
+use contrail_recording::{Listener, Message, Messages, Options, record_continuously};
+use contrail_settings::{Limits, NodeSettings};
+use contrail_testkit::echo_elf;
+use contrail_workload::Guest;
+use serde_json::Value;
+use tokio::task::block_in_place;
+
+use crate::harness::{NodeTask, Site, assert_answer, echo, ended, eventually};
+
+/// One node whose executors never answer, so that a job lasts until it is stopped.
+async fn site_that_ends_no_job(limits: Limits) -> Site {
+    let cluster = block_in_place(|| TestCluster::etcd_and_store(1)).unwrap();
+    let silent = Launcher::Thread(|channel| while channel.receive().is_some() {});
+    NodeTask::with_executors(NodeSettings { limits, ..cluster.node_settings(0).unwrap() }, silent);
+    Site::around(cluster, 1).await
+}
+
+async fn jobs(site: &Site) -> u32 {
+    let page: LoadPage = site.client.json(|node| node.stream("/v1/cluster/load")).await.unwrap();
+    page.nodes.iter().flat_map(|node| &node.load).map(|load| load.queries).sum()
+}
+
+async fn user(site: &Site, name: &str) -> Client {
+    site.through_as(0, &site.token_for(name).await.secret)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn following_a_run_has_a_share_of_its_own_and_ends_with_its_token() {
+    let limits = Limits {
+        link_on_upload: vec![Policy::Data],
+        epoch_instructions: Some(5),
+        queries_per_user: 1,
+        ..Limits::default()
+    };
+    let site = site_that_ends_no_job(limits).await;
+    let token = site.token_for("eve").await;
+    let eve = site.through_as(0, &token.secret);
+    let upload = NewUpload { name: "run".into(), ..NewUpload::default() };
+    let store = eve.streamed_upload(&upload).await.unwrap().store.clone();
+    let (saved, saves) = std::sync::mpsc::channel();
+    let messages = (0..3).map(|time| {
+        if time > 0 {
+            saves.recv().unwrap();
+        }
+        Message { time: Time(time), channel: Channel(1), bytes: vec![1] }
+    });
+    // The guest takes so many instructions for a message.
+    let (mut traffic, every) = (Messages::new(messages), Options::checkpoint_every(14));
+    let go_on = &mut |_| ControlFlow::Continue(());
+    let listener: Listener = Box::new(move |_| _ = saved.send(()));
+    let record = || record_continuously(store, &echo_elf(8), &mut traffic, &every, go_on, listener);
+    let run = block_in_place(record).unwrap().id().to_string();
+
+    let places = async || site.client.cluster().await.unwrap().running_queries;
+    eventually("following has taken a place", async || places().await == 1).await;
+    eve.submit(&run, &Query::default()).await.unwrap();
+    assert_eq!(places().await, 2);
+    site.client.revoke_token(&token.token.id).await.unwrap();
+    let has_ended = async || jobs(&site).await == 0 && places().await == 0;
+    eventually("her jobs have ended", has_ended).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn views_that_wait_for_a_replay_keep_no_other_view_out() {
+    let site = site_that_ends_no_job(Limits::default()).await;
+    let recording = site.record_echo(1).await;
+    let view = async |client: Client, route: String| {
+        client.json::<Value>(|node| node.bulk(Method::GET, &route)).await
+    };
+    let mut stuck = Vec::new();
+    for name in ["eve", "eve", "bob", "cy"] {
+        let route = format!("/v1/recordings/{recording}/crash");
+        stuck.push(tokio::spawn(view(user(&site, name).await, route)));
+        eventually("its replay has begun", async || jobs(&site).await == stuck.len() as u32).await;
+    }
+    view(user(&site, "ann").await, format!("/v1/recordings/{recording}/timeline")).await.unwrap();
+    assert!(!stuck.iter().any(|view| view.is_finished()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_behind_a_query_does_not_make_its_users_next_query_busy() {
+    let site = Site::with_limits(1, Limits { queries_per_user: 1, ..Limits::default() }).await;
+    let id = site.generate(Guest::Routing, 1_000_000_000, 1).await.recording.id();
+    let (small, (query, expected), ann) =
+        (site.record_echo(1).await, echo(1), user(&site, "ann").await);
+    let sinks = Selector { terms: vec![Term { events: Range::only(30), ..Term::EVERYTHING }] };
+    let first = Query { sinks, policy: Policy::Index, ..Query::default() };
+    ended(&ann, &ann.submit(&id.to_string(), &first).await.unwrap().id).await;
+    let has_link = async || {
+        let graphs = ann.graphs(id).await.unwrap().graphs;
+        graphs.iter().any(|graph| graph.state != GraphState::Absent)
+    };
+    eventually("a link follows", has_link).await;
+    assert_answer(&ann, &ann.submit(&small, &query).await.unwrap().id, &expected).await;
+}

@@ -1,0 +1,9 @@
+# S152. A user over the audit budget could not remove a reader
+
+**How it showed.** Found by reading the fix of [S1](s1-audit-log-fills-the-store.md). Such a user could neither take a reader's right away, nor hold a recording that was about to expire, nor release one to delete it.
+
+**Fix.** Such a user may change names, labels and holds, which is logged as a count, and may remove readers. A removal is logged in full, since it cannot be repeated. Adding a reader is still refused.
+
+**Test.** `app/cli/tests/cluster_queries/audit.rs` `a_flood_of_requests_takes_only_its_users_part_of_the_store`, whose new part failed before.
+
+**Not a bug.** Nothing expires audit entries. The budget bounds each user's, honest work stays far below it, and a log that dropped entries by itself would allow reads with no trace. Removing them is the operator's choice.
