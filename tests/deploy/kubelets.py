@@ -54,6 +54,9 @@ mount --make-rshared /
 containerd --config containerd.toml &
 until ctr version >/dev/null 2>&1; do sleep 0.2; done
 for image in {images}; do ctr --namespace k8s.io images import $image; done
+# This waits until the imports' garbage is collected, which would otherwise vanish while it is shared.
+ctr --namespace k8s.io leases create --id imports
+ctr --namespace k8s.io leases delete --sync imports
 touch imported
 {tools}/kube-proxy --kubeconfig {kubeconfig} --cluster-cidr {pods} --oom-score-adj=0 --conntrack-max-per-core=0 \\
     --conntrack-tcp-timeout-established=0 --conntrack-tcp-timeout-close-wait=0 &
