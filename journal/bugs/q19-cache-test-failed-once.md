@@ -2,8 +2,9 @@
 
 **Seen.** Once, at `b2ef316`, `contrail bench` ended with an error whose text was not kept.
 
-**Cause.** Not found. The stall rule was off on one machine at that commit too. A disk in its last 5% would do it, and so would a container that is short of memory, but those are guesses.
+**Cause.** Not proved. One cause is known to give just that: a disk in its last 5%, where no file is begun. With the cache on a file system that was 96.5% full, the test's first two commands ended with
+"its files cannot be written", also with the program of `0bf8981`. That is the promised behaviour, and nothing says how full the disk was that day. The stall rule was off on one machine at that commit too.
 
-**Attempts.** The test's three commands were run 579 times with the program of `0bf8981`, on a machine with three times as much work as cores. None failed.
+**Attempts.** The test's three commands were run 579 times with the program of `0bf8981`, on a machine with three times as much work as cores, and 200 times with a later one. None failed.
 
-**Test.** There is none that shows it, since it cannot be made to happen. The test itself prints the error, which must be kept if it fails again.
+**Test.** There is none that shows it, since it cannot be made to happen on a disk with room. The test itself prints the error, which must be kept if it fails again.

@@ -9,6 +9,8 @@ use std::{
 
 use contrail_api::ErrorCode;
 
+use crate::output;
+
 /// The statuses of `docs/spec/cli.md`. An error that was given none is a `Failure`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Status {
@@ -45,7 +47,7 @@ pub(crate) fn report(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     if !error.is::<ClosedPipe>() {
         // If standard error cannot be written either, the status is all that is left to say.
-        let _ = writeln!(io::stderr(), "error: {}", message(&error));
+        let _ = writeln!(io::stderr(), "error: {}", output::escaped(&message(&error)));
     }
     ExitCode::from(error.chain().find_map(status).unwrap_or(Status::Failure) as u8)
 }

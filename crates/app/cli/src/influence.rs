@@ -97,7 +97,7 @@ pub(crate) async fn of_events(
         ),
     };
     match asked.is_empty() {
-        true => output::bytes(tell_with_request(recording, first_asked, &options.style)?.as_ref())?,
+        true => output::text(&tell_with_request(recording, first_asked, &options.style)?)?,
         false => asked.print_list(recording, &options.style)?,
     }
     output::line("")?;

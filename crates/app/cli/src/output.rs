@@ -1,7 +1,11 @@
 //! Standard output. `println!` panics on a closed pipe or a full disk, so commands use this.
+//!
+//! Much of what they print was chosen by other users or by a guest's clients, so all text is
+//! [`escaped`] on its way out.
 
 use std::{
-    fmt::Display,
+    borrow::Cow,
+    fmt::{Display, Write as _},
     io::{self, BufWriter, IsTerminal, Write},
 };
 
@@ -12,6 +16,21 @@ const BLOCK_BYTES: usize = 64 << 10;
 /// Standard output for an encoder. Pass its errors through [`reveal_closed_pipe`].
 #[derive(Debug)]
 pub(crate) struct Stream;
+
+/// Each write must be of whole characters.
+#[derive(Debug)]
+pub(crate) struct Text(BufWriter<Stream>);
+
+impl Write for Text {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let text = str::from_utf8(bytes).map_err(io::Error::other)?;
+        self.0.write_all(escaped(text).as_bytes()).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
 
 impl Write for Stream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -34,13 +53,38 @@ pub(crate) fn reveal_closed_pipe(error: anyhow::Error) -> anyhow::Error {
     if is_closed { ClosedPipe.into() } else { error }
 }
 
-/// Writes at once, so a command with much to say should gather it into blocks.
-pub(crate) fn bytes(bytes: &[u8]) -> anyhow::Result<()> {
-    Stream.write_all(bytes).map_err(|error| reveal_closed_pipe(error.into()))
+/// Spells each character that could steer a terminal as JSON does, so JSON keeps its meaning.
+pub(crate) fn escaped(text: &str) -> Cow<'_, str> {
+    if !text.contains(steers) {
+        return text.into();
+    }
+    let mut safe = String::new();
+    for character in text.chars() {
+        match steers(character) {
+            true => _ = write!(safe, "\\u{:04x}", u32::from(character)),
+            false => safe.push(character),
+        }
+    }
+    safe.into()
 }
 
-pub(crate) fn line(text: impl Display) -> anyhow::Result<()> {
-    bytes(format!("{text}\n").as_bytes())
+fn steers(character: char) -> bool {
+    match character {
+        '\n' | '\t' => false,
+        // These set the direction of text, break lines, or are not seen.
+        '\u{61c}' | '\u{200b}'..='\u{200f}' | '\u{2028}'..='\u{202e}' => true,
+        '\u{2060}'..='\u{206f}' | '\u{feff}' => true,
+        _ => character.is_control(),
+    }
+}
+
+/// Writes at once, so a command with much to say should gather it into blocks.
+pub(crate) fn text(text: &str) -> anyhow::Result<()> {
+    Stream.write_all(escaped(text).as_bytes()).map_err(|error| reveal_closed_pipe(error.into()))
+}
+
+pub(crate) fn line(line: impl Display) -> anyhow::Result<()> {
+    text(&format!("{line}\n"))
 }
 
 pub(crate) fn json(value: &impl serde::Serialize) -> anyhow::Result<()> {
@@ -51,9 +95,7 @@ pub(crate) fn json(value: &impl serde::Serialize) -> anyhow::Result<()> {
 }
 
 /// For much text that comes in small pieces.
-pub(crate) fn buffered(
-    write: impl FnOnce(&mut BufWriter<Stream>) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    let mut out = BufWriter::with_capacity(BLOCK_BYTES, Stream);
+pub(crate) fn buffered(write: impl FnOnce(&mut Text) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let mut out = Text(BufWriter::with_capacity(BLOCK_BYTES, Stream));
     write(&mut out).and_then(|()| Ok(out.flush()?)).map_err(reveal_closed_pipe)
 }

@@ -5,6 +5,7 @@
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -44,6 +45,11 @@ pub struct TestCluster {
 #[derive(Debug)]
 pub struct StartSlot {
     _lock: File,
+}
+
+/// For a daemon that a test starts by itself. Dropping a handle cannot end it if the test is killed.
+pub fn die_with_this_thread(command: &mut Command) {
+    crate::supervisor::die_with_this_thread(command);
 }
 
 impl StartSlot {

@@ -62,7 +62,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let bar = progress::bar("searching", Some(recording.facts().instructions.0));
 
     let (mut listed, mut more) = (0, false);
-    output::bytes(if style.json { b"{\"events\": [" } else { b"" })?;
+    output::text(if style.json { "{\"events\": [" } else { "" })?;
     loop {
         let Some((queue, event)) = earliest(&mut queues)? else {
             let Some(window) = windows.next() else { break };
@@ -82,7 +82,7 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
             (true, _) => format!(",\n{}", serde_json::to_string(&entry)?),
             (false, _) => style.text(&entry),
         };
-        output::bytes(text.as_bytes())?;
+        output::text(&text)?;
         listed += 1;
     }
     match (style.json, more, listed) {

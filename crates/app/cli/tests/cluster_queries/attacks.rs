@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use contrail_api::{ErrorCode, IDEMPOTENCY_KEY, NewUpload, QueryFilter, QueryState};
 use contrail_client::Client;
-use contrail_launcher::testing::TestCluster;
+use contrail_launcher::testing::{TestCluster, die_with_this_thread};
 use contrail_query::{Query, Range, Selector, Term};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -173,6 +173,7 @@ impl Arena {
             contrail_settings::write(&file, &settings).unwrap();
             let mut command = Command::new(PROGRAM);
             command.args(["node", "--log", "error", "--settings"]).arg(file);
+            die_with_this_thread(command.as_std_mut());
             command.kill_on_drop(true).spawn().unwrap()
         };
         let nodes = [(0, 86_400), (1, 2)].map(spawn).into();

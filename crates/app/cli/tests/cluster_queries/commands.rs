@@ -134,3 +134,20 @@ async fn the_catalog_dates_a_run_from_its_first_message() {
     assert_eq!(claim.first_time, Some(MORNING.into()));
     assert!(alice.id_of("early@09:00").await.unwrap_err().contains("no recording"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_text_of_a_user_steers_the_terminal_of_another() {
+    const REVERSING: &str = "a\u{202e}b";
+    let (site, elf) = (Site::start(1).await, contrail_testkit::echo_elf(8));
+    let (mallory, reader) = (User::new(&site, "mallory").await, User::new(&site, "reader").await);
+    let id = mallory.publish(&elf, MORNING, &format!("{REVERSING} --label k={REVERSING}")).await;
+    mallory.run(&format!("recordings share {id} everyone user:{REVERSING}")).await.unwrap();
+
+    let listed = reader.run("recordings").await.unwrap();
+    assert!(listed.is_ascii() && listed.contains("k=a\\u202eb"), "{listed:?}");
+    let json = reader.run("recordings --json").await.unwrap();
+    assert!(json.is_ascii(), "{json:?}");
+    assert_eq!(serde_json::from_str::<Value>(&json).unwrap()["recordings"][0]["name"], REVERSING);
+    let refusal = reader.run(&format!("info {REVERSING}x")).await.unwrap_err();
+    assert!(refusal.is_ascii(), "{refusal:?}");
+}

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use bytesize::ByteSize;
 use contrail_api::{AnswerSummary, Big, ErrorCode, QueryState, SinkRange, Warmth};
 use contrail_client::{Client, Piece, Results};
-use contrail_launcher::testing::TestCluster;
+use contrail_launcher::testing::{TestCluster, die_with_this_thread};
 use contrail_query::{Grain, Policy, Query};
 use contrail_settings::Limits;
 use contrail_store::Gateways;
@@ -174,5 +174,6 @@ fn start_node(cluster: &TestCluster, index: u8, limits: &Limits) -> Child {
     contrail_settings::write(&path, &settings).unwrap();
     let mut command = Command::new(PROGRAM);
     command.args(["node", "--settings"]).arg(path).stderr(Stdio::null());
+    die_with_this_thread(command.as_std_mut());
     command.kill_on_drop(true).spawn().unwrap()
 }

@@ -140,3 +140,19 @@ fn a_run_is_dated_from_its_first_message() {
     let shown = folder.ok("contrail info rec");
     assert!(shown.contains("time          2023-11-14"), "{shown}");
 }
+
+#[test]
+fn no_event_steers_the_terminal_even_as_json() {
+    const STEERING: &str = "\u{202e}\u{9b}2J\u{7f}";
+    let folder = crate::questions::built("int main(void) {}", &[(1, 7, STEERING)]);
+    folder.write("shop.elf", contrail_testkit::echo_elf(16));
+    folder.ok(&format!("{} rec", crate::questions::RECORD));
+    for (command, text) in
+        [("events rec", "/events/0/text"), ("sources rec --output 0", "/inputs/listed/0/text")]
+    {
+        let printed = folder.ok(&format!("contrail {command} --json"));
+        assert!(printed.chars().all(|one| matches!(one, ' '..='~' | '\n')), "{printed:?}");
+        let parsed: serde_json::Value = serde_json::from_str(&printed).unwrap();
+        assert_eq!(parsed.pointer(text).unwrap(), STEERING);
+    }
+}
