@@ -4,13 +4,15 @@
 
 **Cause.** Every read of a graph begins as a lookup, of which a worker admits 32 to 256. One that sank to another class gave its place back.
 
-**Fix.** Two more windows count expensive reads, of one part and of many. A read that has sunk keeps its place, and a new one counts by the part of the latest that sank (`worker/admission.rs`).
+**Fix.** Two more windows count expensive reads, of one part and of many (`worker/admission.rs`). A read that has sunk keeps its place, and a new one counts by the latest of its shape (`worker/reads.rs`).
+Wide reads, which never were lookups, have such windows too. While the reads under way might fill a window, the verdict on the next waits until they have shown their cost, so a first burst is bounded as well.
 
-**Tests.** `shares.rs` `the_wait_of_expensive_linked_queries_does_not_grow_with_the_load`.
+**Tests.** `shares.rs` `the_wait_of_expensive_linked_queries_does_not_grow_with_the_load`, `nor_does_it_on_any_one_seed_if_they_come_evenly`, `nor_does_it_in_a_first_burst` and `nor_does_that_of_wide_ones`.
+`a_burst_of_cheap_linked_queries_is_accepted_even_soon_after_expensive_ones` holds the other side.
 
-**Cost.** While a node's window is full of expensive reads of one part, its cheap ones are `busy` too, unless their user is far less greedy.
+**Cost.** While a node's window is full, cheap reads of the same shape are `busy` too, unless their user is far less greedy. A verdict can take 3 s. Orders and reports each have a new field.
 
-**Still open.** A node that has seen no expensive read lately admits a whole burst of them, since nothing tells their cost beforehand. `nor_does_it_in_a_first_burst` shows that, and is expected to fail.
-An estimate from the manifest would mend it.
-Under steady load the 20% holds only for the median of six seeds together. With even arrivals two of those seeds wait 22% and 30% longer: `nor_does_it_on_any_one_seed_if_they_come_evenly` is expected to fail too.
-Inspections are still only counted, and none of this has been timed on a quiet machine.
+**Attempts that failed.** A guess alone admitted all of a first burst. A read of many parts counted only while it had a task on the judging node, so more were admitted than the window allowed, and some seeds waited 30% longer.
+A window of 2 to 6 reads of one part for each core was a queue in itself: on real processes they waited over twice as long. The manifest cannot tell what a narrow read costs, and a least window of one read of many parts did not steady the waits.
+
+**What is left.** Inspections are only counted. A read of one part is not passed on to a node that has room.

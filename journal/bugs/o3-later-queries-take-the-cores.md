@@ -5,13 +5,18 @@
 **Cause.** A better class took all cores, whatever had been accepted before it.
 
 **Fix.** An `interactive` or `batch` query gives way wholly to one later query. If more follow before it has made up for that, the floor has 55% of the cores, and that query most leases on it (`Worker::note_overtaking`).
-The later ones then fill their window, and the rest are `busy`.
+Under overload, later cold queries are then `busy` for all but a tenth of its time, unless their user is a modest one among greedy ones (`Worker::would_overtake`).
 
-**Tests.** `shares.rs` `later_narrow_queries_leave_an_accepted_query_half_of_the_cores`.
+Refusing alone left the query 1.8 times as slow. Its replays had begun with all the memory, so each later query killed one, and with it all that it had not sealed. Now they seal first, and go on with half (`Worker::preempt` and `shrink_overtaken_replays`).
 
-**Cost.** A stream of narrow queries is up to twice as slow beside a wide one. In the simulated burst of 50 queries, the slowest narrow one of four seeds went from about 32 s to 41 s, where its test allows 42.
+**Tests.** `shares.rs` `later_narrow_queries_leave_an_accepted_query_half_of_the_cores`, `they_slow_one_that_takes_a_minute_by_no_more_than_that` and `a_modest_user_is_served_beside_a_wide_query_and_a_flood_of_narrow_ones`.
+
+**Cost.** A stream of narrow queries is up to twice as slow beside a wide one, and a flood of them is mostly refused. A narrow query may wait up to 2 s while a replay seals.
+
+**Attempts that failed.** Sealing before every preemption made a single narrow query 29% slower. Preempting the largest replay first did nothing, since that one had the lease.
 
 **What is left.** A `bulk` query and a link have only the ordinary floor, since such work is promised to give way to narrow queries.
 
-**Still open.** Half of the cores is less than the promise, which allows a fifth more time: `later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth` is expected to fail.
-On real processes the wide query took 2.6 to 2.9 times as long, where it took 8.6 ([the timings](costs.md)).
+**Still open.** The queries that are admitted before any overload shows weigh too much beside a short one: 10 s become 13 to 14, where they became 21. And a stream that is too thin to be refused still takes up to half of the cores.
+`later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth` is expected to fail. It also wants five narrow queries answered meanwhile, as its neighbour does. Those and the wide one are 75 to 76 core-seconds, and the six cores have 74.8 in the time allowed.
+So whoever mends the rest must replace both tests.

@@ -4,11 +4,12 @@
 
 **Cause.** Admission knew no users, so whoever asked most often won each free place.
 
-**Fix.** The places of far greedier users do not count against a user (`Gate::of_equals`): those who ask four times as often, or hold over a quarter of the places and two more.
+**Fix.** The places of far greedier users do not count against a user (`worker/greed.rs`): those who ask four times as often, or hold over a quarter of the places and two more.
+Users who each hold one place, and ask again as soon as answered, are not far greedier, and still never let a place go. So a window has a spare place: for a modest user, for the one who has been refused for longest,
+or for anybody while another takes two places in a row.
 
-**Tests.** `shares.rs` `greedy_users_do_not_keep_out_one_who_asks_now_and_then`, with one, two, four and six greedy users, and from their first second.
+**Tests.** `shares.rs` `greedy_users_do_not_keep_out_one_who_asks_now_and_then`, `nor_do_many_users_who_each_ask_again_as_soon_as_they_are_answered`, and `nor_do_they_keep_out_each_other` with up to twenty users.
 
-**Cost.** A window can be filled to twice its greatest size.
+**Cost.** A window can be filled to twice its greatest size, and beside users who keep trying it has one place more.
 
-**Still open.** Users who each hold one place, and ask no more often than the newcomer, are its equals. Beside six or eight such users, whose next question wins the place that the last gave back, it was refused up to twelve times in a row.
-`nor_do_many_users_who_each_ask_again_as_soon_as_they_are_answered` shows that, and is expected to fail. A place that is given back would have to be kept for the user who has been refused for longest. That has not been tried.
+**Other ways.** Without a turn for the longest refused, two of twenty users had no answer in a minute. Keeping a free place for that user was rejected: it may never come back.

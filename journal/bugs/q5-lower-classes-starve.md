@@ -16,5 +16,6 @@ a next summary that was larger than all of it. And a stream of `batch` queries c
 **Other ways.** A floor of a tenth of the cores made a narrow query 22% slower: it always took the same cores, and a job ends with its last task. It is now a part of the time.
 Dropping a task from the lease as soon as it waited for its reader let better jobs kill it before any text was taken.
 
-**Still open.** The floor has one lease at a time, and a slow restore makes each long. On a busy machine a link had its first turn only after 95 s to over 120 s, behind several of an `index` query's.
-`a_short_link_ends_within_two_minutes_beside_a_long_index_query` is expected to fail. Left to try: let a job that has never had a lease go first.
+**Long leases.** The floor has one lease at a time, and a slow restore makes each long: 10 s of running are 140 s at 7%. On a busy machine a link had its first turn only after 95 s to over 120 s.
+Now a job that has waited 45 s is next, and the floor has 55% of the cores up to the end of its lease. In `a_short_link_ends_within_two_minutes_beside_a_long_index_query` the link takes 73 s.
+Better queries are up to twice as slow for those seconds. Letting a job that has never had a lease go first would not have been enough: the lease under way and the link's own are over 120 s at 7%.

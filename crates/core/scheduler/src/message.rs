@@ -117,6 +117,8 @@ pub(crate) struct JobOrder {
     pub(crate) ticket: u64,
     /// Whether it waits for any replay.
     pub(crate) is_cold: bool,
+    /// Whether it is a read of a graph that has cost enough to keep others waiting.
+    pub(crate) is_expensive: bool,
     /// [`Admission::Ask`] makes this worker decide whether the job is admitted.
     pub(crate) admission: Admission,
 }
@@ -139,8 +141,8 @@ pub(crate) struct Report {
     pub(crate) scope: Scope,
     /// The sequence number of the last orders that have been heeded.
     pub(crate) heeded: u64,
-    /// The jobs that the worker knows, each with whether it has been admitted.
-    pub(crate) jobs: Vec<(JobId, bool)>,
+    /// The jobs that the worker knows, each with whether it has been admitted, once that is decided.
+    pub(crate) jobs: Vec<(JobId, Option<bool>)>,
     /// Those of them for whose query it has a later [`Job::attempt`], from any planner.
     pub(crate) superseded: Vec<JobId>,
     /// This planner's tasks, and every replay of the series, whoever ordered it.

@@ -70,16 +70,26 @@ pub(crate) const INTERACTIVE_EVENTS_MAX: u64 = 16;
 
 /// The part of the time for which the jobs that are passed over go first, all together.
 pub(crate) const FLOOR_PART: f64 = 0.07;
-/// The part of the cores that they have while one of them is a query that later ones keep overtaking.
+/// The part of the cores that they have while one of them is a query that later ones keep overtaking, or is neglected.
 pub(crate) const OVERTAKEN_FLOOR_PART: f64 = 0.55;
+/// Under overload, later queries are admitted for only this part of the time of one that they would overtake.
+pub(crate) const LENT_PART: f64 = 0.1;
+/// They may be this far ahead of their part.
+pub(crate) const LENT_AT_ONCE: f64 = 10.0;
 /// A lease on the floor takes new tasks until it has run for this long.
 pub(crate) const LEASE_LASTS: u64 = 20;
 /// It is revoked once one task has run for this long while others wait. Each revocation doubles that for the job.
 pub(crate) const FIRST_OVERDUE_LIMIT: u64 = 100;
 /// That job then has no lease for this many times as long as the others have waited.
 pub(crate) const REVOKED_PAUSE_FACTOR: u64 = 2;
+/// A job is neglected once it has been passed over for this long while others had the lease.
+pub(crate) const NEGLECTED_AFTER: u64 = 450;
 /// A job that has been passed over for this long may have any memory for its lease, even all of the pool.
 pub(crate) const STARVED_AFTER: u64 = 100;
+/// A replay of a query that is overtaken seals before it gives up its memory, if it would lose this much of its logging.
+pub(crate) const LOSS_SEALED_FROM: f64 = 30.0;
+/// It has this long to do so.
+pub(crate) const YIELDING_LASTS_MAX: u64 = 20;
 /// A query that has had its way for this long gives way to a later one again.
 pub(crate) const OVERTAKING_REMEMBERED: u64 = 50;
 
@@ -124,6 +134,8 @@ pub(crate) const ROOM_AWAITED: u64 = 6000;
 pub(crate) type WindowSize = [usize; 3];
 /// For each class, the recordings whose replays are queued. An incident concerns up to three.
 pub(crate) const RECORDINGS_WINDOW: WindowSize = [2, 3, 6];
+/// For each core, the expensive reads of one part. Under overload none waits for another.
+pub(crate) const ONE_PART_READS_WINDOW: WindowSize = [1, 1, 3];
 /// Each job's end shrinks the count of recent refusals by this factor. Above that count, about as many
 /// jobs are refused as end, which is overload and not bad luck.
 pub(crate) const REFUSALS_DECAY: f64 = 0.7;
@@ -131,10 +143,22 @@ pub(crate) const REFUSALS_IN_OVERLOAD: f64 = 2.0;
 /// A user is greedier than another who asks this many times less often. Each tick weighs this much less than the next.
 pub(crate) const GREED_FACTOR: f64 = 4.0;
 pub(crate) const ASKS_DECAY: f64 = 0.98;
+/// A user who asks within this long of having had a place has come straight back.
+pub(crate) const COMES_BACK_WITHIN: u64 = 3;
+/// A user who has been refused is taken to keep trying for this long, and is starved once it has tried for as long.
+pub(crate) const RETRIES_WITHIN: u64 = 20;
 /// Users who come in beside greedier ones fill a window to no more than this many times its greatest size.
 pub(crate) const OVERBOOKING_FACTOR: usize = 2;
-/// The weight of the latest read, in the part of all reads that is taken to be expensive.
-pub(crate) const READ_COST_WEIGHT: f64 = 0.2;
+/// The weight of the latest read, in the part of those like it that is taken to be expensive.
+pub(crate) const READ_COST_WEIGHT: f64 = 0.5;
+/// A new read is likely to be expensive from this part on, which takes two in a row. One may be an exception.
+pub(crate) const LIKELY_EXPENSIVE_FROM: f64 = 0.6;
+/// A wide read is expensive once it has used all its cores for this long. A narrow one is once it is no lookup.
+pub(crate) const WIDE_READ_LASTS_MIN: Duration = Duration::from_millis(250);
+/// In the count of reads that have lately been cheap, each tick weighs this much less than the next.
+pub(crate) const CHEAP_READS_DECAY: f64 = 0.9;
+/// A read has its verdict after this long, even if those before it have not shown what they cost.
+pub(crate) const VERDICT_WAITS_MAX: u64 = 30;
 /// An unused window returns to its first size after this long.
 pub(crate) const WINDOW_RESETS_AFTER: u64 = 50;
 

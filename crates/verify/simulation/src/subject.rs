@@ -19,7 +19,7 @@ pub struct Subject {
 
 #[derive(Clone, Debug)]
 pub struct Question {
-    pub(crate) subject: Rc<Subject>,
+    pub subject: Rc<Subject>,
     pub job: Job,
     pub(crate) ends: [Extent; 2],
     /// The canonical text.

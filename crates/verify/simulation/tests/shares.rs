@@ -114,7 +114,7 @@ fn a_short_link_ends_within_two_minutes_beside_a_long_index_query() {
     let began = cluster.now();
     assert!(keep_asking(&mut cluster, &mut others, DEADLINE, has_ended), "it starves");
     let wait = cluster.now() - began;
-    open_bug("Q5", "it waited", || assert!(wait < seconds(120), "it waited {wait:?}"));
+    assert!(wait < seconds(120), "it waited {wait:?}");
 }
 
 #[test]
@@ -237,6 +237,10 @@ fn a_user_who_keeps_replacing_many_endless_queries_holds_up_no_small_one() {
 
 /// The wait of an accepted query alone, and beside later narrow ones.
 fn waits_alone_and_overtaken(seed: u64) -> [Duration; 2] {
+    waits_of_a_replay_of(seconds(60), seed)
+}
+
+fn waits_of_a_replay_of(replay: Duration, seed: u64) -> [Duration; 2] {
     let strategy = [Strategy::Backward, Strategy::PruneThenForward][seed as usize % 2];
     [0, 4].map(|count| {
         let (mut cluster, nodes) = cluster(seed, 3, 2);
@@ -244,7 +248,7 @@ fn waits_alone_and_overtaken(seed: u64) -> [Duration; 2] {
         let subject = spanning(&mut cluster);
         let question = subject.question_between([[0.0, 0.1], [0.9, 1.0]], Policy::Data, strategy);
         let mut later = askers(&mut cluster, count, 2, seconds(3));
-        cluster.pace.replay = seconds(60);
+        cluster.pace.replay = replay;
         let query = admit(&mut cluster, nodes[0], &question.unwrap());
         assert!(keep_asking(&mut cluster, &mut later, DEADLINE, is_answered(query)), "it starves");
         assert!(count == 0 || cluster.tally.count("queries answered") > 5, "{}", cluster.tally);
@@ -266,6 +270,39 @@ fn later_narrow_queries_slow_an_accepted_query_by_at_most_a_fifth() {
     let [alone, beside] = waits_alone_and_overtaken(1);
     open_bug("O3", "became", || {
         assert!(beside <= alone.mul_f64(1.2), "{alone:?} became {beside:?}")
+    });
+}
+
+/// The few that are admitted before any overload shows weigh little beside it.
+#[test]
+fn they_slow_one_that_takes_a_minute_by_no_more_than_that() {
+    check(4, |seed| {
+        let [alone, beside] = waits_of_a_replay_of(seconds(360), seed);
+        assert!(beside <= alone.mul_f64(1.2), "{alone:?} became {beside:?}");
+        Tally::default()
+    });
+}
+
+#[test]
+fn a_modest_user_is_served_beside_a_wide_query_and_a_flood_of_narrow_ones() {
+    check(4, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 3, 2);
+        let parts = [[0.0, 0.1], [0.9, 1.0]];
+        let wide = spanning(&mut cluster).question_between(
+            parts,
+            Policy::Data,
+            Strategy::PruneThenForward,
+        );
+        let mut flood = askers(&mut cluster, 8, 2, seconds(3));
+        let mut modest = Asker::new(&mut cluster, 3, Strategy::Backward, seconds(3));
+        cluster.pace.replay = seconds(600);
+        let wide = admit(&mut cluster, nodes[0], &wide.unwrap());
+        for _ in 0..4 {
+            keep_asking(&mut cluster, &mut flood, seconds(3), |_| false);
+            let query = modest.ask(&mut cluster, nodes[1]);
+            assert!(keep_asking(&mut cluster, &mut flood, seconds(5), is_answered(query)));
+        }
+        finish_with_answers(cluster, &[wide])
     });
 }
 
@@ -354,8 +391,23 @@ fn greedy_users_do_not_keep_out_one_who_asks_now_and_then() {
 
 #[test]
 fn nor_do_many_users_who_each_ask_again_as_soon_as_they_are_answered() {
-    open_bug("O4", "it is kept out", || {
-        check(4, |seed| ask_now_and_then(seed, [6, 8][seed as usize % 2], 1));
+    check(4, |seed| ask_now_and_then(seed, [6, 8][seed as usize % 2], 1));
+}
+
+#[test]
+fn nor_do_they_keep_out_each_other() {
+    check(8, |seed| {
+        let (mut cluster, _) = cluster(seed, 2, 2);
+        let users = 10..[16, 18, 22, 30][seed as usize % 4];
+        let ask = |user| Asker::new(&mut cluster, user, Strategy::Backward, seconds(3));
+        let mut greedy = Vec::from_iter(users.map(ask));
+        let mut unserved = Vec::from_iter(0..greedy.len());
+        while !unserved.is_empty() {
+            assert!(cluster.now() < seconds(60), "{unserved:?} are kept out");
+            keep_asking(&mut cluster, &mut greedy, TICK, |_| false);
+            unserved.retain(|&index| !is_answered(greedy[index].query.unwrap())(&cluster));
+        }
+        cluster.finish(DEADLINE)
     });
 }
 
@@ -373,8 +425,13 @@ fn linked(seed: u64, sizes: Sizes, unread_text_bytes: u64) -> (Cluster, Vec<Node
 /// Offers so many expensive linked queries at random moments within some time, and returns the median wait. Each has
 /// about three parts of three seconds, so the cluster can take about 40 in a minute.
 fn wait_of_linked_queries(count: usize, within: Duration) -> Duration {
+    wait_of_linked(Strategy::ALL[0], count, within)
+}
+
+fn wait_of_linked(strategy: Strategy, count: usize, within: Duration) -> Duration {
     let (tally, broken) = run_seeds(0..6, |seed| {
         let (mut cluster, nodes, question) = linked(seed, Sizes::default(), u64::MAX);
+        let question = question.subject.whole_question(Policy::Data, strategy);
         cluster.pace.step = seconds(6);
         let mut moments = Vec::from_iter((0..count).map(|_| cluster.now() + cluster.draw(within)));
         moments.sort();
@@ -407,19 +464,60 @@ fn wait_of_even_linked_queries(seed: u64, count: u32) -> Duration {
 
 #[test]
 fn nor_does_it_on_any_one_seed_if_they_come_evenly() {
-    open_bug("O2", "became", || {
-        check(6, |seed| {
-            let [full, triple] = [80, 240].map(|count| wait_of_even_linked_queries(seed, count));
-            assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
-            Tally::default()
-        });
+    check(6, |seed| {
+        let [full, triple] = [80, 240].map(|count| wait_of_even_linked_queries(seed, count));
+        assert!(triple <= full.mul_f64(1.2), "{full:?} became {triple:?}");
+        Tally::default()
     });
 }
 
 #[test]
 fn nor_does_it_in_a_first_burst() {
     let [full, burst] = [120, 0].map(|within| wait_of_linked_queries(80, seconds(within)));
-    open_bug("O2", "became", || assert!(burst <= full.mul_f64(1.2), "{full:?} became {burst:?}"));
+    assert!(burst <= full.mul_f64(1.2), "{full:?} became {burst:?}");
+}
+
+/// Each has about twelve parts of three seconds, so the cluster can take about ten in a minute.
+#[test]
+fn nor_does_that_of_wide_ones() {
+    let [full, triple, burst] = [(20, 120), (60, 120), (20, 0)]
+        .map(|(count, within)| wait_of_linked(Strategy::PruneThenForward, count, seconds(within)));
+    assert!(triple.max(burst) <= full.mul_f64(1.2), "{full:?} became {triple:?} and {burst:?}");
+}
+
+#[test]
+fn one_expensive_linked_query_does_not_keep_out_cheap_ones() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 1, 1);
+        let question = question(&subject(&mut cluster, 4), 0);
+        cluster.link(nodes[0], &question, u64::MAX);
+        assert!(cluster.run_until(DEADLINE, |cluster| !cluster.is_linking()));
+        let expensive = cluster.submit(nodes[0], &question);
+        cluster.costly_passes.insert(expensive, 4000);
+        let mut queries = vec![expensive];
+        while cluster.ending(expensive).is_none() {
+            queries.push(admit(&mut cluster, nodes[0], &question));
+            cluster.run_for(seconds(1));
+        }
+        finish_with_answers(cluster, &queries)
+    });
+}
+
+#[test]
+fn a_burst_of_cheap_linked_queries_is_accepted_even_soon_after_expensive_ones() {
+    check(6, |seed| {
+        let (mut cluster, nodes, question) = linked(seed, Sizes::default(), u64::MAX);
+        let cheap = std::mem::replace(&mut cluster.pace.step, seconds(6));
+        for _ in 0..5 {
+            cluster.submit(nodes[0], &question);
+            cluster.await_endings(DEADLINE);
+        }
+        cluster.run_for(seconds(6));
+        cluster.pace.step = cheap;
+        let queries = [(); 50].map(|()| cluster.submit(nodes[0], &question));
+        cluster.await_endings(seconds(1));
+        finish_with_answers(cluster, &queries)
+    });
 }
 
 #[test]

@@ -36,7 +36,7 @@ use crate::{
     tuning::{
         BULK_COST_FACTOR, BULK_LASTS_MIN, FIRST_LEVEL_LASTS, INDEX_COST_FACTOR, LEVEL_FACTOR,
         LIGHT_PASS_TICKS, LOGGING_MEASURED_AFTER, LOOKUP_COST_MAX, MOVES_REMEMBERED, ORPHAN_LASTS,
-        SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE,
+        SURVEY_LASTS, SUSPECT_AFTER, TRACE_ENTRIES_MAX, WIDE_PASSES_AT_ONCE, WIDE_READ_LASTS_MIN,
     },
     units::Tick,
 };
@@ -80,6 +80,8 @@ struct JobEntry {
     floor: Class,
     level: u32,
     is_cold: bool,
+    /// It is a read of a graph that has cost enough to keep others waiting.
+    is_expensive: bool,
     /// The instructions that it wants and that have no summary.
     unsealed: u64,
     added_at: Tick,
@@ -198,6 +200,7 @@ impl Planner {
             ticket: 0,
             level: 0,
             is_cold: false,
+            is_expensive: false,
             unsealed: 0,
             added_at: context.now,
             read_at: context.now,
@@ -463,7 +466,7 @@ impl Planner {
         let verdict = match job.phase {
             JobPhase::Surveying(Admission::Granted) => Some(true),
             JobPhase::Asking(asked) if self.workers.is_live(asked) => {
-                self.workers.views[&asked].jobs.get(&id).copied()
+                self.workers.views[&asked].jobs.get(&id).copied().flatten()
             }
             _ => {
                 job.phase = JobPhase::Asking(judge);
@@ -528,9 +531,15 @@ impl Planner {
             }
             _ => level_of(size),
         };
-        let now = (class, level.max(job.level), unsealed > 0);
-        if now != (job.class, job.level, job.is_cold) {
-            (job.class, job.level, job.is_cold) = now;
+        let is_expensive = match job.job.method {
+            Method::Read { .. } if job.job.best_class == Class::Lookup => class != Class::Lookup,
+            Method::Read { .. } if job.job.is_one_task() => !is_small,
+            Method::Read { .. } => job.is_expensive || size >= WIDE_READ_LASTS_MIN.as_secs_f64(),
+            _ => false,
+        };
+        let now = (class, level.max(job.level), unsealed > 0, is_expensive);
+        if now != (job.class, job.level, job.is_cold, job.is_expensive) {
+            (job.class, job.level, job.is_cold, job.is_expensive) = now;
             self.workers.notify_all();
         }
     }
@@ -701,8 +710,17 @@ impl JobEntry {
             JobPhase::Asking(judge) if judge == worker => Admission::Ask,
             _ => return None,
         };
-        let JobEntry { class, level, ticket, is_cold, .. } = *self;
+        let JobEntry { class, level, ticket, is_cold, is_expensive, .. } = *self;
         let tier = if self.is_light { (Class::Interactive, 0) } else { (class, level) };
-        Some(JobOrder { id, job: Some(self.job.clone()), class, tier, ticket, is_cold, admission })
+        Some(JobOrder {
+            id,
+            job: Some(self.job.clone()),
+            class,
+            tier,
+            ticket,
+            is_cold,
+            is_expensive,
+            admission,
+        })
     }
 }

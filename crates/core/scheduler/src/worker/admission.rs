@@ -6,19 +6,27 @@
 //! when a place is given back, and shrinks by one with each refusal once refusals are frequent.
 //!
 //! There is a window for each thing that makes a later job wait: jobs, recordings to replay, and expensive reads
-//! of a graph. What a read costs shows only as it runs, so a new one counts by how many have lately been expensive.
+//! of a graph. What a read costs shows only as it runs, so a new one counts by the latest that were like it.
+//! That is only a guess. So while the window might be full, the verdict on a read waits until those before it
+//! have shown what they cost.
 //!
-//! Whoever asks most often would win each free place. So a user does not wait for the places of far greedier ones.
+//! A job of a better class does slow earlier ones. So under overload, none that needs a replay is admitted while an
+//! accepted query has given way for more than a small part of its time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Claim, Worker};
+use super::{
+    Claim, SessionId, Worker,
+    greed::Greed,
+    reads::{Costs, Read},
+};
 use crate::{
     Class, Job, JobId, Method, UserId,
     peer::Context,
     tuning::{
-        ASKS_DECAY, GREED_FACTOR, OVERBOOKING_FACTOR, READ_COST_WEIGHT, RECORDINGS_WINDOW,
-        REFUSALS_DECAY, REFUSALS_IN_OVERLOAD, WINDOW_RESETS_AFTER, WindowSize, jobs_window,
+        LIKELY_EXPENSIVE_FROM, ONE_PART_READS_WINDOW, OVERBOOKING_FACTOR, READ_COST_WEIGHT,
+        RECORDINGS_WINDOW, REFUSALS_DECAY, REFUSALS_IN_OVERLOAD, VERDICT_WAITS_MAX,
+        WINDOW_RESETS_AFTER, WindowSize, jobs_window,
     },
     units::Tick,
 };
@@ -28,23 +36,16 @@ use crate::{
 pub(super) struct Gate {
     /// In the order of [`taken`].
     windows: [Window; WINDOWS],
-    /// For each kind of read, the part of the latest that turned out to be expensive.
-    expensive_part: [f64; 2],
-    /// For each user, a count that decays with time.
-    recent_asks: BTreeMap<UserId, f64>,
+    costs: Costs,
+    greed: Greed,
     pub(super) refused_at: Option<Tick>,
 }
 
 const WINDOWS: usize = 4;
-
-/// A job that reads a linked graph. All begin as lookups.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Read {
-    /// It takes one core of this node.
-    OnePart,
-    /// It takes all cores, as a replay does.
-    ManyParts,
-}
+const JOBS: usize = 0;
+const RECORDINGS: usize = 1;
+const ONE_PART_READS: usize = 2;
+const MANY_PART_READS: usize = 3;
 
 /// What one job takes of a gate's windows.
 #[derive(Clone, Copy, Debug)]
@@ -54,8 +55,13 @@ struct Place {
     is_in_class: bool,
     /// Jobs on one recording share their replays or belong to one incident, so they count once.
     cold_recording: Option<[u8; 32]>,
-    /// With the chance that it is expensive.
-    read: Option<(Read, f64)>,
+    read: Option<Read>,
+    /// The chance that the read is expensive.
+    expense: f64,
+    /// It has work left here, and has not shown yet whether it is expensive.
+    is_in_doubt: bool,
+    /// It is new, and would go ahead of an accepted query that has given way enough.
+    would_overtake: bool,
 }
 
 #[derive(Debug)]
@@ -70,74 +76,156 @@ struct Window {
 
 impl Worker {
     pub(super) fn tick_gates(&mut self, context: &Context) {
+        let busy = self.busy_jobs();
+        let claims = self.sessions.values_mut().flat_map(|session| &mut session.jobs);
+        claims.filter(|(id, _)| busy.contains(id)).for_each(|(_, claim)| claim.since = context.now);
         for class in Class::ALL {
-            let (places, gate) = (self.places_in(class, context), &mut self.gates[class as usize]);
-            gate.observe(&places, context.now);
-            gate.recent_asks.values_mut().for_each(|asks| *asks *= ASKS_DECAY);
-            gate.recent_asks.retain(|_, asks| *asks * GREED_FACTOR >= 1.0);
+            let places = self.places_in(class, Claim::has_place, context);
+            self.gates[class as usize].tick(&places, context.now);
         }
     }
 
-    pub(super) fn admits(&mut self, id: JobId, claim: &Claim, context: &Context) -> bool {
-        let places = self.places_in(claim.class, context);
-        let gate = &mut self.gates[claim.class as usize];
+    /// Gives a new job a place or refuses it. The verdict on a read is left to [`Worker::judge_reads`].
+    pub(super) fn judge(&mut self, id: JobId, claim: &mut Claim, context: &Context) {
+        let places = self.places_in(claim.gate(), Claim::has_place, context);
+        let would_overtake = self.would_overtake(claim);
+        let gate = &mut self.gates[claim.gate() as usize];
         gate.observe(&places, context.now);
-        let is_admitted = gate.admits(&places, gate.place_of(id, claim, context));
-        if !is_admitted {
-            gate.refused_at = Some(context.now);
-        }
-        is_admitted
+        gate.greed.note_ask(claim.job.user, context.now);
+        let new = Place { would_overtake, ..gate.place_of(id, claim, context) };
+        let has_place = gate.admits(&places, new, context.now);
+        claim.awaits_verdict = has_place && new.read.is_some();
+        claim.is_admitted = has_place && !claim.awaits_verdict;
     }
 
-    fn places_in(&self, class: Class, context: &Context) -> Vec<Place> {
-        let claims = self.sessions.values().flat_map(|session| &session.jobs);
-        let place = |(&id, claim): (&JobId, &Claim)| {
-            if claim.class == class {
-                return Some(self.gates[class as usize].place_of(id, claim, context));
+    /// Goes through the reads that await their verdict, the oldest first. One is refused once those before it
+    /// are expected to fill its window, and admitted once they could not do so.
+    pub(super) fn judge_reads(&mut self, context: &Context) {
+        let open = self.reads_awaiting_verdict();
+        let mut places = BTreeMap::new();
+        for (session, id) in open {
+            let class = self.sessions[&session].jobs[&id].gate();
+            let admitted = || self.places_in(class, |claim| claim.is_admitted, context);
+            let places = places.entry(class).or_insert_with(admitted);
+            let gate = &mut self.gates[class as usize];
+            let session = self.sessions.get_mut(&session).expect("it is listed");
+            let claim = session.jobs.get_mut(&id).expect("it is listed");
+            let new = gate.place_of(id, claim, context);
+            let has_place = gate.admits(places, new, context.now);
+            let is_overdue = context.now.since(claim.since) >= VERDICT_WAITS_MAX;
+            // If the latest was not expensive, those in doubt may only be waiting for the store.
+            let is_trusted = is_overdue && new.expense < READ_COST_WEIGHT;
+            claim.is_admitted = has_place && (is_trusted || gate.is_sure_of_room(places, new));
+            if claim.is_admitted || !has_place || is_overdue {
+                (claim.awaits_verdict, claim.since, session.must_report) =
+                    (false, context.now, true);
             }
-            // If it gave its place back when it sank, nothing would bound the wait of those like it.
-            let read = Read::of(id, &claim.job, context).filter(|_| class == Class::Lookup)?;
-            let is_busy =
-                self.queue.iter().any(|(one, task)| one.job() == id && self.wants_core(*task));
-            let (user, read) = (claim.job.user, Some((read, 1.0)));
-            is_busy.then_some(Place { user, is_in_class: false, cold_recording: None, read })
+            places.extend(claim.has_place().then_some(new));
+        }
+    }
+
+    /// For a job that has ended, or has just turned out to be expensive.
+    pub(super) fn note_cost(
+        &mut self,
+        id: JobId,
+        job: &Job,
+        is_expensive: bool,
+        context: &Context,
+    ) {
+        if let Some(read) = Read::of(id, job, context) {
+            self.gates[job.best_class as usize].costs.note(read, is_expensive, context.now);
+        }
+    }
+
+    fn would_overtake(&self, new: &Claim) -> bool {
+        let mut claims = self.sessions.values().flat_map(|session| &session.jobs);
+        claims.any(|(&id, claim)| claim.tier > new.tier && self.floor.owes(id))
+    }
+
+    fn reads_awaiting_verdict(&self) -> Vec<(SessionId, JobId)> {
+        let mut open = Vec::new();
+        for (&session, one) in &self.sessions {
+            let own = one.jobs.iter().filter(|(_, claim)| claim.awaits_verdict);
+            open.extend(own.map(|(&id, claim)| (claim.arrival, session, id)));
+        }
+        open.sort();
+        open.into_iter().map(|(_, session, id)| (session, id)).collect()
+    }
+
+    fn busy_jobs(&self) -> BTreeSet<JobId> {
+        let wanting = self.queue.iter().filter(|(_, task)| self.wants_core(*task));
+        wanting.map(|(priority, _)| priority.job()).collect()
+    }
+
+    fn places_in(&self, class: Class, counts: fn(&Claim) -> bool, context: &Context) -> Vec<Place> {
+        let claims = self.sessions.values().flat_map(|session| &session.jobs);
+        let busy = self.busy_jobs();
+        let place = |(&id, claim): (&JobId, &Claim)| {
+            let mut place = self.gates[class as usize].place_of(id, claim, context);
+            let idle_for = context.now.since(claim.since);
+            // The tasks of a job that has just been admitted may be on their way.
+            let is_busy = busy.contains(&id) || (idle_for <= 1 && !claim.is_expensive);
+            let may_be_busy_elsewhere = !claim.job.is_one_task() && idle_for <= WINDOW_RESETS_AFTER;
+            // A read that sinks keeps its place, or nothing would bound the wait of those like it.
+            if claim.gate() != class || (claim.is_expensive && !is_busy && !may_be_busy_elsewhere) {
+                (place.read, place.expense) = (None, 0.0);
+            }
+            place.is_in_class = claim.class == class;
+            place.cold_recording.take_if(|_| claim.class != class);
+            place.is_in_doubt &= is_busy;
+            (place.is_in_class || place.read.is_some()).then_some(place)
         };
-        claims.filter(|(_, claim)| claim.is_admitted).filter_map(place).collect()
+        claims.filter(|(_, claim)| counts(claim)).filter_map(place).collect()
     }
 }
 
-impl Read {
-    /// `None` also for a read of one part for which this node only stands by.
-    pub(super) fn of(id: JobId, job: &Job, context: &Context) -> Option<Read> {
-        match job.method {
-            Method::Read { .. } if !job.is_one_task() => Some(Read::ManyParts),
-            Method::Read { .. } if id.client == context.id => Some(Read::OnePart),
-            _ => None,
-        }
+impl Claim {
+    /// Whether it is admitted, once that is decided.
+    pub(super) fn verdict(&self) -> Option<bool> {
+        (!self.awaits_verdict).then_some(self.is_admitted)
+    }
+
+    /// The class whose gate judges it. A read's cost is not known then, so only its shape counts.
+    fn gate(&self) -> Class {
+        if let Method::Read { .. } = self.job.method { self.job.best_class } else { self.class }
+    }
+
+    fn has_place(&self) -> bool {
+        self.is_admitted || self.awaits_verdict
+    }
+}
+
+impl Place {
+    fn is_likely_cheap(&self) -> bool {
+        self.expense < LIKELY_EXPENSIVE_FROM
     }
 }
 
 impl Gate {
     pub(super) fn new(class: Class, cores: u32) -> Gate {
-        let for_each_core = RECORDINGS_WINDOW.map(|places| places * cores as usize);
+        let for_each_core = ONE_PART_READS_WINDOW.map(|places| places * cores as usize);
         let sizes = [jobs_window(class), RECORDINGS_WINDOW, for_each_core, RECORDINGS_WINDOW];
-        let (expensive_part, recent_asks, refused_at) = Default::default();
-        Gate { windows: sizes.map(Window::new), expensive_part, recent_asks, refused_at }
+        let (costs, greed, refused_at) = Default::default();
+        Gate { windows: sizes.map(Window::new), costs, greed, refused_at }
     }
 
-    /// For a read that has ended as a lookup, or has ceased to be one.
-    pub(super) fn note_cost(&mut self, read: Read, is_expensive: bool) {
-        let part = &mut self.expensive_part[read as usize];
-        *part += READ_COST_WEIGHT * (f64::from(is_expensive) - *part);
+    fn tick(&mut self, places: &[Place], now: Tick) {
+        self.observe(places, now);
+        self.greed.tick(now);
+        self.costs.tick(places.iter().filter_map(|place| place.read), now);
     }
 
     fn place_of(&self, id: JobId, claim: &Claim, context: &Context) -> Place {
         let read = Read::of(id, &claim.job, context);
+        let chance = |read| if claim.is_expensive { 1.0 } else { self.costs.expensive_part(read) };
         Place {
             user: claim.job.user,
             is_in_class: true,
             cold_recording: claim.is_cold.then_some(claim.job.series.run),
-            read: read.map(|read| (read, self.expensive_part[read as usize])),
+            read,
+            expense: read.map_or(0.0, chance),
+            is_in_doubt: !claim.is_expensive,
+            would_overtake: false,
         }
     }
 
@@ -145,47 +233,64 @@ impl Gate {
         for (window, taken) in self.windows.iter_mut().zip(taken(places)) {
             window.observe(taken, now);
         }
+        places.iter().for_each(|place| self.greed.note_place(place.user, now));
     }
 
-    fn admits(&mut self, places: &[Place], new: Place) -> bool {
-        *self.recent_asks.entry(new.user).or_default() += 1.0;
+    fn admits(&mut self, places: &[Place], new: Place, now: Tick) -> bool {
         let is_new = |recording| places.iter().all(|one| one.cold_recording != Some(recording));
-        let is_read = |read| new.read.is_some_and(|(own, _)| own == read);
-        let needs = [
-            true,
-            new.cold_recording.is_some_and(is_new),
-            is_read(Read::OnePart),
-            is_read(Read::ManyParts),
-        ];
-        let (all, by_equals) = (taken(places), taken(&self.of_equals(places, new.user)));
-        let mut needed = (0..WINDOWS).filter(|&index| needs[index]);
-        needed.all(|index| self.windows[index].admits(all[index], by_equals[index]))
+        let equals = self.of_equals(places, new.user);
+        let is_modest = self.greed.is_modest(new.user);
+        let has_spare =
+            is_modest || self.greed.has_turn(new.user, equals.iter().map(|one| one.user));
+        let (all, by_equals) = (taken(places), taken(&equals));
+        let recordings = new.cold_recording.is_some_and(is_new).then_some(RECORDINGS);
+        let mut needed = [Some(JOBS), recordings, new.read.map(window_of)].into_iter().flatten();
+        let has_place = needed.all(|index| {
+            let window = &mut self.windows[index];
+            // A read that is likely to be cheap is worth the risk of a longer queue.
+            let is_risked = new.read.map(window_of) == Some(index) && new.is_likely_cheap();
+            let size = if is_risked { window.limits[2] } else { window.size };
+            let is_closed =
+                index == RECORDINGS && new.would_overtake && window.is_overloaded() && !is_modest;
+            let has_room = !is_closed && by_equals[index] < size + usize::from(has_spare);
+            window.admits(all[index], has_room, now)
+        });
+        if !has_place {
+            self.refused_at = Some(now);
+        }
+        has_place
     }
 
-    /// Leaves out the places of users who ask far more often than this one, or hold a large part of all and more.
+    /// Whether those like the read would leave it room, even if all that are in doubt were expensive. Each that has lately
+    /// been cheap vouches for one more, so a steady stream of cheap ones never waits.
+    fn is_sure_of_room(&self, places: &[Place], new: Place) -> bool {
+        let Some(read) = new.read else { return true };
+        let room = self.windows[window_of(read)].size + self.costs.recent_cheap(read);
+        let equals = self.of_equals(places, new.user);
+        let counts =
+            |one: &&Place| one.read == new.read && (one.is_in_doubt || !new.is_likely_cheap());
+        equals.iter().filter(counts).count() < room
+    }
+
     fn of_equals(&self, places: &[Place], user: UserId) -> Vec<Place> {
-        let mut held = BTreeMap::<UserId, f64>::new();
-        places.iter().for_each(|place| *held.entry(place.user).or_default() += 1.0);
-        let [asks, held] = [&self.recent_asks, &held]
-            .map(|counts| |user| counts.get(&user).copied().unwrap_or(0.0));
-        let is_greedier = |other: UserId| {
-            asks(other) >= GREED_FACTOR * asks(user)
-                || (held(other) > held(user) + 1.0
-                    && GREED_FACTOR * held(other) > places.len() as f64)
-        };
-        places.iter().copied().filter(|place| !is_greedier(place.user)).collect()
+        let greedier = self.greed.greedier_than(user, places.iter().map(|place| place.user));
+        places.iter().copied().filter(|place| !greedier.contains(&place.user)).collect()
     }
 }
 
-/// The jobs, the recordings to replay, and the expensive reads of one part and of many.
+fn window_of(read: Read) -> usize {
+    if read.is_one_part { ONE_PART_READS } else { MANY_PART_READS }
+}
+
+/// What the places take of each window.
 fn taken(places: &[Place]) -> [usize; WINDOWS] {
     let recordings = BTreeSet::from_iter(places.iter().filter_map(|place| place.cold_recording));
-    let reads = |kind: Read| {
-        let reads = places.iter().filter_map(|place| place.read).filter(|(read, _)| *read == kind);
-        reads.map(|(_, chance)| chance).sum::<f64>().round() as usize
+    let reads = |window: usize| {
+        let reads = places.iter().filter(|place| place.read.map(window_of) == Some(window));
+        reads.map(|place| place.expense).sum::<f64>().round() as usize
     };
     let jobs = places.iter().filter(|place| place.is_in_class).count();
-    [jobs, recordings.len(), reads(Read::OnePart), reads(Read::ManyParts)]
+    [jobs, recordings.len(), reads(ONE_PART_READS), reads(MANY_PART_READS)]
 }
 
 impl Window {
@@ -206,10 +311,10 @@ impl Window {
         }
     }
 
-    fn admits(&mut self, taken: usize, taken_by_equals: usize) -> bool {
-        let has_place = taken_by_equals < self.size && taken < OVERBOOKING_FACTOR * self.limits[2];
+    fn admits(&mut self, taken: usize, has_room: bool, now: Tick) -> bool {
+        let has_place = has_room && taken < OVERBOOKING_FACTOR * self.limits[2];
         if !has_place {
-            self.recent_refusals += 1.0;
+            (self.recent_refusals, self.used_at) = (self.recent_refusals + 1.0, now);
             self.size = self.limits[0].max(self.size - usize::from(self.is_overloaded()));
         }
         has_place

@@ -6,7 +6,7 @@ use super::{Worker, entry::State};
 use crate::{
     Class, Effect, Event, Grant, JobId, Output, Phase, Stage, Task, TaskId, UserId, Work,
     peer::Context,
-    tuning::{LOOKUPS_PER_CORE, SLICE_CYCLE},
+    tuning::{LOOKUPS_PER_CORE, SLICE_CYCLE, YIELDING_LASTS_MAX},
     units::Tick,
 };
 
@@ -104,7 +104,7 @@ impl Worker {
         // Once a task waits for memory, none behind it may take any. What is freed for the lease is its own.
         let (mut memory_goes_before, mut is_freed_for_lease) = (None::<Priority>, false);
         let mut tiers = queue.iter().filter(|one| !one.0.is_lookup()).map(|one| one.0.tier());
-        let is_contested = self.floor.is_leased()
+        let is_contested = self.floor.is_in_demand()
             || tiers.next().is_some_and(|first| tiers.any(|tier| tier != first));
         for &(priority, id) in &queue {
             let places = if priority.is_lookup() { &mut free_lookups } else { &mut free_cores };
@@ -163,7 +163,11 @@ impl Worker {
         let favoured = favoured_class(now);
         queue.sort_by_key(|&(priority, id)| {
             let is_favoured = Some(priority.class) == favoured && !priority.is_replay;
-            (!self.floor.goes_first(id), priority.class != Class::Lookup && !is_favoured)
+            let is_yielding = self.tasks[&id].yields_until.is_some_and(|until| now < until);
+            (
+                !is_yielding && !self.floor.goes_first(id),
+                priority.class != Class::Lookup && !is_favoured,
+            )
         });
         queue
     }
@@ -212,19 +216,30 @@ impl Worker {
         let is_dying = |id: &TaskId| self.tasks[id].state == State::Dying;
         let mut leaving: Vec<TaskId> =
             self.tasks.keys().copied().filter(is_dying).chain([own]).collect();
-        let already_leaving = leaving.len();
-        let mut victims = self.victims_of((priority, own), queue);
+        let (mut victims, mut chosen) = (self.victims_of((priority, own), queue), Vec::new());
         while !fits(&leaving) {
-            let Some((_, victim)) = victims.pop() else { return Memory::Lacking };
-            leaving.push(victim);
+            let Some(victim) = victims.pop() else { return Memory::Lacking };
+            leaving.push(victim.1);
+            chosen.push(victim);
         }
-        for &victim in &leaving[already_leaving..] {
-            let entry = &self.tasks[&victim];
-            let event = Event::Preempted { task: victim, memory_bytes: entry.memory_bytes };
-            context.log(entry.job_id, event);
-            self.kill(victim, context);
-        }
+        chosen.into_iter().for_each(|victim| self.preempt(victim, priority, context));
         Memory::Coming
+    }
+
+    /// An accepted query loses little work to a later one: its replay first seals what it has, unless a lookup waits.
+    fn preempt(&mut self, (own, id): (Priority, TaskId), by: Priority, context: &mut Context) {
+        let entry = self.tasks.get_mut(&id).expect("it is queued");
+        let is_spared =
+            own.class <= Class::Batch && own.arrival < by.arrival && by.class != Class::Lookup;
+        let is_worth_it = entry.has_much_unsealed() || self.floor.has_lent(own.job());
+        if let Some(cut) = entry.worthwhile_cut().filter(|_| is_spared && is_worth_it)
+            && context.now
+                < *entry.yields_until.get_or_insert(context.now.after(YIELDING_LASTS_MAX))
+        {
+            return self.stop_at(id, cut, context);
+        }
+        context.log(entry.job_id, Event::Preempted { task: id, memory_bytes: entry.memory_bytes });
+        self.kill(id, context);
     }
 
     /// The tasks that must give their memory to this one, the first to go last. They are later in the order, and

@@ -7,7 +7,8 @@ use contrail_machine::{InstructionCount, Span};
 use crate::{
     Job, JobId, Output, Phase, Position, Task, TaskError, TaskId, Work,
     message::{ReplayReport, TaskReport},
-    tuning::{CONFIRMATION_LASTS, PACE_DECAY, PACE_TICKS_MIN, PLAIN_SPEEDUP},
+    tuning::{CONFIRMATION_LASTS, LOSS_SEALED_FROM, PACE_DECAY, PACE_TICKS_MIN, PLAIN_SPEEDUP},
+    units::Tick,
 };
 
 #[derive(Debug)]
@@ -25,6 +26,8 @@ pub(super) struct Entry {
     pub(super) lacks_memory: bool,
     /// For how long it has waited for its reader, since it last wrote.
     pub(super) ticks_held_back: u64,
+    /// It is a replay that seals before a later query takes its memory, and may take until then.
+    pub(super) yields_until: Option<Tick>,
     pub(super) started_at: Duration,
     pub(super) ran: Duration,
     pub(super) cpu: Duration,
@@ -76,6 +79,7 @@ impl Entry {
             wanted_bytes,
             lacks_memory: false,
             ticks_held_back: 0,
+            yields_until: None,
             started_at,
             ran,
             cpu,
@@ -101,6 +105,13 @@ impl Entry {
         let meter = self.replay.as_ref()?;
         let is_worthwhile = meter.report.logged() > 0 && self.cpu >= 2 * meter.lead_in;
         is_worthwhile.then_some(meter.report.position.at)
+    }
+
+    /// Whether it is a replay that would lose far more by being killed than a cut costs.
+    pub(super) fn has_much_unsealed(&self) -> bool {
+        let Some(ReplayMeter { report, .. }) = &self.replay else { return false };
+        let unsealed_part = report.logged() as f64 / report.instructions_logged.max(1) as f64;
+        report.ticks_logging as f64 * unsealed_part >= LOSS_SEALED_FROM
     }
 
     /// Returns whether a replay has changed its end.
@@ -131,7 +142,7 @@ impl Entry {
         if let Some(memory_bytes_min) = self.wanted_bytes.take() {
             self.task = Arc::new(Task { memory_bytes_min, work: self.task.work.clone() });
         }
-        (self.state, self.memory_bytes) = (State::Waiting, 0);
+        (self.state, self.memory_bytes, self.yields_until) = (State::Waiting, 0, None);
     }
 
     pub(super) fn report(&self, id: TaskId, outputs_seen: usize) -> TaskReport {

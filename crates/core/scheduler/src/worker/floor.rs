@@ -8,6 +8,9 @@
 //! Some tasks can neither seal nor end soon. A lease that such a task drags out is revoked, and the job's next one may
 //! last twice as long. So a task of any length ends at last, and an endless one leaves the others most of the time.
 //!
+//! Slow restores make leases long, and many jobs may wait for one. So once a job is *neglected*, it is next, and the leases
+//! up to the end of its own have a larger part of the time.
+//!
 //! Only the first job of a class and level can have the lease. Those behind it wait for it to end, as it will.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,8 +24,9 @@ use crate::{
     Class, JobId, TaskId, UserId,
     peer::Context,
     tuning::{
-        FIRST_OVERDUE_LIMIT, FLOOR_PART, LEASE_LASTS, OVERTAKEN_FLOOR_PART, OVERTAKING_REMEMBERED,
-        REVOKED_PAUSE_FACTOR, STARVED_AFTER, floor_weight,
+        FIRST_OVERDUE_LIMIT, FLOOR_PART, LEASE_LASTS, LENT_AT_ONCE, LENT_PART, NEGLECTED_AFTER,
+        OVERTAKEN_FLOOR_PART, OVERTAKING_REMEMBERED, REVOKED_PAUSE_FACTOR, STARVED_AFTER,
+        floor_weight,
     },
     units::Tick,
 };
@@ -49,6 +53,8 @@ struct Lease {
     ticks_lacking: u64,
     /// It is for one task that needs more than the floor's part of the pool, and which always goes first.
     is_large: bool,
+    /// Its job or one that waits for it has been neglected, so it has the larger part of the time.
+    is_hurried: bool,
     /// For each task that others have waited for: since when, and for how many ticks of its running. A renewal keeps these.
     overdue: BTreeMap<TaskId, (Tick, u64)>,
 }
@@ -60,12 +66,16 @@ struct Wait {
     claim: f64,
     /// For how long it has been passed over since its last lease. A short lease makes up for only a part.
     ticks: u64,
+    /// For how long it has been passed over while others had the lease.
+    ticks_without_lease: u64,
     /// Grows while it is passed over, and shrinks while it is not.
     debt: u64,
     /// The first later job that has overtaken it since it had no debt. That one may take all its cores.
     let_by: Option<JobId>,
     /// Another has done so too.
     is_overtaken: bool,
+    /// The ticks of all cores that later queries have taken from it, beyond their part.
+    lent: f64,
     /// How many of its leases have been revoked.
     revocations: u32,
     next_lease_at: Tick,
@@ -87,8 +97,19 @@ impl Floor {
         self.protects(task) && self.has_turn()
     }
 
-    pub(super) fn is_leased(&self) -> bool {
-        self.lease.is_some()
+    /// Whether later queries have lately taken cores from the job.
+    pub(super) fn has_lent(&self, job: JobId) -> bool {
+        self.waits.get(&job).is_some_and(|wait| wait.lent > 0.0)
+    }
+
+    /// Whether later queries have had more than their part of the job's time.
+    pub(super) fn owes(&self, job: JobId) -> bool {
+        self.waits.get(&job).is_some_and(|wait| wait.lent > LENT_AT_ONCE)
+    }
+
+    /// Whether some job is passed over, or has been so lately that it is likely to be again.
+    pub(super) fn is_in_demand(&self) -> bool {
+        self.lease.is_some() || self.waits.keys().any(|&job| self.has_lent(job))
     }
 
     /// Whether the lease's job has waited so long that it may take the memory of any task.
@@ -124,9 +145,12 @@ impl Floor {
             let wait = self.waits.entry(priority.job()).or_default();
             wait.claim += floor_weight(priority.class, wait.is_overtaken) / jobs_of[&priority.user];
             wait.ticks += 1;
+            let has_lease = self.lease.as_ref().is_some_and(|lease| lease.job == priority.job());
+            wait.ticks_without_lease += u64::from(!has_lease);
             wait.debt = OVERTAKING_REMEMBERED.min(wait.debt + 1);
         }
         for (job, wait) in &mut self.waits {
+            wait.lent = (wait.lent - LENT_PART).max(0.0);
             if candidates.iter().all(|one| one.priority.job() != *job) {
                 wait.debt = wait.debt.saturating_sub(1);
             }
@@ -136,8 +160,8 @@ impl Floor {
         }
     }
 
-    fn claim_of(&self, job: JobId) -> f64 {
-        self.waits.get(&job).map_or(0.0, |wait| wait.claim)
+    fn is_neglected(&self, job: JobId) -> bool {
+        self.waits.get(&job).is_some_and(|wait| wait.ticks_without_lease >= NEGLECTED_AFTER)
     }
 }
 
@@ -153,14 +177,15 @@ impl Worker {
         let candidates = self.passed_over();
         candidates.iter().for_each(|one| self.note_overtaking(one.priority));
         self.floor.add_claims(&candidates);
+        self.shrink_overtaken_replays(context);
         let is_overtaken = |one: &Candidate| self.floor.waits[&one.priority.job()].is_overtaken;
-        let overtaken = Vec::from_iter(candidates.iter().copied().filter(is_overtaken));
-        self.charge_lease(!overtaken.is_empty(), context.now);
-        let is_reserved = !overtaken.is_empty() && context.now < self.floor.next_ordinary_at;
-        let due = if is_reserved { &overtaken } else { &candidates };
-        let eligible = due.iter().filter(|one| self.is_eligible(one, context.now));
-        let claim = |one: &&Candidate| self.floor.claim_of(one.priority.job());
-        let next = eligible.max_by(|one, other| claim(one).total_cmp(&claim(other))).copied();
+        let is_any_overtaken = candidates.iter().any(is_overtaken);
+        self.charge_lease(is_any_overtaken, context.now);
+        let is_reserved = is_any_overtaken && context.now < self.floor.next_ordinary_at;
+        let next = self.next_for_lease(&candidates, is_reserved, context.now);
+        if next.is_some_and(|next| self.floor.is_neglected(next.priority.job())) {
+            self.floor.lease.iter_mut().for_each(|lease| lease.is_hurried = true);
+        }
         match &self.floor.lease {
             None => next.into_iter().for_each(|next| self.grant_lease(next, context.now)),
             Some(lease) => {
@@ -180,6 +205,25 @@ impl Worker {
                 }
             }
         }
+    }
+
+    /// A neglected job goes first. If the floor `is_reserved`, the only others that count are those that are overtaken.
+    fn next_for_lease(
+        &self,
+        candidates: &[Candidate],
+        is_reserved: bool,
+        now: Tick,
+    ) -> Option<Candidate> {
+        let claim = |one: &&Candidate| {
+            let job = one.priority.job();
+            (self.floor.is_neglected(job), self.floor.waits[&job].claim)
+        };
+        let is_due = |one: &&Candidate| {
+            !is_reserved || claim(one).0 || self.floor.waits[&one.priority.job()].is_overtaken
+        };
+        let eligible = candidates.iter().filter(is_due).filter(|one| self.is_eligible(one, now));
+        let order = |one: &&Candidate, other: &&Candidate| claim(one).partial_cmp(&claim(other));
+        eligible.max_by(|one, other| order(one, other).expect("claims are finite")).copied()
     }
 
     /// Brings the lease's tasks up to date with the queue, which is in the plain order.
@@ -252,10 +296,14 @@ impl Worker {
                 && other.tier() < own.tier()
                 && other.arrival > own.arrival
         };
-        let Some((other, _)) = self.queue.iter().find(overtakes) else { return };
+        let mut overtakers = self.queue.iter().filter(overtakes);
+        let Some((other, _)) = overtakers.next() else { return };
         let wait = self.floor.waits.entry(own.job()).or_default();
         let is_another = *wait.let_by.get_or_insert(other.job()) != other.job();
-        wait.is_overtaken |= is_another && own.class <= Class::Batch;
+        if own.class <= Class::Batch {
+            wait.is_overtaken |= is_another;
+            wait.lent += (1 + overtakers.count()) as f64 / f64::from(self.limits.cores);
+        }
     }
 
     fn charge_lease(&mut self, is_overtaken: bool, now: Tick) {
@@ -273,8 +321,11 @@ impl Worker {
         lease.ticks_lacking += u64::from(lease.tasks.iter().any(is_lacking));
         let cores = f64::from(self.limits.cores);
         // A job ends with its last task, so a turn on any core may delay it as much as a turn on all.
-        let (part, turn) =
-            if is_overtaken { (OVERTAKEN_FLOOR_PART, running as f64) } else { (FLOOR_PART, cores) };
+        let (part, turn) = if is_overtaken || lease.is_hurried {
+            (OVERTAKEN_FLOOR_PART, running as f64)
+        } else {
+            (FLOOR_PART, cores)
+        };
         let spent = if has_turn && running > 0 && !lease.is_large { turn } else { 0.0 };
         if is_overtaken
             && spent > 0.0
@@ -308,14 +359,24 @@ impl Worker {
         let (job, is_large) = (candidate.priority.job(), self.is_large(&candidate));
         let tasks = BTreeSet::from_iter(is_large.then_some(candidate.task));
         let (ticks_run, ticks_lacking, overdue) = Default::default();
-        self.floor.lease =
-            Some(Lease { job, tasks, began_at, ticks_run, ticks_lacking, is_large, overdue });
-        self.renew_lease();
+        let is_hurried = self.floor.is_neglected(job);
+        let wait = self.floor.waits.entry(job).or_default();
+        (wait.claim, wait.ticks_without_lease) = (0.0, 0);
+        self.floor.lease = Some(Lease {
+            job,
+            tasks,
+            began_at,
+            ticks_run,
+            ticks_lacking,
+            is_large,
+            is_hurried,
+            overdue,
+        });
     }
 
     fn renew_lease(&mut self) {
         let lease = self.floor.lease.as_mut().expect("there is a lease");
-        lease.ticks_run = 0;
+        (lease.ticks_run, lease.is_hurried) = (0, false);
         self.floor.waits.entry(lease.job).or_default().claim = 0.0;
     }
 
@@ -334,6 +395,20 @@ impl Worker {
             wait.revocations += 1;
             wait.next_lease_at = now.after(REVOKED_PAUSE_FACTOR * now.since(since));
             self.floor.end_lease(now);
+        }
+    }
+
+    /// A replay that began alone has too much memory to leave later queries theirs, and each of those would
+    /// kill it or a fellow. So it seals, and its tail starts with less.
+    fn shrink_overtaken_replays(&mut self, context: &mut Context) {
+        let cut_of = |&(priority, id): &(Priority, TaskId)| {
+            let entry = self.tasks.get(&id).filter(|_| self.floor.owes(priority.job()))?;
+            let is_large =
+                entry.memory_bytes > self.pool.size_for(&entry.task, priority.class, true);
+            Some((id, entry.worthwhile_cut().filter(|_| is_large)?))
+        };
+        for (id, cut) in Vec::from_iter(self.queue.iter().filter_map(cut_of)) {
+            self.stop_at(id, cut, context);
         }
     }
 

@@ -4,8 +4,10 @@ mod admission;
 mod dispatch;
 mod entry;
 mod floor;
+mod greed;
 mod health;
 mod pool;
+mod reads;
 mod room;
 mod summaries;
 
@@ -18,7 +20,7 @@ use std::{
 use contrail_machine::InstructionCount;
 
 use self::{
-    admission::{Gate, Read},
+    admission::Gate,
     dispatch::{Arrival, Priority},
     entry::{Entry, State},
     floor::Floor,
@@ -98,7 +100,11 @@ struct Claim {
     tier: (Class, u32),
     tier_on_disk: (Class, u32),
     is_cold: bool,
+    is_expensive: bool,
     is_admitted: bool,
+    awaits_verdict: bool,
+    /// When it came, had its verdict, or last had work here.
+    since: Tick,
     arrival: Arrival,
     /// Its ticket, or a later one if its user has had a turn since.
     turn: u64,
@@ -282,6 +288,7 @@ impl Worker {
         self.delete_evicted(context);
         self.summaries.trim(&self.series_in_use(), self.limits.cache_bytes, context);
         self.dispatch(&priorities, context);
+        self.judge_reads(context);
 
         let due = self.sessions.iter().filter(|(_, session)| session.must_report);
         for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
@@ -335,32 +342,41 @@ impl Worker {
     }
 
     fn take_job(&mut self, session: SessionId, order: JobOrder, context: &Context) {
-        let JobOrder { id, job, class, tier, ticket, is_cold, admission } = order;
+        let JobOrder { id, job, class, tier, ticket, is_cold, is_expensive, admission } = order;
         self.last_ticket = self.last_ticket.max(ticket);
         if let Some(claim) = self.session(session).jobs.get_mut(&id) {
-            let has_sunk = claim.class == Class::Lookup && class != Class::Lookup;
+            let was_expensive = std::mem::replace(&mut claim.is_expensive, is_expensive);
             (claim.class, claim.tier, claim.is_cold) = (class, tier, is_cold);
             claim.tier_on_disk = room::tier_on_disk(claim.tier_on_disk, (class, tier.1));
-            claim.is_admitted |= admission == Admission::Granted;
-            if let Some(read) = Read::of(id, &claim.job, context).filter(|_| has_sunk) {
-                self.gates[Class::Lookup as usize].note_cost(read, true);
+            if admission == Admission::Granted {
+                (claim.is_admitted, claim.awaits_verdict) = (true, false);
+            }
+            if is_expensive && !was_expensive {
+                let job = claim.job.clone();
+                self.note_cost(id, &job, true, context);
             }
         } else if let Some(job) = job {
             // A job that has changed planner keeps its place.
             let earlier = self.sessions.values().find_map(|other| other.jobs.get(&id));
             let (arrival, turn) =
                 earlier.map_or(((ticket, id), ticket), |one| (one.arrival, one.turn));
+            let (is_admitted, awaits_verdict, since) = (true, false, context.now);
             let mut claim = Claim {
                 job,
                 class,
                 tier,
                 tier_on_disk: (class, tier.1),
                 is_cold,
-                is_admitted: true,
+                is_expensive,
+                is_admitted,
+                awaits_verdict,
+                since,
                 arrival,
                 turn,
             };
-            claim.is_admitted = admission == Admission::Granted || self.admits(id, &claim, context);
+            if admission == Admission::Ask {
+                self.judge(id, &mut claim, context);
+            }
             self.session(session).jobs.insert(id, claim);
         }
     }
@@ -371,10 +387,8 @@ impl Worker {
         if !ended.is_admitted {
             return;
         }
-        if let Some(read) =
-            Read::of(id, &ended.job, context).filter(|_| ended.class == Class::Lookup)
-        {
-            self.gates[Class::Lookup as usize].note_cost(read, false);
+        if !ended.is_expensive {
+            self.note_cost(id, &ended.job, false, context);
         }
         let claims = self.sessions.values_mut().flat_map(|session| session.jobs.values_mut());
         let (own, others): (Vec<_>, Vec<_>) = claims
@@ -478,7 +492,7 @@ impl Worker {
         Report {
             scope,
             heeded: session.last_orders,
-            jobs: session.jobs.iter().map(|(&id, claim)| (id, claim.is_admitted)).collect(),
+            jobs: session.jobs.iter().map(|(&id, claim)| (id, claim.verdict())).collect(),
             superseded: self.superseded(session),
             tasks: tasks.collect(),
             inventory,
