@@ -47,8 +47,6 @@ struct Place {
 enum Stage {
     Loading,
     Open,
-    /// This is remembered, so that the recording is next opened within a higher limit at once.
-    TooHeavy,
     /// The next who asks loads it again.
     Failed,
 }
@@ -87,6 +85,14 @@ impl Ledger {
         Some((hold(), load))
     }
 
+    /// The highest within which the recording is open or being loaded.
+    pub(super) fn limit_of(&self, id: RecordingId) -> Option<u64> {
+        let places = self.places.lock().unwrap();
+        let known =
+            places.iter().filter(|(key, place)| key.0 == id && place.stage != Stage::Failed);
+        known.map(|(&(_, limit_bytes), _)| limit_bytes).max()
+    }
+
     pub(super) fn is_loading(&self) -> bool {
         self.places.lock().unwrap().values().any(|place| place.stage == Stage::Loading)
     }
@@ -111,7 +117,7 @@ impl Ledger {
             in_use += if place.holders.is_empty() { 0 } else { place.bytes };
             own += if place.holders.contains_key(&user) { place.bytes } else { 0 };
         }
-        let fits = |stays_free| own == 0 || bytes == 0 || own + bytes <= stays_free;
+        let fits = |stays_free| own == 0 || own + bytes <= stays_free;
         self.capacity_bytes.checked_sub(in_use).is_some_and(fits)
     }
 
@@ -133,7 +139,6 @@ impl Hold {
         let place = places.get_mut(&self.key).expect("a place stays while it is held");
         (place.stage, place.bytes) = match outcome {
             Ok(recording) => (Stage::Open, recording.memory_bytes()),
-            Err(Error::TooLarge { .. }) => (Stage::TooHeavy, 0),
             Err(_) => (Stage::Failed, 0),
         };
     }

@@ -79,6 +79,9 @@ impl Shelf {
     pub async fn open(&self, id: RecordingId) -> Result<Recording, Error> {
         for divisor in LIMIT_DIVISORS {
             let limit_bytes = self.part_bytes * PARTS_OF_THE_HEAVIEST / divisor;
+            if self.ledger.limit_of(id) > Some(limit_bytes) {
+                continue;
+            }
             let (hold, load) = self.hold((id, limit_bytes)).await?;
             match load.await {
                 Err(Error::TooLarge { .. }) if divisor > 1 => {}

@@ -90,7 +90,10 @@ async fn a_user_whose_share_is_full_holds_up_no_other_and_no_task_and_then_has_a
     let (shelf, _folder) = shelf(catalog, Shelf::memory_for(weight + 4096));
     let [eve, bob] = [1, 2].map(|user| shelf.for_user(user));
 
-    let held = [eve.open(first).await.unwrap(), eve.open(first).await.unwrap()];
+    let held = eve.open(first).await.unwrap();
+    // A view that holds a recording may wait for work that opens it again.
+    shelf.clear().await;
+    let held = [held, eve.open(first).await.unwrap()];
     assert!(matches!(eve.open(second).await, Err(contrail_recording::Error::NoRoom)));
     let bobs = bob.open(third).await.unwrap();
     // What another has opened costs her as much, or she could keep it once he has left.

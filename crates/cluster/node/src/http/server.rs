@@ -93,6 +93,9 @@ enum Client {
     User { name: String, _slot: Permit },
 }
 
+/// A request's, among those of its stranger or its user.
+type Place = Box<dyn Send + Sync>;
+
 /// A socket that stops reading once it has taken in enough that nobody has paid for.
 struct MeteredSocket {
     socket: TcpStream,
@@ -178,7 +181,9 @@ async fn speak_http(
     let drain = connection.drain.clone();
     let service = service_fn(move |request: Request<Incoming>| {
         let request = request.map(|frames| MeteredBody::new(frames, &connection));
-        connection.clone().respond(router.clone(), request)
+        // Here, and not in the request's task, so that refused requests do not wait for a thread.
+        let placed = connection.take_place(weight(&request)).map(|place| (request, place));
+        connection.clone().respond(router.clone(), placed)
     });
     let mut exchange = pin!(builder.serve_connection(TokioIo::new(stream), service));
     if let Some(outcome) = drain.run_until_cancelled(exchange.as_mut()).await {
@@ -235,9 +240,9 @@ impl Connection {
     async fn respond(
         self: Arc<Self>,
         router: Router,
-        mut request: Request<MeteredBody>,
+        placed: Result<(Request<MeteredBody>, Place), BoxError>,
     ) -> Result<Response, BoxError> {
-        let place = self.take_place(weight(&request))?;
+        let (mut request, place) = placed?;
         request.extensions_mut().insert(self.clone());
         let response = router.oneshot(request).await?;
         // A client that is told to ask another node may know only a load balancer, which can give
@@ -248,7 +253,7 @@ impl Connection {
         Ok(delivery::hold_until_sent(response, place).0)
     }
 
-    fn take_place(&self, weight: u32) -> Result<Box<dyn Send + Sync>, BoxError> {
+    fn take_place(&self, weight: u32) -> Result<Place, BoxError> {
         Ok(match &self.state.lock().unwrap().client {
             Client::Stranger { .. } => {
                 Box::new(self.stranger_requests.clone().try_acquire_many_owned(weight)?)
