@@ -125,12 +125,13 @@ pub fn execute(job: &Job, work: &Work, host: &dyn Host) -> Result<(), TaskError>
             files.iter().try_for_each(|file| emit(OutputKind::Result, &open(file, host)?))?;
         }
         Work::Merge { sources } => stages::merge(&slices(&open_all(sources)?), &mut text)?,
-        Work::Read { part } => {
+        Work::Read { part, positions } => {
             let Method::Read { manifest, manifest_bytes, parts } = &job.method else {
                 return Err(malformed());
             };
             let manifest = read_manifest(manifest, *manifest_bytes, host.objects())?;
-            let part = parts.get(*part).ok_or_else(malformed)?;
+            let whole = parts.get(*part).ok_or_else(malformed)?;
+            let part = &read::Part { positions: positions.clone(), ..whole.clone() };
             // The rest is for the program, the manifest, and the buffers of reads and of text.
             let bytes = host.memory_bytes() as usize / 2;
             let if_short = match job.is_one_task() {

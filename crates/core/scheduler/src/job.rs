@@ -25,6 +25,8 @@ pub struct Job {
     pub method: Method,
     /// Grows with each coordinator that takes the query over. Workers serve only the latest.
     pub attempt: u32,
+    /// Its last coordinators were lost while it got no further, so it begins on two nodes.
+    pub is_suspect: bool,
     pub user: UserId,
     pub(crate) sources: Span,
     pub(crate) sinks: Span,
@@ -199,8 +201,7 @@ impl Job {
             Class::Batch
         };
         let (sources, sinks) = (sources.span, sinks.span);
-        let (attempt, user) = Default::default();
-        let job = Job { series, layout, query, method, attempt, user, sources, sinks, best_class };
+        let job = Job::new((series, layout), query, method, [sources, sinks], best_class);
         (!span.is_empty()).then_some(job)
     }
 
@@ -210,8 +211,7 @@ impl Job {
         let shards = (run.len() / INSTRUCTIONS_PER_SHARD).clamp(2, SHARDS_MAX) as usize;
         let method = Method::Link { bytes_max, shards };
         let best_class = Class::Background;
-        let (attempt, user) = Default::default();
-        Job { series, layout, query, method, attempt, user, sources: run, sinks: run, best_class }
+        Job::new((series, layout), query, method, [run; 2], best_class)
     }
 
     /// Replays from `start` to the end of the recording, wherever summaries are missing.
@@ -224,8 +224,18 @@ impl Job {
     pub fn inspect(series: Series, layout: Layout, span: Span, requests: Vec<Bytes>) -> Job {
         let query = Query { policy: series.policy, ..Query::default() };
         let (method, best_class) = (Method::Inspect { requests }, Class::Lookup);
-        let (attempt, user) = Default::default();
-        Job { series, layout, query, method, attempt, user, sources: span, sinks: span, best_class }
+        Job::new((series, layout), query, method, [span; 2], best_class)
+    }
+
+    fn new(
+        (series, layout): (Series, Layout),
+        query: Query,
+        method: Method,
+        [sources, sinks]: [Span; 2],
+        best_class: Class,
+    ) -> Job {
+        let (attempt, is_suspect, user) = Default::default();
+        Job { series, layout, query, method, attempt, is_suspect, user, sources, sinks, best_class }
     }
 
     /// The only part of the run that can matter.

@@ -213,7 +213,7 @@ impl Peer {
         if node != self.context.id {
             self.context.suspect(node);
             self.clients.values_mut().for_each(|one| one.avoid(node, &mut self.context));
-            self.planners.values_mut().for_each(|one| one.avoid(node));
+            self.planners.values_mut().for_each(|one| one.avoid(node, self.context.now));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The unit of work, and what it reads and makes.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use contrail_machine::{InstructionCount, Span};
@@ -44,8 +44,8 @@ pub enum Work {
     Save { files: Vec<Blob> },
     /// Makes the text of a backward query from the sources of each epoch.
     Merge { sources: Vec<Blob> },
-    /// Makes the text of one of the job's parts from the linked graph.
-    Read { part: usize },
+    /// Makes the text of one of the job's parts, or of some of its positions, from the linked graph.
+    Read { part: usize, positions: Range<u64> },
     /// Makes the text of one of the job's requests, from the recording or its linked graph.
     Inspect { request: usize },
     /// Stores one bucket of the forward index, given each segment's item for it.

@@ -35,6 +35,14 @@ pub(crate) const SICK_PROBE_PAUSE: u64 = 10;
 pub(crate) const ATTEMPTS_MAX: usize = 3;
 /// It also fails when the work has gone from one worker to another and failed there this often, in whatever way.
 pub(crate) const TURNS_MAX: usize = 5;
+/// Work that was lost with this many machines runs on its coordinator's node.
+pub(crate) const MACHINES_LOST_FOR_SUSPICION: usize = 2;
+/// A planner that has lost this many with unfinished work tries the workers that join one at a time.
+pub(crate) const MACHINES_LOST_FOR_PROBATION: usize = 3;
+/// If it loses the one on trial, it tries the next after this long, and after twice as long each time.
+pub(crate) const FIRST_TRIAL_PAUSE: u64 = 100;
+/// How many lost workers a planner judges by.
+pub(crate) const LOSSES_REMEMBERED: usize = 32;
 /// A file goes missing for innocent reasons, such as an eviction, so that is forgiven more often.
 pub(crate) const MISSING_FILES_MAX: usize = 12;
 /// How many workers a job of one task may turn to.
@@ -256,6 +264,10 @@ pub(crate) const LINK_FORECAST_MARGIN: u64 = 3;
 pub(crate) const ROUNDS_PER_STEP_MAX: usize = 10_000;
 /// The usual [`Limits::unread_text_bytes`](crate::Limits).
 pub(crate) const UNREAD_TEXT_BYTES: u64 = 64 << 20;
+/// Ranges of a linked query that have more text than may wait unread are made this many times shorter.
+pub(crate) const RANGE_SHRINK_FACTOR: u64 = 4;
+/// Each reads the history of its running totals again, so one part is cut into no more than this many.
+pub(crate) const RANGES_PER_PART_MAX: u64 = 64;
 /// A status lists at most this many parts of an answer, and holds about this much of their text.
 pub(crate) const PARTS_PER_STATUS_MAX: usize = 256;
 pub(crate) const TEXT_PER_STATUS_MAX: u64 = 256 << 10;

@@ -246,17 +246,21 @@ impl Engine {
 
     /// Takes over an acknowledged query, and gives its answer from the start. It is never refused,
     /// and reuses the summaries that workers still hold. Runs of an earlier `attempt` fail as superseded.
+    /// If the query `is_suspect` of stopping nodes, it begins on two.
     pub async fn resume(
         &self,
         id: QueryId,
-        attempt: u32,
+        (attempt, is_suspect): (u32, bool),
         recording: RecordingId,
         query: Query,
         source: Source,
     ) -> Result<Run, Failure> {
-        let prepared =
+        let mut prepared =
             Prepared::query(&self.0, (recording, self.asker(Admission::Granted)), query, source)
                 .await?;
+        if let Some(Prepared { own_passes, linked, .. }) = &mut prepared {
+            linked.iter_mut().chain([own_passes]).for_each(|job| job.is_suspect = is_suspect);
+        }
         Ok(Run::start(self, (id, attempt), prepared, Admission::Granted))
     }
 

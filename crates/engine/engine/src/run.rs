@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use contrail_query::Policy;
 use contrail_recording::RecordingId;
 use contrail_scheduler::{
     Admission, Answer, Blob, Class, EpochView, Failure, Job, JobId, Method, Part, Progress,
@@ -28,6 +29,8 @@ pub struct Run {
     job: Option<JobId>,
     is_complete: bool,
     prepared: Option<Prepared>,
+    /// The graph that it makes, if it is a link.
+    graph: Option<(RecordingId, Policy)>,
     monitor: Monitor,
     wake: Arc<Notify>,
     bytes_taken: u64,
@@ -73,7 +76,10 @@ impl Run {
                     Some(Err(error)) => self.driver.with_peer(|peer| peer.fetch_failed(job, error)),
                     None => {}
                 },
-                Ok(Answer::Complete) => self.complete(),
+                Ok(Answer::Complete) => {
+                    self.check_graph().await?;
+                    self.complete();
+                }
                 Err(failure) => self.fall_back(failure).await?,
             }
         }
@@ -127,6 +133,7 @@ impl Run {
     ) -> Result<Run, Failure> {
         let (driver, mut run) = (&engine.0, Run::idle(engine, link));
         job.user = run.user;
+        run.graph = Some((RecordingId(job.layout.recording), job.series.policy));
         run.job = Some(driver.with_peer(|peer| {
             let mut wakers = lock(&driver.wakers);
             if wakers.keys().any(|job| job.query == link) {
@@ -163,6 +170,7 @@ impl Run {
             job,
             is_complete,
             prepared,
+            graph: None,
             monitor,
             wake,
             bytes_taken,
@@ -234,6 +242,16 @@ impl Run {
         let job = prepared.linked.as_ref().unwrap_or(&prepared.own_passes).clone();
         self.submit(job, Admission::Granted);
         Ok(())
+    }
+
+    /// A link may have published long ago, for an earlier coordinator. Whoever has asked for it since its graph
+    /// was deleted must not be told that it is done.
+    async fn check_graph(&self) -> Result<(), Failure> {
+        let Some((id, policy)) = self.graph else { return Ok(()) };
+        let state = self.driver.graphs.read_state(id, policy).await?;
+        state
+            .map(drop)
+            .ok_or_else(|| Failure::Graph("it was deleted as soon as it was linked".into()))
     }
 
     fn complete(&mut self) {

@@ -7,12 +7,12 @@ use std::{
     time::Duration,
 };
 
+use contrail_machine::InstructionCount;
 use contrail_query::Policy;
 use contrail_scheduler::{Event, Limits, LinkOutcome, NodeId, TICK};
 use contrail_simulation::{
     Cluster, Cut, Fault, Question, Sizes, Strategy, Subject, Tally, cramped_storm, run_seeds, storm,
 };
-use contrail_testkit::open_bug;
 
 use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
 
@@ -288,7 +288,77 @@ fn a_query_that_stops_its_workers_is_given_up_before_it_has_stopped_each_twice()
             }
         }
     }
-    open_bug("Q20", "workers", || assert!(stops < 2 * nodes.len(), "it stopped {stops} workers"));
+    assert!(stops < 2 * nodes.len(), "it stopped {stops} workers");
+}
+
+/// Stops each node that replays the middle of the run, as it begins or as it gets there, until that is the coordinator.
+#[test]
+fn an_epoch_that_stops_its_workers_goes_to_its_coordinator_after_two() {
+    check(24, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 8, 1);
+        let subject = subject(&mut cluster, 8);
+        let middle = InstructionCount(subject.instructions() / 16 * 9);
+        let question = question(&subject, 2);
+        let query = admit(&mut cluster, nodes[0], &question);
+        let mut stopped = 0;
+        loop {
+            assert!(
+                cluster
+                    .run_until(DEADLINE, |cluster| cluster.replaying(middle, seed >= 12).is_some())
+            );
+            let node = cluster.replaying(middle, seed >= 12).unwrap();
+            if node == nodes[0] {
+                break;
+            }
+            assert!(stopped < 2, "one planner has given it to a third worker");
+            // A new planner counts anew.
+            stopped = if cluster.planner(query) == Some(node) { 0 } else { stopped + 1 };
+            cluster.strike(Fault::Crash(node));
+        }
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_query_that_has_lost_two_coordinators_uses_two_nodes_until_it_has_proved_harmless() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 6, 1);
+        (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(100), 1.0);
+        let mut question = question(&subject(&mut cluster, 24), 2);
+        question.job.is_suspect = true;
+        let query = admit(&mut cluster, nodes[0], &question);
+        let busy = |cluster: &Cluster| {
+            nodes.iter().filter(|&&node| cluster.load(node).tasks_running > 0).count()
+        };
+        assert!(cluster.run_until(DEADLINE, |cluster| busy(cluster) > 2));
+        assert!(cluster.tally.count("epochs sealed") > 0, "it has spread at once");
+        assert!(cluster.run_until(TICK, |cluster| busy(cluster) == nodes.len()));
+        finish_with_answers(cluster, &[query])
+    });
+}
+
+#[test]
+fn a_query_that_has_lost_most_of_its_workers_by_bad_luck_uses_their_successors() {
+    check(12, |seed| {
+        let (mut cluster, nodes) = cluster(seed, 8, 1);
+        (cluster.pace.replay, cluster.pace.best_luck) = (Duration::from_secs(200), 1.0);
+        let question = question(&subject(&mut cluster, 48), 2);
+        let query = admit(&mut cluster, nodes[0], &question);
+        let planner = cluster.planner(query);
+        for _ in 0..2 {
+            let all_work = |cluster: &Cluster| {
+                let works = |node: &NodeId| cluster.load(*node).replays > 0;
+                cluster.living().into_iter().filter(works).count() == nodes.len()
+            };
+            assert!(cluster.run_until(Duration::from_secs(20), all_work), "workers are left idle");
+            for node in cluster.living() {
+                if node != nodes[0] && Some(node) != planner {
+                    cluster.strike(Fault::Crash(node));
+                }
+            }
+        }
+        finish_with_answers(cluster, &[query])
+    });
 }
 
 /// Four nodes that each have room for the summaries of so many percent of the question's run.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use contrail_simulation::{Shape, Strategy, Tally, beside_link, cramped, cramped_storm, run_seeds};
+use contrail_testkit::open_bug;
 
 /// With many nodes, waiting at each for a replay would cost many times what is allowed here.
 const SHAPE: Shape =
@@ -58,7 +59,13 @@ fn want_of_room_breaks_no_promise_in_a_storm() {
 /// Each of these once failed to end.
 #[test]
 fn nor_does_it_on_these_seeds() {
-    for seed in [842, 886, 8_100_321, 8_300_876, 8_300_931, 9_500_123] {
+    for seed in [842, 886, 8_100_321, 8_300_876, 8_300_931, 9_500_123, 91_000_124, 93_000_002] {
         assert_eq!(run_seeds(seed..seed + 1, cramped_storm).1, []);
     }
+}
+
+/// Six queries share one core, and room for about a seventieth of a run.
+#[test]
+fn nor_on_a_lone_core_with_next_to_no_room() {
+    open_bug("Q18", "has not ended within 900s", || _ = cramped_storm(91_000_161));
 }

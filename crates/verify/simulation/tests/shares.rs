@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use contrail_query::Policy;
 use contrail_scheduler::{Limits, NodeId, QueryId, TICK, UserId};
-use contrail_simulation::{Cluster, Ending, Question, Sizes, Strategy, Subject, Tally, run_seeds};
+use contrail_simulation::{
+    Cluster, Ending, Fault, Question, Sizes, Strategy, Subject, Tally, run_seeds,
+};
 use contrail_testkit::open_bug;
 
 use self::common::{DEADLINE, admit, check, cluster, finish_with_answers, question, subject};
@@ -532,7 +534,22 @@ fn the_parts_of_a_large_linked_answer_are_written_side_by_side_though_little_may
         }
         cluster.tally.percentile("from submission to the answer", 0).unwrap()
     });
-    open_bug("Q16", "became", || {
-        assert!(held_back <= freely.mul_f64(1.2), "{freely:?} became {held_back:?}")
+    assert!(held_back <= freely.mul_f64(1.2), "{freely:?} became {held_back:?}");
+}
+
+/// Every byte is checked, and these readers have text of longer ranges when shorter ones take their place.
+#[test]
+fn ranges_that_are_cut_again_give_the_same_answer_while_workers_are_lost() {
+    check(60, |seed| {
+        let sizes = Sizes { part_bytes: 8, inline_bytes_max: 7 };
+        let (mut cluster, nodes, question) = linked(seed, sizes, 8 << (seed % 5));
+        cluster.pace.write = TICK;
+        let query = admit(&mut cluster, nodes[0], &question);
+        for &node in &nodes[1..] {
+            let wait = cluster.draw(seconds(2));
+            cluster.run_for(wait);
+            cluster.strike(Fault::Crash(node));
+        }
+        finish_with_answers(cluster, &[query])
     });
 }

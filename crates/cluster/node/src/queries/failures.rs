@@ -10,6 +10,8 @@ use contrail_api::Progress;
 use contrail_peers::PeerId;
 use serde::{Deserialize, Serialize};
 
+/// From this many deaths on, a query is kept from stopping more nodes than that at a time.
+pub(super) const DEATHS_TO_QUARANTINE: usize = 2;
 /// From this many deaths on, a query gets a coordinator that has no other suspect, so that a
 /// guilty one cannot take an innocent one down with it to the end.
 pub(super) const DEATHS_TO_SUSPECT: usize = 3;

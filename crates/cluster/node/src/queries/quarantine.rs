@@ -14,6 +14,7 @@ use contrail_peers::{Member, PeerId};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
+use super::failures::DEATHS_TO_QUARANTINE;
 use super::record::Record;
 use super::{INSPECTION_TIMEOUT, Queries};
 use crate::stored::unavailable;
@@ -29,7 +30,9 @@ impl Queries {
         id: QueryId,
         record: &Record,
     ) -> Result<(), ApiError> {
-        let Some(last_two) = record.failures.lost().first_chunk::<2>() else { return Ok(()) };
+        let Some(last_two) = record.failures.lost().first_chunk::<DEATHS_TO_QUARANTINE>() else {
+            return Ok(());
+        };
         let limit = Duration::from_secs(self.parts.limits.stall_timeout_seconds) * 2;
         let waited = {
             let mut declined = self.quarantine.0.lock().unwrap();

@@ -13,7 +13,7 @@ use contrail_query::{Policy, Query, Selector};
 use contrail_recording::RecordingId;
 use serde::{Deserialize, Serialize};
 
-use super::failures::FailureHistory;
+use super::failures::{DEATHS_TO_QUARANTINE, FailureHistory};
 use super::query_store::link_key;
 use super::sinks::Sinks;
 
@@ -144,7 +144,8 @@ impl Record {
         let engine = engine.for_user(&self.user);
         match self.kind {
             JobKind::Query => {
-                engine.resume(id, self.attempts, recording, query, self.source()).await
+                let attempt = (self.attempts, self.failures.lost().len() >= DEATHS_TO_QUARANTINE);
+                engine.resume(id, attempt, recording, query, self.source()).await
             }
             JobKind::Link => engine.resume_link(id, recording, query.policy).await,
         }

@@ -147,7 +147,7 @@ impl Planner {
                         && stalled as f64 > patience * backoff as f64 + ticks_to_redo(replay)
                 }
             };
-            if is_stuck {
+            if is_stuck && !self.workers.quarantine.is_suspect(assignment.subject()) {
                 stuck.push((assignment.rank, id));
             }
         }
@@ -186,9 +186,12 @@ impl Planner {
             Overhead { restore: self.restore_ticks(0.5), plain_pace: usual_pace / PLAIN_SPEEDUP };
         let mut runners = self.runners(usual_pace);
         runners.retain(|runner| {
-            let job = &self.jobs[&self.workers.assignments[&runner.task].job];
+            let assignment = &self.workers.assignments[&runner.task];
+            let job = &self.jobs[&assignment.job];
             let is_repeated = job.dataflow.epochs_to_repeat(runner.rest).next().is_some();
-            job.job.method != Method::Follow && (!is_repeated || runner.is_on_slow_worker)
+            job.job.method != Method::Follow
+                && !self.workers.quarantine.is_suspect(assignment.subject())
+                && (!is_repeated || runner.is_on_slow_worker)
         });
         let gain_min = SPLIT_GAIN_MIN.max(overhead.restore / 2.0);
         let plan = |deadline| self.share_tails(&runners, idle, [deadline, gain_min], overhead);

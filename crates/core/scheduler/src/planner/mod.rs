@@ -8,6 +8,7 @@ mod balance;
 mod cutter;
 mod dataflow;
 mod placement;
+mod quarantine;
 mod reports;
 mod room;
 mod status;
@@ -168,7 +169,8 @@ impl Planner {
         planner
     }
 
-    pub(crate) fn avoid(&mut self, node: NodeId) {
+    pub(crate) fn avoid(&mut self, node: NodeId, now: Tick) {
+        self.workers.note_silence(node, now);
         self.lose_worker(node, "it is dead or silent");
     }
 
@@ -185,6 +187,9 @@ impl Planner {
         let tile = self.tiling.tiles().find(|tile| tile.span.start < end && end < tile.span.end);
         if let Some((span, file)) = tile.and_then(|tile| Some((tile.span, tile.summary()?))) {
             self.evict(span, file);
+        }
+        if job.is_suspect {
+            self.workers.quarantine.distrust(id.client);
         }
         let is_tiny = self.has_summaries() && job.layout.usual_replay_time < LOOKUP_COST_MAX;
         let class = match job.best_class {
@@ -263,7 +268,7 @@ impl Planner {
         }
         job.must_plan |= job.dataflow.ticks_between_plans() == 1
             || request.bytes_taken > job.dataflow.bytes_delivered();
-        job.dataflow.deliver(request.bytes_taken, &mut self.workers);
+        job.dataflow.deliver(request.bytes_taken, &mut self.workers, context);
         job.must_report = true;
         match request.fetch_error {
             Some(TaskError::Missing(file)) => self.lose_file(file),
@@ -290,6 +295,7 @@ impl Planner {
             self.workers.views.iter().filter(is_silent).map(|one| *one.0).collect();
         for worker in silent {
             context.suspect(worker);
+            self.workers.note_silence(worker, now);
             self.lose_worker(worker, "it is silent");
         }
         self.workers.readmit_if_none_is_left(now);
@@ -319,6 +325,7 @@ impl Planner {
                 .for_each(|&worker| _ = context.send(worker, Body::Close(self.scope)));
             return false;
         }
+        self.must_place |= self.workers.begin_trial(context.now);
         let ids: Vec<JobId> = self.jobs.keys().copied().collect();
         loop {
             let has_new_summaries = std::mem::take(&mut self.tiling.has_new_summaries);
@@ -418,7 +425,7 @@ impl Planner {
             job.has_begun = true;
             let wants = job.dataflow.wants.clone();
             job.dataflow.plan(&self.tiling, &mut self.workers, context);
-            job.dataflow.deliver(0, &mut self.workers);
+            job.dataflow.deliver(0, &mut self.workers, context);
             let (wants_changed, was_cold) = (wants != job.dataflow.wants, job.is_cold);
             let (parts, bytes) = job.dataflow.parts();
             let answer = (parts.last().map(Part::end), bytes);

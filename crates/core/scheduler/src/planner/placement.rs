@@ -10,6 +10,7 @@ use contrail_machine::Span;
 use super::{
     Move, Planner,
     cutter::Cutter,
+    quarantine::Subject,
     room::{Rank, Ranks, UNWANTED},
     tiling::{Tile, TileState},
     workers::Assignment,
@@ -47,6 +48,7 @@ impl Planner {
             self.make_room((worker, room), 0, UNWANTED - 1, &ranks);
             self.yield_room(worker, &ranks, context);
         }
+        planned.retain(|&want| !self.deal_if_suspect(want, &ranks, context));
         while let Some(tier) = planned.front().map(|want| want.tier) {
             let count = planned.iter().take_while(|want| want.tier == tier).count();
             let mut queue: VecDeque<Want> = planned.drain(..count).collect();
@@ -167,6 +169,18 @@ impl Planner {
             self.tiling.remove(tile.span);
         }
         (planned, ranks)
+    }
+
+    /// Returns whether the tile may be replayed on one worker only. If that is busy, it waits.
+    fn deal_if_suspect(&mut self, want: Want, ranks: &Ranks, context: &mut Context) -> bool {
+        let work = (want.job, Subject::replay(want.span));
+        let Some(worker) = self.workers.confine(work, self.replay_appetite, context) else {
+            return false;
+        };
+        if self.replays_before(want, worker) < self.workers.views[&worker].capacity.cores as usize {
+            self.assign_replay(worker, &mut [want].into(), (ranks, false), context);
+        }
+        true
     }
 
     /// Gives each worker with free cores a block from the head of `queue`, which has one class and level.

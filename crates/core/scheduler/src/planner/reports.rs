@@ -4,6 +4,7 @@ use contrail_machine::Span;
 
 use super::{
     JobEntry, JobPhase, Move, Planner,
+    quarantine::Subject,
     tiling::{Tile, TileState},
     verdicts::{Appetite, Attempt, Memory},
     workers::{Assignment, Replay, State},
@@ -50,6 +51,7 @@ impl Planner {
         let was = std::mem::replace(&mut view.state, State::Live);
         if was != State::Live {
             view.must_send = true;
+            self.workers.quarantine.note_return(from);
             self.workers.measure_largest(context.now);
             self.jobs.values_mut().for_each(|job| job.must_plan = true);
             self.note(Span::new(0, u64::MAX), Event::WorkerJoined { worker: from });
@@ -215,6 +217,9 @@ impl Planner {
             self.workers.measure_largest(context.now);
         }
         let assignment = self.workers.remove(id);
+        if outcome.is_ok() {
+            self.workers.quarantine.note_done(worker, assignment.subject());
+        }
         let memory = Memory {
             asked_bytes: assignment.memory_bytes_min,
             had_bytes: memory_bytes,
@@ -278,6 +283,10 @@ impl Planner {
             return;
         }
         replay.span = span;
+        if old.start < span.start {
+            let sealed = Subject::replay(Span { start: old.start, end: span.start });
+            self.workers.quarantine.note_done(assignment.worker, sealed);
+        }
         let split = replay.split.take_if(|_| span.end < old.end);
         self.tiling.remove(old);
         self.tiling.insert(span, TileState::Replaying(id));

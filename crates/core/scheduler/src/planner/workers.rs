@@ -8,7 +8,10 @@ use std::{
 
 use contrail_machine::{InstructionCount, Span};
 
-use super::verdicts::Appetite;
+use super::{
+    quarantine::{Quarantine, Subject},
+    verdicts::Appetite,
+};
 use crate::{
     Blob, BlobId, Event, JobId, Member, NodeId, Phase, Stored, Task, TaskId, Work,
     message::{Body, Capacity, JobOrder, Orders, ReplayReport, Scope, TaskOrder, TaskReport},
@@ -25,6 +28,7 @@ pub(super) struct Workers {
     pub(super) assignments: BTreeMap<TaskId, Assignment>,
     /// The most memory that a worker has lately been able to give a task, and when.
     pub(super) largest: (u64, Tick),
+    pub(super) quarantine: Quarantine,
     /// Decisions that have yet to be added to their jobs' traces.
     pub(super) events: Vec<(JobId, Event)>,
 }
@@ -32,6 +36,7 @@ pub(super) struct Workers {
 #[derive(Debug, Default)]
 pub(super) struct View {
     pub(super) state: State,
+    pub(super) known_since: Tick,
     pub(super) heard_at: Tick,
     pub(super) last_report: u64,
     pub(super) capacity: Capacity,
@@ -91,6 +96,8 @@ pub(super) struct Assignment {
     pub(super) cpu: Duration,
     pub(super) replay: Option<Replay>,
     pub(super) uses_graph: bool,
+    /// As it was ordered.
+    subject: Subject,
 }
 
 #[derive(Debug)]
@@ -127,7 +134,13 @@ impl Workers {
         }
         for &id in &order {
             let state = if context.is_suspect(id) { State::Lost } else { State::New };
-            let view = || View { state, heard_at: context.now, must_send: true, ..View::default() };
+            let view = || View {
+                state,
+                known_since: context.now,
+                heard_at: context.now,
+                must_send: true,
+                ..View::default()
+            };
             self.views.entry(id).or_insert_with(view);
         }
         self.order = order;
@@ -149,16 +162,20 @@ impl Workers {
     /// The workers that may be given new work: of the live ones that it fits on, those with no trouble, or
     /// failing that, those with the least. A sick one is not used while another has yet to report.
     pub(super) fn usable(&self, appetite: Appetite, now: Tick) -> Vec<NodeId> {
-        let trouble = |View { capacity, avoided_until, .. }: &View| {
-            (capacity.is_sick, !capacity.reaches_store, now < *avoided_until)
+        let trouble = |id: NodeId, view: &View| {
+            let (capacity, is_withheld) = (view.capacity, self.quarantine.withholds(id, view));
+            (capacity.is_sick, !capacity.reaches_store, is_withheld, now < view.avoided_until)
         };
         let may_be_used = |view: &View| {
             !view.capacity.is_sick || self.views.values().all(|other| other.state != State::New)
         };
         let large_enough =
             self.live().filter(|(_, view)| self.fits(appetite, view) && may_be_used(view));
-        let least = large_enough.clone().map(|(_, view)| trouble(view)).min();
-        large_enough.filter(|(_, view)| Some(trouble(view)) == least).map(|(id, _)| id).collect()
+        let least = large_enough.clone().map(|(id, view)| trouble(id, view)).min();
+        large_enough
+            .filter(|(id, view)| Some(trouble(*id, view)) == least)
+            .map(|(id, _)| id)
+            .collect()
     }
 
     /// Whether the task is on a sick worker, and a sound one has the memory to take it.
@@ -200,6 +217,7 @@ impl Workers {
             assignment.replay = Some(Replay { recording, span, report: None, split: None });
         }
         assignment.memory_bytes_min = task.memory_bytes_min;
+        assignment.subject = Subject::of(&task.work, rank);
         assignment.uses_graph = task.work.uses_graph();
         assignment.unconfirmed = Some(Arc::new(task));
         self.insert(id, assignment);
@@ -343,7 +361,13 @@ impl Assignment {
             cpu: Duration::ZERO,
             replay: None,
             uses_graph: false,
+            subject: Subject::replay(Span::new(0, 0)),
         }
+    }
+
+    /// What it has yet to do.
+    pub(super) fn subject(&self) -> Subject {
+        self.replay.as_ref().map_or(self.subject, |replay| Subject::replay(replay.span))
     }
 
     fn order(&self, id: TaskId) -> TaskOrder {

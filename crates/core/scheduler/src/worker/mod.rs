@@ -105,6 +105,8 @@ struct Claim {
     awaits_verdict: bool,
     /// When it came, had its verdict, or last had work here.
     since: Tick,
+    /// As its present planner gave it, and so the same at every worker.
+    ticket: u64,
     arrival: Arrival,
     /// Its ticket, or a later one if its user has had a turn since.
     turn: u64,
@@ -366,6 +368,7 @@ impl Worker {
                 class,
                 tier,
                 tier_on_disk: (class, tier.1),
+                ticket,
                 is_cold,
                 is_expensive,
                 is_admitted,

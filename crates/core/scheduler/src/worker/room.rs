@@ -67,8 +67,9 @@ impl Worker {
         }
     }
 
-    /// What `other` has yet to seal here, if `own` should wait for it. Only earlier jobs are waited for, so
-    /// no wait goes in a circle, and no stream of later jobs prolongs it.
+    /// What `other` has yet to seal here, if `own` should wait for it. Only earlier jobs are waited for, so no
+    /// stream of later ones prolongs the wait. Workers that joined at different times may disagree on the places,
+    /// but not on the tickets, which keep the waits from going in a circle.
     fn claim_before(&self, other: SessionId, own: SessionId, now: Tick) -> Option<u64> {
         let session = &self.sessions[&other];
         if other.1 == own.1 || now.since(session.heard_at) >= SUSPECT_AFTER {
@@ -76,7 +77,14 @@ impl Worker {
         }
         // A new planner places its first replays before it has told of its job, so it counts as the latest.
         let Some(theirs) = self.place_of(other) else { return Some(u64::MAX) };
-        let is_earlier = |ours: Place| theirs.class == ours.class && theirs.arrival < ours.arrival;
+        let oldest = |id: SessionId| {
+            self.sessions[&id].jobs.iter().map(|(&job, claim)| (claim.ticket, job)).min()
+        };
+        let is_earlier = |ours: Place| {
+            theirs.class == ours.class
+                && theirs.arrival < ours.arrival
+                && oldest(other) < oldest(own)
+        };
         session.coming_bytes.filter(|_| self.place_of(own).is_none_or(is_earlier))
     }
 

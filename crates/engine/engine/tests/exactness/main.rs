@@ -166,6 +166,21 @@ fn a_node_that_knows_a_replaced_graph_reads_its_successor() {
 }
 
 #[test]
+fn a_link_whose_graph_is_deleted_before_it_has_ended_is_not_done() {
+    let (recording, policy) = (record(&Guest::random(1, 20_000), 3000), Policy::Data);
+    Runtime::new().unwrap().block_on(async {
+        let (id, store) = (recording.id(), Arc::new(InMemory::new()));
+        let engine = Engine::local(config(2, None), recording.clone(), Some(store)).unwrap();
+        let mut run = engine.admit_link(QueryId(0), id, policy).await.unwrap();
+        while engine.graph(id, policy).await.unwrap().is_none() {
+            tokio::time::sleep(contrail_scheduler::TICK).await;
+        }
+        engine.unlink(id, policy).await.unwrap();
+        assert!(run.next().await.is_err());
+    });
+}
+
+#[test]
 fn saved_summaries_spare_a_replay_and_damaged_ones_are_made_again() {
     let (guest, cache) = (Guest::random(1, 20_000), tempfile::tempdir().unwrap());
     let (recording, query) = (record(&guest, 3000), Query::from_json(b"{}").unwrap());

@@ -7,7 +7,10 @@ use contrail_query::Policy;
 use contrail_scheduler::{Failure, Grant, NodeId, Output, Phase, Position, Series, Work};
 use rand::Rng;
 
-use super::{Cluster, tasks::State};
+use super::{
+    Cluster,
+    tasks::{Running, State},
+};
 use crate::{
     Subject,
     store::{Reader, Store},
@@ -52,6 +55,16 @@ impl Replay {
 }
 
 impl Cluster {
+    /// A node whose replay has yet to seal that instruction, and has logged it if it `must_be_logged`.
+    pub fn replaying(&self, at: InstructionCount, must_be_logged: bool) -> Option<NodeId> {
+        let has_it = |task: &Running| {
+            let State::Replaying(replay) = &task.state else { return false };
+            let end = if must_be_logged { replay.claimed } else { replay.position.end };
+            (replay.unsealed_from..end).contains(&at)
+        };
+        self.nodes.iter().find(|(_, node)| node.tasks.values().any(has_it)).map(|(&id, _)| id)
+    }
+
     pub(super) fn begin_replay(&mut self, id: NodeId, grant: &Grant) -> (State, Duration) {
         let (series, span) = (grant.job.series, grant.task.work.span().expect("a replay has one"));
         let layout = &grant.job.layout;

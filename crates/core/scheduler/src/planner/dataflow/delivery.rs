@@ -5,6 +5,7 @@
 use super::{Dataflow, Slot, Target};
 use crate::{
     Blob, Method, Part, Stage,
+    peer::Context,
     planner::workers::Workers,
     tuning::{PARTS_PER_STATUS_MAX, TEXT_PER_STATUS_MAX},
 };
@@ -22,7 +23,12 @@ pub(super) struct Delivery {
 }
 
 impl Dataflow {
-    pub(in crate::planner) fn deliver(&mut self, client_offset: u64, workers: &mut Workers) {
+    pub(in crate::planner) fn deliver(
+        &mut self,
+        client_offset: u64,
+        workers: &mut Workers,
+        context: &Context,
+    ) {
         self.delivery.client_offset = client_offset.max(self.delivery.client_offset);
         while let Some(target) = self.next_section() {
             let mut offset = self.delivery.section_offset + self.delivery.taken_bytes;
@@ -40,9 +46,13 @@ impl Dataflow {
             if !is_whole {
                 return;
             }
-            (self.delivery.section_offset, self.delivery.taken_bytes) = (offset, 0);
+            let bytes = std::mem::take(&mut self.delivery.taken_bytes);
+            self.delivery.section_offset = offset;
             match target {
-                Target::Final(_) => self.delivery.finals += 1,
+                Target::Final(index) => {
+                    self.ranges.note_delivered(index, bytes, context.limits.unread_text_bytes);
+                    self.delivery.finals += 1;
+                }
                 Target::Copies => unreachable!("it is no section"),
                 Target::Stage(_, span) | Target::Shard(_, span, _) => {
                     let index = self.cells_in(span).start;
@@ -100,6 +110,11 @@ impl Dataflow {
             Some(_) => index == self.cells.partition_point(|cell| cell.is_delivered),
             None => self.job.is_link() || index == self.delivery.finals,
         }
+    }
+
+    /// The first final step that the client does not have whole, and how much of it it has.
+    pub(super) fn next_final(&self) -> (usize, u64) {
+        (self.delivery.finals, self.delivery.taken_bytes)
     }
 
     pub(super) fn unread_bytes(&self) -> u64 {

@@ -8,6 +8,7 @@
 mod delivery;
 mod outcomes;
 mod planning;
+mod ranges;
 mod saving;
 mod shards;
 mod speculation;
@@ -41,6 +42,7 @@ pub(super) struct Dataflow {
     batches: Vec<Vec<Batch>>,
     /// The merge; or the parts of a linked query; or the buckets, and then the graph's manifest.
     finals: Vec<Slot>,
+    ranges: ranges::Ranges,
     /// Why linking has been given up. Its only final step is then to say so.
     verdict: Option<String>,
     /// The bytes and the instructions of the pruned epochs, while linking.
@@ -104,6 +106,7 @@ impl Dataflow {
         let whole = (!stages.is_empty() && !span.is_empty()).then(|| Cell::new(span, stages));
         Dataflow {
             id,
+            ranges: ranges::Ranges::new(&job.method),
             job,
             stages,
             span,

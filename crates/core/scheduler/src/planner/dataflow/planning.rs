@@ -9,7 +9,7 @@ use crate::{
     Blob, EpochInput, Method, NodeId, Stage, Task, TaskId, Work,
     job::Direction,
     peer::Context,
-    planner::{tiling::Tiling, workers::Workers},
+    planner::{quarantine::Subject, tiling::Tiling, workers::Workers},
     tuning::{EPOCHS_PER_TASK_MAX, RESERVATION_MIN, TASKS_PER_CORE},
 };
 
@@ -67,6 +67,7 @@ impl Dataflow {
         let needs = self.refresh(tiling, workers);
         self.skip_empty_sections();
         self.start_copies(workers, context);
+        self.shorten_ranges(workers, context);
         let unread_max = context.limits.unread_text_bytes.saturating_mul(workers.cores(context));
         let may_write_ahead = self.unread_bytes() < unread_max;
         let (done, mut busy) = (self.stages_where(Dataflow::is_done), BTreeSet::new());
@@ -337,13 +338,16 @@ impl Dataflow {
         if !self.job.is_link() {
             outputs.retain(|sources| !sources.is_empty());
         }
-        for index in 0..self.finals.len() {
+        for index in self.next_final().0.. {
+            let Some(slot) = self.finals.get(index) else { return };
+            if is_open(slot) {
+                self.cut_range(index);
+            }
             let is_next = self.is_next_section(index);
-            let Some(work) =
-                self.final_work(index, &outputs).filter(|_| may_write_ahead || is_next)
-            else {
-                continue;
-            };
+            if !may_write_ahead && !is_next {
+                return;
+            }
+            let Some(work) = self.final_work(index, &outputs) else { continue };
             // Each bucket reads a little from every node.
             let whole = work.reads().filter_map(|(file, item)| item.is_none().then_some(file));
             let largest = whole.max_by_key(|file| file.bytes);
@@ -355,7 +359,10 @@ impl Dataflow {
             ) else {
                 return;
             };
-            self.start(Target::Final(index), work, (worker, index as u64), workers, context);
+            // A cut moves the later steps on, so their indexes are no lasting order.
+            let rank =
+                self.ranges.get(index).map_or(index as u64, |(_, positions)| positions.start);
+            self.start(Target::Final(index), work, (worker, rank), workers, context);
         }
     }
 
@@ -366,7 +373,10 @@ impl Dataflow {
         }
         Some(match (&self.job.method, &self.verdict) {
             (_, Some(reason)) => Work::GiveUp { reason: reason.clone() },
-            (Method::Read { .. }, _) => Work::Read { part: index },
+            (Method::Read { .. }, _) => {
+                let (part, positions) = self.ranges.get(index)?;
+                Work::Read { part, positions }
+            }
             (Method::Inspect { .. }, _) => Work::Inspect { request: index },
             (Method::Link { .. }, _) if index + 1 < self.finals.len() => {
                 let bundles = self.cells.iter().filter_map(|cell| cell.slots.last()?.blobs.get(1));
@@ -405,6 +415,7 @@ impl Dataflow {
             let view = &workers.views[&home];
             let is_sound = context.now >= view.distrusted_until
                 && !view.capacity.is_sick
+                && !workers.quarantine.withholds(home, view)
                 && (view.capacity.reaches_store || !needs_store);
             (is_sound && workers.fits(appetite, view))
                 || workers.usable(appetite, context.now).contains(&home)
@@ -425,7 +436,9 @@ impl Dataflow {
         workers: &mut Workers,
         context: &mut Context,
     ) -> TaskId {
-        let mut memory_bytes_min = self.appetites[self.column(target)].bytes_min;
+        let (appetite, subject) = (self.appetites[self.column(target)], Subject::of(&work, rank));
+        let worker = workers.confine((self.id, subject), appetite, context).unwrap_or(worker);
+        let mut memory_bytes_min = appetite.bytes_min;
         if let Work::Inspect { .. } = work {
             let guest_bytes = self.job.layout.guest_bytes.saturating_add(RESERVATION_MIN);
             memory_bytes_min = memory_bytes_min.max(guest_bytes);

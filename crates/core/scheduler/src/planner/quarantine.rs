@@ -1,0 +1,201 @@
+//! Keeps work that stops whole workers from stopping one after another.
+//!
+//! Nobody can tell whether a lost worker was stopped by its tasks, so no job fails for that. Two rules limit
+//! the harm instead, and cost a job that was only unlucky about the time of one task:
+//!
+//! - Work that was lost with two machines, at the same place, is *suspect*, and runs on its coordinator's node. If it stops that
+//!   too, the count of lost coordinators ends its query.
+//! - Once three machines are lost with work that is still to do, the planner is on *probation*. Of the workers
+//!   that join it tries one at a time, and pauses longer after each that it loses, until one finishes a task.
+
+use contrail_machine::Span;
+
+use super::{
+    verdicts::Appetite,
+    workers::{Assignment, View, Workers},
+};
+use crate::{
+    JobId, NodeId, Position, Work,
+    peer::Context,
+    tuning::{
+        CONFIRMATION_LASTS, EXCLUSION_MAX, FIRST_TRIAL_PAUSE, LOSSES_REMEMBERED,
+        MACHINES_LOST_FOR_PROBATION, MACHINES_LOST_FOR_SUSPICION,
+    },
+    units::Tick,
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Quarantine {
+    losses: Vec<Loss>,
+    probation: Option<Probation>,
+}
+
+/// Tells whether two tasks do the same, though their epochs may be cut otherwise.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Subject {
+    name: &'static str,
+    span: Span,
+}
+
+/// A worker that fell silent while it had tasks, and has not come back.
+#[derive(Debug)]
+struct Loss {
+    worker: NodeId,
+    /// When it became known, and when it was last heard. A machine that restarts is a new worker, so
+    /// only workers that lived at the same time are sure to be different machines.
+    life: [Tick; 2],
+    /// What nobody has finished since.
+    undone: Vec<Subject>,
+}
+
+#[derive(Debug, Default)]
+struct Probation {
+    /// Workers that were known before this are used as ever, and so is `coordinator`.
+    since: Tick,
+    coordinator: Option<NodeId>,
+    on_trial: Option<NodeId>,
+    trials_lost: u32,
+    next_trial_at: Tick,
+}
+
+impl Subject {
+    pub(super) fn replay(span: Span) -> Subject {
+        Subject { name: "replay", span }
+    }
+
+    /// Work that is about no instructions is told apart by its rank.
+    pub(super) fn of(work: &Work, rank: u64) -> Subject {
+        Subject { name: work.name(), span: work.span().unwrap_or(Span::new(rank, rank + 1)) }
+    }
+
+    /// Where the task was when its worker was lost. Deaths at different places of an epoch say nothing of it.
+    fn place_of(task: &Assignment) -> Subject {
+        let report = task.replay.as_ref().and_then(|replay| replay.report);
+        let Some(report) = report.filter(|report| report.logged() > 0) else {
+            return task.subject();
+        };
+        let Position { at, end, .. } = report.position;
+        let unreported =
+            report.pace.map_or(u64::MAX, |pace| (CONFIRMATION_LASTS as f64 / pace) as u64);
+        let end = at.0.saturating_add(unreported.max(1)).min(end.0);
+        Subject::replay(Span::new(at.0.min(end.saturating_sub(1)), end))
+    }
+
+    fn overlaps(self, other: Subject) -> bool {
+        self.name == other.name && self.span.overlaps(other.span)
+    }
+
+    fn without(self, done: Subject) -> impl Iterator<Item = Subject> {
+        let Span { start, end } = self.span;
+        let rests = match self.overlaps(done) {
+            true => [Span { start, end: done.span.start }, Span { start: done.span.end, end }],
+            false => [self.span, Span::new(0, 0)],
+        };
+        rests.into_iter().filter(|span| !span.is_empty()).map(move |span| Subject { span, ..self })
+    }
+}
+
+impl Quarantine {
+    pub(super) fn is_suspect(&self, subject: Subject) -> bool {
+        let places = self.losses.iter().flat_map(|loss| &loss.undone);
+        places.filter(|place| place.overlaps(subject)).any(|place| {
+            let was_there = |lost: &Subject| lost.overlaps(*place) && lost.overlaps(subject);
+            let losses = self.losses.iter().filter(|loss| loss.undone.iter().any(was_there));
+            first_of_machines(losses, MACHINES_LOST_FOR_SUSPICION).is_some()
+        })
+    }
+
+    /// Whether the worker is given tasks only if no other can take them.
+    pub(super) fn withholds(&self, worker: NodeId, view: &View) -> bool {
+        self.probation.as_ref().is_some_and(|probation| {
+            view.known_since >= probation.since
+                && ![probation.coordinator, probation.on_trial].contains(&Some(worker))
+        })
+    }
+
+    /// For a query that may have stopped its last coordinators, and perhaps all their workers.
+    pub(super) fn distrust(&mut self, coordinator: NodeId) {
+        self.probation = Some(Probation { coordinator: Some(coordinator), ..Probation::default() });
+    }
+
+    /// It was only paused or cut off.
+    pub(super) fn note_return(&mut self, worker: NodeId) {
+        if self.losses.extract_if(.., |loss| loss.worker == worker).count() > 0
+            && first_of_machines(self.losses.iter(), MACHINES_LOST_FOR_PROBATION).is_none()
+        {
+            self.probation.take_if(|probation| probation.coordinator.is_none());
+        }
+    }
+
+    pub(super) fn note_done(&mut self, worker: NodeId, done: Subject) {
+        let has_passed_trial = self.probation.take_if(|it| it.on_trial == Some(worker)).is_some();
+        // So a run of bad luck does not leave much of a job to one node.
+        if has_passed_trial || self.is_suspect(done) {
+            self.losses.clear();
+        }
+        self.losses.retain_mut(|loss| {
+            loss.undone = loss.undone.iter().flat_map(|lost| lost.without(done)).collect();
+            !loss.undone.is_empty()
+        });
+    }
+}
+
+impl Workers {
+    /// For a worker that is dead or silent, while it still has its tasks.
+    pub(super) fn note_silence(&mut self, worker: NodeId, now: Tick) {
+        let Some(view) = self.views.get(&worker).filter(|view| !view.tasks.is_empty()) else {
+            return;
+        };
+        let life = [view.known_since, view.heard_at];
+        let undone = self.assignments_at(worker).map(Subject::place_of).collect();
+        let Quarantine { losses, probation } = &mut self.quarantine;
+        losses.truncate(LOSSES_REMEMBERED);
+        losses.insert(0, Loss { worker, life, undone });
+        if probation.is_none() {
+            let first = first_of_machines(losses.iter(), MACHINES_LOST_FOR_PROBATION);
+            *probation = first.map(|at| Probation { since: at.after(1), ..Probation::default() });
+        }
+        if let Some(probation) = probation.as_mut().filter(|it| it.on_trial == Some(worker)) {
+            let pause = FIRST_TRIAL_PAUSE << probation.trials_lost.min(u8::BITS);
+            probation.next_trial_at = now.after(pause.min(EXCLUSION_MAX));
+            probation.trials_lost += 1;
+        }
+    }
+
+    /// Puts the next worker on trial, if that is due. Returns whether it did.
+    pub(super) fn begin_trial(&mut self, now: Tick) -> bool {
+        let Some(probation) = &self.quarantine.probation else { return false };
+        let sound = || self.live().filter(|(_, view)| view.capacity.is_sound());
+        if sound().any(|(worker, _)| probation.on_trial == Some(worker)) {
+            return false;
+        }
+        let is_due = now >= probation.next_trial_at;
+        let next =
+            sound().find(|(worker, view)| is_due && self.quarantine.withholds(*worker, view));
+        let next = next.map(|(worker, _)| worker);
+        self.quarantine.probation.iter_mut().for_each(|probation| probation.on_trial = next);
+        next.is_some()
+    }
+
+    /// Where the work must run, if it is suspect. A link has no one coordinator, and its planner stands in.
+    pub(super) fn confine(
+        &self,
+        (job, subject): (JobId, Subject),
+        appetite: Appetite,
+        context: &Context,
+    ) -> Option<NodeId> {
+        let usable =
+            self.quarantine.is_suspect(subject).then(|| self.usable(appetite, context.now))?;
+        [job.client, context.id].into_iter().find(|node| usable.contains(node))
+    }
+}
+
+/// If so many of the losses are of different machines: when the first of those was last heard.
+fn first_of_machines<'a>(
+    losses: impl Iterator<Item = &'a Loss> + Clone,
+    machines: usize,
+) -> Option<Tick> {
+    let living_at =
+        |at: Tick| losses.clone().filter(move |it| it.life[0] <= at && at <= it.life[1]);
+    losses.clone().map(|loss| loss.life[1]).filter(|&at| living_at(at).count() >= machines).min()
+}
